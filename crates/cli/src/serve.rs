@@ -6,11 +6,10 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use meterline_client::{Client, Network};
-use meterline_gate::{Config, Facilitator, Gate, Origin, Till};
+use meterline_gate::{Config, Facilitator, Gate, Origin, SHARED_COUNT_UPGRADE, Settings};
 use meterline_host::Probe;
-use meterline_keeper::Sharing;
 use meterline_monitor::Vitals;
 use meterline_protocol::Amount;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
@@ -74,9 +73,12 @@ pub struct FacilitatorArgs {
     /// for each one. Payments that are bound to any other origin are refused
     #[arg(long = "origin", value_name = "URL", required = true)]
     origins: Vec<Origin>,
-    /// Where this instance keeps receipts and credit
+    /// Where this instance keeps receipts and credit, unless it has --store
     #[arg(long, default_value = "facilitator-data")]
     folder: PathBuf,
+    /// A PostgreSQL database that all of your instances share, as postgres://user@host/database
+    #[arg(long, value_name = "URL")]
+    store: Option<String>,
     /// How often to claim earnings. Each claim costs a fee
     #[arg(long, default_value_t = 3600, value_parser = clap::value_parser!(u32).range(1..))]
     claim_every_s: u32,
@@ -84,12 +86,9 @@ pub struct FacilitatorArgs {
     /// takings there, and at least 1000000000]
     #[arg(long)]
     cap: Option<Amount>,
-    /// Hold the count of exposure for all instances, and listen for them at this address
-    #[arg(long, value_name = "ADDRESS")]
-    count_listen: Option<String>,
-    /// Share the count of the instance that listens at this address. Its cap applies
-    #[arg(long, value_name = "ADDRESS")]
-    count_address: Option<String>,
+    /// It is read only to be refused with the steps of the upgrade.
+    #[arg(long, alias = "count-address", hide = true)]
+    count_listen: Vec<String>,
     #[command(flatten)]
     http: Exposure,
 }
@@ -97,16 +96,23 @@ pub struct FacilitatorArgs {
 impl FacilitatorArgs {
     pub async fn run(self, client: Client) -> Result<()> {
         let (listener, probe) = (listen(&self.listen).await?, self.http.open().await?);
-        let claim_every = Duration::from_secs(self.claim_every_s.into());
-        let sharing = Sharing::from_settings(self.count_listen, self.count_address).context(
-            "give --count-listen to one instance, and only --count-address to the others",
-        )?;
-        let key = self.key.read()?;
-        let till = Till::open(client, key, &self.folder, claim_every, self.cap, &sharing).await?;
-        let vitals = till.vitals();
+        ensure!(
+            self.count_listen.is_empty(),
+            "remove --count-listen and --count-address; {SHARED_COUNT_UPGRADE}"
+        );
+        let settings = Settings {
+            key: self.key.read()?,
+            origins: self.origins,
+            store: self.store.as_deref(),
+            folder: Some(&self.folder),
+            claim_every: Duration::from_secs(self.claim_every_s.into()),
+            cap: self.cap,
+        };
+        let facilitator = Facilitator::open(client, settings).await?;
+        let vitals = facilitator.vitals();
         probe.attach(move || vitals.clone());
         let shutdown = ready(&listener)?;
-        Facilitator::new(till, self.origins).serve(listener, shutdown).await
+        facilitator.serve(listener, shutdown).await
     }
 }
 

@@ -1,79 +1,94 @@
 //! The three calls by which an x402 middleware hands its payments to us.
 
-use std::{future::pending, sync::Arc};
+use std::{future::pending, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use hex::FromHex;
 use hyper::{Method, StatusCode};
+use meterline_client::Client;
+use meterline_orders::{Item, Order, Purpose, Token};
+use meterline_payments::{Accepted, Refused};
 use meterline_protocol::Amount;
 use serde::Deserialize;
-use serde_json::json;
-use tokio::{net::TcpListener, sync::oneshot};
+use serde_json::{Value, json};
+use tokio::{net::TcpListener, sync::oneshot, time::sleep};
 
 use crate::{
-    Origin, Till,
-    binding::BindingChecker,
     descriptors,
     failure::Failure,
     http::{self, Request, Response},
-    till::{Funds, Item, SaleKey, new_key},
-    x402::{self, Payload, Payment, Requirements, Settlement},
+    instance::{Instance, Settings},
+    settlement::{self, OrderReport},
+    vitals::Vitals,
+    x402::{self, Requirements, Settlement},
 };
 
-const MOST_CONNECTIONS: usize = 4096;
+const MAX_CONNECTIONS: usize = 4096;
+const CANCEL_RETRY: Duration = Duration::from_secs(1);
 
-/// Settles for the one provider whose till it has.
+/// Settles for one provider.
 pub struct Facilitator {
-    till: Till,
+    instance: Arc<Instance>,
     /// What its sales are recorded as. The middleware does not say which route was bought.
     item: Item,
-    bindings: BindingChecker,
 }
 
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
+/// The body of `/verify` and `/settle`.
 struct Call {
-    payment_payload: serde_json::Value,
-    payment_requirements: Requirements,
-}
-
-/// What Meterline's plug-ins add to a settlement. It is in the requirements, which no payer writes.
-#[derive(Default, Deserialize)]
-#[serde(default, rename_all = "camelCase")]
-struct Keyed {
-    settlement_key: Option<String>,
+    payment: Value,
+    requirements: Requirements,
+    key: Option<Token>,
     /// The middleware never had a `success` under this key, and has done no work for it.
-    cancel: bool,
+    is_cancellation: bool,
 }
 
-impl Keyed {
-    /// The key, if there is one, and whether its settlement is to be cancelled.
-    fn read(call: &serde_json::Value) -> Result<(Option<SaleKey>, bool), String> {
-        let keyed = Option::<Self>::deserialize(&call["paymentRequirements"]["extra"]);
-        let keyed = keyed.map_err(|error| error.to_string())?.unwrap_or_default();
-        let key = keyed.settlement_key.map(SaleKey::from_hex).transpose();
-        Ok((key.map_err(|_| "`settlementKey` must be 16 bytes in hex")?, keyed.cancel))
+impl Call {
+    fn parse(body: &[u8]) -> Result<Self, String> {
+        #[derive(Deserialize)]
+        #[serde(rename_all = "camelCase")]
+        struct Body {
+            payment_payload: Value,
+            payment_requirements: Value,
+        }
+        /// What Meterline's plug-ins add. It is in the requirements, which no payer writes.
+        #[derive(Default, Deserialize)]
+        #[serde(default, rename_all = "camelCase")]
+        struct Extra {
+            settlement_key: Option<String>,
+            cancel: bool,
+        }
+        let parse = || {
+            let Body { payment_payload, payment_requirements } = serde_json::from_slice(body)?;
+            let extra = Option::<Extra>::deserialize(&payment_requirements["extra"])?;
+            let requirements = Requirements::deserialize(payment_requirements)?;
+            serde_json::Result::Ok((payment_payload, requirements, extra.unwrap_or_default()))
+        };
+        let (payment, requirements, extra) = parse().map_err(|error| error.to_string())?;
+        let key = extra.settlement_key.map(Token::from_hex).transpose();
+        let key = key.map_err(|_| "`settlementKey` must be 16 bytes in hex")?;
+        Ok(Self { payment, requirements, key, is_cancellation: extra.cancel })
     }
 }
 
 impl Facilitator {
-    /// `origins` are where agents reach the provider's service.
-    pub fn new(till: Till, origins: Vec<Origin>) -> Self {
-        let bindings = BindingChecker::new(till.ledger(), origins);
-        Self { till, item: Item::new("facilitator", None), bindings }
+    pub async fn open(client: Client, settings: Settings<'_>) -> Result<Self> {
+        let instance = Instance::open(client, settings).await?;
+        Ok(Self { instance, item: Item::new("facilitator", None) })
+    }
+
+    pub fn vitals(&self) -> Vitals {
+        Vitals { instance: self.instance.clone(), gate: None }
     }
 
     pub async fn serve(self, on: TcpListener, shutdown: impl Future<Output = ()>) -> Result<()> {
-        let this = Arc::new(self);
-        let till = &this.clone().till;
+        let (instance, this) = (self.instance.clone(), Arc::new(self));
         let answer = move |request| this.clone().answer(request);
-        till.serve(on, descriptors::fit_connections(MOST_CONNECTIONS, 1), answer, shutdown, async {
-        })
-        .await
+        let most = descriptors::fit_connections(MAX_CONNECTIONS, 1);
+        instance.serve(on, most, answer, shutdown, async {}).await
     }
 
     async fn answer(self: Arc<Self>, request: Request) -> Response {
-        let settling = match (request.method(), request.uri().path()) {
+        let is_settling = match (request.method(), request.uri().path()) {
             (&Method::GET, "/supported") => return self.supported(),
             (&Method::POST, "/verify") => false,
             (&Method::POST, "/settle") => true,
@@ -83,105 +98,134 @@ impl Facilitator {
             }
         };
         let body = http::read(request.into_body(), http::BUFFER, drop).await;
-        let call = body.and_then(|body| {
-            let json = serde_json::from_slice(&body).map_err(|it| it.to_string())?;
-            let keyed = Keyed::read(&json)?;
-            Ok((serde_json::from_value(json).map_err(|it| it.to_string())?, keyed))
-        });
-        let (key, is_cancellation) = call.as_ref().map_or((None, false), |(_, keyed)| *keyed);
-        if settling && is_cancellation {
-            key.into_iter().for_each(|key| self.till.cancel(key));
-            self.till.saved().await;
-            let cancelled = Failure::Cancelled.settlement(self.till.ledger(), None);
-            return http::json(StatusCode::OK, &cancelled);
-        }
+        let call = body.and_then(|body| Call::parse(&body)).map_err(Failure::Malformed);
         let status = if call.is_ok() { StatusCode::OK } else { StatusCode::BAD_REQUEST };
-        let order = call.map_err(Failure::Malformed).and_then(|(call, _)| self.order(call));
-        if settling {
-            http::json(status, &self.settle(order, key).await)
-        } else {
-            http::json(status, &self.verify(order).await)
+        match call {
+            call if !is_settling => http::json(status, &self.verify(call).await),
+            Ok(call) if call.is_cancellation => http::json(status, &self.cancel(call).await),
+            call => {
+                let (middleware, settled) = oneshot::channel();
+                drop(self.instance.detach(self.clone().settle(call, middleware)));
+                let Ok(settlement) = settled.await else { return pending().await };
+                http::json(status, &settlement)
+            }
         }
     }
 
     fn supported(&self) -> Response {
+        let Requirements { scheme, network, pay_to, .. } =
+            self.instance.requirements(Amount::ZERO, None);
         let kind = json!({
             "x402Version": x402::VERSION,
-            "scheme": x402::SCHEME,
-            "network": x402::network(self.till.ledger()),
-            "extra": {"paymentFlow": x402::FLOW, "payTo": self.till.provider().to_string()},
+            "scheme": scheme,
+            "network": network,
+            "extra": {"paymentFlow": x402::FLOW, "payTo": pay_to},
         });
         http::json(StatusCode::OK, &json!({"kinds": [kind], "extensions": [], "signers": {}}))
     }
 
-    /// The payment and its price. The middleware sets the price; all other terms are ours.
-    fn order(&self, call: Call) -> Result<(Payload, Amount), Failure> {
-        let payment = Payment::from_json(call.payment_payload)?;
-        let price = call.payment_requirements.amount.0;
-        let terms = Requirements::new(self.till.ledger(), self.till.provider(), price, None);
-        terms.check(&call.payment_requirements)?;
-        terms.check(&payment.accepted)?;
-        let payload = self.bindings.verify(&payment.payload)?;
-        Ok((payload, price))
+    /// The order and its price. The middleware sets the price; all other terms are ours.
+    fn order(&self, call: Call) -> Result<(Order, Amount), Failure> {
+        let (order, accepted) = self.instance.verifier.read(call.payment)?;
+        let price = call.requirements.amount.0;
+        let terms = self.instance.requirements(price, None);
+        terms.check(&call.requirements).and(terms.check(&accepted)).map_err(Failure::Terms)?;
+        if order.limit < price && !order.is_inquiry() {
+            return Err(Failure::Terms(format!("`limit` must be at least {price}")));
+        }
+        Ok((order, price))
     }
 
+    /// The work follows our answer. If the middleware has hung up by then, none will follow, and the
+    /// price is credit.
     async fn settle(
-        self: &Arc<Self>,
-        order: Result<(Payload, Amount), Failure>,
-        key: Option<SaleKey>,
-    ) -> Settlement {
-        let (payload, price) = match order {
-            Ok(order) => order,
-            Err(failure) => return self.till.refusal(&failure, None),
-        };
-        match self.till.buy(payload, price).await {
-            Ok((funds, sale)) => {
-                self.bindings.remember(payload.signer);
-                let (middleware, charged) = oneshot::channel();
-                tokio::spawn(self.clone().charge(funds, key.unwrap_or_else(new_key), middleware));
-                match charged.await {
-                    Ok(true) => self.till.settlement(&sale),
-                    Ok(false) => self.till.refusal(&Failure::Cancelled, Some(payload)),
-                    // Only the end of the process cancels that task.
-                    Err(_) => pending().await,
-                }
-            }
-            // A proxy has repeated the request. Any other refusal would say that nothing was charged.
-            Err(_) if key.is_some_and(|key| self.till.has_key(&key)) => {
-                self.till.refusal(&Failure::UsedKey, Some(payload))
-            }
-            Err(failure) => self.till.refusal(&failure, Some(payload)),
-        }
-    }
-
-    /// The work follows our answer, so that waits until no power cut can give its price back. If the
-    /// middleware has hung up by then, no work will follow, and the price is credit.
-    async fn charge(
         self: Arc<Self>,
-        funds: Funds,
-        key: SaleKey,
-        middleware: oneshot::Sender<bool>,
+        call: Result<Call, Failure>,
+        middleware: oneshot::Sender<Settlement>,
     ) {
-        let is_sold = funds.spend(key, &self.item);
-        self.till.saved().await;
-        if middleware.send(is_sold).is_err() && is_sold {
-            self.till.cancel(key);
+        let instance @ Instance { processor, .. } = &*self.instance;
+        let key = call.as_ref().ok().and_then(|call| call.key);
+        let (order, price) = match call.and_then(|call| self.order(call)) {
+            Ok(order) => order,
+            Err(failure) => return drop(middleware.send(instance.refusal(None, &failure))),
+        };
+        let (item, keep_ms) = (self.item.clone(), processor.settlement_keep_ms());
+        let token = key.unwrap_or_else(|| processor.new_token());
+        let purpose = Purpose::Settle { item, price, keep_ms };
+        // A proxy may have repeated a settlement that has a key, and passed on the copy's `success`.
+        // So only the service can cancel that one. No charge is sent to a store that is down.
+        let may_cancel = key.is_none() && processor.health().store_trouble.is_none();
+        let (taken, report) = instance.take(order.clone(), purpose, token).await;
+        let is_in_doubt = taken.as_ref().is_err_and(|failure| failure.status().is_server_error());
+        let settlement = match taken.and_then(charge_of) {
+            Ok(charge) => settlement::success(instance.ledger(), &report, charge),
+            Err(failure) => instance.refusal(Some(&report), &failure),
+        };
+        let is_lost = middleware.send(settlement).is_err_and(|unsent| unsent.success);
+        if may_cancel && (is_lost || is_in_doubt) {
+            while processor.cancel(&order, token).await.is_err() {
+                sleep(CANCEL_RETRY).await;
+            }
         }
     }
 
-    async fn verify(&self, order: Result<(Payload, Amount), Failure>) -> serde_json::Value {
-        let verify = async {
-            let (payload, _) = order?;
-            self.till.inspect(&payload).await.map(|()| payload.voucher.account)
+    async fn cancel(&self, call: Call) -> Settlement {
+        // A payment that is not well signed has charged nothing.
+        let cancelled = match (self.instance.verifier.read(call.payment), call.key) {
+            (Ok((order, _)), Some(key)) => self.instance.processor.cancel(&order, key).await,
+            _ => Ok(()),
         };
-        match verify.await {
-            Ok(payer) => json!({"isValid": true, "payer": payer}),
-            Err(failure) => json!({
+        let failure =
+            cancelled.map_or_else(|why| Failure::Refused(why.into()), |()| Failure::Cancelled);
+        settlement::refusal(self.instance.ledger(), None, &failure)
+    }
+
+    /// Whether an order is genuine, is unused, and would be funded if its voucher were paid.
+    async fn verify(&self, call: Result<Call, Failure>) -> Value {
+        let invalid = |report: Option<&OrderReport>, failure: Failure| {
+            json!({
                 "isValid": false,
                 "invalidReason": failure.code(),
                 "invalidMessage": failure.to_string(),
-                "extra": failure.settlement(self.till.ledger(), None).extra,
-            }),
+                "extra": settlement::refusal(self.instance.ledger(), report, &failure).extra,
+            })
+        };
+        let (order, price) = match call.and_then(|call| self.order(call)) {
+            Ok(order) => order,
+            Err(failure) => return invalid(None, failure),
+        };
+        let processor = &self.instance.processor;
+        let inquiry = Order { limit: Amount::ZERO, unanswered: Vec::new(), ..order };
+        let (taken, report) =
+            self.instance.take(inquiry, Purpose::Resume, processor.new_token()).await;
+        let need = report.standing.unwrap_or_default().spent_total + i128::from(price.0);
+        let need = u64::try_from(need.max(0)).map_or(Amount::MAX, Amount);
+        let failure = match (taken, processor.has_started(&order).await) {
+            (Err(failure), _) => failure,
+            _ if order.is_inquiry() => Failure::Inquiry,
+            (_, Err(why)) => Failure::Refused(why.into()),
+            (_, Ok(true)) => Failure::Refused(Refused::Replay),
+            _ if order.voucher.total < need => {
+                Failure::Refused(Refused::Short { need, ahead: Amount::ZERO })
+            }
+            _ => return json!({"isValid": true, "payer": order.voucher.account}),
+        };
+        invalid(Some(&report), failure)
+    }
+}
+
+/// Only the request that made the charge may lead to work. A call in any other state was settled
+/// before, or belongs to a gateway that shares the store.
+fn charge_of(accepted: Accepted) -> Result<Amount, Failure> {
+    match accepted {
+        Accepted::Settled { charge } => Ok(charge),
+        Accepted::Inquiry => Err(Failure::Inquiry),
+        Accepted::Started(_) | Accepted::Running(_) | Accepted::Due { .. } => Err(Failure::Running),
+        Accepted::Closed(closed) => Err(Failure::Closed(closed.charge)),
+        Accepted::Answered { charge, delivery, .. } => {
+            // The gateway still gives the answer, so its payer must not be able to disown it here.
+            delivery.confirm();
+            Err(Failure::Closed(charge))
         }
     }
 }

@@ -2,9 +2,8 @@
 
 use hyper::StatusCode;
 use meterline_client::Reason;
-use meterline_protocol::{Amount, LedgerId, Refusal};
-
-use crate::x402::{self, Payload, Settlement, Standing};
+use meterline_payments::Refused;
+use meterline_protocol::{Amount, Refusal};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -14,66 +13,75 @@ pub enum Failure {
     Version,
     #[error("these are not the terms on offer: {0}")]
     Terms(String),
-    #[error("the payment has no `binding` to the origin that it was sent to")]
-    NoBinding,
+    #[error("the payment has no `order`")]
+    NoOrder,
     #[error("the payment is bound to {0}, which is not among this server's `origins`")]
     WrongOrigin(String),
-    #[error("the `binding` is not signed by the voucher's signer, for this voucher and origin")]
-    BadBinding,
-    #[error("{0}")]
-    Refused(Box<Reason>, Box<Standing>),
-    #[error("step and credit come to less than {0}: the step is now credit, so pay again in full")]
-    Short(Amount, Box<Standing>),
-    #[error("the outcome is not known yet ({0}): send the same payment again")]
-    Pending(Box<meterline_client::Error>),
-    #[error("no payment can be taken just now, and this one was not: send it again later")]
-    Busy,
-    #[error("too many payments are undecided, and this one was not taken: send it again later")]
-    TooMany,
-    #[error(
-        "the provider can take no more through this hub before its next root: send it again later"
-    )]
-    AtCap,
-    #[error("an earlier copy of this payment may have been taken, and is then credit; but now {0}")]
-    Inconclusive(Box<Reason>),
+    #[error("the `order` is not signed by the voucher's signer, for this voucher and origin")]
+    BadOrder,
+    #[error("{}", explain(.0))]
+    Refused(Refused),
+    #[error("this is where the pair stands")]
+    Inquiry,
+    #[error("another request is running this call: ask again shortly, with the next `seq`")]
+    Running,
+    #[error("the call has ended with a charge of {0}, and there is no answer to give")]
+    Closed(Amount),
     #[error("this settlement is cancelled, and what it had charged is credit")]
     Cancelled,
-    #[error("this `settlementKey` has been used, and its settlement may have succeeded")]
-    UsedKey,
-    #[error("this is where the pair stands: now sign a step")]
-    Inquiry(Box<Standing>),
-    #[error("the `challenge` was not given to this signer here, or it has been used")]
-    BadChallenge,
 }
 
-impl From<Refusal> for Failure {
-    fn from(refusal: Refusal) -> Self {
-        Self::Refused(Reason::Hub(refusal).into(), Box::default())
+impl From<Reason> for Failure {
+    fn from(reason: Reason) -> Self {
+        Self::Refused(reason.into())
     }
 }
 
 impl Failure {
+    /// Every value of [`Self::code`], so that each one's counter can start at zero.
+    pub const CODES: [&str; 21] = [
+        "invalid_payload",
+        "invalid_x402_version",
+        "invalid_payment_requirements",
+        "insufficient_funds",
+        "settlement_pending",
+        "meterline_no_binding",
+        "meterline_wrong_origin",
+        "meterline_bad_binding",
+        "meterline_inquiry",
+        "meterline_running",
+        "meterline_closed",
+        "meterline_cancelled",
+        "meterline_expired",
+        "meterline_replay",
+        "meterline_not_started",
+        "meterline_short",
+        "meterline_busy",
+        "meterline_bad_signature",
+        "meterline_frozen",
+        "meterline_unknown_account",
+        "meterline_refused",
+    ];
+
     pub fn code(&self) -> &'static str {
         match self {
             Self::Malformed(_) => "invalid_payload",
             Self::Version => "invalid_x402_version",
             Self::Terms(_) => "invalid_payment_requirements",
-            Self::NoBinding => "meterline_no_binding",
+            Self::NoOrder => "meterline_no_binding",
             Self::WrongOrigin(_) => "meterline_wrong_origin",
-            Self::BadBinding => "meterline_bad_binding",
-            Self::Short(..) => "meterline_short",
-            Self::Pending(_) => "settlement_pending",
-            Self::Inconclusive(_) => "meterline_inconclusive",
-            Self::Inquiry(_) => "meterline_inquiry",
-            Self::BadChallenge => "meterline_bad_challenge",
-            Self::UsedKey => "meterline_replay",
+            Self::BadOrder => "meterline_bad_binding",
+            Self::Inquiry => "meterline_inquiry",
+            Self::Running => "meterline_running",
+            Self::Closed(_) => "meterline_closed",
             Self::Cancelled => "meterline_cancelled",
-            Self::Busy | Self::TooMany | Self::AtCap => "meterline_busy",
-            Self::Refused(reason, _) => match **reason {
-                Reason::Replay(_) => "meterline_replay",
-                Reason::Hub(Refusal::Superseded { .. }) => "meterline_superseded",
-                Reason::Hub(Refusal::Underpaid { .. }) => "meterline_underpaid",
-                Reason::Hub(Refusal::Early { .. }) => "meterline_early",
+            Self::Refused(Refused::Expired) => "meterline_expired",
+            Self::Refused(Refused::Replay) => "meterline_replay",
+            Self::Refused(Refused::NotStarted) => "meterline_not_started",
+            Self::Refused(Refused::Short { .. }) => "meterline_short",
+            Self::Refused(Refused::Pending(_)) => "settlement_pending",
+            Self::Refused(Refused::AtCap | Refused::Busy | Refused::Store(_)) => "meterline_busy",
+            Self::Refused(Refused::Voucher { reason, .. }) => match **reason {
                 Reason::Hub(Refusal::OverLimit { .. }) => "insufficient_funds",
                 Reason::Hub(Refusal::BadSignature) => "meterline_bad_signature",
                 Reason::Hub(Refusal::Frozen) => "meterline_frozen",
@@ -85,51 +93,36 @@ impl Failure {
         }
     }
 
-    /// Whether a sound payment was turned away for a reason of the provider's or the hub's own.
-    pub fn is_beyond_the_payer(&self) -> bool {
-        match self {
-            Self::Busy | Self::AtCap | Self::Pending(_) | Self::Inconclusive(_) => true,
-            Self::Refused(reason, _) => matches!(
-                **reason,
-                Reason::OverCap { .. } | Reason::Hub(Refusal::Frozen | Refusal::Retired { .. })
-            ),
-            _ => false,
-        }
-    }
-
     pub fn status(&self) -> StatusCode {
+        use Refused::{AtCap, Busy, Pending, Store};
         match self {
             Self::Malformed(_) | Self::Version => StatusCode::BAD_REQUEST,
-            Self::Terms(_) | Self::Refused(..) | Self::Short(..) | Self::Cancelled => {
-                StatusCode::PAYMENT_REQUIRED
-            }
-            Self::NoBinding | Self::WrongOrigin(_) | Self::BadBinding | Self::Inconclusive(_) => {
-                StatusCode::PAYMENT_REQUIRED
-            }
-            Self::Inquiry(_) | Self::BadChallenge | Self::UsedKey => StatusCode::PAYMENT_REQUIRED,
-            Self::Pending(_) | Self::Busy | Self::TooMany | Self::AtCap => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            Self::Running => StatusCode::CONFLICT,
+            Self::Closed(_) => StatusCode::GONE,
+            Self::Refused(AtCap | Busy | Pending(_) | Store(_)) => StatusCode::SERVICE_UNAVAILABLE,
+            _ => StatusCode::PAYMENT_REQUIRED,
         }
     }
+}
 
-    pub fn settlement(&self, ledger: LedgerId, payload: Option<Payload>) -> Settlement {
-        // The x402 middlewares retry a pending settlement only if it names a transaction.
-        let pending = payload.filter(|_| matches!(self, Self::Pending(_)));
-        Settlement {
-            success: false,
-            error_reason: Some(self.code().into()),
-            error_message: Some(self.to_string()),
-            transaction: pending.map(|payload| payload.voucher.id()).unwrap_or_default(),
-            network: x402::network(ledger),
-            payer: payload.map(|payload| payload.voucher.account),
-            amount: None,
-            extra: match self {
-                Self::Refused(_, standing) | Self::Short(_, standing) | Self::Inquiry(standing) => {
-                    (**standing).clone()
-                }
-                _ => Standing::default(),
-            },
+fn explain(refused: &Refused) -> String {
+    let unused = |why| format!("{why}, so this order was not used: send it again later");
+    match refused {
+        Refused::Expired => "the call's id is too old, or too far ahead of `now`".into(),
+        Refused::Replay => "this order has been used: a retry needs the next `seq`".into(),
+        Refused::NotStarted => "this signer has no such call".into(),
+        Refused::Short { need, .. } => {
+            format!("credit does not cover the order: sign a total of {need}")
+        }
+        Refused::Voucher { reason, .. } => reason.to_string(),
+        Refused::AtCap => {
+            unused("the provider can take no more through this hub before its next root")
+        }
+        Refused::Busy => unused("no payment can be taken just now"),
+        // What went wrong is for the provider's log alone.
+        Refused::Store(_) => unused("the provider's store is unavailable"),
+        Refused::Pending(why) => {
+            format!("the outcome is not known yet ({why}): send the same payment again")
         }
     }
 }

@@ -2,10 +2,15 @@
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use hyper::header::{HeaderName, HeaderValue};
-use meterline_protocol::{AccountId, Amount, LedgerId, ProviderId, PublicKey, Signature, Voucher};
+use meterline_host::{Os, System};
+use meterline_orders::{CallId, Order};
+use meterline_protocol::{
+    AccountId, Amount, LedgerId, ProviderId, PublicKey, SecretKey, Signature, Voucher,
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Binding, Outcome, failure::Failure};
+use crate::billing::Outcome;
+pub use crate::{billing::NOTE_PREFIX, text::Text};
 
 pub const VERSION: u64 = 2;
 pub const SCHEME: &str = "batch-settlement";
@@ -17,11 +22,11 @@ pub const REQUIRED: HeaderName = HeaderName::from_static("payment-required");
 pub const SIGNATURE: HeaderName = HeaderName::from_static("payment-signature");
 pub const RESPONSE: HeaderName = HeaderName::from_static("payment-response");
 
-/// How each of the gateway's notes in a stream begins. To other clients a note is a comment.
-pub const NOTE_PREFIX: &str = ": meterline ";
+/// The query of a request that pays for a call under way is this, and then the call's id.
+pub const CALL_QUERY: &str = "meterline-call=";
 
 pub fn network(ledger: LedgerId) -> String {
-    format!("meterline:{ledger}")
+    format!("mline:{ledger}")
 }
 
 pub fn to_header(message: &impl Serialize) -> HeaderValue {
@@ -32,25 +37,6 @@ pub fn to_header(message: &impl Serialize) -> HeaderValue {
 pub fn from_header<T: DeserializeOwned>(header: &HeaderValue) -> Result<T, String> {
     let json = BASE64_STANDARD.decode(header).map_err(|error| format!("not base64: {error}"))?;
     serde_json::from_slice(&json).map_err(|error| error.to_string())
-}
-
-/// A number written as a string, since JavaScript rounds large ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Text<T>(pub T);
-
-impl<T: std::fmt::Display> Serialize for Text<T> {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(&self.0)
-    }
-}
-
-impl<'de, T: std::str::FromStr> Deserialize<'de> for Text<T> {
-    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let text = String::deserialize(deserializer)?;
-        let number = text.parse().ok().filter(|_| text.bytes().all(|byte| byte.is_ascii_digit()));
-        let wrong = || serde::de::Error::custom("expected a whole number in a string");
-        number.map(Self).ok_or_else(wrong)
-    }
 }
 
 /// What a route costs, and whom to pay.
@@ -96,7 +82,7 @@ impl Requirements {
     }
 
     /// Refuses terms that are not these, naming the first difference.
-    pub(crate) fn check(&self, theirs: &Self) -> Result<(), Failure> {
+    pub(crate) fn check(&self, theirs: &Self) -> Result<(), String> {
         let differences = [
             ("scheme", self.scheme != theirs.scheme),
             ("network", self.network != theirs.network),
@@ -109,7 +95,7 @@ impl Requirements {
             return Ok(());
         };
         let ours = serde_json::json!(self);
-        Err(Failure::Terms(format!("`{field}` must be {}", ours[field])))
+        Err(format!("`{field}` must be {}", ours[field]))
     }
 }
 
@@ -118,89 +104,51 @@ impl Requirements {
 pub struct Payment {
     pub x402_version: u64,
     pub accepted: Requirements,
-    pub payload: WirePayload,
+    pub payload: Payload,
 }
 
 /// A payment's payload as it arrived. Nothing in it has been verified.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct WirePayload {
-    pub voucher: JsonVoucher,
-    pub step: Text<Amount>,
-    pub binding: Option<Binding>,
-    /// Only a step of 0 has one. It is empty in an inquiry.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub challenge: Option<String>,
-    #[serde(flatten)]
-    pub calls: CallIds,
-}
-
-pub type Challenge = [u8; 16];
-
-/// A random number by which a payer names one of its calls.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct CallId(#[serde(with = "hex")] pub [u8; 8]);
-
-/// What lets a payer have credit for an answer that a power cut kept from it.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default)]
-pub struct CallIds {
-    /// The call that the payment is for.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub call: Option<CallId>,
-    /// Earlier calls whose answers never came whole.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub unanswered: Vec<CallId>,
-}
-
-/// What a payload asks of us.
-#[derive(Clone, Copy, Debug)]
-pub enum Intent {
-    /// To take its step.
-    Pay,
-    /// To serve it from credit alone.
-    UseCredit(Challenge),
-    /// To say where its pair stands.
-    Inquire,
-}
-
-/// A payload whose voucher and binding were both signed by `signer`.
-#[derive(Clone, Copy, Debug)]
 pub struct Payload {
     pub voucher: JsonVoucher,
-    /// By how much the voucher raises the pair's total.
-    pub step: Text<Amount>,
-    pub signer: PublicKey,
-    pub intent: Intent,
-    pub call: Option<CallId>,
+    pub order: Option<JsonOrder>,
+}
+
+/// The signer's statement that this call, at this origin, may be charged up to `limit`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JsonOrder {
+    pub key: PublicKey,
+    pub origin: String,
+    pub call: CallId,
+    pub seq: u32,
+    pub limit: Text<Amount>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unanswered: Vec<CallId>,
+    pub signature: Signature,
 }
 
 impl Payload {
-    pub fn is_same_step(&self, other: &Self) -> bool {
-        let parts = |it: &Self| (Voucher::from(it.voucher), it.step, it.signer);
-        parts(self) == parts(other)
+    /// The payment of a payer that keeps no state, and so will not send its call again.
+    pub fn for_new_call(
+        signer: &SecretKey,
+        ledger: LedgerId,
+        voucher: Voucher,
+        limit: Amount,
+        origin: &str,
+    ) -> Self {
+        let random = u128::from(Os.random()) << 64 | u128::from(Os.random());
+        let (call, unanswered) = (CallId::new(Os.unix_ms(), random), Vec::new());
+        let order = Order { signer: signer.public(), voucher, call, seq: 0, limit, unanswered };
+        Self::sign(signer, ledger, order, origin)
     }
-}
 
-impl Payment {
-    pub(crate) fn from_header(header: &HeaderValue) -> Result<Self, Failure> {
-        Self::from_json(from_header(header).map_err(Failure::Malformed)?)
-    }
-
-    /// The version is looked at first, since another version has other fields.
-    pub(crate) fn from_json(json: serde_json::Value) -> Result<Self, Failure> {
-        if json["x402Version"].as_u64().is_some_and(|version| version != VERSION) {
-            return Err(Failure::Version);
-        }
-        let payment: Self =
-            serde_json::from_value(json).map_err(|error| Failure::Malformed(error.to_string()))?;
-        let WirePayload { voucher, step, .. } = payment.payload;
-        if (step.0 == Amount::ZERO) != payment.payload.challenge.is_some()
-            || step.0 > voucher.total.0
-        {
-            let rule = "`step` must be from 1 to the voucher's total, or 0 with a `challenge`";
-            return Err(Failure::Malformed(rule.into()));
-        }
-        Ok(payment)
+    /// `signer` must have signed the order's voucher too.
+    pub fn sign(signer: &SecretKey, ledger: LedgerId, order: Order, origin: &str) -> Self {
+        let signature = signer.sign(&order.message(ledger, origin));
+        let Order { signer: key, voucher, call, seq, limit, unanswered } = order;
+        let (origin, limit) = (origin.into(), Text(limit));
+        let order = JsonOrder { key, origin, call, seq, limit, unanswered, signature };
+        Self { voucher: voucher.into(), order: Some(order) }
     }
 }
 
@@ -265,15 +213,21 @@ pub struct Standing {
     /// Borsh, in hex.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub receipt: Option<String>,
-    /// With `meterline_superseded`: an earlier copy may have been taken, and is then credit.
+    /// The total at which the signer would have nothing left, held or free.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub inconclusive: Option<bool>,
-    /// With `insufficient_funds`: credit covers the request, if its signer signs this.
+    pub standing: Option<Text<i128>>,
+    /// The total that would fund an order that was short.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub challenge: Option<String>,
-    /// Where to send the request again after `meterline_short` or a challenge, so that it reaches this instance.
+    pub need: Option<Text<Amount>>,
+    /// How much of `need` is for the calls that were short before this one.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub again: Option<String>,
+    pub ahead: Option<Text<Amount>>,
+    /// The server's clock in Unix milliseconds, for the ids of calls.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub now: Option<u64>,
+    /// Those of the order's unanswered calls that have ended.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ended: Vec<CallId>,
     /// What must still be paid for an answer that is ready.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub due: Option<Need>,
@@ -284,8 +238,19 @@ pub struct Standing {
 /// A request for a payment during a call.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Need {
+    /// The call's own path, so that it passes any proxy that passed the call.
     pub url: String,
+    /// By how much `limit` is above the call's funds.
     pub amount: Text<Amount>,
+    /// The limit that the next order must have.
+    pub limit: Text<Amount>,
+}
+
+impl Need {
+    pub(crate) fn new(path: &str, call: CallId, funded: Amount, limit: Amount) -> Self {
+        let url = format!("{path}?{CALL_QUERY}{call}");
+        Self { url, amount: Text(limit - funded), limit: Text(limit) }
+    }
 }
 
 /// What a request was charged, where that is not simply its price.
@@ -294,7 +259,7 @@ pub struct Bill {
     #[serde(flatten)]
     pub call: Option<CallBill>,
     pub charged: Text<Amount>,
-    /// All that this instance now owes the payer.
+    /// What the payer has paid, and no call has spent or holds.
     pub credit: Text<Amount>,
 }
 

@@ -61,6 +61,8 @@ pub struct Health {
     pub unspent: Amount,
     /// How many attempts are open at each hub.
     pub attempts: BTreeMap<HubId, usize>,
+    /// How many of them have timed out, and are left to the sweep.
+    pub overdue_attempts: usize,
     pub call_rows: usize,
     /// The hubs that left the last payment unanswered. Sweeps keep asking, so they do not stay here.
     pub silent_hubs: BTreeSet<HubId>,

@@ -61,6 +61,7 @@ impl Shared {
         let mut health = self.health.lock();
         (health.unspent, health.call_rows) = (survey.unspent, survey.call_rows);
         health.attempts.clone_from(&survey.attempts);
+        health.overdue_attempts = survey.pairs.values().map(Vec::len).sum();
         // With no attempt left to ask about, nothing would show that the hub is back.
         health.silent_hubs.retain(|hub| survey.attempts.contains_key(hub));
         Ok(survey)

@@ -34,7 +34,7 @@ async fn a_step_that_a_copy_has_recovered_is_not_served_on_the_originals_receipt
         Keeper::open(provider, &folder.path().join("store"), Policy::default()).unwrap()
     };
     let attempt = |keeper: &Keeper, payer, step| {
-        let voucher = shop.steps(payer, step - 1, step).payload.voucher.into();
+        let voucher = shop.steps(payer, step).payload.voucher.into();
         keeper.provider().attempt(voucher, Some(Amount(PRICE)))
     };
     let keeper = open().await;

@@ -17,13 +17,12 @@ fn forgetful(plan: &mut Plan) {
 #[ignore = "tests/attacks/run plays it"]
 async fn a_step_that_the_hub_has_forgotten_is_credit_while_its_payer_goes_on_paying() {
     let (shop, proxy) = start(forgetful).await;
-    let (holder, member, mut leaver) = (shop.holder("a"), shop.member("b"), shop.member("c"));
+    let (holder, member, mut leaver) = (shop.instance(), shop.instance(), shop.instance());
     shop.buy_step(&member, 0, 1).await;
     shop.buy_step(&leaver, 1, 1).await;
 
     proxy.mute();
-    let _requests =
-        shop.leave_undecided(&member, &[shop.steps(0, 1, 3), shop.steps(1, 0, 1)]).await;
+    let _requests = shop.leave_undecided(&member, &[shop.steps(0, 3), shop.steps(1, 1)]).await;
     shop.await_root(4).await;
     drop(member);
     proxy.unmute();
@@ -34,7 +33,7 @@ async fn a_step_that_the_hub_has_forgotten_is_credit_while_its_payer_goes_on_pay
         shop.buy_step(&holder, 0, step).await;
     }
 
-    let member = shop.member("b");
+    let member = shop.instance();
     let keep_paying = async {
         for step in 10.. {
             shop.buy_step(&holder, 0, step).await;
@@ -55,7 +54,7 @@ async fn a_drained_hub_repeats_the_receipt() {
     let gate = shop.gate("a", "");
     shop.buy_step(&gate, 0, 1).await;
     proxy.mute();
-    let _request = shop.leave_undecided(&gate, &[shop.steps(0, 1, 2)]).await;
+    let _request = shop.leave_undecided(&gate, &[shop.steps(0, 2)]).await;
     shop.await_root(2).await;
     drop(gate);
     proxy.unmute();
@@ -89,7 +88,7 @@ async fn a_second_store_must_share_the_count_or_replace_it_and_then_pays_for_no_
 
     // The new store has no record of the five steps that this payment repeats.
     proxy.mute();
-    let _request = shop.leave_undecided(&second, &[shop.steps(0, 0, 4)]).await;
+    let _request = shop.leave_undecided(&second, &[shop.steps(0, 4)]).await;
     drop(second);
     proxy.unmute();
     assert_eq!(shop.credit_once_decided(&[&shop.gate("b", "")]).await, 0.0);

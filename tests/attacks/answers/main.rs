@@ -33,14 +33,14 @@ async fn start(adjust: impl FnOnce(&mut Plan)) -> (Shop, Proxy) {
 }
 
 impl Shop {
-    /// A payment from step `from` up to step `to`, each of which is one price.
-    fn steps(&self, payer: usize, from: u64, to: u64) -> Payment {
-        self.agent(payer).payment(&self.terms(PRICE), to * PRICE, (to - from) * PRICE)
+    /// An order at one price, whose voucher has a total of `steps` prices.
+    fn steps(&self, payer: usize, steps: u64) -> Payment {
+        self.agent(payer).payment(&self.terms(PRICE), steps * PRICE, PRICE)
     }
 
     /// Buys work with the payer's step number `step`, counting from 1.
     async fn buy_step(&self, gate: &Server, payer: usize, step: u64) {
-        let payment = self.steps(payer, step - 1, step);
+        let payment = self.steps(payer, step);
         let answer = self.agent(payer).send(&format!("{}/work", gate.url), &payment, &Null).await;
         assert_eq!(answer.status(), 200, "{}", answer.reason());
     }

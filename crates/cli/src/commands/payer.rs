@@ -5,10 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::try_join_all;
 use meterline_client::{Client, Error, Keys, Moved, Payer, Provider, Withdrawal};
-use meterline_gate::{
-    Binding, Origin,
-    x402::{Text, WirePayload},
-};
+use meterline_gate::{Origin, x402::Payload};
 use meterline_host::keyfile;
 use meterline_protocol::{
     AccountId, Amount, HubId, ProviderId, PublicKey, SecretKey,
@@ -188,15 +185,8 @@ impl Pay {
         let voucher = payer.pay(self.to, self.amount).await?;
         if let Some(origin) = &self.origin {
             let signer = self.keys.read()?.signer;
-            let binding =
-                Binding::sign(&signer, client.ledger().id(), &voucher, &origin.to_string());
-            let payload = WirePayload {
-                challenge: None,
-                calls: Default::default(),
-                voucher: voucher.into(),
-                step: Text(self.amount),
-                binding: Some(binding),
-            };
+            let (ledger, origin) = (client.ledger().id(), origin.to_string());
+            let payload = Payload::for_new_call(&signer, ledger, voucher, self.amount, &origin);
             return Ok(Report::new(json!(payload).to_string(), json!(payload)));
         }
         let Some(provider_key) = &self.provider_key else {

@@ -7,14 +7,14 @@ use meterline_gate::{
     x402::{self, Bill},
 };
 use meterline_host::{Os, System};
-use serde_json::{Value::Null, json};
+use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use crate::{
     shop,
     world::{
         EVER, UNIT_PRICE,
-        agent::Answer,
+        agent::{Answer, call_of},
         api::{CHAT, Prompt},
     },
 };
@@ -65,8 +65,7 @@ async fn bad_input_is_refused_by_name_and_costs_nothing() {
 
     let mut stale = payment.clone();
     stale.accepted.extra.prices_id = Some("old".into());
-    let mut too_little = payment.clone();
-    too_little.accepted.amount.0.0 -= 1;
+    let too_little = agent.payment(&terms, UNIT_PRICE, UNIT_PRICE - 1);
     for wrong in [stale, too_little] {
         let answer = agent.send(&chat, &wrong, &prompt(1).body()).await;
         assert_eq!(answer.reason(), "invalid_payment_requirements");
@@ -96,29 +95,33 @@ async fn an_answer_is_released_only_when_its_reported_cost_is_paid() {
 
     let held = ask(prompt(1000)).await;
     let due = held.settlement().extra.due.unwrap();
-    assert_eq!((held.status(), due.amount.0.0), (402, 1500 - 283 - UNIT_PRICE));
+    assert_eq!((held.status(), due.amount.0.0, due.limit.0.0), (402, 1500 - UNIT_PRICE, 1500));
     assert!(!held.text().await.contains("choices"));
-    let url = format!("{}{}", gate.url, due.url);
-    let stranger = shop.agent(1).buy(&url, &terms, 2000, &Null).await;
-    assert_eq!((stranger.status(), stranger.credit()), (402, 2000));
-    let too_little = agent.buy(&url, &terms, due.amount.0.0 - 1, &Null).await;
-    assert_eq!(too_little.settlement().extra.due.unwrap().amount.0.0, 1);
-    let paid = agent.buy(&url, &terms, 1, &Null).await;
+    let stranger = shop.agent(1).pay(&gate.url, &terms, &due, 2000).await;
+    assert_eq!(stranger.reason(), "meterline_not_started");
+    let missing = 1500 - 283 - UNIT_PRICE;
+    let too_little = agent.pay(&gate.url, &terms, &due, missing - 1).await;
+    assert_eq!(too_little.settlement().extra.need.unwrap().0.0, agent.total() + 1);
+    let mut lower = due.clone();
+    lower.limit.0.0 -= 1;
+    let too_low = agent.pay(&gate.url, &terms, &lower, 1).await;
+    assert_eq!(too_low.settlement().extra.due.as_ref(), Some(&due), "though its credit suffices");
+    let paid = agent.pay(&gate.url, &terms, &due, 0).await;
     assert_eq!(figures(&paid), (200, Basis::Reported, 1500, 0));
     assert!(paid.text().await.contains("the answer"));
 
     // That response may have been lost. Only its payer can have it again, and is not charged again.
-    let again = agent.buy(&url, &terms, 7, &Null).await;
+    let again = agent.pay(&gate.url, &terms, &due, 7).await;
     assert_eq!(figures(&again), (200, Basis::Reported, 1500, 7));
     assert!(again.text().await.contains("the answer"));
-    let stranger = shop.agent(2).buy(&url, &terms, 5, &Null).await;
-    assert_eq!((stranger.status(), stranger.credit()), (410, 5));
-    shop.await_metric(&gate, "till_owed", 7 + 5 + 2000).await;
-    shop.assert_earned(17 + 1500 + 7 + 5 + 2000).await;
+    let stranger = shop.agent(2).pay(&gate.url, &terms, &due, 5).await;
+    assert_eq!(stranger.reason(), "meterline_not_started");
+    shop.await_metric(&gate, "till_owed", 7).await;
+    shop.assert_earned(17 + 1500 + 7).await;
 }
 
 #[tokio::test]
-async fn a_payer_that_walks_away_is_charged_the_report_as_far_as_its_money_reaches() {
+async fn a_payer_that_walks_away_is_charged_only_for_an_answer_that_it_can_fetch() {
     let shop = shop(1).await;
     let gate = shop.gate("a", "payment_timeout_s = 1");
     let terms = shop.model_terms(&gate).await;
@@ -126,8 +129,8 @@ async fn a_payer_that_walks_away_is_charged_the_report_as_far_as_its_money_reach
 
     let held = shop.agent(0).buy(&chat, &terms, UNIT_PRICE, &prompt(1000).body()).await;
     assert_eq!(held.status(), 402);
-    shop.await_metric(&gate, "gate_unpaid_total", 1500 - UNIT_PRICE).await;
-    shop.await_metric(&gate, "till_owed", 0).await;
+    shop.await_metric(&gate, "gate_unpaid_total", 1500).await;
+    shop.await_metric(&gate, "till_owed", UNIT_PRICE).await;
 
     // This one hangs up while the server works.
     let slow = Prompt { lockstep: Some(Os.random()), ..prompt(20) };
@@ -144,22 +147,58 @@ async fn a_payer_that_walks_away_is_charged_the_report_as_far_as_its_money_reach
     }
     sleep(Duration::from_millis(200)).await;
     slow.permits().unwrap().add_permits(1);
-    shop.await_metric(&gate, "till_owed", UNIT_PRICE - 30).await;
+    shop.await_metric(&gate, "till_owed", 2 * UNIT_PRICE - 30).await;
 }
 
 #[tokio::test]
-async fn a_payment_that_comes_up_short_is_sent_again_to_the_instance_that_has_its_credit() {
+async fn any_instance_takes_each_of_a_calls_payments() {
     let shop = shop(1).await;
-    let [a, b] = [shop.holder("a"), shop.member("b")];
+    let [a, b] = [shop.instance(), shop.instance()];
     let (agent, terms) = (shop.agent(0), shop.model_terms(&a).await);
-    let body = prompt(100).body();
+    let (short, body) = (agent.payment(&terms, 1, UNIT_PRICE), prompt(1000).body());
+    let refused = agent.send(&format!("{}{CHAT}", a.url), &short, &body).await;
+    assert_eq!(refused.settlement().extra.need.unwrap().0.0, UNIT_PRICE);
 
-    let short = agent.buy(&format!("{}{CHAT}?x=1", a.url), &terms, 1, &body).await;
-    assert_eq!(short.reason(), "meterline_short");
-    let again = short.settlement().extra.again.unwrap();
-    assert_eq!(again, format!("/.meterline/a{CHAT}?x=1"));
-    let payment = agent.sign(&terms, UNIT_PRICE);
-    assert_eq!(agent.send(&format!("{}{again}", b.url), &payment, &body).await.status(), 409);
-    let served = agent.send(&format!("{}{again}", a.url), &payment, &body).await;
-    assert_eq!(figures(&served), (200, Basis::Reported, UNIT_PRICE, 1));
+    let call = short.payload.order.unwrap().call;
+    let enough = agent.order(&terms, call, UNIT_PRICE, UNIT_PRICE, &[]);
+    let held = agent.send(&format!("{}{CHAT}", b.url), &enough, &body).await;
+    drop(b);
+    let paid = agent.pay(&a.url, &terms, &held.settlement().extra.due.unwrap(), 1500).await;
+    assert_eq!(figures(&paid), (200, Basis::Reported, 1500, 0));
+    assert_eq!((shop.api.calls(), shop.has_folder("unused")), (1, false));
+}
+
+#[tokio::test]
+async fn withheld_answers_cost_nothing_and_cannot_buy_more_unpaid_work() {
+    let shop = shop(1).await;
+    let gate = shop.gate("a", "payment_timeout_s = 2");
+    let (chat, terms) = (format!("{}{CHAT}", gate.url), shop.model_terms(&gate).await);
+    for (payer, ending) in ["declines", "gives up", "is silent"].into_iter().enumerate() {
+        let (agent, body) = (shop.agent(payer), prompt(1000).body());
+        let due = agent.buy(&chat, &terms, UNIT_PRICE, &body).await.settlement().extra.due.unwrap();
+        let assert_starts_no_other = async || {
+            let again = agent.payment(&terms, UNIT_PRICE, UNIT_PRICE);
+            let need = agent.send(&chat, &again, &body).await.settlement().extra.need;
+            assert_eq!(need.unwrap().0.0, 2 * UNIT_PRICE, "{ending}");
+        };
+        assert_starts_no_other().await;
+        if ending == "declines" {
+            assert_eq!(agent.decline(&gate.url, &terms, &due).await.status(), 204);
+        } else if ending == "gives up" {
+            let inquiry = agent.order(&terms, call_of(&due), 0, 0, &[call_of(&due)]);
+            let answer = agent.send(&chat, &inquiry, &json!(null)).await;
+            assert_eq!(answer.settlement().extra.ended, [call_of(&due)]);
+        }
+        shop.await_metric(&gate, "gate_unpaid_total", 1500 * (payer as u64 + 1)).await;
+        assert_starts_no_other().await;
+        let late = agent.pay(&gate.url, &terms, &due, 0).await;
+        assert_eq!((late.status(), late.credit()), (410, UNIT_PRICE));
+
+        // The money still buys work that is paid for in full.
+        let mut whole = prompt(100).body();
+        whole["max_tokens"] = json!(100);
+        let answer = agent.buy(&chat, &terms, 0, &whole).await;
+        assert_eq!(figures(&answer), (200, Basis::Reported, UNIT_PRICE, 0));
+    }
+    assert_eq!(shop.api.calls(), 6);
 }

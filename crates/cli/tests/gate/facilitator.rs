@@ -43,9 +43,9 @@ async fn a_payment_succeeds_once() {
         assert_eq!(answer["errorReason"], "invalid_payment_requirements");
     }
     let mut unbound = payment.clone();
-    unbound.payload.binding = None;
+    unbound.payload.order = None;
     let mut relayed = payment.clone();
-    relayed.payload.binding.as_mut().unwrap().origin = "https://evil.example".into();
+    relayed.payload.order.as_mut().unwrap().origin = "https://evil.example".into();
     for (wrong, code) in [(unbound, "meterline_no_binding"), (relayed, "meterline_wrong_origin")] {
         assert_eq!(post(&shop, &settle, &wrong, &terms).await["errorReason"], code);
         assert_eq!(post(&shop, &verify, &wrong, &terms).await["invalidReason"], code);
@@ -61,7 +61,7 @@ async fn a_payment_succeeds_once() {
         assert_eq!(answer["extra"]["voucher"], json!(payment.payload.voucher));
     }
     assert_eq!(post(&shop, &verify, &payment, &terms).await["isValid"], false);
-    let cheap = post(&shop, &settle, &agent.payment(&terms, PRICE + 1, 1), &terms).await;
+    let cheap = post(&shop, &settle, &agent.payment(&terms, PRICE + 1, PRICE), &terms).await;
     assert_eq!(cheap["errorReason"], "meterline_short");
     shop.assert_earned(PRICE + 1).await;
 }

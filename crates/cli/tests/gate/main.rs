@@ -6,6 +6,7 @@ mod facilitator;
 mod places;
 mod relays;
 mod requests;
+mod retries;
 mod streams;
 #[allow(dead_code, reason = "the attacks on lost answers use the rest")]
 mod world;

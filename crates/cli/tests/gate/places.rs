@@ -6,7 +6,6 @@ use std::time::Duration;
 use meterline_cluster::Group;
 use meterline_gate::x402::Need;
 use meterline_protocol::HubId;
-use serde_json::Value::Null;
 use tokio::time::sleep;
 
 use crate::{
@@ -30,8 +29,7 @@ async fn call(shop: &Shop, gate: &Server, agent: &Agent) -> Need {
 }
 
 async fn assert_is_still_held(shop: &Shop, gate: &Server, agent: &Agent, due: Need) {
-    let url = format!("{}{}", gate.url, due.url);
-    let answer = agent.buy(&url, &shop.terms(PRICE), due.amount.0.0, &Null).await;
+    let answer = agent.pay(&gate.url, &shop.terms(PRICE), &due, due.amount.0.0).await;
     assert_eq!(answer.status(), 200, "{}", answer.text().await);
 }
 

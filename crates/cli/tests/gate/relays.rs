@@ -20,7 +20,7 @@ const HUB: Group = Group::Hub(HubId(0));
 async fn a_gate_needs_no_connection_to_a_hub_for_payments_or_queries() {
     let (shop, proxy) = Shop::behind_proxy(PROGRAM.into(), 1).await;
     let terms = shop.terms(PRICE);
-    // An agent that has lost its total learns it from the hub's answer to the gate's query.
+    // A gate asks the hub for the total of each pair that is new to it.
     let trade = async |gate: Server, payer| {
         let work = format!("{}/work", gate.url);
         let agent = shop.agent(payer);
@@ -31,7 +31,7 @@ async fn a_gate_needs_no_connection_to_a_hub_for_payments_or_queries() {
         assert!(stale.settlement().extra.voucher.is_some(), "{}", stale.reason());
         gate
     };
-    let _first = trade(shop.holder("a"), 0).await;
+    let _first = trade(shop.instance(), 0).await;
     // The relay's connection for copying rates may still be in its backoff, which is under a second.
     let mut connections = 0;
     while connections != proxy.connections() {
@@ -40,7 +40,7 @@ async fn a_gate_needs_no_connection_to_a_hub_for_payments_or_queries() {
     }
     let closed = proxy.closed(connections);
     proxy.count_all_but(shop.fleet.members(Group::Relays).next().unwrap().pid().unwrap());
-    let _second = trade(shop.member("b"), 1).await;
+    let _second = trade(shop.instance(), 1).await;
     shop.assert_earned(6 * PRICE).await;
     assert_eq!(proxy.counted(), 0);
     // On a slow machine the relay may give up on one of its connections, and make another.
@@ -93,7 +93,7 @@ async fn a_payment_whose_relay_died_after_passing_it_on_is_charged_once() {
 #[tokio::test]
 async fn every_request_is_charged_once_while_relays_and_a_leader_fail() {
     let shop = Shop::with_relays(PROGRAM.into(), 3, 2).await;
-    let gates = [shop.holder("a"), shop.member("b")];
+    let gates = [shop.instance(), shop.instance()];
     let terms = shop.terms(PRICE);
     let is_over = std::cell::Cell::new(false);
     let keep_buying = async |payer: usize| {

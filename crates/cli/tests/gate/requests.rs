@@ -11,7 +11,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     PROGRAM, shop,
-    world::{DEPOSIT, EVER, PRICE, Shop},
+    world::{
+        DEPOSIT, EVER, PRICE, Shop, UNIT_PRICE,
+        api::{CHAT, Prompt},
+    },
 };
 
 #[tokio::test]
@@ -29,7 +32,7 @@ async fn a_request_is_served_after_its_receipt_and_bad_ones_cause_no_work() {
         *payment.pointer_mut(pointer).unwrap() = value;
         x402::to_header(&payment)
     };
-    // The signer really signs these, so that they get past the check of the binding.
+    // The signer really signs these, so that they get past the check of the signatures.
     let signed_for = |account: &str, provider| {
         let mut agent = agent.clone();
         agent.account = account.parse().unwrap();
@@ -41,19 +44,16 @@ async fn a_request_is_served_after_its_receipt_and_bad_ones_cause_no_work() {
         ("%%%".parse().unwrap(), 400, "invalid_payload"),
         (x402::to_header(&json!([])), 400, "invalid_payload"),
         (changed("/x402Version", json!(1)), 400, "invalid_x402_version"),
-        (changed("/payload/step", json!("0")), 400, "invalid_payload"),
-        (changed("/payload/step", json!("11")), 400, "invalid_payload"),
+        (changed("/payload/order/limit", json!("-1")), 400, "invalid_payload"),
+        (changed("/payload/order/call", json!("11")), 400, "invalid_payload"),
+        (x402::to_header(&agent.payment(&terms, PRICE, 9)), 402, "invalid_payment_requirements"),
         (changed("/payload/voucher/total", json!(10)), 400, "invalid_payload"),
         (changed("/accepted/amount", json!("9")), 402, "invalid_payment_requirements"),
         (changed("/accepted/network", json!("eip155:1")), 402, "invalid_payment_requirements"),
         (changed("/payload/voucher/total", json!("20")), 402, "meterline_bad_signature"),
-        (changed("/payload/binding", Null), 402, "meterline_no_binding"),
-        (changed("/payload/binding/origin", json!(gate.url)), 402, "meterline_wrong_origin"),
-        (
-            changed("/payload/binding/signature", json!("00".repeat(64))),
-            402,
-            "meterline_bad_binding",
-        ),
+        (changed("/payload/order", Null), 402, "meterline_no_binding"),
+        (changed("/payload/order/origin", json!(gate.url)), 402, "meterline_wrong_origin"),
+        (changed("/payload/order/signature", json!("00".repeat(64))), 402, "meterline_bad_binding"),
         (signed_for("0/1", 0), 402, "meterline_bad_signature"),
         (signed_for("0/99", 0), 402, "meterline_unknown_account"),
         (signed_for("9/0", 0), 402, "meterline_unknown_account"),
@@ -63,11 +63,11 @@ async fn a_request_is_served_after_its_receipt_and_bad_ones_cause_no_work() {
     for (header, status, reason) in cases {
         let answer = agent.call(&format!("POST {work}"), Some(header), &Null).await;
         assert_eq!((answer.status(), answer.reason()), (status, reason.into()));
-        assert_eq!(answer.settlement().extra.total, None, "{reason}");
+        let is_told_the_total = answer.settlement().extra.total.is_some();
+        assert_eq!(is_told_the_total, reason == "insufficient_funds", "{reason}");
         assert_eq!(answer.json().await["error"]["code"], reason);
     }
-    for (path, status) in
-        [("/other", 404), ("/free/../work", 400), ("/.meterline/b/.streams/1", 409)]
+    for (path, status) in [("/other", 404), ("/free/../work", 400), ("/free?meterline-call=1", 400)]
     {
         assert_eq!(
             agent.call(&format!("GET {}{path}", gate.url), None, &Null).await.status(),
@@ -154,7 +154,7 @@ async fn large_bodies_pass_both_ways_and_only_a_sound_connection_is_used_again()
 #[tokio::test]
 async fn two_gates_serve_each_payment_once() {
     let shop = shop(3).await;
-    let (gates, terms) = ([shop.holder("a"), shop.member("b")], shop.terms(PRICE));
+    let (gates, terms) = ([shop.instance(), shop.instance()], shop.terms(PRICE));
     let urls = gates.each_ref().map(|gate| format!("{}/work", gate.url));
     let (agent, url) = (shop.agent(0), |call: usize| &urls[call % 2]);
 
@@ -175,13 +175,14 @@ async fn two_gates_serve_each_payment_once() {
     // It never heard those answers, so it starts from 0, as after losing its state.
     let calls = join_all((0..20).map(|call| agent.buy(url(call), &terms, PRICE, &Null))).await;
     assert!(calls.iter().all(|answer| answer.status() == 200));
-    assert_eq!((shop.api.calls(), agent.settled()), (41, 41 * PRICE));
+    assert_eq!((shop.api.calls(), agent.total()), (41, 41 * PRICE));
 
-    let lost = agent.sign(&terms, PRICE);
-    let behind_a_gap =
-        join_all((0..5).map(|call| agent.buy(url(call), &terms, PRICE, &Null))).await;
-    assert!(behind_a_gap.iter().all(|answer| answer.status() == 200));
-    assert_eq!(agent.send(url(0), &lost, &Null).await.reason(), "meterline_superseded");
+    // Later vouchers wait for none that is lost, and what they pay for it stays its payer's.
+    let [lost, later @ ..] = [42, 43, 44, 45, 46].map(|n| agent.payment(&terms, n * PRICE, PRICE));
+    let calls = later.iter().enumerate().map(|(call, it)| agent.send(url(call), it, &Null));
+    assert!(join_all(calls).await.iter().all(|answer| answer.status() == 200));
+    let late = agent.send(url(0), &lost, &Null).await;
+    assert_eq!((late.status(), late.credit()), (200, 0));
     assert_eq!(shop.api.calls(), 46);
     shop.assert_earned(46 * PRICE).await;
 }
@@ -198,28 +199,26 @@ async fn a_failed_request_is_credit_that_survives_a_crash_and_only_its_payer_can
         assert_eq!((answer.status(), answer.credit()), (status, n * PRICE));
     }
     drop(gate);
-    let (gate, other) = (shop.holder("a"), shop.member("b"));
-    let (work, elsewhere) = (format!("{}/work", gate.url), format!("{}/work", other.url));
-    for (mut copy, reason) in used.into_iter().zip(["meterline_superseded", "meterline_replay"]) {
-        copy.payload.step.0.0 = 1;
+    let gate = shop.gate("a", "");
+    let work = format!("{}/work", gate.url);
+    for copy in used {
         let answer = agent.send(&work, &copy, &Null).await;
-        assert_eq!((answer.reason(), answer.credit()), (reason.into(), 2 * PRICE));
+        assert_eq!((answer.reason(), answer.credit()), ("meterline_replay".into(), 2 * PRICE));
     }
     let (stranger, short) = (shop.agent(1), "meterline_short");
     let story = [
-        ("another payer has none", &stranger, &work, 1, short, 1),
-        ("nor has another instance", &agent, &elsewhere, 1, short, 1),
-        ("a small step draws on it", &agent, &work, 1, "", 11),
-        ("and again", &agent, &work, 1, "", 2),
-        ("too small a step is kept", &agent, &work, 7, short, 9),
-        ("and so is too large a one", &agent, &work, 12, "", 11),
+        ("another payer has none", &stranger, 1, short, 1),
+        ("a spent total draws on it", &agent, 0, "", 10),
+        ("and so does a small payment", &agent, 22, "", 2),
+        ("too small a payment is kept", &agent, 29, short, 9),
+        ("and so is too large a one", &agent, 41, "", 11),
     ];
-    for (name, agent, url, step, reason, credit) in story {
-        let answer = agent.buy(url, &terms, step, &Null).await;
+    for (name, agent, total, reason, credit) in story {
+        let answer = agent.send(&work, &agent.payment(&terms, total, PRICE), &Null).await;
         assert_eq!((answer.reason(), answer.credit()), (reason.into(), credit), "{name}");
     }
     assert_eq!(shop.api.calls(), 2 + 3);
-    shop.assert_earned(3 * PRICE + 11 + 1 + 1).await;
+    shop.assert_earned(3 * PRICE + 11 + 1).await;
 }
 
 #[tokio::test]
@@ -240,15 +239,15 @@ async fn a_payment_whose_gate_died_before_the_hub_answered_becomes_credit() {
     let gate = shop.gate("a", "");
     let work = format!("{}/work", gate.url);
     let credited = async {
-        while agent.send(&work, &first, &Null).await.credit() != PRICE {
+        while shop.credit(&gate, 0).await != PRICE {
             sleep(Duration::from_millis(200)).await;
         }
     };
     timeout(EVER, credited).await.unwrap();
+    assert_eq!(agent.send(&work, &second, &Null).await.status(), 200);
     assert_eq!(agent.send(&work, &second, &Null).await.reason(), "meterline_replay");
-    assert_eq!(agent.buy(&work, &terms, 1, &Null).await.status(), 200);
     assert_eq!(shop.api.calls(), 2);
-    shop.assert_earned(2 * PRICE + 1).await;
+    shop.assert_earned(2 * PRICE).await;
 }
 
 #[tokio::test]
@@ -283,7 +282,10 @@ async fn a_payment_that_is_over_the_cap_is_not_taken() {
     let (gate, agent) = (shop.gate("a", &format!("cap = {PRICE}")), shop.agent(0));
     let (work, terms) = (format!("POST {}/work/1", gate.url), shop.terms(PRICE));
     let pay = |step| Some(x402::to_header(&agent.payment(&terms, step, step)));
-    let over = agent.call(&work, pay(PRICE + 1), &Null).await;
+    let ahead = agent.call(&work, pay(PRICE + 1), &Null).await;
+    assert_eq!((ahead.status(), ahead.reason()), (503, "meterline_busy".into()));
+    let (chat, body) = (format!("{}{CHAT}", gate.url), Prompt::default().body());
+    let over = agent.buy(&chat, &shop.model_terms(&gate).await, UNIT_PRICE, &body).await;
     assert_eq!((over.status(), over.reason()), (402, "meterline_refused".into()));
     assert_eq!(agent.call(&work, pay(PRICE), &Null).await.status(), 200);
     shop.assert_earned(PRICE).await;

@@ -19,7 +19,7 @@ use crate::{
     world::{
         EVER, PRICE, Server, Shop, UNIT_PRICE,
         agent::{Agent, Event, Reader},
-        api::Prompt,
+        api::{CHAT, Prompt},
     },
 };
 
@@ -62,34 +62,35 @@ async fn each_unit_waits_for_its_receipt_and_the_rest_carries_over() {
     let need = run_dry(&mut reader, 100).await;
     assert_eq!(need.amount.0.0, 2 + UNIT_PRICE, "what is missing, and 100 tokens");
     let url = format!("{}{}", gate.url, need.url);
-    let replayed = agent.send(&url, &agent.payment(&terms, UNIT_PRICE, UNIT_PRICE), &Null).await;
-    assert_eq!(replayed.reason(), "meterline_replay");
-    assert_eq!(shop.agent(1).buy(&url, &terms, UNIT_PRICE, &Null).await.status(), 200);
+    let unpaid = agent.send(&url, &agent.payment(&terms, UNIT_PRICE, UNIT_PRICE), &Null).await;
+    assert_eq!(unpaid.reason(), "meterline_short");
+    let stranger = shop.agent(1).buy(&url, &terms, UNIT_PRICE, &Null).await;
+    assert_eq!(stranger.reason(), "meterline_not_started");
     assert!(timeout(Duration::from_secs(1), reader.next()).await.is_err(), "a stranger cannot pay");
     reader.pay(need);
     reader.read_to(151).await;
     assert_eq!(figures(reader.end().await), (151, 227, 75, "[DONE]".into()));
-    assert_eq!(
-        shop.metric(&gate, "till_owed").await,
-        (75 + UNIT_PRICE) as f64,
-        "and keeps its money"
-    );
+    assert_eq!(shop.metric(&gate, "till_owed").await, 75.0);
 
-    // An endless answer. The credit buys 50 tokens before the stream asks for more.
-    let mut reader = agent.chat(&gate.url, &terms, prompt(u64::MAX)).await;
+    // An endless answer. It spends credit only up to the limit that its payer has signed.
+    let mut with_credit = terms.clone();
+    with_credit.amount.0.0 = 225;
+    let (chat, endless) = (format!("{}{CHAT}", gate.url), prompt(u64::MAX));
+    let answer = agent.buy(&chat, &with_credit, UNIT_PRICE + 9, &endless.body()).await;
+    let mut reader = agent.reader(&gate.url, &terms, answer);
+    reader.permits = endless.permits();
     let need = run_dry(&mut reader, 150).await;
-    let declined = agent.call(&format!("DELETE {}{}", gate.url, need.url), None, &Null).await;
-    assert_eq!(declined.status(), 204);
+    assert_eq!(agent.decline(&gate.url, &terms, &need).await.status(), 204);
     let_server_run(&reader, 1_000_000);
     let (bill, end) = reader.end().await;
     let call = bill.call.unwrap();
-    assert_eq!((bill.charged.0.0, bill.credit.0.0, &*end), (225, 0, "payment_declined"));
+    assert_eq!((bill.charged.0.0, bill.credit.0.0, &*end), (225, 9, "payment_declined"));
     assert_eq!(225 + call.unpaid.0.0, (call.outcome.usage.output * UNIT_PRICE).div_ceil(100));
     assert!(call.outcome.usage.output < 100_000, "the server was stopped");
 
-    let late = agent.buy(&format!("{}{}", gate.url, need.url), &terms, 5, &Null).await;
-    assert_eq!((late.status(), late.credit()), (200, 5));
-    shop.assert_earned(227 + 225 + 5 + UNIT_PRICE).await;
+    let late = agent.pay(&gate.url, &terms, &need, 5).await;
+    assert_eq!((late.reason(), late.credit()), ("meterline_closed".into(), 9 + 5));
+    shop.assert_earned(227 + 225 + 9 + 5).await;
 }
 
 #[tokio::test]
@@ -145,7 +146,7 @@ async fn a_stream_without_running_counts_is_covered_ahead_and_charged_its_report
     // A payer that declines gets nothing before the report, and then an answer that its funds cover.
     let agent = shop.agent(1);
     let decline = async |need: Need| {
-        agent.call(&format!("DELETE {}{}", gate.url, need.url), None, &Null).await;
+        assert_eq!(agent.decline(&gate.url, &terms, &need).await.status(), 204);
     };
     let mut reader = agent.chat(&gate.url, &terms, prompt(40)).await;
     let Event::Need(need) = reader.next().await else { panic!("a token came first") };
@@ -161,10 +162,13 @@ async fn a_stream_without_running_counts_is_covered_ahead_and_charged_its_report
     decline(need).await;
     let_server_run(&reader, 400);
     let Event::Need(need) = reader.next().await else { panic!("a token came first") };
-    assert_eq!(need.amount.0.0, 600 - 90 - UNIT_PRICE);
+    assert_eq!(need.amount.0.0, 600 - UNIT_PRICE);
     decline(need).await;
-    reader.read_to(160).await;
-    assert_eq!(figures(reader.end().await), (400, 90 + UNIT_PRICE, 0, "payment_declined".into()));
+    reader.read_to(100).await;
+    let (output, charged, credit, end) = figures(reader.end().await);
+    assert_eq!((output, charged + credit, &*end), (400, 90 + UNIT_PRICE, "payment_declined"));
+    // Its share goes by the bytes of text, and the first tokens have the shortest numbers.
+    assert!((120..=UNIT_PRICE).contains(&charged), "{charged}");
 
     // A stock x402 client pays the most at once, and is not asked again.
     let mut stock_terms = terms.clone();
@@ -237,7 +241,7 @@ async fn a_gate_that_crashes_mid_stream_keeps_the_price_of_what_it_released() {
 async fn leaders_killed_mid_stream_lose_no_token_and_charge_none_twice() {
     const TOKENS: u64 = 2000;
     let shop = shop(3).await;
-    let (gates, hub) = ([shop.holder("a"), shop.member("b")], Group::Hub(HubId(0)));
+    let (gates, hub) = ([shop.instance(), shop.instance()], Group::Hub(HubId(0)));
     let (terms, agents) = (shop.model_terms(&gates[0]).await, [0, 1].map(|it| shop.agent(it)));
     // The server does not wait for its readers, so output piles up at the gates during a failover.
     let paced = || Prompt { gap_us: 500, lockstep: None, ..prompt(TOKENS) };
@@ -265,9 +269,8 @@ async fn leaders_killed_mid_stream_lose_no_token_and_charge_none_twice() {
 async fn payments_that_a_dying_leader_could_not_decide_are_each_taken_once() {
     const TOKENS: u64 = 300;
     let shop = shop(3).await;
-    let (gates, hub) = ([shop.holder("a"), shop.member("b")], Group::Hub(HubId(0)));
+    let (gates, hub) = ([shop.instance(), shop.instance()], Group::Hub(HubId(0)));
     let (terms, agents) = (shop.model_terms(&gates[0]).await, [0, 1].map(|it| shop.agent(it)));
-    // One stream of each agent at each gate, so that none has another's credit to draw on.
     let open = |n: usize| agents[n % 2].chat(&gates[n / 2].url, &terms, prompt(TOKENS));
     let mut readers = join_all((0..4).map(open)).await;
     let needs = join_all(readers.iter_mut().map(|reader| run_dry(reader, 100))).await;
@@ -278,7 +281,7 @@ async fn payments_that_a_dying_leader_could_not_decide_are_each_taken_once() {
     readers.iter_mut().zip(needs).for_each(|(reader, need)| reader.pay(need));
     for gate in &gates {
         let in_flight = async {
-            while shop.metric(gate, "till_undecided").await != 2.0 {
+            while shop.metric(gate, "till_undecided").await != 4.0 {
                 sleep(Duration::from_millis(10)).await;
             }
         };
@@ -310,15 +313,12 @@ async fn finish_and_account(
     timeout(EVER, join_all(readers.into_iter().map(finish))).await.unwrap();
 
     // All that an agent paid is tokens that it got, or credit that it still has.
-    let terms = shop.terms(PRICE);
-    for agent in agents {
-        let mut credit = 0;
+    for (payer, agent) in agents.iter().enumerate() {
         for gate in gates {
-            credit += agent.buy(&format!("{}/work", gate.url), &terms, PRICE, &Null).await.credit();
+            assert_eq!(agent.total(), streams * cost + shop.credit(gate, payer).await);
         }
-        assert_eq!(agent.settled(), streams * cost + 2 * PRICE + credit);
     }
-    shop.assert_earned(agents.iter().map(|agent| agent.settled()).sum()).await;
+    shop.assert_earned(agents.iter().map(Agent::total).sum()).await;
 }
 
 #[tokio::test]

@@ -16,7 +16,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use meterline_protocol::Amount;
 
 use super::{
-    BYTES_PER_TOKEN, Basis, Call, Format, Outcome, STEP_TOKENS, Usage,
+    BYTES_PER_TOKEN, Basis, Call, Format, NOTE_PREFIX, Outcome, STEP_TOKENS, Usage,
     counts::Counts,
     events::{self, Splitter},
     quote::percent,
@@ -24,7 +24,6 @@ use super::{
     server::RunningCounts,
     skim::Skimmer,
 };
-use crate::x402::NOTE_PREFIX;
 
 /// If this many events in a row lack the running count that was asked for, the server is taken to
 /// have none, and the stream is covered by time instead.

@@ -34,6 +34,8 @@ pub use self::{
     server::{Format, Server},
 };
 
+/// How each of the gateway's notes in a stream begins. To other clients a note is a comment.
+pub const NOTE_PREFIX: &str = ": meterline ";
 /// How many tokens of output a stream pays for at a time.
 pub const STEP_TOKENS: u64 = 100;
 /// The usual number of bytes in a token. It is used only for estimates, never for bounds.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::money::{Money, Rate};
-use crate::x402::Text;
+use crate::text::Text;
 
 const TOKENS_PER_RATE: u64 = 1_000_000;
 

@@ -7,7 +7,7 @@ use meterline_protocol::Amount;
 use serde::{Deserialize, Serialize};
 
 use super::{BYTES_PER_TOKEN, Model, STEP_TOKENS, Usage};
-use crate::x402::Text;
+use crate::text::Text;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]

@@ -1,38 +1,63 @@
-//! The one decision that ends a call: how much of its price is earned. The rest is credit.
+//! The one commit that ends a call: its charge, and its answer for a retry.
 //!
-//! In the store a payment is credit from its receipt on. Only [`Charge::earn`] changes that, and the
-//! last byte of an answer leaves only when that is on the disk. So whatever stops a call before then,
-//! the payer has credit, and a payer that has a whole answer has been charged for it.
+//! The last byte of an answer leaves only when that commit is durable. So whatever stops a call
+//! before then, the payer keeps its money, and a payer that has a whole answer has been charged.
 
-use std::sync::Arc;
+use bytes::Bytes;
+use meterline_orders::{Standing, Work};
+use meterline_payments::{Finished, Refused, RunningCall};
+use meterline_protocol::{AccountId, Amount};
 
-use meterline_protocol::Amount;
+use super::served::Served;
+use crate::{
+    failure::Failure,
+    instance::{Delivery, Instance},
+    x402::Need,
+};
 
-use super::Gate;
-use crate::till::{Funds, Item};
-
-/// What a call will be charged once its work is done.
-#[must_use = "it is earned or waived"]
-pub struct Charge {
-    gate: Arc<Gate>,
-    funds: Funds,
-    item: Item,
+/// A call that an order has started here. If it is dropped, it is charged only its checkpoint.
+pub struct FundedCall {
+    pub running: RunningCall,
+    pub payer: AccountId,
+    /// The path as its payer wrote it.
+    pub path: String,
 }
 
-impl Charge {
-    /// All of the funds beyond `price` are credit again at once.
-    pub fn new(gate: Arc<Gate>, mut funds: Funds, price: Amount, item: Item) -> Self {
-        funds.trim(price);
-        Self { gate, funds, item }
+/// A charge that is durable. Its answer may leave once `delivery` is confirmed.
+pub struct Charged {
+    pub amount: Amount,
+    pub standing: Standing,
+    pub delivery: Delivery,
+}
+
+impl FundedCall {
+    pub fn funded(&self) -> Amount {
+        self.running.progress().funded
     }
 
-    /// Records the sale at once. The future completes when that would survive a power cut.
-    ///
-    /// A gateway that is cutting its answers off earns nothing more, and completes no answer.
-    pub fn earn(self) -> impl Future<Output = ()> + Send {
-        self.gate.till.earn(self.funds, &self.item)
+    /// The error is what the payer gets in place of the answer, which must not leave.
+    pub async fn finish(
+        self,
+        instance: &Instance,
+        work: Work,
+        answer: Option<Bytes>,
+    ) -> Result<Charged, Served> {
+        let id = self.running.id();
+        let entry = instance.unsent.add(self.running.signer(), id);
+        match self.running.finish(work, answer).await {
+            Ok(Finished::Charged { charge, delivery, standing }) => {
+                Ok(Charged { amount: charge, standing, delivery: entry.charged(delivery) })
+            }
+            Ok(Finished::Due { funded, cost, standing }) => {
+                Err(Served::due(Need::new(&self.path, id, funded, cost)).with_standing(standing))
+            }
+            Ok(Finished::Interrupted { charge, standing }) => {
+                Err(Served::from(Failure::Closed(charge)).with_standing(standing))
+            }
+            Err(_) => {
+                let why = "the provider's store did not confirm the charge";
+                Err(Failure::Refused(Refused::Pending(why.into())).into())
+            }
+        }
     }
-
-    /// Leaves the price as credit, which it already is in the store.
-    pub fn waive(self) {}
 }

@@ -9,14 +9,17 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use meterline_keeper::Sharing;
 use meterline_protocol::Amount;
-use serde::Deserialize;
+use serde::{Deserialize, de::IgnoredAny};
 
-use super::routes::{RouteConfig, Routes};
+use super::{
+    routes::{RouteConfig, Routes},
+    whole_answer::MAX_STORED_BYTES,
+};
 use crate::{
-    Origin,
     billing::{Model, STEP_TOKENS, Server, dollars},
+    instance::SHARED_COUNT_UPGRADE,
+    origin::Origin,
 };
 
 /// `docs/providers.md` describes each field.
@@ -40,21 +43,27 @@ pub struct Config {
     pub upstream_drains_bodies: bool,
     pub network_file: PathBuf,
     pub key_file: PathBuf,
-    pub folder: PathBuf,
+    /// Where the store is, unless `store` is set.
+    pub folder: Option<PathBuf>,
+    /// The URL of a PostgreSQL database that all of the provider's instances share.
+    pub store: Option<String>,
+    /// Whether answers are kept with their charges, so that a retry can have them.
+    #[serde(default = "yes")]
+    pub store_answers: bool,
     pub(super) server: Option<Server>,
     #[serde(default, rename = "model")]
     models: Vec<Model>,
     #[serde(default, rename = "route")]
     routes: Vec<RouteConfig>,
-    /// This instance's name in the address to which a stream's payments go. Random by default.
-    pub instance: Option<String>,
+    /// It has no effect, since any instance takes any payment.
+    #[serde(rename = "instance")]
+    _instance: Option<String>,
     #[serde(default = "seconds::<3600>")]
     pub claim_every_s: NonZeroU32,
     pub cap: Option<Amount>,
-    /// Where this instance listens for the others, if it holds their shared count of exposure.
-    pub count_listen: Option<String>,
-    /// The `count_listen` of the instance that holds the count, if another one does.
-    pub count_address: Option<String>,
+    /// These two are read only to be refused with the steps of the upgrade.
+    count_listen: Option<IgnoredAny>,
+    count_address: Option<IgnoredAny>,
     #[serde(default = "seconds::<60>")]
     pub payment_timeout_s: NonZeroU32,
     #[serde(default = "seconds::<300>")]
@@ -75,21 +84,21 @@ fn size<const N: usize>() -> NonZeroUsize {
     const { NonZeroUsize::new(N).unwrap() }
 }
 
+fn yes() -> bool {
+    true
+}
+
 fn ask_ahead_tokens() -> u64 {
     20
 }
 
 impl Config {
-    pub(super) fn sharing(&self) -> Result<Sharing> {
-        Sharing::from_settings(self.count_listen.clone(), self.count_address.clone())
-            .context("set `count_listen` on one instance, and only `count_address` on the others")
-    }
-
     /// Reads the file, and makes its paths relative to its folder.
     pub fn read(path: &Path) -> Result<Self> {
         let read = || Self::parse(&fs::read_to_string(path)?);
         let mut config = read().with_context(|| format!("gate file {}", path.display()))?;
-        for file in [&mut config.network_file, &mut config.key_file, &mut config.folder] {
+        let files = [&mut config.network_file, &mut config.key_file];
+        for file in files.into_iter().chain(&mut config.folder) {
             *file = path.parent().unwrap_or(path).join(&file);
         }
         Ok(config)
@@ -101,10 +110,13 @@ impl Config {
             config.ask_ahead_tokens < STEP_TOKENS,
             "`ask_ahead_tokens` must be below {STEP_TOKENS}"
         );
-        let plain = |name: &str| name.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'-');
         ensure!(
-            config.instance.as_deref().is_none_or(|name| !name.is_empty() && plain(name)),
-            "`instance` must be letters, digits and hyphens"
+            config.count_listen.or(config.count_address).is_none(),
+            "remove `count_listen` and `count_address`; {SHARED_COUNT_UPGRADE}"
+        );
+        ensure!(
+            config.folder.is_some() || config.store.is_some(),
+            "set `folder` to where this gateway keeps its store, or `store` if there are several"
         );
         ensure!(
             !config.models.is_empty() || !config.routes.is_empty(),
@@ -143,6 +155,11 @@ impl Config {
 
     pub(super) fn routes(&self) -> Result<Routes> {
         Routes::new(&self.routes, self.server, &self.models)
+    }
+
+    /// Whether an answer with a body of this size is kept for a retry.
+    pub(super) fn stores(&self, size: usize) -> bool {
+        self.store_answers && size <= MAX_STORED_BYTES
     }
 
     pub(super) fn payment_timeout(&self) -> Duration {
@@ -238,7 +255,8 @@ mod tests {
             ("route=[{path='/a',price=1}]", "unknown field `price`"),
             ("route=[{path='/a',method='G T',per_request=1}]", "not an HTTP method"),
             ("route=[]\nask_ahead_tokens=100", "below 100"),
-            ("route=[]\ninstance='a/b'", "letters, digits"),
+            ("route=[]\ncount_listen='a:1'", "migrate-store"),
+            ("route=[]\ncount_address='a:1'", "migrate-store"),
             ("route=[]\nclaim_every_s=0", "nonzero"),
         ];
         for (rest, advice) in

@@ -11,28 +11,31 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use http_body_util::BodyExt;
-use hyper::body::{Body as _, Frame};
+use hyper::body::{Body as _, Frame, SizeHint};
 use tokio::time::{Instant, timeout};
 
 use super::{
-    charge::Charge,
-    fairness::Place,
     lines::{Answer, is_orderly_close},
     pieces::{self, Piece},
     spool::Spool,
     upload::Progress,
+    whole_answer::MAX_STORED_BYTES,
 };
-use crate::http::{self, Body, End};
+use crate::http::End;
 
 /// A payer that keeps the API waiting for this long may be why it gave up. The waits are added up,
 /// since many short ones here can be one long one to the API.
 const MAX_STALL: Duration = Duration::from_millis(100);
 /// Reading this many bytes makes up for a second of those waits.
 const BYTES_PER_SECOND: u32 = 1 << 20;
+/// For how long an answer is read on after its payer has hung up, so that a retry can have it.
+const READ_ON: Duration = Duration::from_secs(10);
 
 pub struct Download {
     answer: Answer,
     spool: Spool,
+    /// All of the body so far, for as long as it can still be stored.
+    copy: Option<Spool>,
     upload: Arc<Progress>,
     /// How the API's answer has ended.
     end: Option<End>,
@@ -44,37 +47,54 @@ pub struct Download {
 }
 
 impl Download {
-    pub fn new(answer: Answer, spool: Spool, upload: Arc<Progress>, is_firm: bool) -> Self {
+    /// The body is also kept in `copy`, if there is one.
+    pub fn new(
+        answer: Answer,
+        spool: Spool,
+        copy: Option<Spool>,
+        upload: Arc<Progress>,
+        is_firm: bool,
+    ) -> Self {
         let end = answer.is_end_stream().then_some(End::Whole);
-        Self { answer, spool, upload, end, has_begun: false, is_firm, stall: Duration::ZERO }
+        let copy = copy.filter(|_| answer.size_hint().lower() <= MAX_STORED_BYTES as u64);
+        Self { answer, spool, copy, upload, end, has_begun: false, is_firm, stall: Duration::ZERO }
     }
 
-    /// Gives the payer's body. `patience` is how long the API is waited for after a hang-up.
-    pub async fn start(mut self, charge: Charge, place: Place, patience: Duration) -> Body {
-        let length = self.answer.size_hint();
+    /// Ask before anything is read.
+    pub fn length(&self) -> SizeHint {
+        self.answer.size_hint()
+    }
+
+    /// All of the body, if it has come already and is one piece.
+    pub fn short_body(&mut self) -> Option<Bytes> {
         self.read_what_has_come();
-        // With no body, or a short one, the head is among the last bytes.
-        if self.has_only_last_piece() {
-            charge.earn().await;
-            return http::full(self.spool.pop().unwrap_or_default());
-        }
-        let (payer, body) = pieces::channel(length);
-        tokio::spawn(async move {
-            self.run(charge, payer, patience).await;
-            drop(place);
-        });
-        body
+        self.has_only_last_piece().then(|| self.spool.pop().unwrap_or_default())
     }
 
-    async fn run(mut self, charge: Charge, payer: pieces::Sender, patience: Duration) {
-        let is_earned = match self.pass_on(&payer).await {
-            Ok(()) => self.is_earned(),
-            Err(HungUp) => self.is_earned_after_hang_up(patience).await,
-        };
-        if !is_earned {
-            return charge.waive();
+    /// Returns whether the price is earned. `patience` is how long the API is waited for after a
+    /// hang-up.
+    pub async fn send_all_but_the_end(
+        &mut self,
+        payer: &pieces::Sender,
+        patience: Duration,
+    ) -> bool {
+        if self.pass_on(payer).await.is_err() {
+            if !self.is_earned_after_hang_up(patience).await {
+                return false;
+            }
+            let _ = timeout(READ_ON, self.read_on_for_a_retry()).await;
         }
-        charge.earn().await;
+        self.is_earned()
+    }
+
+    /// The body, if it came whole and can be stored.
+    pub fn take_copy(&mut self) -> Option<Bytes> {
+        let mut copy = self.copy.take().filter(|_| self.end == Some(End::Whole))?;
+        Some(Vec::from_iter(std::iter::from_fn(|| copy.pop())).concat().into())
+    }
+
+    /// Call it once the charge is durable.
+    pub async fn send_the_end(mut self, payer: pieces::Sender) {
         if self.end == Some(End::Whole) {
             let _ = payer.send(Piece::Last(self.spool.pop().unwrap_or_default())).await;
             return;
@@ -128,6 +148,14 @@ impl Download {
         self.is_earned()
     }
 
+    async fn read_on_for_a_retry(&mut self) {
+        while self.end.is_none() && self.copy.is_some() {
+            while self.spool.pop().is_some() {}
+            let frame = self.answer.frame().await;
+            self.receive(frame);
+        }
+    }
+
     fn is_earned(&self) -> bool {
         self.end != Some(End::Broken) || self.is_payer_to_blame()
     }
@@ -160,7 +188,12 @@ impl Download {
                 self.end = Some(End::Broken);
             }
             Some(Ok(frame)) => {
-                self.spool.push(&frame.into_data().unwrap_or_default());
+                let bytes = frame.into_data().unwrap_or_default();
+                self.spool.push(&bytes);
+                self.copy.take_if(|copy| {
+                    copy.bytes() + bytes.len() > MAX_STORED_BYTES || !copy.make_room()
+                });
+                self.copy.iter_mut().for_each(|copy| copy.push(&bytes));
                 self.has_begun = true;
                 // What is still to come of its request, the payer can choose with the work in hand.
                 self.is_firm |= self.upload.end.get() != Some(&End::Whole);

@@ -1,6 +1,6 @@
-//! Sells one call to a model: checks it, takes its first payment, and runs it.
+//! Sells one call to a model: checks it, takes its order, and runs it.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::{Bytes, BytesMut};
 use http_body_util::BodyExt;
@@ -8,46 +8,40 @@ use hyper::{
     HeaderMap, StatusCode,
     body::Body,
     header::{self, HeaderValue},
-    http::{request, response},
+    http::request::Parts,
 };
-use meterline_protocol::{AccountId, Amount};
+use meterline_orders::{Item, Work};
+use meterline_protocol::Amount;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit},
-    time::{Instant, sleep, timeout},
+    time::{Instant, timeout},
 };
 
 use super::{
-    Gate, PROMPT_BYTES, Paid, Served, Taken, busy,
-    call_funds::CallFunds,
-    calls::{ANSWERS, Inbox, Message},
-    detached,
-    fairness::MIN_PAYMENT_TIMEOUT,
-    memory::{Reservation, SMALL_BODY},
-    offer::{Offer, check_prices},
-    paid_answer::PaidAnswer,
+    Gate, PROMPT_BYTES, busy,
+    charge::{Charged, FundedCall},
+    fairness::Place,
+    memory::SMALL_BODY,
+    model_bill::bill,
+    offer::Offer,
+    orders::Payment,
+    served::Served,
     stream,
+    whole_answer::WholeAnswer,
 };
 use crate::{
-    billing::{Endpoint, Outcome, usage_of_answer},
-    http::{self, Request, Response},
-    till::Item,
-    x402::{self, Need, Payment, Text},
+    billing::{Call, Endpoint, Outcome, usage_of_answer},
+    http::{self, RequestBody, Response},
 };
 
 /// The largest answer that is not streamed. A full batch of embeddings takes about half of it.
 const MAX_ANSWER_BYTES: usize = 64 << 20;
 
-/// The payer's later payments wait for this one, and only for 3 s. So if a prompt takes longer than
-/// this to arrive, its payment is taken meanwhile. It is credit if the request is then refused.
-const SLOW_UPLOAD: Duration = Duration::from_secs(1);
-
-/// A call whose first payment has its receipt.
-struct Admitted {
-    funds: CallFunds,
-    paid: Paid,
-    payer: AccountId,
-    /// The request for the model server.
-    request: hyper::Request<Vec<u8>>,
+/// A call to a model that has its first funds.
+struct ModelCall {
+    gate: Arc<Gate>,
+    call: Call,
+    funds: FundedCall,
 }
 
 /// A large prompt, which holds its memory until the model server has read it.
@@ -66,29 +60,40 @@ impl Gate {
     /// `path` is the route's own spelling, which is what the model server gets.
     pub(super) async fn sell_call(
         self: &Arc<Self>,
-        request: Request,
+        (head, body): (Parts, RequestBody),
+        payment: Payment,
         path: &str,
         endpoint: &Arc<Endpoint>,
     ) -> Response {
         let _arriving = self.arriving_calls.clone();
         let memory = self.unpaid_requests.reserve(None);
+        let admit = async {
+            let body = self.read_prompt(body, &memory).await?;
+            let (call, request) = self.model_request(&head, body, path, endpoint).await?;
+            let offer = Offer::Call(endpoint, call.quote);
+            let item = Item::new(path, Some(&call.model.name));
+            let (funds, paid) = self.start_call(&head, payment, &offer, item).await?;
+            Ok((ModelCall { gate: self.clone(), call, funds }, paid, request))
+        };
         let admitted = tokio::select! {
-            admitted = self.admit(request, path, endpoint, &memory) => admitted,
+            admitted = admit => admitted,
             () = memory.evicted() => Err(busy("too many large requests are arriving")),
         };
         drop(memory);
-        let Admitted { funds, paid, payer, request } = match admitted {
+        let (call, paid, request) = match admitted {
             Ok(admitted) => admitted,
-            Err(refusal) => return refusal,
+            Err(response) => return response,
         };
         let (head, prompt) = request.into_parts();
-        let prompt = self.hold_prompt(prompt).filter(|_| funds.has_place() && paid.has_place());
-        let served = if let Some(prompt) = prompt {
-            detached(run(funds, hyper::Request::from_parts(head, http::full(prompt)), payer)).await
-        } else {
-            give_for_free(funds, busy("too many calls are under way")).await
-        };
-        self.with_settlement(served, paid)
+        let place = self.open_calls.take(paid.report.signer).filter(|_| paid.has_place());
+        let room = place.zip(self.hold_prompt(prompt));
+        let served = self.instance.detach(async move {
+            let Some((place, prompt)) = room else {
+                return call.give_for_free(busy("too many calls are under way")).await;
+            };
+            call.run(hyper::Request::from_parts(head, http::full(prompt)), place).await
+        });
+        self.respond(served.await, paid)
     }
 
     /// Returns `None` if the model server has too many large prompts still to read.
@@ -101,99 +106,94 @@ impl Gate {
         let _memory = self.paid_prompts.clone().try_acquire_many_owned(size).ok()?;
         Some(Bytes::from_owner(Prompt { bytes, _memory }))
     }
-
-    async fn admit(
-        self: &Arc<Self>,
-        request: Request,
-        path: &str,
-        endpoint: &Arc<Endpoint>,
-        memory: &Reservation,
-    ) -> Result<Admitted, Response> {
-        let (head, body) = request.into_parts();
-        let mut upload = pin!(self.read_prompt(body, memory));
-        let (body, early) = match timeout(SLOW_UPLOAD, &mut upload).await {
-            Ok(body) => (body, None),
-            Err(_) => tokio::join!(upload, self.take_early(&head, endpoint)),
-        };
-        let checked = async { self.model_request(&head, body?, path, endpoint).await };
-        let (call, request) = match checked.await {
-            Ok(checked) => checked,
-            Err(refusal) => {
-                let Some(Ok((funds, sale))) = early else { return Err(refusal) };
-                drop(funds);
-                return Err(self.with_settlement(refusal.into(), self.paid(sale, &head.extensions)));
-            }
-        };
-
-        let offer = Offer::Call(endpoint, call.quote);
-        let (funds, paid) = self.take_first_payment(&head, &offer, early).await?;
-        let payer = funds.account();
-        let item = Item::new(path, Some(&call.model.name));
-        Ok(Admitted {
-            funds: CallFunds::new(self.clone(), call, funds, item),
-            paid,
-            payer,
-            request,
-        })
-    }
-
-    /// Takes a request's payment before its price is known, unless it would be refused at any price.
-    async fn take_early(&self, head: &request::Parts, endpoint: &Endpoint) -> Option<Taken> {
-        let payment = Payment::from_header(head.headers.get(x402::SIGNATURE)?).ok()?;
-        let payload = self.bindings.verify(&payment.payload).ok()?;
-        check_prices(&self.till, endpoint, &payment.accepted).ok()?;
-        Some(self.till.take(payload, None).await)
-    }
 }
 
-/// Sends a call to the model server, and makes the payer's response from its answer.
-async fn run(funds: CallFunds, request: hyper::Request<http::Body>, payer: AccountId) -> Served {
-    let gate = funds.gate.clone();
-    let began = Instant::now();
-    let (mut head, body) = match gate.upstream.call(request, Some(payer)).await {
-        Ok(answer) => answer.into_parts(),
-        Err(silence) => return give_for_free(funds, silence.into()).await,
-    };
-    if head.status.is_success() && funds.call.streams {
-        if !is_plain_event_stream(&head.headers) {
-            return fail(funds, StatusCode::BAD_GATEWAY, "it sent no plain event stream").await;
+impl ModelCall {
+    /// Sends the call to the model server, and makes the payer's response from its answer.
+    async fn run(self, request: hyper::Request<http::Body>, place: Place) -> Served {
+        let gate = self.gate.clone();
+        let began = Instant::now();
+        let (mut head, body) = match gate.upstream.call(request, Some(self.funds.payer)).await {
+            Ok(answer) => answer.into_parts(),
+            Err(silence) => return self.give_for_free(silence.into()).await,
+        };
+        if head.status.is_success() && self.call.streams {
+            if !is_plain_event_stream(&head.headers) {
+                return self.fail(StatusCode::BAD_GATEWAY, "it sent no plain event stream").await;
+            }
+            // An nginx in front of the gateway would otherwise hold back its requests for money.
+            head.headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
+            let funded = self.funds.funded();
+            let body = stream::start(gate, self.call, self.funds, place, body, began);
+            return Served::new(Response::from_parts(head, body), funded);
         }
-        // An nginx in front of the gateway would otherwise hold back its requests for money.
-        head.headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
-        return Response::from_parts(head, stream::start(funds, body, began)).into();
+        let Some((body, _slot)) =
+            read_answer(body, gate.upstream.patience, &gate.large_answer_slots).await
+        else {
+            return self.fail(StatusCode::BAD_GATEWAY, "its answer broke off").await;
+        };
+        if body.len() > MAX_ANSWER_BYTES {
+            return self.refuse_long_answer().await;
+        }
+        if head.status.is_client_error() {
+            return self.sell(WholeAnswer::new(head, body), Outcome::default(), Amount::ZERO).await;
+        }
+        if !head.status.is_success() {
+            // The body stays here. llama.cpp quotes the model's output when it cannot parse it.
+            let text = String::from_utf8_lossy(&body[..body.len().min(200)]);
+            tracing::warn!(status = %head.status, %text, "the model server sent an error");
+            let status =
+                if head.status.is_server_error() { head.status } else { StatusCode::BAD_GATEWAY };
+            return self.fail(status, &format!("it answered with {}", head.status)).await;
+        }
+        let Some(usage) = usage_of_answer(self.call.format, &body) else {
+            return self.fail(StatusCode::BAD_GATEWAY, "it did not report its usage").await;
+        };
+        self.sell(WholeAnswer::new(head, body), Outcome::reported(usage), Amount::MAX).await
     }
-    let Some((body, _slot)) =
-        read_answer(body, gate.upstream.patience, &gate.large_answer_slots).await
-    else {
-        return fail(funds, StatusCode::BAD_GATEWAY, "its answer broke off").await;
-    };
-    if body.len() > MAX_ANSWER_BYTES {
-        return refuse_long_answer(funds).await;
+
+    /// Charges for the work up to `limit`, and gives its answer. If that is above the call's funds,
+    /// the answer waits in the store, and an order at any instance can pay for it.
+    async fn sell(self, mut answer: WholeAnswer, done: Outcome, limit: Amount) -> Served {
+        let Self { gate, call, funds } = self;
+        let (work, bill) = bill(&call, done, limit, &gate.metrics);
+        let time_to_pay_ms = u64::from(gate.config.payment_timeout_s.get()) * 1000;
+        answer.bill = Some(bill);
+        let (signer, is_due) = (funds.running.signer(), work.cost > funds.funded());
+        let stored = (is_due || gate.config.stores(answer.body.len())).then(|| answer.encode());
+        match funds.finish(&gate.instance, Work { time_to_pay_ms, ..work }, stored).await {
+            Ok(Charged { amount, standing, delivery }) => {
+                let room = gate.room_for_answer(signer, answer.body.len()).await;
+                gate.send(answer, amount, delivery, room).with_standing(standing)
+            }
+            Err(served) => {
+                if is_due {
+                    *gate.last_due.lock() = Some(Instant::now());
+                }
+                served
+            }
+        }
     }
-    if head.status.is_client_error() {
-        return give_for_free(funds, Response::from_parts(head, http::full(body))).await;
+
+    /// The server has done all the work, and the payer chose how long the answer would be. If this
+    /// were free, a payer could keep the server busy for nothing.
+    async fn refuse_long_answer(self) -> Served {
+        let message =
+            format!("the answer is longer than {} MiB: ask for less", MAX_ANSWER_BYTES >> 20);
+        let error = http::error(StatusCode::PAYLOAD_TOO_LARGE, "answer_too_long", &message);
+        let (done, funded) = (self.call.prepaid_outcome(), self.funds.funded());
+        self.sell(WholeAnswer::of_error(error).await, done, funded).await
     }
-    if !head.status.is_success() {
-        // The body stays here. llama.cpp quotes the model's output when it cannot parse it.
-        let text = String::from_utf8_lossy(&body[..body.len().min(200)]);
-        tracing::warn!(status = %head.status, %text, "the model server sent an error");
-        let status =
-            if head.status.is_server_error() { head.status } else { StatusCode::BAD_GATEWAY };
-        return fail(funds, status, &format!("it answered with {}", head.status)).await;
+
+    async fn fail(self, status: StatusCode, why: &str) -> Served {
+        tracing::warn!(model = self.call.model.name, "the model server failed: {why}");
+        let message = format!("the model server failed: {why}; the payment is now credit");
+        self.give_for_free(http::error(status, "upstream_failed", &message)).await
     }
-    let Some(usage) = usage_of_answer(funds.call.format, &body) else {
-        return fail(funds, StatusCode::BAD_GATEWAY, "it did not report its usage").await;
-    };
-    let mut answer = HeldAnswer { funds, head, body, outcome: Outcome::reported(usage) };
-    let missing = answer.draw();
-    if missing == Amount::ZERO {
-        let room = gate.room_for_answer(answer.funds.signer(), answer.body.len()).await;
-        return answer.release().serve(room).await;
+
+    async fn give_for_free(self, error: Response) -> Served {
+        self.sell(WholeAnswer::of_error(error).await, Outcome::default(), Amount::ZERO).await
     }
-    let inbox = gate.calls.open(ANSWERS);
-    let due = payment_due(&inbox, missing);
-    tokio::spawn(answer.wait_for_payment(inbox));
-    due
 }
 
 fn is_plain_event_stream(headers: &HeaderMap) -> bool {
@@ -224,175 +224,6 @@ async fn read_answer(
         }
     }
     Some((answer.freeze(), slot))
-}
-
-/// The server has done all the work, and the payer chose how long the answer would be. If this were
-/// free, a payer could keep the server busy for nothing.
-async fn refuse_long_answer(funds: CallFunds) -> Served {
-    let message = format!("the answer is longer than {} MiB: ask for less", MAX_ANSWER_BYTES >> 20);
-    let response = http::error(StatusCode::PAYLOAD_TOO_LARGE, "answer_too_long", &message);
-    let outcome = funds.call.prepaid_outcome();
-    Served { response, bill: Some(funds.close(outcome).await), due: None }
-}
-
-async fn fail(funds: CallFunds, status: StatusCode, why: &str) -> Served {
-    tracing::warn!(model = funds.call.model.name, "the model server failed: {why}");
-    let message = format!("the model server failed: {why}; the payment is now credit");
-    give_for_free(funds, http::error(status, "upstream_failed", &message)).await
-}
-
-async fn give_for_free(funds: CallFunds, response: Response) -> Served {
-    Served { response, bill: Some(funds.close(Outcome::default()).await), due: None }
-}
-
-fn payment_due(inbox: &Inbox, amount: Amount) -> Served {
-    let message =
-        format!("the answer is ready, and costs {amount} more: pay that at {}", inbox.url);
-    Served {
-        response: http::error(StatusCode::PAYMENT_REQUIRED, "payment_due", &message),
-        bill: None,
-        due: Some(Need { url: inbox.url.clone(), amount: Text(amount) }),
-    }
-}
-
-/// A whole answer, which is released only when the call's funds reach its reported cost.
-struct HeldAnswer {
-    funds: CallFunds,
-    head: response::Parts,
-    body: Bytes,
-    outcome: Outcome,
-}
-
-impl HeldAnswer {
-    /// Draws on the payer's credit, and returns what is still missing.
-    fn draw(&mut self) -> Amount {
-        self.funds.draw(self.funds.call.price(self.outcome.usage))
-    }
-
-    fn release(self) -> Arc<PaidAnswer> {
-        PaidAnswer::new(self.funds, self.outcome, self.head, self.body)
-    }
-
-    /// If the payment does not come, the answer is dropped and the call is charged its funds. But if
-    /// the payer has had no fair chance to pay, they are credit.
-    async fn wait_for_payment(mut self, mut inbox: Inbox) {
-        let memory = self.funds.gate.unpaid_answers.reserve(Some(self.funds.signer()));
-        memory.resize(self.body.len());
-        let began = Instant::now();
-        let mut owed_if_dropped = self.funds.total();
-        loop {
-            self.funds.tick();
-            if self.funds.time_since(began) >= self.funds.payment_timeout() {
-                break;
-            }
-            let message = tokio::select! {
-                message = inbox.messages.recv() => message,
-                () = sleep(stream::TICK) => continue,
-                () = memory.evicted() => None,
-            };
-            let (payment, reply) = match message {
-                Some(Message::Paid(payment, reply)) => (payment, reply),
-                Some(Message::Paying(payment, undecided)) => {
-                    self.funds.note_paying(&payment, undecided);
-                    continue;
-                }
-                Some(Message::TurnedAway(payment)) => {
-                    self.funds.note_turned_away(&payment);
-                    continue;
-                }
-                Some(Message::Declined) | None => break,
-            };
-            if payment.signer() != self.funds.signer() {
-                // That is the other signer's credit, and must not fetch the answer with the payer's.
-                drop(payment);
-                let price = self.funds.call.price(self.outcome.usage);
-                if self.funds.total() < price {
-                    let _ = reply.send(payment_due(&inbox, price - self.funds.total()));
-                }
-                continue;
-            }
-            self.funds.add(payment);
-            if reply.is_closed() {
-                // Its request was cut off. The money is kept for the answer, until its payer fetches that.
-                continue;
-            }
-            let missing = self.draw();
-            owed_if_dropped = self.funds.total();
-            if missing == Amount::ZERO {
-                let gate = self.funds.gate.clone();
-                let room = tokio::select! {
-                    biased;
-                    room = gate.room_for_answer(self.funds.signer(), self.body.len()) => room,
-                    () = memory.evicted() => return drop(self.funds.close_free(self.outcome).await),
-                };
-                drop(memory);
-                let answer = self.release();
-                let _ = reply.send(answer.serve(room).await);
-                serve_again(answer, inbox).await;
-                return;
-            }
-            let _ = reply.send(payment_due(&inbox, missing));
-        }
-        let is_evicted = memory.is_evicted();
-        self.body = Bytes::new();
-        drop(memory);
-        let had_no_chance = is_evicted
-            && (began.elapsed() < MIN_PAYMENT_TIMEOUT || self.tries_to_pay(began, inbox).await);
-        if had_no_chance || self.funds.was_unable_to_pay() {
-            self.funds.close_free(self.outcome).await;
-        } else {
-            // Credit that has come meanwhile would buy its payer nothing.
-            self.funds.charge_at_most(owed_if_dropped);
-            self.funds.close(self.outcome).await;
-        }
-    }
-
-    /// Whether the payer of an answer that was dropped early pays within its time, or is unable to.
-    /// Its payment may have been on its way already, and is credit.
-    async fn tries_to_pay(&mut self, began: Instant, mut inbox: Inbox) -> bool {
-        loop {
-            self.funds.tick();
-            let is_late = self.funds.time_since(began) >= self.funds.payment_timeout();
-            let is_paid = self.funds.total() >= self.funds.call.price(self.outcome.usage);
-            if is_paid || self.funds.was_unable_to_pay() {
-                return true;
-            }
-            match timeout(stream::TICK, inbox.messages.recv()).await {
-                _ if is_late => return false,
-                Ok(Some(Message::Paying(payment, undecided))) => {
-                    self.funds.note_paying(&payment, undecided)
-                }
-                Ok(Some(Message::Paid(payment, _))) => self.funds.add(payment),
-                Ok(Some(Message::TurnedAway(payment))) => self.funds.note_turned_away(&payment),
-                Ok(Some(Message::Declined) | None) => return false,
-                Err(_) => {}
-            }
-        }
-    }
-}
-
-/// The response to the last payment may be lost. Its payer then answers a challenge, or pays again,
-/// which is credit.
-async fn serve_again(answer: Arc<PaidAnswer>, mut inbox: Inbox) {
-    let gate = &answer.gate;
-    let memory = gate.kept_answers.reserve(Some(answer.signer));
-    // Even a small answer counts, since no connection or place bounds these.
-    memory.resize(answer.size().max(SMALL_BODY + 1));
-    let serve = async {
-        while let Some(message) = inbox.messages.recv().await {
-            let Message::Paid(payment, reply) = message else { continue };
-            let is_its_payer = payment.signer() == answer.signer;
-            drop(payment);
-            if is_its_payer {
-                let room = gate.room_for_answer(answer.signer, answer.size()).await;
-                let _ = reply.send(answer.serve(room).await);
-            }
-        }
-    };
-    tokio::select! {
-        _ = timeout(gate.config.payment_timeout(), serve) => {}
-        () = memory.evicted() => {}
-    }
 }
 
 #[cfg(test)]

@@ -1,48 +1,31 @@
-//! Hands over a model's whole answer once its funds reach its cost, and decides its charge.
+//! Hands over a whole answer that has been charged.
 //!
 //! A payer chooses how large its answers are and how fast it reads them, so they count against a
 //! budget, and a large one goes out in pieces. When the budget is full a new answer waits, and only
 //! one whose payer has stopped reading, or has had a long time, is cut off to make room. That payer
 //! is charged as if it had hung up, since the part that it has read may be all that it wanted.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
-use hyper::{body::SizeHint, http::response::Parts};
-use meterline_protocol::PublicKey;
-use tokio::{
-    sync::Mutex,
-    time::{Instant, sleep},
-};
+use hyper::body::SizeHint;
+use meterline_payments::Refused;
+use meterline_protocol::{Amount, PublicKey};
+use tokio::time::{Instant, sleep};
 
 use super::{
-    Gate, Served,
-    call_funds::CallFunds,
-    charge::Charge,
+    Gate, TICK,
     memory::{Reservation, SMALL_BODY},
     pieces::{self, Piece},
-    stream::TICK,
+    served::Served,
+    whole_answer::WholeAnswer,
 };
-use crate::{
-    billing::Outcome,
-    http::{self, Response},
-    x402::{Bill, Text},
-};
+use crate::{failure::Failure, instance::Delivery};
 
 /// A payer that takes no piece for this long has stopped reading.
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 /// The longest that an answer can keep others waiting, however steadily it is read.
 const MAX_PROTECTION: Duration = Duration::from_secs(60);
-
-pub struct PaidAnswer {
-    pub gate: Arc<Gate>,
-    pub signer: PublicKey,
-    head: Parts,
-    body: Bytes,
-    bill: Bill,
-    /// An answer may be handed over more than once. The first of those to end earns its charge.
-    charge: Mutex<Option<Charge>>,
-}
 
 impl Gate {
     /// Waits for the memory in which an answer of `size` bytes is handed over.
@@ -53,63 +36,69 @@ impl Gate {
         }
         room
     }
-}
 
-impl PaidAnswer {
-    pub fn new(funds: CallFunds, outcome: Outcome, head: Parts, body: Bytes) -> Arc<Self> {
-        let gate = funds.gate.clone();
-        let signer = funds.signer();
-        let (bill, charge) = funds.bill(outcome);
-        Arc::new(Self { gate, signer, head, body, bill, charge: Mutex::new(Some(charge)) })
+    pub(super) fn send(
+        &self,
+        answer: WholeAnswer,
+        charge: Amount,
+        delivery: Delivery,
+        room: Reservation,
+    ) -> Served {
+        if answer.body.len() <= SMALL_BODY {
+            delivery.confirm();
+            return answer.into_served(charge);
+        }
+        let (payer, body) = pieces::channel(SizeHint::with_exact(answer.body.len() as u64));
+        drop(self.instance.detach(send_in_pieces(answer.body.clone(), payer, delivery, room)));
+        answer.into_served_with(body, charge)
     }
 
-    pub fn size(&self) -> usize {
-        self.body.len()
-    }
-
-    pub async fn serve(self: &Arc<Self>, room: Reservation) -> Served {
-        let body = if self.size() <= SMALL_BODY {
-            self.earn().await;
-            http::full(self.body.clone())
-        } else {
-            let (payer, body) = pieces::channel(SizeHint::with_exact(self.size() as u64));
-            tokio::spawn(self.clone().hand_over(payer, room));
-            body
-        };
-        let bill = Bill { credit: Text(self.gate.till.credit(self.signer)), ..self.bill.clone() };
-        let response = Response::from_parts(self.head.clone(), body);
-        Served { response, bill: Some(bill), due: None }
-    }
-
-    async fn hand_over(self: Arc<Self>, payer: pieces::Sender, room: Reservation) {
-        let latest = Instant::now() + MAX_PROTECTION;
-        let mut unsent = self.size();
-        for piece in self.body.chunks(SMALL_BODY) {
-            room.protect_until(latest.min(Instant::now() + MAX_PAUSE));
-            let ready = tokio::select! {
-                biased;
-                () = room.evicted() => None,
-                ready = payer.reserve() => ready.ok(),
-            };
-            let Some(ready) = ready else { return self.earn().await };
-            unsent -= piece.len();
-            // A slice would keep all of the answer alive.
-            let piece = Bytes::copy_from_slice(piece);
-            if unsent > 0 {
-                ready.send(Piece::More(piece));
-            } else {
-                self.earn().await;
-                ready.send(Piece::Last(piece));
+    /// As [`Self::send`], for an answer from the store. A payer can ask for one any number of times,
+    /// so a copy that waits for room may be dropped. The next retry reads it again.
+    pub(super) async fn send_stored(
+        &self,
+        signer: PublicKey,
+        stored: Bytes,
+        charge: Amount,
+        delivery: Delivery,
+    ) -> Result<Served, Failure> {
+        let answer = WholeAnswer::decode(&stored).map_err(|error| {
+            tracing::error!(%error, "a stored answer cannot be read");
+            Failure::Refused(Refused::Busy)
+        })?;
+        let waiting = self.fetched_answers.reserve(Some(signer));
+        waiting.resize(answer.body.len());
+        tokio::select! {
+            biased;
+            room = self.room_for_answer(signer, answer.body.len()) => {
+                Ok(self.send(answer, charge, delivery, room))
+            }
+            () = waiting.evicted() => {
+                delivery.confirm();
+                Err(Failure::Refused(Refused::Pending("too many answers are being read".into())))
             }
         }
     }
+}
 
-    async fn earn(&self) {
-        // The lock is held throughout, so that no copy leaves while the charge can be cancelled.
-        let mut charge = self.charge.lock().await;
-        match charge.take() {
-            Some(charge) => charge.earn().await,
-            None => self.gate.till.saved().await,
+async fn send_in_pieces(body: Bytes, payer: pieces::Sender, delivery: Delivery, room: Reservation) {
+    let latest = Instant::now() + MAX_PROTECTION;
+    let mut unsent = body.len();
+    for piece in body.chunks(SMALL_BODY) {
+        room.protect_until(latest.min(Instant::now() + MAX_PAUSE));
+        let ready = tokio::select! {
+            biased;
+            () = room.evicted() => None,
+            ready = payer.reserve() => ready.ok(),
+        };
+        let Some(ready) = ready else { return delivery.confirm() };
+        unsent -= piece.len();
+        // A slice would keep all of the answer alive.
+        let piece = Bytes::copy_from_slice(piece);
+        if unsent == 0 {
+            delivery.confirm();
+            return ready.send(Piece::Last(piece));
         }
+        ready.send(Piece::More(piece));
     }
 }

@@ -5,121 +5,166 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use hyper::StatusCode;
+use bytes::Bytes;
+use hyper::{StatusCode, http::request::Parts};
+use meterline_orders::{Item, Work};
 use meterline_protocol::Amount;
 use tokio::time::{Instant, timeout};
 
 use super::{
-    Gate, Served, busy,
-    charge::Charge,
-    detached,
+    Gate, TICK, busy,
+    charge::{Charged, FundedCall},
     download::Download,
     fairness::Place,
     lines::Answer,
     offer::Offer,
+    orders::Payment,
+    pieces,
     routes::RequestPrice,
-    stream::TICK,
+    served::Served,
     upload::{Progress, Upload},
     upstream::Silence,
+    whole_answer::WholeAnswer,
 };
 use crate::{
-    http::{self, Connection, End, Request, Response},
-    till::{Funds, Item},
+    http::{self, Connection, End, RequestBody, Response},
     x402::{Bill, Text},
 };
 
-/// A request whose payment has its receipt.
-struct Admitted {
-    request: hyper::Request<Upload>,
-    funds: Funds,
+/// A request whose price is held.
+struct PricedRequest {
+    gate: Arc<Gate>,
+    funds: FundedCall,
     price: RequestPrice,
-    item: Item,
-    place: Place,
 }
 
 impl Gate {
     /// `path` is the route's pattern, under which the sale is recorded.
     pub(super) async fn sell_request(
         self: &Arc<Self>,
-        request: Request,
+        (head, body): (Parts, RequestBody),
+        payment: Payment,
         path: &str,
         price: &RequestPrice,
     ) -> Response {
-        let (head, body) = request.into_parts();
         let connection: &Connection = head.extensions.get().expect("every request has one");
         let mut upload = Upload::new(body, self.upload_spools.spool(), connection.watch_upload());
         let offer = Offer::Fixed(price.amount);
-        let taken = tokio::select! {
+        let started = tokio::select! {
             biased;
-            taken = self.take_first_payment(&head, &offer, None) => taken,
+            started = self.start_call(&head, payment, &offer, Item::new(path, None)) => started,
             never = upload.read_ahead() => match never {},
         };
-        let (funds, paid) = match taken {
-            Ok(taken) => taken,
-            Err(refusal) => return refusal,
+        let (funds, mut paid) = match started {
+            Ok(started) => started,
+            Err(response) => return response,
         };
         if !self.config.upstream_drains_bodies {
             upload.await_short_body().await;
         }
-        let served = match self.open_requests.take(funds.signer()).filter(|_| paid.has_place()) {
-            _ if upload.progress.end.get() == Some(&End::Broken) => {
-                drop(funds);
-                broken_upload("the payment is now credit").into()
-            }
-            None => {
-                drop(funds);
-                busy("too many requests are under way, and the payment is now credit").into()
-            }
-            Some(place) => {
-                let request = hyper::Request::from_parts(head, upload);
-                let item = Item::new(path, None);
-                let admitted = Admitted { request, funds, price: price.clone(), item, place };
-                detached(self.clone().forward(admitted)).await
-            }
+        let place = self.open_requests.take(paid.report.signer).filter(|_| paid.has_place());
+        let request = PricedRequest { gate: self.clone(), funds, price: price.clone() };
+        let running = request.run(hyper::Request::from_parts(head, upload), place);
+        let served = self.instance.detach(running).await;
+        // A head that leaves before its charge counts what that charge will leave as credit.
+        if let (Ok(cost), None, Some(standing)) =
+            (&served.amount, served.standing, &mut paid.report.standing)
+        {
+            standing.credit += price.amount - *cost;
+        }
+        self.respond(served, paid)
+    }
+}
+
+impl PricedRequest {
+    /// Passes the request on, with both bodies streamed, and settles what it costs.
+    async fn run(self, request: hyper::Request<Upload>, place: Option<Place>) -> Served {
+        let upload = request.body().progress.clone();
+        if upload.end.get() == Some(&End::Broken) {
+            return self.fail(broken_upload("the payment is now credit"), Amount::ZERO).await;
+        }
+        let Some(place) = place else {
+            let error = busy("too many requests are under way, and the payment is now credit");
+            return self.fail(error, Amount::ZERO).await;
         };
-        self.with_settlement(served, paid)
+        let gate = self.gate.clone();
+        let (method, target) = (request.method().clone(), request.uri().clone());
+        let holds_no_request = request.body().holds_no_request();
+        let payer = Some(self.funds.payer);
+        let asking = gate.upstream.pass_on(request.map(http::boxed), payer, holds_no_request);
+        let (mut answer, paused) = count_pauses(asking).await;
+        if is_withheld(&upload, &answer, paused) {
+            let error = broken_upload("the API had begun on the request, so it is charged");
+            let price = self.price.amount;
+            return self.fail(error, price).await;
+        }
+        let cost = gate.take_cost(&method, &target, &mut answer, &self.price);
+        let (head, body) = match answer {
+            Ok(answer) => answer.into_parts(),
+            Err(silence) => return self.fail(silence.into(), Amount::ZERO).await,
+        };
+        let answer = WholeAnswer { bill: self.bill(cost), ..WholeAnswer::new(head, Bytes::new()) };
+        let (spool, is_firm) = (gate.download_spools.spool(), self.price.earned_at_first_byte);
+        let copy = gate.config.store_answers.then(|| gate.answer_copies.spool());
+        let mut download = Download::new(body, spool, copy, upload, is_firm);
+        let length = download.length();
+        // With no body, or a short one, the head is among the last bytes.
+        if let Some(body) = download.short_body() {
+            return self.sell(WholeAnswer { body, ..answer }, cost).await;
+        }
+        let (payer, body) = pieces::channel(length);
+        let served = answer.clone().into_served_with(body, cost);
+        drop(gate.instance.detach(async move {
+            self.sell_in_pieces(answer, cost, download, payer).await;
+            drop(place);
+        }));
+        served
     }
 
-    /// Passes the request on, with both bodies streamed, and settles what it costs.
-    async fn forward(self: Arc<Self>, admitted: Admitted) -> Served {
-        let Admitted { request, funds, price, item, place } = admitted;
-        let signer = funds.signer();
-        let target = request.uri().clone();
-        let upload = request.body().progress.clone();
-        let method = request.method().clone();
-        let holds_no_request = request.body().holds_no_request();
-        let payer = Some(funds.account());
-        let asking = self.upstream.pass_on(request.map(http::boxed), payer, holds_no_request);
-        let (mut answer, paused) = count_pauses(asking).await;
-        let is_withheld = is_withheld(&upload, &answer, paused);
-        let cost = if is_withheld {
-            price.amount
-        } else {
-            self.take_cost(&method, &target, &mut answer, &price)
-        };
-        let charge = Charge::new(self.clone(), funds, cost, item);
-        let credit = Text(self.till.credit(signer));
-        let bill = price.cost_header.map(|_| Bill { call: None, charged: Text(cost), credit });
-        let response = match answer {
-            answer if cost == Amount::ZERO => {
-                charge.waive();
-                answer.map_or_else(Into::into, |answer| answer.map(http::boxed))
+    async fn sell(self, answer: WholeAnswer, cost: Amount) -> Served {
+        match self.charge(cost, Some(&answer)).await {
+            Ok(Charged { amount, standing, delivery }) => {
+                delivery.confirm();
+                answer.into_served(amount).with_standing(standing)
             }
-            Ok(answer) if !is_withheld => {
-                let (head, body) = answer.into_parts();
-                let spool = self.download_spools.spool();
-                let download = Download::new(body, spool, upload, price.earned_at_first_byte);
-                Response::from_parts(
-                    head,
-                    download.start(charge, place, self.upstream.patience).await,
-                )
+            Err(served) => served,
+        }
+    }
+
+    /// `head` has left already.
+    async fn sell_in_pieces(
+        self,
+        head: WholeAnswer,
+        cost: Amount,
+        mut download: Download,
+        payer: pieces::Sender,
+    ) {
+        let is_earned = download.send_all_but_the_end(&payer, self.gate.upstream.patience).await;
+        let answer = download.take_copy().map(|body| WholeAnswer { body, ..head });
+        let cost = if is_earned { cost } else { Amount::ZERO };
+        if let Ok(charged) = self.charge(cost, answer.as_ref()).await {
+            charged.delivery.confirm();
+            if is_earned {
+                download.send_the_end(payer).await;
             }
-            _ => {
-                charge.earn().await;
-                broken_upload("the API had begun on the request, so it is charged")
-            }
-        };
-        Served { response, bill, due: None }
+        }
+    }
+
+    async fn fail(self, error: Response, cost: Amount) -> Served {
+        let answer = WholeAnswer { bill: self.bill(cost), ..WholeAnswer::of_error(error).await };
+        self.sell(answer, cost).await
+    }
+
+    async fn charge(self, cost: Amount, answer: Option<&WholeAnswer>) -> Result<Charged, Served> {
+        let Self { gate, funds, .. } = self;
+        let stored = answer.filter(|it| gate.config.stores(it.body.len())).map(WholeAnswer::encode);
+        funds.finish(&gate.instance, Work { cost, ..Work::default() }, stored).await
+    }
+
+    /// Only a route whose API names the cost has bills.
+    fn bill(&self, cost: Amount) -> Option<Bill> {
+        let bill = Bill { call: None, charged: Text(cost), credit: Text(Amount::ZERO) };
+        self.price.cost_header.is_some().then_some(bill)
     }
 }
 

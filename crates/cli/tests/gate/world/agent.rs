@@ -9,10 +9,8 @@ use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::TokioExecutor,
 };
-use meterline_gate::{
-    Binding,
-    x402::{self, Bill, Need, Payment, Requirements, Settlement, Text, WirePayload},
-};
+use meterline_gate::x402::{self, Bill, Need, Payload, Payment, Requirements, Settlement};
+use meterline_orders::{CallId, Order};
 use meterline_protocol::{AccountId, Amount, LedgerId, ProviderId, SecretKey, Voucher};
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -36,9 +34,10 @@ pub struct Agent {
 
 #[derive(Default)]
 struct Pair {
-    settled: u64,
-    /// From and to, in the order signed.
-    open: Vec<(u64, u64)>,
+    /// The highest total that it has signed or been shown, and that was not refused.
+    total: u64,
+    /// The last `seq` of any of its calls.
+    seq: u32,
 }
 
 pub struct Answer(pub Response<Incoming>);
@@ -51,51 +50,54 @@ impl Agent {
         Self { ledger, account, provider: ProviderId(0), key, pair: Arc::default(), http }
     }
 
-    /// The highest total that it knows the hub to have.
-    pub fn settled(&self) -> u64 {
-        self.pair.lock().settled
+    pub fn total(&self) -> u64 {
+        self.pair.lock().total
     }
 
-    /// Exactly this voucher, whatever came before.
-    pub fn payment(&self, terms: &Requirements, total: u64, step: u64) -> Payment {
-        let voucher =
-            Voucher::sign(&self.key, self.ledger, self.account, self.provider, Amount(total));
-        let binding = Some(Binding::sign(&self.key, self.ledger, &voucher, ORIGIN));
-        let payload = WirePayload {
-            voucher: voucher.into(),
-            step: Text(Amount(step)),
-            binding,
-            challenge: None,
-            calls: Default::default(),
-        };
+    fn voucher(&self, total: u64) -> Voucher {
+        Voucher::sign(&self.key, self.ledger, self.account, self.provider, Amount(total))
+    }
+
+    /// The first order of a new call, with exactly this voucher.
+    pub fn payment(&self, terms: &Requirements, total: u64, limit: u64) -> Payment {
+        let payload = Payload::for_new_call(
+            &self.key,
+            self.ledger,
+            self.voucher(total),
+            Amount(limit),
+            ORIGIN,
+        );
         Payment { x402_version: 2, accepted: terms.clone(), payload }
     }
 
-    /// The pair's next voucher.
-    pub fn sign(&self, terms: &Requirements, step: u64) -> Payment {
-        let mut pair = self.pair.lock();
-        let mut from = pair.settled;
-        while let Some(&(_, to)) = pair.open.iter().rfind(|step| step.0 == from) {
-            from = to;
-        }
-        pair.open.push((from, from + step));
-        self.payment(terms, from + step, step)
+    /// A later order of `call`.
+    pub fn order(
+        &self,
+        terms: &Requirements,
+        call: CallId,
+        total: u64,
+        limit: u64,
+        unanswered: &[CallId],
+    ) -> Payment {
+        let Pair { seq, .. } = &mut *self.pair.lock();
+        *seq += 1;
+        let (signer, voucher, unanswered) =
+            (self.key.public(), self.voucher(total), unanswered.into());
+        let order = Order { signer, voucher, call, seq: *seq, limit: Amount(limit), unanswered };
+        let payload = Payload::sign(&self.key, self.ledger, order, ORIGIN);
+        Payment { x402_version: 2, accepted: terms.clone(), payload }
     }
 
-    fn answered(&self, payment: &Payment, settlement: &Settlement) {
-        let (to, mut pair) = (payment.payload.voucher.total.0.0, self.pair.lock());
-        let step = (to - payment.payload.step.0.0, to);
-        // Another's answer may have had it taken for lost. Then it says nothing of the gap.
-        let place = pair.open.iter().position(|&open| open == step);
-        let earlier = place.inspect(|&place| _ = pair.open.remove(place)).unwrap_or(0);
-        let newest = settlement.extra.voucher.map(Voucher::from);
-        let ours = newest.filter(|newest| newest.is_signed_by(&self.key.public(), self.ledger));
-        let known = if settlement.success { to } else { ours.map_or(0, |ours| ours.total.0) };
-        pair.settled = pair.settled.max(known);
-        let lost = pair.open[..earlier].iter().position(|step| step.0 == pair.settled);
-        if let (Some(lost), Some("meterline_early")) = (lost, settlement.error_reason.as_deref()) {
-            pair.open.remove(lost);
-        }
+    /// The same order with the next `seq`.
+    pub fn retry(&self, Payment { accepted, payload, .. }: &Payment) -> Payment {
+        let order = payload.order.as_ref().unwrap();
+        self.order(accepted, order.call, payload.voucher.total.0.0, order.limit.0.0, &[])
+    }
+
+    fn raise_total(&self, step: u64) -> u64 {
+        let mut pair = self.pair.lock();
+        pair.total += step;
+        pair.total
     }
 
     pub async fn call(&self, line: &str, header: Option<HeaderValue>, body: &Value) -> Answer {
@@ -111,19 +113,35 @@ impl Agent {
         self.call(&format!("POST {url}"), Some(x402::to_header(payment)), body).await
     }
 
-    /// Pays `step`, and signs again after each correction.
+    /// Orders a call at the terms' amount, and pays `step` with it.
     pub async fn buy(&self, url: &str, terms: &Requirements, step: u64, body: &Value) -> Answer {
         for _ in 0..5 {
-            let payment = self.sign(terms, step);
-            let answer = self.send(url, &payment, body).await;
-            self.answered(&payment, &answer.settlement());
-            let reason = answer.reason();
-            if !["replay", "superseded", "underpaid", "early"].iter().any(|it| reason.ends_with(it))
-            {
+            let total = self.raise_total(step);
+            let answer = self.send(url, &self.payment(terms, total, terms.amount.0.0), body).await;
+            let (Settlement { success, extra, .. }, mut pair) =
+                (answer.settlement(), self.pair.lock());
+            let is_unpaid = !success && extra.receipt.is_none();
+            if is_unpaid && pair.total == total {
+                pair.total -= step;
+            }
+            pair.total = pair.total.max(extra.total.map_or(0, |total| total.0.0));
+            if !is_unpaid || answer.reason() != "meterline_short" {
                 return answer;
             }
         }
-        panic!("corrected five times");
+        panic!("its total was out of date five times");
+    }
+
+    /// Raises the limit of the call that asked, and pays `step` with it.
+    pub async fn pay(&self, origin: &str, terms: &Requirements, need: &Need, step: u64) -> Answer {
+        let order = self.order(terms, call_of(need), self.raise_total(step), need.limit.0.0, &[]);
+        self.send(&format!("{origin}{}", need.url), &order, &Value::Null).await
+    }
+
+    pub async fn decline(&self, origin: &str, terms: &Requirements, need: &Need) -> Answer {
+        let limit = need.limit.0 - need.amount.0;
+        let header = x402::to_header(&self.order(terms, call_of(need), 0, limit.0, &[]));
+        self.call(&format!("DELETE {origin}{}", need.url), Some(header), &Value::Null).await
     }
 
     /// Opens a stream, paying in full.
@@ -147,6 +165,10 @@ impl Agent {
             paying: Vec::new(),
         }
     }
+}
+
+pub fn call_of(need: &Need) -> CallId {
+    need.url.split_once(x402::CALL_QUERY).unwrap().1.parse().unwrap()
 }
 
 impl Answer {
@@ -231,12 +253,12 @@ impl Reader {
 
     /// Pays beside the reading.
     pub fn pay(&mut self, need: Need) {
-        let (agent, terms) = (self.agent.clone(), self.terms.clone());
-        let url = format!("{}{}", self.origin, need.url);
+        let (agent, terms, origin) = (self.agent.clone(), self.terms.clone(), self.origin.clone());
         self.paying.push(tokio::spawn(async move {
             let began = Instant::now();
-            let answer = agent.buy(&url, &terms, need.amount.0.0, &Value::Null).await;
-            assert_eq!(answer.json().await["success"], true);
+            let answer = agent.pay(&origin, &terms, &need, need.amount.0.0).await;
+            assert!(["", "meterline_closed"].contains(&&*answer.reason()), "{}", answer.reason());
+            answer.text().await;
             began.elapsed()
         }));
     }

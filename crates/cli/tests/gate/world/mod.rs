@@ -9,6 +9,7 @@ use std::{
     io::{BufRead, BufReader},
     path::PathBuf,
     process::{Child, Command, Stdio},
+    sync::OnceLock,
     time::Duration,
 };
 
@@ -16,7 +17,6 @@ use meterline_client::keyfile;
 use meterline_cluster::{Fleet, Group, Launch, Layout, NodeId, Plan};
 use meterline_gate::x402::{self, Payment, Requirements};
 use meterline_host::{Os, System};
-use meterline_keeper::store::Store;
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, HubId, ProviderId, PublicKey, SecretKey,
     ledger::{GenesisAccount, GenesisProvider},
@@ -54,8 +54,8 @@ pub struct Shop {
     payee: PublicKey,
     payers: Vec<SecretKey>,
     folder: TempDir,
-    /// Where the holder of the provider's count listens for the other instances.
-    count_address: String,
+    /// The PostgreSQL server that several gates share, and its URL. It ends with its input.
+    database: OnceLock<(Child, String)>,
 }
 
 /// Dropping it is a crash.
@@ -76,6 +76,13 @@ fn plan_with_relays(replicas: u8, relays: usize) -> Plan {
 fn unused_address(port: u16) -> String {
     let [a, b, c, ..] = Os.random().to_le_bytes();
     format!("127.{}.{b}.{}:{port}", a.max(1), c.clamp(1, 254))
+}
+
+fn first_line(mut command: Command) -> (Child, String) {
+    let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut line = String::new();
+    BufReader::new(process.stdout.take().unwrap()).read_line(&mut line).unwrap();
+    (process, line.trim().into())
 }
 
 impl Shop {
@@ -113,15 +120,15 @@ impl Shop {
         plan.epoch_ms = 500;
         let payee = keyfile::generate().public();
         plan.providers = vec![GenesisProvider { key: provider.public(), payee }];
-        plan.balances = vec![(provider.public(), Amount(1_000_000))];
+        let owners = payers.iter().take(2).chain([&provider]);
+        plan.balances = owners.map(|key| (key.public(), Amount(1_000_000))).collect();
         plan.hubs[0].accounts = payers.iter().map(SecretKey::public).map(account).collect();
         let layout = plan.write(folder.path()).await.unwrap();
         keyfile::write(&folder.path().join("provider.key"), &provider).unwrap();
         let prepared = prepare(&layout).await;
         let fleet = Fleet::start(layout, Launch::new(&program)).await.unwrap();
         let api = Api::start().await;
-        let count_address = unused_address(9403);
-        (Self { fleet, api, program, payee, payers, folder, count_address }, prepared)
+        (Self { fleet, api, program, payee, payers, folder, database: OnceLock::new() }, prepared)
     }
 
     /// A gate of the same name carries on in the same folder.
@@ -129,14 +136,23 @@ impl Shop {
         self.gate_for("vllm", "", name, settings)
     }
 
-    /// The one of several gates that holds their count.
-    pub fn holder(&self, name: &str) -> Server {
-        self.gate(name, &format!("instance = '{name}'\ncount_listen = '{}'", self.count_address))
+    /// One of several gates, which all share a database.
+    pub fn instance(&self) -> Server {
+        self.gate("unused", &format!("store = '{}'", self.database()))
     }
 
-    /// Any other of several gates.
-    pub fn member(&self, name: &str) -> Server {
-        self.gate(name, &format!("instance = '{name}'\ncount_address = '{}'", self.count_address))
+    pub fn database(&self) -> &str {
+        let start = || {
+            let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/servers/servers.py");
+            let mut command = Command::new("python3");
+            command.args([script, "postgres"]).stdin(Stdio::piped());
+            first_line(command)
+        };
+        self.database.get_or_init(start).1.trim_matches('"')
+    }
+
+    pub fn has_folder(&self, name: &str) -> bool {
+        self.folder.path().join(name).exists()
     }
 
     /// What a gate of this name, with the default settings, says as it refuses to start.
@@ -210,10 +226,8 @@ impl Shop {
         let mut command = self.command(arguments);
         let http = unused_address(9402);
         command.args(["--http", &http]);
-        let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
-        let mut line = String::new();
-        BufReader::new(process.stdout.take().unwrap()).read_line(&mut line).unwrap();
-        let url = line.trim().trim_start_matches("listening on ").into();
+        let (process, line) = first_line(command);
+        let url = line.strip_prefix("listening on ").expect("it did not start").into();
         Server { url, http: format!("http://{http}"), process }
     }
 
@@ -230,14 +244,12 @@ impl Shop {
         keyfile::read(&self.folder.path().join("provider.key")).unwrap()
     }
 
-    /// A payer's credit in the store of the gate of this name.
-    #[allow(dead_code, reason = "only the attacks on lost answers use it")]
-    pub async fn stored_credit(&self, name: &str, payer: usize) -> u64 {
-        let ledger = self.fleet.network().ledger;
-        let file = self.folder.path().join(format!("{name}/{ledger}-0/provider.receipts"));
-        let store = Store::open(&file, ledger, ProviderId(0), true).unwrap();
-        let credit = store.accounts().await.unwrap().credit;
-        credit.get(&self.payers[payer].public()).map_or(0, |credit| credit.0)
+    /// A payer's credit, by an inquiry.
+    pub async fn credit(&self, gate: &Server, payer: usize) -> u64 {
+        let (agent, url) = (self.agent(payer), format!("{}/work", gate.url));
+        let answer = agent.send(&url, &agent.payment(&self.terms(PRICE), 0, 0), &Null).await;
+        assert_eq!(answer.reason(), "meterline_inquiry");
+        answer.credit()
     }
 
     /// One series of a server's metrics, by its name and labels.

@@ -1,0 +1,31 @@
+//! Turns what a model server did into a charge and a bill.
+
+use meterline_orders::Work;
+use meterline_protocol::Amount;
+
+use crate::{
+    billing::{Call, Outcome},
+    metrics::GateMetrics,
+    x402::{Bill, CallBill, Text},
+};
+
+/// Bills the work up to `limit`. The rest is written off: a debt would not stop a cheat, who can open
+/// another account, and could lock an honest payer out. The bill's `credit` is left to fill in.
+pub fn bill(call: &Call, done: Outcome, limit: Amount, metrics: &GateMetrics) -> (Work, Bill) {
+    let outcome = Outcome { usage: call.bounded(done.usage), ..done };
+    metrics.count_call(&outcome);
+    if done.usage.all_input() > call.quote.input_bound {
+        tracing::warn!(
+            model = call.model.name,
+            tokens = done.usage.all_input(),
+            bound = call.quote.input_bound,
+            "a prompt had more tokens than its bound: raise `template_tokens`, `image_tokens` or `context`"
+        );
+    }
+    let price = outcome.cost(&call.model);
+    let cost = price.min(limit);
+    // The provider's books also show the work that was beyond the bounds.
+    let work = Work { cost, written_off: done.cost(&call.model) - cost, ..Work::default() };
+    let call = CallBill { model: call.model.name.clone(), outcome, unpaid: Text(price - cost) };
+    (work, Bill { call: Some(call), charged: Text(cost), credit: Text(Amount::ZERO) })
+}

@@ -1,0 +1,311 @@
+//! Reads a model server's stream, asks the payer for money, and releases what is covered.
+//!
+//! The server is read ahead of the money. So one request for money covers all the work done so far,
+//! and no payer can keep a server working unpaid for longer than the payment timeout.
+//!
+//! Without running counts a cover can be far above the true price, and the server finishes its answer
+//! whatever the payer does. So if the payer declines, the events are kept until the report, and it
+//! is then asked once more, for no more than the true price.
+
+use std::{
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, Waker, ready},
+    time::Duration,
+};
+
+use hyper::body::Body as _;
+use meterline_orders::{CallId, Progress};
+use meterline_payments::RunningCall;
+use meterline_protocol::{Amount, PublicKey};
+use tokio::{sync::Notify, time::Instant};
+
+use crate::{
+    billing::{Call, MAX_BUFFERED, Meter, STEP_TOKENS},
+    gate::{Gate, TICK, charge::FundedCall, lines::Answer, memory::Reservation},
+    http,
+    x402::{Need, Note, StreamError},
+};
+
+/// The most that is kept of a declined stream until its report. It is some 100,000 events.
+const MAX_AWAITING_REPORT: usize = 32 << 20;
+
+pub struct Flow {
+    pub gate: Arc<Gate>,
+    pub call: Call,
+    pub meter: Meter,
+    pub upstream: Answer,
+    /// What is released, and not yet handed to the payer's connection.
+    pub out: Vec<u8>,
+    /// Why nothing more is released, if the server is not the cause.
+    pub stopped: Option<StreamError>,
+    /// Whether it was stopped while its next event waited for money.
+    pub is_withheld: bool,
+    /// It is told of each request for money.
+    pub has_asked: Arc<Notify>,
+    id: CallId,
+    signer: PublicKey,
+    path: String,
+    progress: Progress,
+    began: Instant,
+    last_read: Instant,
+    /// The limit that the last request for money named.
+    asked: Amount,
+    /// When that request was made, as a time since `began`.
+    asked_at: Duration,
+    /// For how long the payer's slow reading has kept us from the server, less the time since.
+    lag: Duration,
+    /// When the payer's connection last took what was released.
+    last_taken: Instant,
+    /// Counts the events of a declined stream that are kept until its report.
+    memory: Option<Reservation>,
+    is_declined: bool,
+    /// Whether the next event waits for money.
+    is_paused: bool,
+    last_tick: Instant,
+    /// The time in which this process was paused or its store was stalled, and when the last of it ended.
+    lost_time: (Duration, Instant),
+    /// Wakes whoever drives the stream: the payer's connection, until the payer hangs up.
+    waker: Waker,
+}
+
+impl Flow {
+    pub fn new(
+        gate: Arc<Gate>,
+        call: Call,
+        funds: &FundedCall,
+        upstream: Answer,
+        began: Instant,
+        waker: Waker,
+    ) -> Self {
+        let now = Instant::now();
+        Self {
+            gate,
+            meter: Meter::new(call.clone()),
+            call,
+            upstream,
+            out: Vec::new(),
+            stopped: None,
+            is_withheld: false,
+            has_asked: Arc::default(),
+            id: funds.running.id(),
+            signer: funds.running.signer(),
+            path: funds.path.clone(),
+            progress: funds.running.progress(),
+            began,
+            last_read: now,
+            asked: Amount::ZERO,
+            asked_at: Duration::ZERO,
+            lag: Duration::ZERO,
+            last_taken: now,
+            memory: None,
+            is_declined: false,
+            is_paused: false,
+            last_tick: now,
+            lost_time: (Duration::ZERO, now),
+            waker,
+        }
+    }
+
+    /// Makes all the progress that is possible now, and has `context` woken when the server has more.
+    pub fn advance(&mut self, context: &mut Context) {
+        loop {
+            let is_server_pending = self.read(context).is_pending();
+            self.release();
+            if is_server_pending || !self.wants_input() {
+                return;
+            }
+        }
+    }
+
+    /// Hands over what has been released.
+    pub fn take_output(&mut self) -> Vec<u8> {
+        self.last_taken = Instant::now();
+        std::mem::take(&mut self.out)
+    }
+
+    /// Whether the payer has been asked for money that has not come.
+    pub fn expects_order(&self) -> bool {
+        self.progress.funded < self.asked && self.stopped.is_none()
+    }
+
+    /// Takes in what the payer's orders, at any instance, have done to the call.
+    pub fn note_orders(&mut self, call: &RunningCall) {
+        let before = std::mem::replace(&mut self.progress, call.progress());
+        self.is_declined |= self.progress.declined > before.declined;
+        if call.is_closed() {
+            self.stop("meterline_closed", "the gateway lost touch with its store");
+        } else if self.progress.is_abandoned {
+            self.stop("hung_up", "the payer gave it up");
+        }
+        if self.progress != before {
+            self.waker.wake_by_ref();
+        }
+    }
+
+    pub fn hang_up(&mut self) {
+        self.stop("hung_up", "the payer hung up");
+        self.waker = Waker::noop().clone();
+    }
+
+    /// The server is not read while too many bytes wait for money, or for the payer to read them.
+    pub fn wants_input(&self) -> bool {
+        let is_waiting = self.meter.waiting_since().is_some();
+        let held = if is_waiting { self.meter.held_bytes() } else { 0 };
+        let most = if self.awaits_report() { MAX_AWAITING_REPORT } else { MAX_BUFFERED };
+        let is_full = self.stopped.is_none() && self.out.len() + held >= most;
+        self.meter.end().is_none() && !is_full
+    }
+
+    fn awaits_report(&self) -> bool {
+        let has_more = !self.meter.has_running_counts() && self.meter.end().is_none();
+        self.is_paused && self.is_declined && has_more
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.meter.end().is_some() && self.meter.waiting_since().is_none()
+    }
+
+    /// Reads about one buffer's worth from the server.
+    fn read(&mut self, context: &mut Context) -> Poll<()> {
+        let mut size = 0;
+        while size < http::BUFFER && self.wants_input() {
+            let frame = ready!(Pin::new(&mut self.upstream).poll_frame(context));
+            self.last_read = Instant::now();
+            let now = self.last_read - self.began;
+            match frame {
+                Some(Ok(frame)) => {
+                    let bytes = frame.into_data().unwrap_or_default();
+                    size += bytes.len();
+                    self.meter.receive(&bytes, now);
+                }
+                Some(Err(_)) => self.meter.fail("it broke off"),
+                None => self.meter.receive_end(now),
+            }
+        }
+        Poll::Ready(())
+    }
+
+    fn release(&mut self) {
+        if self.meter.waiting_since().is_some() {
+            let cover = self.meter.cover();
+            if self.is_declined && self.meter.end().is_some() && cover < self.asked {
+                // The payer declined more than the answer has turned out to cost.
+                self.is_declined = false;
+                self.asked = Amount::ZERO;
+            }
+            self.ask_for(cover);
+            self.meter.release(self.progress.funded, &mut self.out);
+        }
+        let is_paused = self.meter.is_short_of(self.progress.funded);
+        if is_paused && !self.is_paused {
+            self.gate.metrics.pauses.inc();
+        }
+        self.is_paused = is_paused;
+        if is_paused && self.is_declined && !self.keep_until_report() {
+            self.stop("payment_declined", "its next tokens were not paid for");
+        }
+    }
+
+    /// Finds memory for the events of a declined stream. Returns whether they are still kept.
+    fn keep_until_report(&mut self) -> bool {
+        if !self.awaits_report() || !self.wants_input() {
+            return false;
+        }
+        let reserve = || self.gate.unpaid_answers.reserve(Some(self.signer));
+        let memory = self.memory.get_or_insert_with(reserve);
+        memory.resize(self.meter.held_bytes());
+        true
+    }
+
+    /// Asks the payer for a limit of `cover` and a little more, if the funds are about to run out.
+    fn ask_for(&mut self, cover: Amount) {
+        let (call, funded) = (&self.call, self.progress.funded);
+        let has_more = self.meter.end().is_none();
+        let ceiling = if has_more { cover.max(call.quote.most.0) } else { cover };
+        let with_tokens = |tokens| {
+            cover
+                .checked_add(call.model.price_of_output(tokens))
+                .map_or(ceiling, |it| it.min(ceiling))
+        };
+        let ahead = self.gate.config.ask_ahead_tokens;
+        if funded >= with_tokens(ahead) || funded < self.asked || self.is_declined {
+            return;
+        }
+        self.asked = with_tokens(ahead + STEP_TOKENS);
+        self.asked_at = self.began.elapsed();
+        Note::Need(Need::new(&self.path, self.id, funded, self.asked)).write(&mut self.out);
+        self.has_asked.notify_one();
+    }
+
+    /// Releases nothing more. The stream goes on until the server's next report.
+    fn stop(&mut self, code: &'static str, why: &str) {
+        if self.stopped.is_some() {
+            return;
+        }
+        let error = StreamError { code, message: format!("the stream stops here: {why}") };
+        self.meter.abandon();
+        self.memory = None;
+        self.is_withheld = std::mem::take(&mut self.is_paused);
+        // The bill may now be minutes away, and the wallet should not keep its reader waiting.
+        if self.meter.end().is_none() && !self.meter.has_running_counts() {
+            Note::Stopped(error.clone()).write(&mut self.out);
+        }
+        self.stopped = Some(error);
+    }
+
+    /// Enforces the timeouts, and reads the server while the payer does not read. Call it every [`TICK`].
+    pub fn tick(&mut self) {
+        let (gate, now) = (&self.gate, Instant::now());
+        let gap = now - std::mem::replace(&mut self.last_tick, now);
+        if gap > 2 * TICK || gate.instance.sync_delay() > TICK {
+            self.lost_time = (self.lost_time.0 + gap, now);
+        }
+        self.meter.check_silence(self.began.elapsed(), gate.config.payment_timeout());
+        let payment_timeout = gate.open_calls.payment_timeout(gate.config.payment_timeout());
+        let waker = self.waker.clone();
+        self.advance(&mut Context::from_waker(&waker));
+        let is_unread = self.out.len() >= MAX_BUFFERED;
+        self.lag = if is_unread { self.lag + TICK } else { self.lag.saturating_sub(TICK) };
+
+        let seconds = payment_timeout.as_secs();
+        if self.is_overdue(payment_timeout) {
+            self.stop("payment_timeout", &format!("no payment came within {seconds} s"));
+        } else if is_unread && self.last_taken.elapsed() >= payment_timeout {
+            self.stop("payment_timeout", &format!("it was not read for {seconds} s"));
+        } else if self.is_server_far_ahead() {
+            self.stop("payment_timeout", "it was read too slowly");
+        } else if self.memory.as_ref().is_some_and(Reservation::is_evicted) {
+            self.stop("payment_declined", "there was no memory to keep its next tokens");
+        } else if self.wants_input() && self.last_read.elapsed() >= self.gate.upstream.patience {
+            self.meter.fail("it fell silent");
+        }
+
+        if self.stopped.is_some() || self.has_ended() || !self.out.is_empty() {
+            waker.wake();
+        }
+    }
+
+    /// The payer has `time_to_pay` from when it was asked, which is short at a busy gateway. And no
+    /// server works on for longer than the usual timeout after an event that is not paid for.
+    fn is_overdue(&self, time_to_pay: Duration) -> bool {
+        let Some(since) = self.meter.waiting_since() else { return false };
+        if !self.is_paused || self.awaits_report() {
+            return false;
+        }
+        let waited = |since| {
+            let (start, (lost, lost_until)) = (self.began + since, self.lost_time);
+            let lost = lost.min(lost_until.saturating_duration_since(start));
+            Instant::elapsed(&start).saturating_sub(lost)
+        };
+        let usual = self.gate.config.payment_timeout();
+        let is_working = self.meter.end().is_none();
+        waited(since.max(self.asked_at)) >= time_to_pay || (is_working && waited(since) >= usual)
+    }
+
+    /// A server works on while it is not read. One with running counts has been paid nothing for that.
+    fn is_server_far_ahead(&self) -> bool {
+        let is_working = self.meter.has_running_counts() && self.meter.end().is_none();
+        is_working && self.lag >= self.gate.config.payment_timeout()
+    }
+}

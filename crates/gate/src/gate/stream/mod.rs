@@ -1,0 +1,173 @@
+//! Runs a paid stream, from its first event to its charge.
+//!
+//! The payer's connection drives the stream, so that a token needs no switch of tasks. A second task
+//! does all that concerns the store: it hears of the payer's orders, saves checkpoints, and makes the
+//! charge. It also keeps the time, and when the payer hangs up it reads on to the server's next report.
+
+mod body;
+mod flow;
+
+use std::{future::poll_fn, sync::Arc, task::Poll};
+
+use http_body_util::BodyExt;
+use meterline_orders::Work;
+use meterline_protocol::Amount;
+use parking_lot::Mutex;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, MissedTickBehavior, interval_at},
+};
+
+use self::{
+    body::{Ending, StreamBody},
+    flow::Flow,
+};
+use super::{
+    Gate, TICK,
+    charge::{Charged, FundedCall},
+    fairness::Place,
+    lines::Answer,
+    model_bill::bill,
+};
+use crate::{
+    billing::{Call, End, STEP_TOKENS},
+    http::Body,
+    instance::CutOff,
+    x402::{Bill, Note, StreamError, Text},
+};
+
+/// Starts a stream whose request went to the server at `began`, and returns the payer's body.
+pub fn start(
+    gate: Arc<Gate>,
+    call: Call,
+    funds: FundedCall,
+    place: Place,
+    upstream: Answer,
+    began: Instant,
+) -> Body {
+    gate.metrics.streams.inc();
+    let (turn, cut_off) = (gate.turns.join(), gate.instance.cut_off());
+    let flow = Flow::new(gate.clone(), call, &funds, upstream, began, turn.waker().clone());
+    let flow = Arc::new(Mutex::new(flow));
+    let (end, body_ended) = oneshot::channel();
+    let stream = Stream { flow: flow.clone(), funds, checkpoint: Amount::ZERO };
+    tokio::spawn(async move {
+        stream.run(body_ended, cut_off).await;
+        gate.metrics.streams.dec();
+        drop(place);
+    });
+    StreamBody::new(turn, flow, end).boxed_unsync()
+}
+
+type Payer = oneshot::Sender<Ending>;
+
+struct Stream {
+    flow: Arc<Mutex<Flow>>,
+    funds: FundedCall,
+    /// What the call is charged if this instance dies.
+    checkpoint: Amount,
+}
+
+impl Stream {
+    async fn run(mut self, body_ended: oneshot::Receiver<Payer>, mut cut_off: CutOff) {
+        let Some(payer) = cut_off.unless(self.follow(body_ended)).await else {
+            // That is not the payer's doing, so it pays only for what it has had.
+            let released = self.flow.lock().meter.released_share();
+            return self.funds.running.checkpoint(released).await;
+        };
+        if let (Some(ending), Some(payer)) = (cut_off.unless(self.charge()).await, payer) {
+            let _ = payer.send(ending);
+        }
+    }
+
+    /// Goes on until the stream has ended. Returns its payer, unless that has hung up.
+    async fn follow(&mut self, mut body_ended: oneshot::Receiver<Payer>) -> Option<Payer> {
+        let has_asked = self.flow.lock().has_asked.clone();
+        let mut ticks = interval_at(Instant::now() + TICK, TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut has_hung_up = false;
+        loop {
+            let expects_order = self.flow.lock().expects_order();
+            let read_to_report = poll_fn(|context| {
+                let mut flow = self.flow.lock();
+                flow.advance(context);
+                if flow.has_ended() { Poll::Ready(()) } else { Poll::Pending }
+            });
+            tokio::select! {
+                payer = &mut body_ended, if !has_hung_up => {
+                    if payer.is_ok() {
+                        return payer.ok();
+                    }
+                    has_hung_up = true;
+                    self.flow.lock().hang_up();
+                    self.save_checkpoint(0);
+                }
+                () = read_to_report, if has_hung_up => return None,
+                () = has_asked.notified() => {}
+                _ = self.funds.running.changed(), if expects_order => {
+                    self.flow.lock().note_orders(&self.funds.running);
+                }
+                _ = ticks.tick() => {
+                    self.funds.running.refresh();
+                    self.flow.lock().note_orders(&self.funds.running);
+                    self.flow.lock().tick();
+                    self.save_checkpoint(STEP_TOKENS);
+                }
+            }
+        }
+    }
+
+    /// Saves the cost of what was released, if that has risen by the price of so many tokens.
+    fn save_checkpoint(&mut self, least_tokens: u64) {
+        let Flow { meter, call, .. } = &*self.flow.lock();
+        let rise = meter.released_share().saturating_sub(self.checkpoint);
+        if rise > Amount::ZERO && rise >= call.model.price_of_output(least_tokens) {
+            self.checkpoint += rise;
+            drop(self.funds.running.checkpoint(self.checkpoint));
+        }
+    }
+
+    async fn charge(self) -> Ending {
+        let flow = Arc::into_inner(self.flow).expect("the body has let go of it").into_inner();
+        let Flow { gate, call, meter, upstream, mut out, stopped, is_withheld, .. } = flow;
+        let model = &call.model.name;
+        let mut last_event = match (stopped, meter.end()) {
+            (Some(error), _) => Err(error),
+            (None, Some(End::Done(last))) => Ok(last.clone()),
+            (None, Some(End::Failed(why))) => {
+                let message = format!("the model server failed: {why}");
+                tracing::warn!(model, "{message}");
+                Err(StreamError { code: "upstream_failed", message })
+            }
+            (None, None) => unreachable!("only a stream that has ended is charged"),
+        };
+        if meter.beat_speed() {
+            tracing::warn!(
+                model,
+                "an answer was faster than `tokens_per_s`, so some of it may have been released unpaid"
+            );
+        }
+        // Closing the connection stops the server. After a whole answer it is kept a moment longer, so
+        // that the response can end and the connection be reused.
+        let _upstream = last_event.is_ok().then_some(upstream);
+        let limit = if is_withheld { meter.released_share() } else { self.funds.funded() };
+        let (work, bill) = bill(&call, meter.outcome(), limit, &gate.metrics);
+        match self.funds.finish(&gate.instance, Work { is_withheld, ..work }, None).await {
+            Ok(Charged { standing, delivery, .. }) => {
+                delivery.confirm();
+                Note::Bill(Bill { credit: Text(standing.credit), ..bill }).write(&mut out);
+            }
+            Err(served) => {
+                let failure = served.amount.expect_err("only a call with an answer becomes due");
+                last_event =
+                    Err(StreamError { code: failure.code(), message: failure.to_string() });
+            }
+        }
+        gate.metrics.ends.count(last_event.as_ref().map_or_else(|error| error.code, |_| "done"));
+        match &last_event {
+            Ok(last) => out.extend_from_slice(last),
+            Err(error) => error.write(&mut out),
+        }
+        Ending { bytes: out, is_whole: last_event.is_ok() }
+    }
+}

@@ -1,0 +1,198 @@
+//! One process that sells for a provider: what a gateway and a facilitator have in common.
+
+mod closed_hubs;
+mod serve;
+mod unsent;
+
+use std::{
+    fs::{self, File},
+    os::unix::fs::MetadataExt,
+    path::Path,
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use meterline_client::{Client, Provider};
+use meterline_host::Os;
+use meterline_keeper::{Keeper, Location, Policy, despite_outages};
+use meterline_orders::{Order, Purpose, Token};
+use meterline_payments::{Accepted, Outcome, Processor, Refused};
+use meterline_protocol::{Amount, HubId, LedgerId, SecretKey};
+use parking_lot::Mutex;
+use tokio::{sync::watch, time::Instant};
+
+use self::{closed_hubs::ClosedHubs, unsent::Unsent};
+pub use self::{serve::CutOff, unsent::Delivery};
+use crate::{
+    failure::Failure,
+    metrics::PaymentMetrics,
+    origin::Origin,
+    settlement::{self, OrderReport},
+    verifier::OrderVerifier,
+    x402::{Requirements, Settlement},
+};
+
+const CAP_WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+/// What to do about `count_listen` and `count_address`.
+pub const SHARED_COUNT_UPGRADE: &str = "instances now share one store, and no longer a count: stop \
+    them all, merge their folders with `meterline migrate-store`, and give each the same PostgreSQL \
+    URL as its `store`. CHANGELOG.md has the steps";
+
+pub struct Settings<'a> {
+    /// The hot key of a registered provider.
+    pub key: SecretKey,
+    /// Where agents reach the provider.
+    pub origins: Vec<Origin>,
+    /// The URL of a database that all of the provider's instances share.
+    pub store: Option<&'a str>,
+    /// Where the store is if there is no such URL. Otherwise nothing is written there.
+    pub folder: Option<&'a Path>,
+    pub claim_every: Duration,
+    pub cap: Option<Amount>,
+}
+
+pub struct Instance {
+    pub keeper: Keeper,
+    pub processor: Processor,
+    pub verifier: OrderVerifier,
+    pub unsent: Arc<Unsent>,
+    pub metrics: PaymentMetrics,
+    pub closed_hubs: ClosedHubs,
+    is_stopping: AtomicBool,
+    /// Tells paid work to end at once. Each task that does such work holds a receiver.
+    is_cut_off: watch::Sender<bool>,
+    warned_of_cap: Mutex<Option<Instant>>,
+    _lock: Option<File>,
+}
+
+impl Instance {
+    pub async fn open(client: Client, settings: Settings<'_>) -> Result<Arc<Self>> {
+        let Settings { key, origins, store, folder, claim_every, cap } = settings;
+        let shared = store.map(parse_store).transpose()?;
+        let folder = folder.filter(|_| shared.is_none());
+        let _lock = folder.map(|it| lock(it).with_context(|| about(it))).transpose()?;
+        let provider = despite_outages(|| Provider::resume(&client, key.clone())).await?;
+        let (ledger, id) = (client.ledger().id(), provider.id());
+        // Credit is owed by one provider on one ledger, and means nothing to another.
+        let owner = format!("{ledger}-{id}");
+        let location = match folder {
+            Some(folder) => store_in(folder, &owner).with_context(|| about(folder))?,
+            None => shared.context("set `folder`, or `store` if there are several instances")?,
+        };
+        // If a power cut undid a charge, a used order would be served again.
+        let (threshold, age) = (Amount::MAX, claim_every);
+        let policy = Policy { threshold, age, cap, sync: true, ..Policy::default() };
+        let keeper = Keeper::open_to_sell(provider.clone(), &location, policy).await?;
+        let exposure = Arc::new(keeper.clone());
+        let processor = Processor::new(provider, key, Arc::new(Os), keeper.orders(), exposure);
+        let mut unsent = Unsent::default();
+        if let Some(own) = folder.map(|folder| folder.join(&owner)) {
+            let name = format!("unsent-{owner}-{}", own.metadata()?.ino());
+            unsent = Unsent::recover(&own, name, &processor).await?;
+        }
+        processor.recover().await?;
+        Ok(Arc::new(Self {
+            keeper,
+            processor,
+            verifier: OrderVerifier::new(ledger, id, origins),
+            unsent: unsent.into(),
+            metrics: PaymentMetrics::default(),
+            closed_hubs: ClosedHubs::default(),
+            is_stopping: AtomicBool::new(false),
+            is_cut_off: watch::Sender::new(false),
+            warned_of_cap: Mutex::default(),
+            _lock,
+        }))
+    }
+
+    pub fn ledger(&self) -> LedgerId {
+        self.keeper.provider().client().ledger().id()
+    }
+
+    pub fn requirements(&self, amount: Amount, prices_id: Option<&str>) -> Requirements {
+        let provider = self.keeper.provider().id();
+        Requirements::new(self.ledger(), provider, amount, prices_id.map(Into::into))
+    }
+
+    /// How long the store's commit or sync that is under way has taken so far.
+    pub fn sync_delay(&self) -> Duration {
+        self.keeper.store().sync_delay()
+    }
+
+    /// As [`Processor::take`], and keeps the metrics.
+    pub async fn take(
+        &self,
+        order: Order,
+        purpose: Purpose,
+        token: Token,
+    ) -> (Result<Accepted, Failure>, OrderReport) {
+        let (Order { signer, voucher, .. }, began) = (&order, Instant::now());
+        let (signer, voucher) = (*signer, *voucher);
+        let Outcome { result, standing, ended, receipt } =
+            self.processor.take(order, purpose, token).await;
+        self.metrics.latency.observe(began.elapsed().as_secs_f64());
+        if receipt.is_some() {
+            self.metrics.payments.count("paid");
+            self.verifier.remember(signer);
+        }
+        let hub = voucher.account.hub;
+        match &result {
+            Err(Refused::Voucher { reason, .. }) => self.closed_hubs.note(hub, reason),
+            Err(Refused::AtCap) => self.warn_of_cap(hub),
+            _ => {}
+        }
+        let report = OrderReport { signer, voucher: voucher.into(), standing, ended, receipt };
+        (result.map_err(Failure::Refused), report)
+    }
+
+    /// What to tell the payer of a failure. It is counted here.
+    pub fn refusal(&self, report: Option<&OrderReport>, failure: &Failure) -> Settlement {
+        tracing::debug!(%failure, "a payment bought nothing");
+        self.metrics.payments.count(failure.code());
+        settlement::refusal(self.ledger(), report, failure)
+    }
+
+    fn warn_of_cap(&self, hub: HubId) {
+        let mut warned = self.warned_of_cap.lock();
+        if warned.is_some_and(|at| at.elapsed() < CAP_WARNING_INTERVAL) {
+            return;
+        }
+        let exposure = self.keeper.exposure().into_iter().find(|it| it.hub == hub);
+        // The cap is not known before a new store has read a root.
+        if let Some(cap) = exposure.map(|it| it.cap).filter(|cap| *cap > Amount::ZERO) {
+            *warned = Some(Instant::now());
+            tracing::warn!(%hub, %cap, "payments must wait for the hub's next root: raise `cap`");
+        }
+    }
+}
+
+/// The URL may hold a password, so no message quotes it.
+fn parse_store(url: &str) -> Result<Location> {
+    let location = url.parse().map_err(|why| anyhow::anyhow!("`store`: {why}"))?;
+    ensure!(
+        !matches!(location, Location::File(_)),
+        "`store` must be a URL such as postgres://user@host/database. A store on this machine's \
+         disk is given as `folder`"
+    );
+    Ok(location)
+}
+
+fn store_in(folder: &Path, owner: &str) -> Result<Location> {
+    fs::create_dir_all(folder.join(owner))?;
+    File::open(folder)?.sync_all()?;
+    Ok(Location::File(folder.join(owner).join("provider.receipts")))
+}
+
+/// Two processes in one folder would each give out the same credit.
+fn lock(folder: &Path) -> Result<File> {
+    fs::create_dir_all(folder)?;
+    let file = File::create(folder.join("lock"))?;
+    file.try_lock().context("another process is using it: several instances need a `store`")?;
+    Ok(file)
+}
+
+fn about(folder: &Path) -> String {
+    format!("folder {}", folder.display())
+}

@@ -1,0 +1,83 @@
+//! What a payer is told of its order.
+
+use meterline_client::Reason;
+use meterline_host::{Os, System};
+use meterline_orders::{CallId, Standing};
+use meterline_payments::Refused;
+use meterline_protocol::{Amount, LedgerId, PublicKey, Receipt, Refusal, encode};
+
+use crate::{
+    failure::Failure,
+    x402::{self, Bill, JsonVoucher, Settlement, Text},
+};
+
+/// What is known of a well-signed order, whatever its verdict.
+pub struct OrderReport {
+    pub signer: PublicKey,
+    pub voucher: JsonVoucher,
+    pub standing: Option<Standing>,
+    pub ended: Vec<CallId>,
+    pub receipt: Option<Receipt>,
+}
+
+impl OrderReport {
+    pub fn credit(&self) -> Text<Amount> {
+        Text(self.standing.unwrap_or_default().credit)
+    }
+
+    fn extra(&self) -> x402::Standing {
+        let total = |it: Standing| Text(it.newest.map_or(Amount::ZERO, |newest| newest.total));
+        x402::Standing {
+            total: self.standing.map(total),
+            voucher: self.standing.and_then(|it| it.newest).map(Into::into),
+            standing: self.standing.map(|it| Text(it.spent_total)),
+            credit: self.standing.map(|it| Text(it.credit)),
+            now: Some(Os.unix_ms()),
+            ended: self.ended.clone(),
+            receipt: self.receipt.as_ref().map(|receipt| hex::encode(encode(receipt))),
+            ..x402::Standing::default()
+        }
+    }
+}
+
+/// `amount` is what the call holds, or was charged.
+pub fn success(ledger: LedgerId, report: &OrderReport, amount: Amount) -> Settlement {
+    Settlement {
+        success: true,
+        transaction: report.voucher.id(),
+        network: x402::network(ledger),
+        payer: Some(report.voucher.account),
+        amount: Some(Text(amount)),
+        extra: report.extra(),
+        ..Settlement::default()
+    }
+}
+
+pub fn refusal(ledger: LedgerId, report: Option<&OrderReport>, failure: &Failure) -> Settlement {
+    let mut settlement = Settlement {
+        error_reason: Some(failure.code().into()),
+        error_message: Some(failure.to_string()),
+        network: x402::network(ledger),
+        ..Settlement::default()
+    };
+    let Some(report) = report else { return settlement };
+    let mut extra = report.extra();
+    match failure {
+        // The x402 middlewares retry a pending settlement only if it names a transaction.
+        Failure::Refused(Refused::Pending(_)) => settlement.transaction = report.voucher.id(),
+        Failure::Refused(Refused::Short { need, ahead }) => {
+            (extra.need, extra.ahead) = (Some(Text(*need)), Some(Text(*ahead)));
+        }
+        Failure::Refused(Refused::Voucher { reason, need, ahead }) => {
+            if let Reason::Hub(Refusal::OverLimit { available }) = **reason {
+                (extra.need, extra.ahead) = (need.map(Text), Some(Text(*ahead)));
+                extra.available = Some(Text(available));
+            }
+        }
+        Failure::Closed(charge) => {
+            extra.bill = Some(Bill { call: None, charged: Text(*charge), credit: report.credit() });
+        }
+        _ => {}
+    }
+    Settlement { payer: Some(report.voucher.account), extra, ..settlement }
+}
