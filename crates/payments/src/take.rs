@@ -134,7 +134,9 @@ impl Request {
         self.voids = self.shared.provider.voids(self.hub());
         let findings = std::mem::take(&mut self.take.findings);
         let command = Command::Take(Take { findings, ..self.take.clone() }.into());
-        self.is_in_doubt = !self.take.order.is_inquiry();
+        // A copy of a settlement has the same token, and may be the one that its service acts on.
+        let is_settlement = matches!(self.take.purpose, Purpose::Settle { .. });
+        self.is_in_doubt = !self.take.order.is_inquiry() && !is_settlement;
         let reply = self.shared.run(signer, command).await?;
         self.is_in_doubt = false;
         self.forget_attempt();

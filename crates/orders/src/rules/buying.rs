@@ -18,9 +18,9 @@ impl Transaction<'_> {
         let (order, account) = (&take.order, take.order.voucher.account);
         self.learn(account, &take.findings);
         if !order.is_inquiry()
-            && let Some(refusal) = self.screen(take)
+            && let Some(verdict) = self.screen(take)
         {
-            return refusal;
+            return verdict;
         }
         let mut obstacle = None;
         if let Payment::Unsent(id) = take.payment {
@@ -51,11 +51,19 @@ impl Transaction<'_> {
         verdict
     }
 
-    /// Why the order is worth nothing, if so. Its voucher is then not sent either.
+    /// The verdict on an order that can do nothing more. Its voucher is then not sent either.
     fn screen(&self, take: &Take) -> Option<Verdict> {
         let (order, call) = (&take.order, self.call(take.order.call));
         if !self.can_start(order.call) {
             return Some(Verdict::Expired);
+        }
+        // A later order can come between a commit and its repeat, which must still learn its duty.
+        if let duty @ (Verdict::Started(_)
+        | Verdict::Settled { .. }
+        | Verdict::Closed { must_confirm: true, .. }) =
+            self.outcome(take.target(), Some(take.token))
+        {
+            return Some(duty);
         }
         let request = (order.seq, take.token);
         let is_used = call.last.is_some_and(|last| order.seq <= last.0 && last != request);

@@ -129,6 +129,7 @@ impl Server {
             Ok(Accepted::Inquiry) => Said::Done,
             Err(refused) => Said::Refused(refused),
         };
+        tracing::info!(account = %order.voucher.account, total = %order.voucher.total, call = %order.call, ?said, ?outcome.standing);
         let (standing, ended) = (outcome.standing, outcome.ended);
         let _ = request.replies.send(Response { said, standing, ended });
     }

@@ -108,7 +108,7 @@ impl<'a> Wallet<'a> {
                     self.open.update(|open| open + more - limit);
                     call.request.order.limit = more;
                 }
-                Some(Said::Refused(Refused::Short { need })) => {
+                Some(Said::Refused(Refused::Short { need, .. })) => {
                     call.need = need;
                     call.shorts += u32::from(limit == call.request.first);
                 }

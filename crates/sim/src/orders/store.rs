@@ -70,6 +70,7 @@ impl Database {
         let hub_attempts = self.table.attempts_at(HUB);
         let context = Context { now_ms, instance, is_alive, taken, hub_attempts };
         let in_part = named_rows(self.table.get(signer), command).run(PROVIDER, command, &context);
+        let waiting = self.over_cap(signer);
         let whole = self.table.run(PROVIDER, signer, command, &context);
         if in_part != whole {
             return Err(format!("wrong books: {command:?} uses a row that it does not name"));
@@ -79,11 +80,17 @@ impl Database {
         if reply.received > limit.saturating_sub(taken) {
             return Err(format!("over the cap: {taken} and {} pass {limit}", reply.received));
         }
-        self.record(signer, command, &reply, effects);
+        let new = reply.received + self.over_cap(signer) - waiting;
+        self.record(signer, command, new, effects);
         self.audit(signer).map(|()| reply)
     }
 
-    fn record(&mut self, signer: PublicKey, command: &Command, reply: &Reply, effects: Effects) {
+    fn over_cap(&self, signer: PublicKey) -> Amount {
+        self.table.get(signer).iter().flat_map(|it| it.pairs.values()).map(|it| it.over_cap).sum()
+    }
+
+    /// `new` is what the command has found to be paid, whether or not it fits under the cap.
+    fn record(&mut self, signer: PublicKey, command: &Command, new: Amount, effects: Effects) {
         let books = self.books.entry(signer).or_default();
         let findings = match command {
             Command::Take(take) => &take.findings[..],
@@ -91,9 +98,9 @@ impl Database {
             _ => &[],
         };
         if findings.iter().any(|it| matches!(it, Finding::Forgotten(_) | Finding::Frozen(_))) {
-            books.presumed += reply.received;
+            books.presumed += new;
         }
-        books.received += reply.received;
+        books.received += effects.revenue.iter().map(|revenue| revenue.amount).sum();
         books.charged += effects.sales.iter().map(|sale| sale.charged).sum::<i64>();
         books.evidence =
             effects.receipts.iter().map(|it| it.0.total).fold(books.evidence, Ord::max);

@@ -1,0 +1,160 @@
+use meterline_orders::*;
+use meterline_protocol::Amount;
+
+use crate::store::*;
+
+fn charge(verdict: Verdict) -> Option<(Ending, u64)> {
+    let Verdict::Closed { closed, .. } = verdict else { return None };
+    Some((closed.ending, closed.charge.0))
+}
+
+#[test]
+fn a_used_order_is_worth_nothing_even_after_its_row_is_dropped() {
+    let mut store = Store::with_credit(100);
+    let call = store.start(10).unwrap();
+    store.finish(call, 7, true);
+    store.run(Command::Confirm { call });
+    assert_eq!(store.buy(call, 0, 10, wholly(10)), Verdict::Replay);
+    assert_eq!(charge(store.buy(call, 1, 10, wholly(10))), Some((Ending::Finished, 7)));
+    store.wait(RETENTION_MS);
+    store.now_ms -= RETENTION_MS;
+    assert_eq!(store.buy(call, 2, 10, wholly(10)), Verdict::Expired);
+    assert_eq!((store.rows.calls.len(), store.credit()), (0, 93));
+}
+
+#[test]
+fn a_backup_keeps_its_credit_and_takes_no_earlier_order() {
+    let mut store = Store::with_credit(100);
+    store.start(10).unwrap();
+    store.attempt(5);
+    let used_since = store.new_call();
+    store.rows.restore(store.now_ms);
+    assert_eq!(store.buy(used_since, 1, 10, wholly(10)), Verdict::Expired);
+    assert_eq!((store.credit(), store.rows.attempts.len()), (100, 0));
+}
+
+#[test]
+fn parallel_calls_on_money_for_ten_get_ten_answers_and_the_rest_are_free() {
+    let mut store = Store::with_credit(62_000);
+    let calls = Vec::from_iter((0..40).map(|_| store.start(1500).unwrap()));
+    calls.iter().for_each(|&call| drop(store.finish(call, 6057, true)));
+    let mut pay = |call| charge(store.buy(call, 1, 6057, Purpose::Resume)).is_some();
+    assert_eq!(calls.iter().filter(|&&call| pay(call)).count(), 10);
+    store.wait(60_000);
+    assert_eq!((store.credit(), store.rows.balance.due), (62_000 - 60_570, Amount::ZERO));
+}
+
+#[test]
+fn the_same_money_never_funds_two_withheld_answers_but_still_buys_work() {
+    let mut store = Store::with_credit(30);
+    let mut withheld = 0;
+    while let Some(call) = store.start(10).filter(|_| withheld < 9) {
+        store.finish(call, 100, true);
+        // A call that holds the money meanwhile, and then fails, must not free it.
+        let (other, all) = (store.new_call(), store.credit());
+        store.buy(other, 0, all, wholly(all));
+        store.give_up(call);
+        store.finish(other, 0, false);
+        withheld += 1;
+    }
+    assert_eq!((withheld, store.credit()), (3, 30));
+    let call = store.new_call();
+    store.buy(call, 0, 30, wholly(30));
+    assert_eq!(charge(store.finish(call, 30, true)), Some((Ending::Finished, 30)));
+    assert_eq!(store.rows.balance.pledged, Amount::ZERO);
+}
+
+#[test]
+fn a_short_call_keeps_its_place_for_a_while() {
+    let mut store = Store::with_credit(8);
+    let [early, late] = [(); 2].map(|()| store.new_call());
+    let short = |need, ahead| Verdict::Short { need: Amount(need), ahead: Amount(ahead) };
+    assert_eq!(store.buy(early, 1, 10, wholly(10)), short(2, 0));
+    assert_eq!(store.buy(late, 1, 5, wholly(5)), short(7, 10));
+    assert_eq!(store.buy(early, 2, 10, wholly(10)), short(2, 0));
+    store.wait(2000);
+    assert!(matches!(store.buy(late, 2, 5, wholly(5)), Verdict::Started(_)));
+}
+
+#[test]
+fn the_payers_word_takes_a_charge_back_only_if_its_instance_died_before_confirming() {
+    for (is_confirmed, is_dead, has_ended, credit) in
+        [(false, false, false, 90), (true, true, true, 90), (false, true, true, 96)]
+    {
+        let mut store = Store::with_credit(100);
+        let call = store.start(10).unwrap();
+        store.run(Command::Checkpoint { call, charge: Amount(4) });
+        store.finish(call, 10, false);
+        if is_confirmed {
+            store.run(Command::Confirm { call });
+        }
+        store.instance += u64::from(is_dead);
+        store.wait(if is_dead { 100 * RETENTION_MS } else { 0 });
+        assert_eq!((store.give_up(call), store.credit()), (has_ended, credit));
+    }
+}
+
+#[test]
+fn a_dead_instances_call_is_closed_at_its_checkpoint_and_its_late_result_is_discarded() {
+    let mut store = Store::with_credit(100);
+    let call = store.start(10).unwrap();
+    store.run(Command::Checkpoint { call, charge: Amount(4) });
+    store.instance += 1;
+    store.wait(0);
+    assert_eq!(charge(store.finish(call, 10, true)), Some((Ending::Interrupted, 4)));
+    assert_eq!(store.credit(), 96);
+}
+
+#[test]
+fn a_call_that_was_given_up_never_starts_however_many_there_are() {
+    let mut store = Store::with_credit(100);
+    for _ in 0..5000 {
+        store.now_ms += 1;
+        let call = store.new_call();
+        assert!(store.give_up(call));
+        store.buy(call, 1, 10, wholly(10));
+    }
+    assert_eq!((store.credit(), store.rows.calls.len()), (100, 4096));
+    store.now_ms += 1;
+    assert!(store.start(10).is_some());
+}
+
+#[test]
+fn only_its_own_key_gets_or_cancels_a_settlement_whichever_comes_first() {
+    let mut store = Store::with_credit(100);
+    let call = store.new_call();
+    let settle = Purpose::Settle { item: Item::new("/", None), price: Amount(10), keep_ms: 1000 };
+    let [overtaken, first, retry] = [1, 1, 2].map(|seq| store.order(call, seq, 10, settle.clone()));
+    store.run(Command::Cancel { call, token: overtaken.token });
+    assert_eq!(store.take(&overtaken), Verdict::Replay);
+    assert_eq!(store.take(&first), Verdict::Settled { charge: Amount(10) });
+    assert_eq!(charge(store.take(&retry)), Some((Ending::Settled, 10)));
+    store.run(Command::Cancel { call, token: retry.token });
+    assert!(store.give_up(call));
+    assert_eq!(store.credit(), 90);
+    store.run(Command::Cancel { call, token: first.token });
+    for late_copy in [first, retry] {
+        assert_eq!((store.take(&late_copy), store.credit()), (Verdict::Replay, 100));
+    }
+}
+
+#[test]
+fn a_top_up_adds_its_limit_once() {
+    let mut store = Store::with_credit(100);
+    let (stream, top_up) = (store.start(10).unwrap(), store.new_call());
+    for seq in [0, 0, 1] {
+        store.buy(top_up, seq, 5, Purpose::TopUp(stream));
+        assert_eq!(store.credit(), 85);
+    }
+}
+
+#[test]
+fn the_largest_amounts_are_refused_and_overflow_nothing() {
+    let mut store = Store::with_credit(100);
+    let running = store.start(10).unwrap();
+    for purpose in [wholly(u64::MAX), partly(u64::MAX), Purpose::TopUp(running)] {
+        let call = store.new_call();
+        assert!(matches!(store.buy(call, 1, u64::MAX, purpose), Verdict::Short { .. }));
+    }
+    assert!(matches!(store.offer(u64::MAX), Verdict::AtCap { .. }));
+}

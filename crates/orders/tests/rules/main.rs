@@ -1,0 +1,5 @@
+//! The rules, one case at a time. The simulation's story `orders` runs them against real hubs.
+
+mod buying;
+mod paying;
+mod store;

@@ -1,0 +1,59 @@
+use meterline_orders::*;
+use meterline_protocol::Amount;
+
+use crate::store::*;
+
+#[test]
+fn receipts_and_presumptions_credit_the_same_in_any_order() {
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let mut store = Store::with_credit(0);
+        let [low, middle, high] = [15, 20, 30].map(|total| store.attempt(total));
+        let findings = [Finding::Forgotten(low), receipt(0, middle), receipt(20, high)];
+        let received: u64 = order.iter().map(|&it| store.learn([findings[it].clone()])).sum();
+        assert_eq!((received, store.rows.undecided().count()), (30, 0), "{order:?}");
+    }
+}
+
+#[test]
+fn what_another_store_was_paid_is_not_credited() {
+    let mut store = Store::with_credit(0);
+    let [shared, superseded, ours] = [10, 1000, 1001].map(|total| store.attempt(total));
+    assert_eq!(store.learn([receipt(0, AttemptKey { id: [9; 8], ..shared })]), 0);
+    assert_eq!(store.learn([receipt(1000, ours), Finding::Refused(superseded)]), 1);
+    assert_eq!(store.learn([Finding::Forgotten(superseded), Finding::Forgotten(shared)]), 0);
+}
+
+#[test]
+fn an_attempt_is_presumed_paid_only_below_a_receipt() {
+    let mut store = Store::with_credit(0);
+    let attempt = store.attempt(10);
+    assert_eq!(store.learn([Finding::Forgotten(attempt)]), 0);
+    assert_eq!(store.rows.attempts.len(), 1);
+}
+
+#[test]
+fn money_over_the_cap_waits_for_room() {
+    let mut store = Store::with_credit(0);
+    let attempt = store.attempt(10);
+    store.limit = 4;
+    assert_eq!(store.offer(5), Verdict::AtCap { room: Amount(4) });
+    assert_eq!(store.learn([receipt(0, attempt)]), 4);
+    assert_eq!(store.rows.undecided().count(), 1);
+    store.limit = 100;
+    assert_eq!((store.learn([]), store.credit()), (6, 10));
+}
+
+#[test]
+fn a_frozen_root_decides_the_attempts_and_later_receipts_are_not_kept() {
+    let mut store = Store::with_credit(0);
+    let [_, late] = [10, 25].map(|total| store.attempt(total));
+    assert_eq!(store.learn([Finding::Frozen(Amount(10))]), 10);
+    assert_eq!((store.learn([receipt(10, late)]), store.evidence), (0, 0));
+}
+
+#[test]
+fn one_account_cannot_fill_its_hub() {
+    let mut store = Store::with_credit(0);
+    let sent = (1..3000).take_while(|&total| store.offer(total) != Verdict::TooManyAttempts);
+    assert_eq!(sent.count(), 2048);
+}
