@@ -47,14 +47,7 @@ pub struct Client {
 impl Network {
     /// Reads a `network.toml`.
     pub fn read(path: impl AsRef<Path>) -> io::Result<Self> {
-        let read = || {
-            let network: Self =
-                toml::from_str(&fs::read_to_string(&path)?).map_err(io::Error::other)?;
-            if network.addresses.is_empty() {
-                return Err(io::Error::other("`addresses` is empty: list the ledger's replicas"));
-            }
-            Ok(network)
-        };
+        let read = || toml::from_str(&fs::read_to_string(&path)?).map_err(io::Error::other);
         read().map_err(|error: io::Error| {
             let path = path.as_ref().display();
             io::Error::new(error.kind(), format!("network file {path}: {error}"))

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use meterline_client::Network;
-use meterline_host::{Host, keyfile};
+use meterline_host::{Host, address::port, keyfile};
 use meterline_protocol::{
     HubId, PublicKey, SecretKey,
     ledger::{Admission, Genesis, GenesisHub, ValidatorInfo},
@@ -23,7 +23,6 @@ use toml::{Table, Value, toml};
 use crate::{
     Group, HubPlan, Layout, NodeId, Plan, Site, ValidatorSite,
     layout::{COLD_KEYS, CONFIG, DATA, GENESIS, NETWORK},
-    plan::port,
 };
 
 /// A plan with its keys, of which any part can be written.

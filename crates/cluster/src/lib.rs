@@ -25,5 +25,4 @@ pub use layout::{Group, Layout, NodeId};
 pub use node::{Launch, Node};
 pub use plan::{
     HubPlan, LEDGER_REPLICAS, LedgerSite, Plan, RelaySite, Site, VALIDATORS, ValidatorSite,
-    check_dialable,
 };

@@ -2,12 +2,16 @@
 
 use std::{
     collections::BTreeSet,
-    net::{IpAddr, Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr},
     path::Path,
 };
 
 use anyhow::{Context, Result, ensure};
-use meterline_host::{Os, System, reserve};
+use meterline_host::{
+    Os, System,
+    address::{check_dialable, port},
+    reserve,
+};
 use meterline_protocol::{
     Amount, HubId, PublicKey,
     ledger::{GenesisAccount, GenesisProvider, MAX_VALIDATORS, Terms},
@@ -295,41 +299,6 @@ fn default_max_pairs() -> u32 {
     100_000_000
 }
 
-/// The port of an address of the form `host:port`.
-pub(crate) fn port(address: &str) -> Result<u16> {
-    let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
-    port.with_context(|| format!("`{address}` is not of the form host:port"))
-}
-
-/// Refuses an address whose form shows that nobody can connect to it. It looks no name up.
-pub fn check_dialable(address: &str) -> Result<()> {
-    ensure!(
-        port(address)? != 0,
-        "`{address}` cannot be dialled: give a host:port with a port above 0"
-    );
-    let host = address.rsplit_once(':').map_or("", |(host, _)| host);
-    let without_zone = host.split_once('%').map_or(host, |(host, _)| host);
-    let ip = address.parse().map(|it: SocketAddr| it.ip());
-    match ip.or_else(|_| without_zone.parse().map(IpAddr::V6)) {
-        Ok(ip) => ensure!(
-            !ip.is_unspecified(),
-            "`{address}` can only be listened at: give a host:port that others can dial"
-        ),
-        Err(_) => ensure!(is_host_name(host), "`{address}` is not of the form host:port"),
-    }
-    Ok(())
-}
-
-/// A name's last label is never a number, so a mistyped IPv4 address does not pass for a name.
-fn is_host_name(host: &str) -> bool {
-    let mut labels = host.strip_suffix('.').unwrap_or(host).split('.');
-    let is_label = |label: &str| {
-        !label.is_empty() && label.chars().all(|it| it.is_ascii_alphanumeric() || "-_".contains(it))
-    };
-    labels.clone().all(is_label)
-        && labels.next_back().is_some_and(|last| !last.chars().all(|it| it.is_ascii_digit()))
-}
-
 /// On Linux all of 127/8 is loopback, so each fleet has an address to itself. Elsewhere, a random
 /// first port keeps fleets apart.
 pub(crate) fn free_addresses() -> impl Iterator<Item = String> {
@@ -345,36 +314,6 @@ pub(crate) fn free_addresses() -> impl Iterator<Item = String> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn only_an_address_that_can_be_dialled_is_accepted() {
-        for address in
-            "a:80 1-a_b.example.:80 10.0.0.1:80 [::1]:80 [fe80::1%2]:80 ::1:80 fe80::1%eth0:80"
-                .split(' ')
-        {
-            assert!(check_dialable(address).is_ok(), "{address}");
-        }
-        for address in [
-            ":80",
-            "a",
-            "a:0",
-            "a:65536",
-            "::1",
-            "2001:db8::1",
-            "[::1]",
-            "[a]:80",
-            "http://a:80",
-            "a:80,b:80",
-            " a:80",
-            "0.0.0.0:80",
-            "[::]:80",
-            "*:80",
-            "10.0.0.256:80",
-            "a..b:80",
-        ] {
-            assert!(check_dialable(address).is_err(), "{address}");
-        }
-    }
 
     #[test]
     fn a_fleet_may_have_port_0_only_where_nobody_dials() {

@@ -31,7 +31,7 @@ pub fn read(path: &Path) -> io::Result<SecretKey> {
         if fs::metadata(path)?.permissions().mode() & 0o077 != 0 {
             return Err(io::Error::other("others can read it: run chmod 600 on it"));
         }
-        let seed = hex::FromHex::from_hex(fs::read(path)?.trim_ascii());
+        let seed = hex::FromHex::from_hex(crate::text::decode(&fs::read(path)?).trim());
         // The parser's own message would quote part of the secret.
         seed.map(SecretKey::from_seed).map_err(|_| io::Error::other("it must hold 64 hex digits"))
     };

@@ -4,6 +4,7 @@
 //! through a [`Host`], and measure time only with `tokio::time`. So the same code runs on a real
 //! machine, under injected faults, and in a seeded simulation.
 
+pub mod address;
 pub mod cores;
 mod disk;
 pub mod frame;
@@ -13,6 +14,7 @@ pub mod memory;
 mod net;
 mod probe;
 mod system;
+pub mod text;
 pub mod thread;
 mod tls;
 pub mod turn;

@@ -56,6 +56,12 @@ impl Epoch {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("it must be {digits} hex digits")]
+pub struct NotHex {
+    pub digits: usize,
+}
+
 /// Gives a newtype over a byte array its text form: hex, for people and for serde.
 macro_rules! hex_text {
     ($name:ident) => {
@@ -72,10 +78,11 @@ macro_rules! hex_text {
         }
 
         impl std::str::FromStr for $name {
-            type Err = hex::FromHexError;
+            type Err = $crate::NotHex;
 
             fn from_str(text: &str) -> Result<Self, Self::Err> {
-                hex::FromHex::from_hex(text).map(Self)
+                let wanted = $crate::NotHex { digits: 2 * size_of::<Self>() };
+                hex::FromHex::from_hex(text.trim()).map(Self).map_err(|_| wanted)
             }
         }
     };

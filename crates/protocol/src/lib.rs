@@ -22,7 +22,9 @@ mod voucher;
 pub use amount::Amount;
 pub use certificate::{Attestation, Certificate};
 pub use delegation::{Delegation, ProvenProviders};
-pub use ids::{AccountId, AccountIndex, AttemptId, Epoch, Height, HubId, LedgerId, ProviderId};
+pub use ids::{
+    AccountId, AccountIndex, AttemptId, Epoch, Height, HubId, LedgerId, NotHex, ProviderId,
+};
 pub use keys::{Domain, PublicKey, SecretKey, Signature};
 pub use meterline_sumtree::{Hash, Node, Proof};
 pub use receipt::{BadReceipt, Group, GroupProof, MAX_GROUP, Receipt, Statement};

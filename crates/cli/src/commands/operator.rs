@@ -267,7 +267,8 @@ impl RegisterValidator {
 }
 
 fn address(text: &str) -> Result<String> {
-    meterline_cluster::check_dialable(text).map(|()| text.into())
+    meterline_host::address::check_dialable(text)?;
+    Ok(text.into())
 }
 
 fn from_json<T: DeserializeOwned>(text: &str) -> Result<T, String> {

@@ -85,9 +85,12 @@ pub struct Deposit {
     /// How much of the key's balance to lock
     #[arg(value_parser = positive)]
     amount: Amount,
-    /// The account's hub [default: that of the key's newest account, or 0]
+    /// The account's hub [default: any, and for a new account that of the key's newest, or 0]
     #[arg(long)]
     hub: Option<HubId>,
+    /// Top up this account, such as 0/17, and open none
+    #[arg(long, conflicts_with_all = ["hub", "signer"])]
+    account: Option<AccountId>,
     #[command(flatten)]
     keys: KeyFiles,
 }
@@ -95,18 +98,24 @@ pub struct Deposit {
 impl Deposit {
     pub async fn run(self, client: &Client) -> Result<Report> {
         let keys = self.keys.read()?;
-        let owner = keys.owner.public();
-        let newest = newest_account(client, owner, |_| true).await?;
-        let hub = self.hub.or(newest.map(|account| account.id.hub)).unwrap_or_default();
+        let named_signer = self.keys.signer.as_ref().map(|_| keys.signer.public());
+        let fits = |account: &&AccountInfo| {
+            self.account.is_none_or(|id| id == account.id)
+                && self.hub.is_none_or(|hub| hub == account.id.hub)
+                && named_signer.is_none_or(|signer| signer == account.signer)
+        };
+        let mut owned = client.ledger().accounts_of(keys.owner.public()).await?;
+        owned.sort_by_key(|account| (account.opened, account.id));
+        let found = owned.iter().rfind(fits);
+        if let (Some(id), None) = (self.account, found) {
+            bail!("this key owns no account {id}: `statement --json` lists those that it does");
+        }
+        let hub = self.hub.or(found.or(owned.last()).map(|it| it.id.hub)).unwrap_or_default();
         ensure!(
             client.hub(hub).await?.frozen.is_none(),
             "hub {hub} is frozen: name another --hub, and get the old deposit back with `exit`"
         );
-        let named_signer = self.keys.signer.as_ref().map(|_| keys.signer.public());
-        let fits = |account: &AccountInfo| {
-            account.id.hub == hub && named_signer.is_none_or(|signer| signer == account.signer)
-        };
-        let (account, leaf, which) = match newest_account(client, owner, fits).await? {
+        let (account, leaf, which) = match found {
             None => {
                 let payer = Payer::open(client, keys, hub, self.amount).await?;
                 (payer.account(), payer.last_balance(), "new account")

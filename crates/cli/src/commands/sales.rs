@@ -1,7 +1,7 @@
 //! What a gateway or a facilitator has sold.
 
-use anyhow::Result;
-use chrono::NaiveDate;
+use anyhow::{Result, ensure};
+use chrono::{Datelike, NaiveDate};
 use meterline_client::Client;
 use meterline_keeper::sales::Day;
 use serde_json::json;
@@ -23,8 +23,9 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, client: &Client) -> Result<Report> {
-        let keeper = self.files.inspect(client).await?;
         let days = self.from.unwrap_or_default()..=self.to.unwrap_or(Day(u32::MAX));
+        ensure!(!days.is_empty(), "--from is later than --to: swap them");
+        let keeper = self.files.inspect(client).await?;
         let mut csv = String::from("day,route,model,payer,calls,charged,written_off\n");
         let mut sold = Vec::new();
         let mut received = Vec::new();
@@ -56,20 +57,54 @@ impl Args {
     }
 }
 
+/// A year of two digits would be read as one of the first century, so it is refused.
 fn day(text: &str) -> Result<Day, &'static str> {
-    let date = text.parse::<NaiveDate>().map_err(|_| "write a date such as 2027-01-31")?;
-    Ok(Day(date.to_epoch_days().try_into().unwrap_or(0)))
+    let date = text.trim().parse::<NaiveDate>().ok().filter(|date| date.year() <= 9999);
+    let days = date.and_then(|date| date.to_epoch_days().try_into().ok());
+    days.map(Day).ok_or("write a date from 1970 on as year-month-day, such as 2027-01-31")
 }
 
 fn date(day: Day) -> String {
     NaiveDate::from_epoch_days(day.0 as i32).unwrap_or_default().to_string()
 }
 
-/// Quotes a field of CSV if it needs that.
+/// A field of CSV. An apostrophe keeps a spreadsheet from taking it for a formula.
 fn field(text: &str) -> String {
-    if text.contains([',', '"', '\n']) {
-        format!("\"{}\"", text.replace('"', "\"\""))
+    let guard = if text.trim_start().starts_with(['=', '+', '-', '@']) { "'" } else { "" };
+    if text.contains([',', ';', '\t', '"', '\r', '\n']) {
+        format!("\"{guard}{}\"", text.replace('"', "\"\""))
     } else {
-        text.into()
+        format!("{guard}{text}")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_date_is_read_as_it_was_meant_or_is_refused() {
+        for text in ["2031-03-09", "2031-3-9", " 2031-03-09\r"] {
+            assert_eq!(day(text).map(date).as_deref(), Ok("2031-03-09"));
+        }
+        let unclear = "31-03-09 09-03-31 09-03-2031 3/9/2031 203-03-09 20311-03-09 1969-12-31";
+        for text in unclear.split(' ').chain(["2031-02-30", "2031-03", ""]) {
+            assert!(day(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_name_stays_text_in_one_cell() {
+        for (name, cell) in [
+            ("llama-3@8b", "llama-3@8b"),
+            ("@hf/model", "'@hf/model"),
+            ("-mini", "'-mini"),
+            (" +1", "' +1"),
+            ("=IF(A1,\"x\")", "\"'=IF(A1,\"\"x\"\")\""),
+            ("a;=1", "\"a;=1\""),
+            ("a\r=1", "\"a\r=1\""),
+        ] {
+            assert_eq!(field(name), cell);
+        }
     }
 }

@@ -35,10 +35,12 @@ struct Inclusion {
 
 impl Args {
     pub fn run(self) -> Result<Report> {
-        let text = match &self.file {
-            Some(file) => fs::read_to_string(file).with_context(|| file.display().to_string())?,
-            None => io::read_to_string(io::stdin())?,
-        };
+        let mut bytes = Vec::new();
+        match &self.file {
+            Some(file) => bytes = fs::read(file).with_context(|| file.display().to_string())?,
+            None => _ = io::copy(&mut io::stdin(), &mut bytes)?,
+        }
+        let text = meterline_host::text::decode(&bytes);
         if let Ok(bytes) = hex::decode(text.trim()) {
             return self.receipt(&borsh::from_slice(&bytes).context("that is not a receipt")?);
         }
@@ -84,7 +86,7 @@ impl Args {
         let shown = shown.map_err(|_| anyhow!("the proof does not lead to its root"))?;
         ensure!(shown == total, "the proof shows {shown}, not {total}");
         let caveat = match &self.root {
-            Some(wanted) if *wanted == id => "",
+            Some(wanted) if wanted.trim().eq_ignore_ascii_case(&id) => "",
             Some(_) => bail!("the proof is under another root, {id}"),
             None => "\nAnyone can make up a root: check that this one is on the ledger.",
         };

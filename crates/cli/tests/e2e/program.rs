@@ -184,7 +184,7 @@ fn a_script_can_take_new_keys_from_deposit_to_withdrawal() {
 #[test]
 fn an_owner_needs_the_signers_key_only_to_pay() {
     let folder = tempfile::tempdir().unwrap();
-    let _dev = Dev::start(folder.path(), "dev --hubs 1 --replicas 1");
+    let _dev = Dev::start(folder.path(), "dev --hubs 2 --replicas 1");
     for (line, succeeds, words) in [
         ("keys new hot", true, ""),
         ("deposit 50 --signer hot", true, "spend 50"),
@@ -193,6 +193,11 @@ fn an_owner_needs_the_signers_key_only_to_pay() {
         ("pay 5 --to 0 --signer hot --provider-key .meterline/provider.key", true, "5 in all"),
         ("deposit 20 --signer .meterline/payer.key", true, "new account 0/2"),
         ("withdraw --account 0/1", true, "Withdrew 65"),
+        // A top-up finds its account, although the owner's newest one is at another hub.
+        ("deposit 9 --hub 1", true, "new account 1/0"),
+        ("deposit 30 --signer hot", true, "in account 0/1, which can now spend 30"),
+        ("deposit 4 --account 0/2", true, "in account 0/2, which can now spend 24"),
+        ("deposit 4 --account 0/0", false, "owns no account 0/0"),
     ] {
         let mut command = meterline(folder.path(), line);
         let output = command.env("METERLINE_KEY", ".meterline/spare.key").output().unwrap();
@@ -215,6 +220,7 @@ async fn a_wrong_configuration_is_named() {
         ("hub run", "\"replica.key\"", "\"hub.key\"", "key"),
         ("hub run", "id = 0", "id = 7", "members"),
         ("hub run", "listen = \"", "listen = \"nowhere", "cannot listen on nowhere"),
+        ("hub run", "addresses = [", "addresses = [\"ledger.example\", ", "host:port"),
         ("hub found", "", "", "only once"),
         ("ledger run", "\"genesis.bin\"", "\"node.toml\"", "not a genesis file"),
         ("ledger run", "\"genesis.bin\"", "\"lost.bin\"", "lost.bin"),

@@ -5,6 +5,7 @@ mod remote;
 mod session;
 
 use async_trait::async_trait;
+use meterline_host::address::check_dialable;
 use meterline_protocol::{
     AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey, SecretKey,
     feed::{Cursor, Page},
@@ -13,7 +14,7 @@ use meterline_protocol::{
         ProviderInfo, Rejection, Status, Transaction, ValidatorInfo, wire::Goodbye,
     },
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 pub use self::{remote::Remote, session::status_of};
 
@@ -25,6 +26,7 @@ pub struct Network {
     /// The TLS key that all its replicas show to clients.
     pub key: PublicKey,
     /// Where its replicas take clients: `host:port`.
+    #[serde(deserialize_with = "addresses")]
     pub addresses: Vec<String>,
     /// Further places to ask for proofs, such as a copy of a validator's store (S4).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -38,7 +40,23 @@ pub struct ProofSource {
     /// Its TLS key.
     pub key: PublicKey,
     /// Where it serves proofs: `host:port`.
+    #[serde(deserialize_with = "address")]
     pub address: String,
+}
+
+fn address<'a, D: Deserializer<'a>>(from: D) -> Result<String, D::Error> {
+    let address = String::deserialize(from)?;
+    check_dialable(&address).map_err(de::Error::custom)?;
+    Ok(address)
+}
+
+fn addresses<'a, D: Deserializer<'a>>(from: D) -> Result<Vec<String>, D::Error> {
+    let addresses = Vec::<String>::deserialize(from)?;
+    if addresses.is_empty() {
+        return Err(de::Error::custom("`addresses` is empty: list the ledger's replicas"));
+    }
+    addresses.iter().try_for_each(|it| check_dialable(it)).map_err(de::Error::custom)?;
+    Ok(addresses)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
