@@ -77,10 +77,10 @@ def test_a_scheme_without_its_transport_says_that_the_binding_is_missing():
     [("$0.00025", "250"), ("2", "2000000"), (0.000001, "1"), ({"asset": "meterline", "amount": "7"}, "7")],
 )
 def test_a_price_is_in_millionths(price, amount):
-    assert ServerScheme().parse_price(price, "meterline:*").amount == amount
+    assert ServerScheme().parse_price(price, "mline:*").amount == amount
 
 
 @pytest.mark.parametrize("price", ["$0", "$0.0000015", "-1", "1 USDC", {"asset": "usdc", "amount": "7"}])
 def test_a_price_is_never_rounded_or_converted(price):
     with pytest.raises(ValueError, match="write a price like"):
-        ServerScheme().parse_price(price, "meterline:*")
+        ServerScheme().parse_price(price, "mline:*")

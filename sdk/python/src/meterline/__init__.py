@@ -3,8 +3,9 @@
 The plug-ins for the official x402 packages are in `meterline.x402`.
 """
 
+from .async_transport import AsyncPayingTransport, async_paying_client
 from .messages import PaymentError
-from .transport import AsyncPayingTransport, PayingTransport, async_paying_client, paying_client
+from .transport import PayingTransport, paying_client
 from .voucher import Signer, Voucher, new_call_id
 from .wallet import Payment, Wallet
 

@@ -1,14 +1,13 @@
-"""Transports for httpx2 that pay as they go. The official `openai` and `anthropic` clients are built on httpx2.
+"""A transport for httpx2 that pays as it goes. The official `openai` and `anthropic` clients are built on httpx2.
 
 A call that cannot be paid becomes a 402 with an error in OpenAI's shape. Clients report that clearly, whereas they
 would take an exception for a network error, and retry. A stream that ends early gives an error event and then fails
 its next read, because some clients ignore the one and some the other.
 """
 
-import asyncio
 import threading
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import Iterator
 from contextlib import closing, suppress
 from typing import Any, ClassVar
 
@@ -33,7 +32,7 @@ MAX_KEPT_BYTES = 1 << 20
 #: waits twice as long, so that a payment whose reply has timed out can be sent again.
 PAYMENT_WAIT_S = 30
 _PAYMENT_TIMEOUT = httpx2.Timeout(30, connect=5)
-_SLOW_PAYMENT = "the provider asks for more before it has answered the last payment"
+SLOW_PAYMENT = "the provider asks for more before it has answered the last payment"
 #: The key under which a request carries `signed_before`.
 SIGNED_BEFORE = "meterline.signed_before"
 
@@ -41,11 +40,6 @@ SIGNED_BEFORE = "meterline.signed_before"
 def paying_client(wallet: Wallet) -> httpx2.Client:
     """For `OpenAI(http_client=...)` or `Anthropic(http_client=...)`, or for any API that takes Meterline."""
     return httpx2.Client(transport=PayingTransport(wallet), timeout=TIMEOUT)
-
-
-def async_paying_client(wallet: Wallet) -> httpx2.AsyncClient:
-    """The same for `AsyncOpenAI` and `AsyncAnthropic`. It needs asyncio."""
-    return httpx2.AsyncClient(transport=AsyncPayingTransport(wallet), timeout=TIMEOUT)
 
 
 def signed_before(request: httpx2.Request) -> list[int]:
@@ -71,20 +65,7 @@ class _Network(httpx2.BaseTransport):
         self._client.close()
 
 
-class AsyncNetwork(httpx2.AsyncBaseTransport):
-    """The same, through an asyncio client of httpx2 or of httpx."""
-
-    def __init__(self, client: httpx2.AsyncClient) -> None:
-        self._client = client
-
-    async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
-        return await self._client.send(request, stream=True, auth=None)
-
-    async def aclose(self) -> None:
-        await self._client.aclose()
-
-
-class _Transport:
+class TransportBase:
     """What the blocking and the asyncio transport share."""
 
     #: The package whose requests this takes. The official x402 client uses httpx, which has the same interface.
@@ -135,7 +116,7 @@ class _Transport:
         return self.httpx.Response(response.status_code, headers=headers, stream=body, extensions=response.extensions)
 
 
-class PayingTransport(_Transport, httpx2.BaseTransport):
+class PayingTransport(TransportBase, httpx2.BaseTransport):
     """Pays from `wallet` for what `inner` fetches."""
 
     def __init__(
@@ -184,7 +165,7 @@ class PayingTransport(_Transport, httpx2.BaseTransport):
         try:
             response = self._inner.handle_request(request)
             reply = Reply(response.status_code, response.headers)
-            if _is_kept(response):
+            if is_kept(response):
                 response = self._reread(response, b"".join(response.iter_raw()))
             if not reply.names_terms:
                 return response, reply
@@ -253,7 +234,7 @@ class _Stream(httpx2.SyncByteStream):
                         continue
                     # One payment at a time, so that a provider cannot fill our memory with needs.
                     if not self._finish_payment():
-                        raise PaymentError("bad_response", _SLOW_PAYMENT)
+                        raise PaymentError("bad_response", SLOW_PAYMENT)
                     # A site can keep this thread for ever, so it must not keep the program from ending.
                     self._payment = threading.Thread(target=self._pay, args=[event], name="meterline", daemon=True)
                     self._payment.start()
@@ -270,7 +251,7 @@ class _Stream(httpx2.SyncByteStream):
         """Returns whether the payment under way, if any, has ended in time. It is waited for only once."""
         payment, self._payment = self._payment, None
         if payment:
-            payment.join(_payment_wait_s(self._call))
+            payment.join(payment_wait_s(self._call))
         return not (payment and payment.is_alive())
 
     def close(self) -> None:
@@ -280,163 +261,11 @@ class _Stream(httpx2.SyncByteStream):
         self._finish_payment()
 
 
-class AsyncPayingTransport(_Transport, httpx2.AsyncBaseTransport):
-    """Pays from `wallet` for what `inner` fetches."""
-
-    def __init__(self, wallet: Wallet, inner: httpx2.AsyncBaseTransport | None = None) -> None:
-        super().__init__(wallet)
-        self._inner = inner or AsyncNetwork(httpx2.AsyncClient(limits=LIMITS))
-
-    async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
-        return await self.pay_for(request)
-
-    async def pay_for(self, request: httpx2.Request, approved: Terms | None = None) -> httpx2.Response:
-        await request.aread()
-        call = self._begin(request, approved)
-        try:
-            response = await self.run(call.start(), request)
-        except PaymentError as error:
-            response = self._refusal(error)
-        self._end(request, call, response)
-        if call.is_metered_stream:
-            response = self._with_body(response, self._stream(call, request, response))
-        elif call.is_paid_answer:
-            response.stream = self._answer(call, response.stream)
-        return response
-
-    async def run(self, flow: Flow[Any], request: httpx2.Request) -> httpx2.Response:
-        """Makes the requests that a flow asks for, and returns the last response."""
-        response, reply = httpx2.Response(502), Reply()
-        with closing(flow):
-            try:
-                step = next(flow)
-                while True:
-                    await response.aclose()
-                    if isinstance(step, Send):
-                        response, reply = await self._exchange(self._build(request, step))
-                    else:
-                        await asyncio.sleep(step)
-                    step = flow.send(reply)
-            except StopIteration:
-                return response
-            except BaseException:
-                await response.aclose()
-                raise
-
-    async def _exchange(self, request: httpx2.Request) -> tuple[httpx2.Response, Reply]:
-        try:
-            response = await self._inner.handle_async_request(request)
-            reply = Reply(response.status_code, response.headers)
-            if _is_kept(response):
-                response = self._reread(response, b"".join([chunk async for chunk in response.aiter_raw()]))
-            if not reply.names_terms:
-                return response, reply
-            body = bytearray()
-            async for chunk in response.aiter_bytes():
-                body += chunk
-                if len(body) > MAX_OFFER_BYTES:
-                    break
-            return response, Reply(reply.status, reply.headers, bytes(body))
-        except self.httpx.TransportError as error:
-            return httpx2.Response(502), self._failure(error)
-
-    def _stream(self, call: Call, request: httpx2.Request, response: httpx2.Response) -> object:
-        return AsyncStream(self, call, request, response)
-
-    def _answer(self, call: Call, body: object) -> Any:
-        return AsyncAnswer(call, body)
-
-    async def aclose(self) -> None:
-        await self._inner.aclose()
-
-
-class AsyncAnswer(httpx2.AsyncByteStream):
-    """A paid answer's body, which tells its call if it breaks off."""
-
-    def __init__(self, call: Call, body: Any) -> None:
-        self._call = call
-        self._body = body
-
-    async def __aiter__(self) -> AsyncIterator[bytes]:
-        try:
-            async for chunk in self._body:
-                yield chunk
-        except (Exception, asyncio.CancelledError):
-            self._call.note_unanswered()
-            raise
-
-    async def aclose(self) -> None:
-        await self._body.aclose()
-
-
-class AsyncStream(httpx2.AsyncByteStream):
-    """A model's stream. It pays in another task, so that reading goes on meanwhile."""
-
-    def __init__(
-        self, transport: AsyncPayingTransport, call: Call, request: httpx2.Request, response: httpx2.Response
-    ) -> None:
-        self._transport = transport
-        self._call = call
-        self._request = request
-        self._response = response
-        self._reader = StreamReader(call)
-        self._payment: asyncio.Task[None] | None = None
-
-    async def __aiter__(self) -> AsyncIterator[bytes]:
-        try:
-            self._call.note_reading(True)
-            async for event in self._events():
-                self._call.note_reading(False)
-                yield event
-                self._call.note_reading(True)
-        except PaymentError as error:
-            await self.aclose()
-            yield error_event(error)
-            raise self._transport.httpx.ReadError(str(error)) from error
-
-    async def _events(self) -> AsyncIterator[bytes]:
-        try:
-            async for chunk in self._response.aiter_bytes():
-                for event in self._reader.feed(chunk):
-                    if not isinstance(event, Need):
-                        yield event
-                        continue
-                    if not await self._finish_payment():
-                        raise PaymentError("bad_response", _SLOW_PAYMENT)
-                    self._payment = asyncio.create_task(self._pay(event))
-        except self._transport.httpx.RequestError as error:
-            self._reader.finish(repr(error))
-        self._reader.finish()
-
-    async def _pay(self, need: Need) -> None:
-        # The call remembers a failure, and the reader reports it after the output that was paid for.
-        with suppress(PaymentError, self._transport.httpx.RequestError):
-            response = await self._transport.run(self._call.top_up(need), self._request)
-            await response.aclose()
-
-    async def _finish_payment(self) -> bool:
-        """Returns whether the payment under way, if any, has ended in time. If not, it is cancelled."""
-        if not (payment := self._payment):
-            return True
-        _, late = await asyncio.wait([payment], timeout=_payment_wait_s(self._call))
-        self._payment = None
-        if late:
-            payment.cancel()
-        else:
-            payment.result()
-        return not late
-
-    async def aclose(self) -> None:
-        self._call.close()
-        await self._response.aclose()
-        await self._finish_payment()
-
-
-def _payment_wait_s(call: Call) -> float:
+def payment_wait_s(call: Call) -> float:
     return PAYMENT_WAIT_S if call.is_closed else 2 * PAYMENT_WAIT_S
 
 
-def _is_kept(response: httpx2.Response) -> bool:
+def is_kept(response: httpx2.Response) -> bool:
     """Whether this is the reply to an order, with an unread body that a retry could fetch again."""
     length = None if "transfer-encoding" in response.headers else whole(response.headers.get("content-length"))
     is_small = length is not None and length <= MAX_KEPT_BYTES

@@ -4,9 +4,10 @@ from typing import Any, ClassVar, cast
 
 import httpx
 
+from .async_transport import AsyncAnswer, AsyncNetwork, AsyncPayingTransport, AsyncStream
 from .call import Call
 from .messages import approved_terms
-from .transport import LIMITS, AsyncAnswer, AsyncNetwork, AsyncPayingTransport, AsyncStream, signed_before
+from .transport import LIMITS, signed_before
 from .wallet import Wallet
 
 
