@@ -1,0 +1,112 @@
+"""A fleet whose files an earlier release wrote. samples/README.md says what is in them."""
+
+import json
+import os
+import socket
+import tarfile
+from contextlib import suppress
+from http.server import ThreadingHTTPServer
+from pathlib import Path
+
+from fleet import Api, Fleet, until
+from proxies import in_background
+
+SAMPLES = Path(__file__).with_name("samples")
+#: Each provider's key, in the order of their numbers, with its gateways.
+PROVIDERS = {"shop": ["holder", "member"], "solo": ["lone"], "counter": []}
+#: Each has an account at every hub, with this index.
+PAYERS = ["payer", "other"]
+#: Hub 0 lives on. Hub 1 died owing answers to payments that its root holds, and hub 2 with receipts in no root.
+HUBS = [0, 1, 2]
+
+
+def record_places():
+    """Where the machine keeps its records of folders, and how their names begin, by their folder in a sample."""
+    boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    own = f"meterline-{os.geteuid()}"
+    return {"memory": (Path("/dev/shm", own), f"{boot}-"), "disk": (Path("/var/tmp", own), "")}
+
+
+def records_in(directory):
+    """Each record there, with the folder that it describes."""
+    for link in directory.glob("*.folder"):
+        with suppress(FileNotFoundError):  # Other tests' nodes replace their links meanwhile.
+            yield link.with_suffix(""), link.readlink()
+
+
+class SampleFleet(Fleet):
+    """What the making of a sample and its tests both need."""
+
+    def start_gate(self, name):
+        if not self.api:
+            self.api = ThreadingHTTPServer((self.host, 8000), Api)
+            self.api.on_work = lambda: None
+            in_background(self.api.serve_forever)
+        (self.folder / f"{name}.log").write_text("")
+        gate = self.spawn(name, f"gate {name}.toml --http {self.monitor(name)}")
+        until(name, lambda: "listening on" in self.log(name) or gate.poll() is not None)
+        assert gate.poll() is None, self.log(name)
+
+    def url(self, gate):
+        return f"http://{self.host}:{8401 + ['lone', 'holder', 'member'].index(gate)}"
+
+    def proofs(self):
+        """Every pair's total and proof, under its hub's newest root."""
+        accounts = [f"{hub}/{index}" for hub in HUBS for index in range(len(PAYERS))]
+        until("the validators", lambda: all(self.run(f"proof {hub}/0 --key shop.key").code == 0 for hub in HUBS))
+        return {key: {it: self.json(f"proof {it} --key {key}.key") for it in accounts} for key in PROVIDERS}
+
+    def balances(self):
+        return {key: self.balance(key) for key in [*PAYERS, *PROVIDERS, *(f"{it}-payee" for it in PROVIDERS)]}
+
+    def forget_records(self):
+        for directory, _ in record_places().values():
+            for record, folder in records_in(directory):
+                if self.folder.name in folder.parts:
+                    record.unlink(missing_ok=True)
+                    record.with_suffix(".folder").unlink()
+
+    def close(self):
+        super().close()
+        self.forget_records()
+        if self.api:
+            self.api.server_close()
+
+
+class OldFleet(SampleFleet):
+    """An unpacked sample, with nothing running, on a machine that has no record of it."""
+
+    def __init__(self, folder, name):
+        super().__init__(folder / name)
+        with tarfile.open(SAMPLES / f"{name}.tar.xz") as sample:
+            sample.extraction_filter = getattr(tarfile, "data_filter", None)
+            sample.extractall(self.folder)
+        self.facts = json.loads((self.folder / "facts.json").read_text())
+        self.host, self.folders, self.ports = self.facts["host"], self.facts["folders"], iter(range(12500, 13000))
+        # Its addresses are on its ledger, and its records go by its ids. So the tests of one sample take turns.
+        self.turn = until("another test of this sample to end", self.take_turn, seconds=900)
+        self.forget_records()
+
+    def take_turn(self):
+        with suppress(OSError):
+            return socket.create_server((self.host, 11999))
+
+    def restore_records(self):
+        """Makes this the machine that wrote the sample."""
+        for place, (directory, prefix) in record_places().items():
+            directory.mkdir(mode=0o700, exist_ok=True)
+            for name, (folder, content) in self.facts["records"][place].items():
+                (directory / f"{prefix}{name}.folder").symlink_to((self.folder / folder).resolve())
+                (directory / f"{prefix}{name}").write_bytes(bytes.fromhex(content))
+
+    def resume_hubs(self):
+        """Starts hub 0, and freezes the dead ones."""
+        replicas = [node for node in self.folders if node.startswith("hub0")]
+        self.start(*replicas)
+        for hub in HUBS[1:]:
+            self.do(f"hub freeze --hub {hub} --key out/cold-keys/hub{hub}-owner.key")
+        until("hub 0", lambda: all(map(self.is_ready, replicas)))
+
+    def close(self):
+        super().close()
+        self.turn.close()
