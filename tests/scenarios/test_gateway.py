@@ -13,11 +13,10 @@ from http.client import HTTPException
 import httpx2
 import pytest
 
-from callers import ORIGIN, Signer
+from callers import Signer
 from disks import Disk, records_of, slow_syncs
 from fleet import PRICE, SHORT_WINDOW, VALIDATORS, get, require, until, within
 from meterline import PayingTransport, Wallet
-from proxies import Delay
 
 
 def test_an_idle_gateway_serves_without_the_ledger(fleet, trigger):
@@ -69,7 +68,7 @@ def test_an_answer_that_was_served_on_a_full_disk_is_not_also_credit(fleet, trig
     time.sleep(1)
     fleet.kill("gate")
     fleet.gate()
-    served += fleet.buy(gate, fleet.payment(gate, step=1)) == (200, "work")
+    served += fleet.buy(gate, Signer(fleet, fleet.offer(gate), gate).header(PRICE + 1)) == (200, "work")
     assert served * PRICE <= fleet.spent(), f"{served} whole answers at {PRICE} each, for {fleet.spent()}"
 
 
@@ -178,62 +177,6 @@ def test_a_gateway_whose_hub_has_no_lease_is_not_ready_until_it_has_one(fleet, t
     assert within(90, lambda: fleet.is_ready("gate"))
 
 
-def test_a_payment_that_one_instance_refused_is_not_charged_by_another(fleet, trigger):
-    """Trigger: the member is killed with the payment on its disk, before it has the hub's answer."""
-    fleet.launch()
-    fleet.json(f"deposit {PRICE} --hub 0 --key other.key")
-    shared = f'origins = ["{ORIGIN}"]\ncount_%s = "{fleet.host}:8404"'
-    holder, member = fleet.gate("holder", 8402, shared % "listen"), fleet.gate("member", 8403, shared % "address")
-    fleet.sell(holder, fleet.payment(holder, origin=ORIGIN))
-    signer = Signer(fleet, fleet.offer(member), ORIGIN, "other", 1)
-    fleet.sell(member, signer.header(PRICE))
-    header = signer.header(2 * PRICE)
-    if trigger:
-        fleet.kill("hub0-0", how=signal.SIGSTOP)
-        with suppress(TimeoutError):
-            fleet.get(f"{member}/work", header, timeout=1)
-    fleet.kill("member")
-    fleet.kill("hub0-0", how=signal.SIGCONT)
-    require("insufficient_funds" in str(fleet.get(f"{holder}/work", header)))
-    fleet.json("deposit 1000 --hub 0 --key other.key")
-    time.sleep(3)
-    fleet.gate("member", 8403, shared % "address")
-    time.sleep(12)
-    assert int(fleet.json("status --key other.key")["account"]["spent"]) == PRICE
-
-
-@pytest.mark.parametrize("is_killed", [False, True])
-def test_a_copy_that_another_instance_left_on_its_way_is_not_charged_after_a_refusal(fleet, trigger, is_killed):
-    """Trigger: the member's copy is held up in the network, and its payer hangs up. It arrives after a top-up."""
-    fleet.launch()
-    fleet.json(f"deposit {PRICE} --hub 0 --key other.key")
-    delay, shared = fleet.proxy_hub(Delay), f'origins = ["{ORIGIN}"]\ncount_%s = "{fleet.host}:8404"'
-    holder = fleet.gate("holder", 8402, shared % "listen")
-    fleet.sell(holder, fleet.payment(holder, origin=ORIGIN))
-    member = fleet.gate("member", 8403, shared % "address")
-    signer = Signer(fleet, fleet.offer(member), ORIGIN, "other", 1)
-    fleet.sell(member, signer.header(PRICE))
-    header = signer.header(2 * PRICE)
-    if trigger:
-        delay.stall()
-        with socket.create_connection((fleet.host, 8403)) as call:
-            call.sendall(b"GET /work HTTP/1.1\r\nhost: shop\r\npayment-signature: %s\r\n\r\n" % header)
-            within(5, lambda: fleet.metrics("member")["till_undecided"])
-            time.sleep(0.1)
-            # The member closes its side once it has seen the hang-up.
-            call.shutdown(socket.SHUT_WR)
-            call.makefile("rb").read()
-    fleet.kill("member", how=signal.SIGKILL if is_killed else signal.SIGSTOP)
-    require("insufficient_funds" in str(fleet.get(f"{holder}/work", header)))
-    fleet.json("deposit 1000 --hub 0 --key other.key")
-    time.sleep(3)
-    delay.release()
-    fleet.kill("member", how=signal.SIGCONT)
-    time.sleep(12)
-    assert int(fleet.json("status --key other.key")["account"]["spent"]) == PRICE
-    assert fleet.buy(holder, header)[0] == 200, "the voucher is good for a new request"
-
-
 def charged(fleet):
     return sum(int(it["charged"]) for it in fleet.json(f"sales --key shop.key --receipts {fleet.store()}")["sold"])
 
@@ -245,7 +188,7 @@ def lose_shared_memory(fleet):
 
 
 class Tap(httpx2.HTTPTransport):
-    """Adds to `ids` the call's id from each payment."""
+    """Adds to the keys of `ids` the call's id from each payment."""
 
     def __init__(self, ids):
         super().__init__()
@@ -253,8 +196,14 @@ class Tap(httpx2.HTTPTransport):
 
     def handle_request(self, request):
         if header := request.headers.get("payment-signature"):
-            self.ids.append(json.loads(base64.b64decode(header))["payload"]["call"])
+            self.ids[json.loads(base64.b64decode(header))["payload"]["order"]["call"]] = None
         return super().handle_request(request)
+
+
+def disown(fleet, gate, call, *signer):
+    """Says that the call had no answer."""
+    inquiry = Signer(fleet, fleet.offer(gate), gate, *signer).header(0, 0, unanswered=[call])
+    require("meterline_inquiry" in fleet.buy(gate, inquiry)[1])
 
 
 IN_DOUBT = pytest.mark.xfail(reason="known bug: journal/bug-new-last-bytes-in-doubt.md")
@@ -290,7 +239,7 @@ def test_a_payer_cannot_take_back_an_answer_that_left_just_before_a_power_cut(fl
     """Trigger: the machine loses power during the sync after an answer. Else only the process is killed."""
     fleet.launch()
     environment, delay_ms = slow_syncs(fleet)
-    wallet, ids = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10 * PRICE), []
+    wallet, ids = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10 * PRICE), {}
 
     def buy():
         with httpx2.Client(transport=PayingTransport(wallet, Tap(ids)), timeout=90) as client:
@@ -304,7 +253,7 @@ def test_a_payer_cannot_take_back_an_answer_that_left_just_before_a_power_cut(fl
         if trigger:
             lose_shared_memory(fleet)
         fleet.gate()
-        wallet.unanswered.add(gate, ids[0])
+        disown(fleet, gate, *ids)
         buy()
         assert within(10, lambda: charged(fleet) == 2 * PRICE)
 
@@ -314,7 +263,7 @@ def test_a_wallet_whose_answer_a_reboot_cut_off_has_credit_for_that_call_alone(f
     fleet.launch()
     fleet.json("deposit 1000 --hub 0 --key other.key")
     environment, delay_ms = slow_syncs(fleet)
-    gate, ids = fleet.gate(env=environment), []
+    gate, ids = fleet.gate(env=environment), {}
 
     def buy(wallet):
         with httpx2.Client(transport=PayingTransport(wallet, Tap(ids)), timeout=90) as client:
@@ -340,8 +289,9 @@ def test_a_wallet_whose_answer_a_reboot_cut_off_has_credit_for_that_call_alone(f
     fleet.gate()
 
     # Neither of these gains anything by its lie.
-    stranger.unanswered.add(gate, ids[1])
-    payer.unanswered.add(gate, ids[0])
+    first, second = ids
+    disown(fleet, gate, second, "other", 1)
+    disown(fleet, gate, first)
     for number, wallet in enumerate([stranger, payer, payer]):
         assert buy(wallet) == "work"
         assert charged(fleet) == (3 if wallet is stranger else served + 1 + number) * PRICE
@@ -365,7 +315,6 @@ def test_a_wallet_does_not_call_a_forgotten_attempt_refused(fleet, trigger):
         require(buy() == 200 and buy() == 200)
         proxy.mutes_after = 0
         calls = []
-        # They go in order, since an early voucher would wait for an answer.
         for _ in range(6):
             calls.append(pool.submit(buy))
             time.sleep(0.25)

@@ -1,6 +1,5 @@
 """A payer that is willing to pay for a model's answer gets it, or is charged nothing."""
 
-import base64
 import json
 import signal
 import socket
@@ -8,7 +7,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from itertools import count
 from queue import Queue
 from threading import Event
 
@@ -16,9 +14,8 @@ import httpx2
 import pytest
 
 from callers import Signer
-from fleet import require, until, within
+from fleet import PRICE, require, until, within
 from meterline import PayingTransport, Wallet
-from meterline.messages import decode_header
 from proxies import Narrow, in_background
 
 MODEL = 'name = "tiny", input = 0, output = "$1 / 1M", max_output = 10000'
@@ -88,14 +85,14 @@ def test_a_call_whose_payment_is_shed_in_an_overload_is_free(fleet, trigger):
     gate = model_gate(fleet)
     fleet.api.on_work = lambda: (has_begun.set(), may_answer.wait(120))
     wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5)
-    # This payment is short, and then a replay, so it is never charged.
-    other = Signer(fleet, fleet.offer(gate), gate, "other", 1).header(1, 1)
+    other = Signer(fleet, fleet.offer(gate), gate, "other", 1)
     with ThreadPoolExecutor(1) as threads, ExitStack() as others:
 
         def is_shed():
             for _ in range(100):
                 request = others.enter_context(socket.create_connection((fleet.host, 8402)))
-                request.sendall(b"GET /work HTTP/1.1\r\nhost: shop\r\npayment-signature: %s\r\n\r\n" % other)
+                # It is beyond the deposit, so it is never charged.
+                request.sendall(b"GET /work HTTP/1.1\r\nhost: shop\r\npayment-signature: %s\r\n\r\n" % other.header(2000))
                 time.sleep(0.005)
             return fleet.metrics("gate").get('till_payments_total{outcome="meterline_busy"}')
 
@@ -149,28 +146,13 @@ def test_a_first_payment_that_counts_on_credit_leaves_room_for_its_call(fleet, t
     assert answer.status_code == 200, f"it was charged {charged(fleet) - 3 * FIRST - credit}, for {answer.text}"
 
 
-def test_a_short_step_is_credit_once_the_payment_timeout_has_passed(fleet, trigger):
-    """Trigger: a step of 1 that comes up short names its call, which never pays again."""
+def test_a_payment_that_comes_up_short_is_not_kept_for_a_call_that_never_pays_again(fleet, trigger):
+    """Trigger: the short order has a place in its signer's queue for money."""
     fleet.launch()
-    gate = model_gate(fleet, settings='server = "vllm"\npayment_timeout_s = 2')
-    question = {"model": "tiny", "messages": [{"role": "user", "content": "1"}]}
-
-    def send(**headers):
-        return httpx2.post(f"{gate}/v1/chat/completions", json=question, headers=headers, timeout=60, trust_env=False)
-
-    def pay_one(total, **fields):
-        payment = signer.payment(total, 1)
-        payment["payload"] |= fields
-        answer = send(**{"payment-signature": base64.b64encode(json.dumps(payment).encode())})
-        settlement = decode_header(answer.headers["payment-response"])
-        require(settlement["errorReason"] == "meterline_short")
-        return int(settlement["extra"]["credit"])
-
-    terms = decode_header(send().headers["payment-required"])["accepts"][0]
-    signer = Signer(fleet, terms | {"amount": str(FIRST)}, gate)
-    pay_one(1, **({"call": "01" * 8} if trigger else {}))
-    totals = count(2)
-    assert within(30, lambda: pay_one(total := next(totals)) == total), "the first step is still left out"
+    gate = fleet.gate()
+    signer = Signer(fleet, fleet.offer(gate), gate)
+    require("meterline_short" in fleet.buy(gate, signer.header(1, seq=int(trigger)))[1])
+    assert within(30, lambda: fleet.buy(gate, signer.header(PRICE, seq=0))[0] == 200)
 
 
 def test_an_answer_that_is_dropped_is_not_paid_for_with_credit(fleet, trigger):
@@ -186,7 +168,7 @@ def test_an_answer_that_is_dropped_is_not_paid_for_with_credit(fleet, trigger):
     wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, approve=approve)
     require("not_approved" in ask(gate, wallet, FIRST + 500).text)
     until("the bills", lambda: bills(fleet) == 1 + trigger)
-    assert charged(fleet) == FIRST
+    assert charged(fleet) == 0
 
 
 def test_an_answer_is_paid_for_with_credit_that_came_after_it_was_due(fleet, trigger):
@@ -214,7 +196,7 @@ def test_a_stream_outlasts_a_payment_whose_reply_never_comes(fleet, trigger):
     class Muted(httpx2.HTTPTransport):
         def handle_request(self, request):
             response = super().handle_request(request)
-            if ".streams" in request.url.path and not has_paid.is_set():
+            if "meterline-call" in request.url.params and not has_paid.is_set():
                 has_paid.set()
                 if trigger:
                     time.sleep(request.extensions["timeout"]["read"])
@@ -271,8 +253,7 @@ def ask_behind_another_wallet(fleet, collisions, tokens, **limits):
 
     class BehindTheOther(httpx2.HTTPTransport):
         def handle_request(self, request):
-            step = decode_header(request.headers.get("payment-signature")).get("payload", {}).get("step", "0")
-            if ".answers" in request.url.path and step != "0" and next(collisions, None) is not None:
+            if "meterline-call" in request.url.params and next(collisions, None) is not None:
                 require(ask(gate, other, FIRST).status_code == 200)
             return super().handle_request(request)
 
@@ -286,7 +267,6 @@ def test_a_call_is_answered_although_another_wallet_pays_from_its_account(fleet,
     assert answer.status_code == 200, answer.text
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-overtaken-vouchers-use-up-a-ceiling.md")
 def test_a_call_within_its_ceiling_is_answered_although_another_wallet_overtakes_it(fleet, trigger):
     """Trigger: one try is overtaken, and the ceiling has no room for a second."""
     answer = ask_behind_another_wallet(fleet, int(trigger), 3 * FIRST - 1, per_call=3 * FIRST)

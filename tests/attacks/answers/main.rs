@@ -47,11 +47,11 @@ impl Shop {
 
     /// Sends payments while the hub's answers are being lost, and waits until all are undecided.
     async fn leave_undecided(&self, gate: &Server, payments: &[Payment]) -> Vec<TcpStream> {
-        let mut requests = Vec::new();
+        let (mut requests, before) = (Vec::new(), self.metric(gate, "till_undecided").await as usize);
         for payment in payments {
             requests.push(gate.begin("/work", payment, "\r\n").await);
         }
-        self.await_metric(gate, "till_undecided", payments.len() as u64).await;
+        self.await_metric(gate, "till_undecided", (before + payments.len()) as u64).await;
         requests
     }
 

@@ -2,6 +2,7 @@
 
 import json
 from dataclasses import dataclass, field
+from itertools import count
 from pathlib import Path
 
 import httpx
@@ -101,19 +102,27 @@ class Payer:
         self.gateway = gateway
         self.http = gateway.world.http
         self.signer = Signer.from_file(account.key, account.id)
-        self.ledger = bytes.fromhex(gateway.world.network.removeprefix("meterline:"))
-        self.total = 0
+        self.ledger = bytes.fromhex(gateway.world.network.removeprefix("mline:"))
+        self.total, self.seq = 0, count(2)
 
-    def header(self, terms, total, step):
-        fields = (self.ledger, int(terms["payTo"]), total)
-        payload = {"voucher": self.signer.sign(*fields).to_json(), "step": str(step)}
-        payload["binding"] = self.signer.bind(*fields, self.gateway.url)
+    def header(self, terms, total, limit, **order):
+        payload = self.signer.order(self.ledger, int(terms["payTo"]), total, self.gateway.url, limit, **order)
         return encode({"x402Version": 2, "accepted": terms, "payload": payload})
 
     def pay(self, terms, step):
-        """The headers of the pair's next payment."""
+        """The headers of a new call, whose voucher raises the total by `step`."""
         self.total += step
-        return {"payment-signature": self.header(terms, self.total, step)}
+        return {"payment-signature": self.header(terms, self.total, int(terms["amount"]))}
+
+    def follow_up(self, method, need, limit):
+        header = self.header(self.terms, self.total, limit, call=need["url"].split("=")[1], seq=next(self.seq))
+        return self.http.request(method, self.gateway.url + need["url"], headers={"payment-signature": header})
+
+    def used(self):
+        """What can start no more unpaid work: all that it was charged, and the funds of what was withheld."""
+        inquiry = {"payment-signature": self.header(self.gateway.terms, 0, 0)}
+        answer = self.http.get(f"{self.gateway.url}/work", headers=inquiry)
+        return int(decode(answer.headers["payment-response"])["extra"]["standing"])
 
     def buy_work(self, query=""):
         return self.http.get(f"{self.gateway.url}/work?{query}", headers=self.pay(self.gateway.terms, PRICE))
@@ -129,10 +138,11 @@ class Payer:
         return self.http.stream("POST", self.gateway.url + path, content=as_bytes(body), headers=headers)
 
     def top_up(self, need):
-        return self.http.post(self.gateway.url + need["url"], headers=self.pay(self.terms, int(need["amount"])))
+        self.total += int(need["amount"])
+        return self.follow_up("POST", need, int(need["limit"]))
 
     def decline(self, need):
-        self.http.delete(self.gateway.url + need["url"])
+        self.follow_up("DELETE", need, int(need["limit"]) - int(need["amount"]))
 
     def call(self, body, path=CHAT, on_need=None):
         """Makes a call. Unless `on_need` says otherwise, it declines every request for more money."""

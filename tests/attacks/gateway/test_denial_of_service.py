@@ -75,7 +75,7 @@ def test_a_stranger_with_no_money_cannot_shut_a_gateway(world, start_gateway, st
     honest = Payer(gateway, account)
     # It shares the honest payer's hub. The ledger opens no account for less than one unit.
     stranger = Payer(gateway, world.open_accounts([1])[0])
-    headers = [stranger.header(gateway.terms, step + number, step) for number in range(FLOOD)]
+    headers = [stranger.header(gateway.terms, step + number, PRICE) for number in range(FLOOD)]
     with served_throughout(honest):
         flood(gateway, headers)
     assert_open_after_a_restart(gateway, honest)
@@ -124,15 +124,15 @@ def test_connections_that_are_held_open_keep_no_payer_out(world, start_gateway, 
 
 
 def test_a_payer_that_abandons_its_calls_cannot_take_the_places_of_all_calls(world, start_gateway, stand_in, account):
-    """An answer that waits for its money keeps its place for a minute, and needs no connection for that."""
+    """An answer that waits for its money is in the store, and keeps no place."""
     gateway = start_gateway(stand_in, settings="max_connections = 64", model="prepay_percent = 0")
     hog = Payer(gateway, world.open_accounts([1_000_000])[0])
     hauls = [hog.call(ask(""), on_need=lambda need: None) for _ in range(100)]
     honest = Payer(gateway, account)
     assert honest.offer(ask("")).status_code == 402
     assert honest.call(ask("", max_tokens=10), on_need=honest.top_up).status == 200
-    assert [haul.status for haul in hauls] == [402] * 32 + [503] * 68
-    assert all(haul.charged == 0 for haul in hauls[32:])
+    assert [haul.status for haul in hauls] == [402] * 100
+    assert all(haul.due for haul in hauls)
 
 
 @pytest.fixture(scope="module")

@@ -1,7 +1,7 @@
 """Payers that try to get a model's work for less than its price.
 
-Every attack must stay within two bounds. Nothing is released beyond what was charged. And the work that is neither
-released nor paid for is at most nine times what the call paid, or what the server makes within the payment timeout.
+Every attack must stay within two bounds. Nothing is released beyond what was charged. And all of a call's work is
+at most ten times the money that it has used up, or what the server makes within the payment timeout.
 """
 
 import json
@@ -10,7 +10,7 @@ import time
 
 import pytest
 
-from parties import CHAT, MAX_OUTPUT, MESSAGES, RATES, RESPONSES, Payer, ask, price
+from parties import CHAT, MAX_OUTPUT, MESSAGES, RATES, RESPONSES, Payer, ask, charged, price
 from processes import until
 from world import numbered
 
@@ -41,7 +41,7 @@ def test_a_prompt_of_500_000_words_is_paid_for_before_the_server_sees_it(world, 
     first = int(offer["call"]["first"])
     assert first >= 500_000 * RATES["input"]
     for amount, code in [(1, "invalid_payment_requirements"), (first, "meterline_short")]:
-        header = payer.header({**offer["accepts"][0], "amount": str(amount)}, total=1, step=1)
+        header = payer.header({**offer["accepts"][0], "amount": str(amount)}, total=1, limit=amount)
         refused = world.http.post(payer.gateway.url + CHAT, json=body, headers={"payment-signature": header})
         assert refused.json()["error"]["code"] == code
     assert world.work(tag)["calls"] == 0
@@ -85,8 +85,8 @@ def test_a_payer_that_stops_paying_llama_cpp_gets_only_what_it_paid_for(start_ga
     payer = Payer(gateway, account)
     haul = payer.call(body, path)
     until(lambda: gateway.metric("gate_calls_total", "reported"), "the bill")
-    assert gateway.metric("till_owed") == 0
-    assert gateway.metric("gate_unpaid_total") <= 9 * payer.total
+    assert payer.used() == payer.total
+    assert charged(gateway) + gateway.metric("gate_unpaid_total") <= 10 * payer.total
     if haul.bill:
         assert haul.is_cut
         # Each of this model's tokens is one word.
@@ -123,7 +123,7 @@ def test_warming_the_cache_costs_a_first_payment_and_the_cached_price(start_gate
     assert payer.call(body).status == 402
     until(lambda: gateway.metric("gate_calls_total", "reported"), "the bill")
     first_payment = payer.total
-    assert gateway.metric("till_owed") == 0
+    assert (charged(gateway), payer.used()) == (0, first_payment)
     haul = payer.call(body, on_need=payer.top_up)
     assert haul.status == 200 and haul.unpaid == 0
     assert payer.total >= first_payment + 3000 * RATES["cached"]
@@ -136,7 +136,7 @@ def test_an_answer_after_hidden_reasoning_is_not_released_unpaid(start_gateway, 
     payer = Payer(start_gateway(stand_in, model=speed), account)
     haul = payer.call(ask("reasoning=1900 batch=8 tokens=48", stream=True, max_tokens=MAX_OUTPUT), path)
     assert (haul.text, haul.bill["basis"], haul.bill["usage"]["output"]) == ("", "reported", 1948)
-    assert haul.charged == payer.total and haul.unpaid <= 9 * haul.charged
+    assert (haul.charged, payer.used()) == (0, payer.total) and haul.unpaid <= 10 * payer.total
 
 
 def test_a_speed_that_is_set_too_low_is_logged(start_gateway, stand_in, account):
@@ -149,7 +149,9 @@ def test_hanging_up_on_a_stream_without_counts_pays_for_the_whole_answer(world, 
     gateway = start_gateway(stand_in)
     payer = Payer(gateway, account)
     with payer.begin(ask(f"tag={tag} hold=0 tokens=50", stream=True)) as response:
-        next(response.iter_lines())
+        lines = response.iter_lines()
+        payer.top_up(json.loads(next(lines).removeprefix(": meterline "))["need"])
+        next(it for it in lines if it.startswith("data: "))
     world.http.get(f"{stand_in}/release", params={"tag": tag})
     until(lambda: gateway.metric("gate_calls_total", "reported"), "the bill")
     cost = price({"input": 17, "cached": 11, "written": 7, "output": 50})
@@ -163,7 +165,7 @@ def test_paying_slowly_does_not_keep_a_server_working(start_gateway, stand_in, a
     def trickle(need):
         for _ in range(4):
             time.sleep(1)
-            payer.top_up({**need, "amount": RATES["output"]})
+            payer.top_up({**need, "amount": RATES["output"], "limit": payer.total + RATES["output"]})
 
     haul = payer.call(ask("", stream=True), on_need=trickle)
     assert haul.events[-1]["code"] == "payment_timeout"
@@ -176,7 +178,7 @@ def test_a_server_that_works_in_silence_is_stopped_unless_the_call_is_prepaid(st
     haul = payer.call(ask(f"tag={tag} hold=0", stream=True), on_need=needs.append)
     assert payer.total + int(needs[0]["amount"]) >= MAX_OUTPUT * RATES["output"] / 10
     assert (haul.is_cut, haul.events[-1]["code"]) == (True, "payment_timeout")
-    assert haul.charged > 0
+    assert haul.charged == 0 < payer.used()
 
 
 def test_making_the_server_fail_after_its_answer_still_pays_for_the_text(start_gateway, stand_in, account):

@@ -87,16 +87,16 @@ def test_a_captured_payment_cannot_be_bound_anew(world, start_gateway, stand_in,
     world.run("keys", "new", "thief.key")
     thief = Payer(gateway, Account(account.id, world.folder / "thief.key"))
 
-    captured = world.payment(account, "https://evil.example", gateway.terms, total=PRICE + 1, step=1)
-    binding = captured["payload"]["binding"]
-    own_binding = decode(thief.header(gateway.terms, PRICE + 1, 1))["payload"]["binding"]
+    captured = world.payment(account, "https://evil.example", gateway.terms, total=PRICE + 1)
+    binding = captured["payload"]["order"]
+    own_binding = decode(thief.header(gateway.terms, PRICE + 1, PRICE))["payload"]["order"]
     attempts = [
         (binding, "meterline_wrong_origin"),
         (None, "meterline_no_binding"),
         ({**binding, "origin": gateway.url}, "meterline_bad_binding"),
         (own_binding, "meterline_bad_signature"),
     ]
-    for captured["payload"]["binding"], code in attempts:
+    for captured["payload"]["order"], code in attempts:
         headers = {"payment-signature": encode(captured), "host": "evil.example"}
         response = world.http.get(f"{gateway.url}/work?tag={tag}", headers=headers)
         settlement = decode(response.headers["payment-response"])
@@ -130,7 +130,7 @@ def test_a_stream_can_be_closed_whatever_the_site_answers_to_its_payment(world, 
 
     def answer(handler):
         handler.read_body()
-        is_payment = handler.path.startswith("/.meterline/")
+        is_payment = "meterline-call" in handler.path
         if not handler.headers["payment-signature"]:
             handler.begin(status=402, payment_required=encode({"accepts": [terms]}))
             return handler.wfile.write(json.dumps({"prices": {"format": "chat", "models": {"tiny": model}}}).encode())
@@ -139,7 +139,9 @@ def test_a_stream_can_be_closed_whatever_the_site_answers_to_its_payment(world, 
         else:
             handler.begin("text/event-stream", payment_response=encode({"success": True}))
         if not is_payment:
-            handler.wfile.write(b': meterline {"need":{"url":"/.meterline/a","amount":"1"}}\n\n')
+            order = decode(handler.headers["payment-signature"])["payload"]["order"]
+            need = {"url": f"/?meterline-call={order['call']}", "amount": "1", "limit": str(int(order["limit"]) + 1)}
+            handler.wfile.write(f": meterline {json.dumps({'need': need})}\n\n".encode())
         with suppress(ConnectionError):
             while not is_over.wait(0.1):
                 handler.wfile.write(b"a" if is_payment else b": still here\n\n")

@@ -14,7 +14,6 @@ from meterline import PayingTransport, paying_client
 from parties import CHAT, Payer, ask, charged, read_stream, text_of, wallet_of
 from processes import PATIENCE_S, until
 from props import serving
-from receipts import decode
 from world import HERE, PRICE, numbered
 
 
@@ -115,7 +114,7 @@ def test_an_answer_that_was_paid_for_is_still_there_for_the_retry(start_gateway,
 
         def handle_request(self, request):
             response = super().handle_request(request)
-            if "/.answers/" in request.url.path and self.breaks:
+            if "meterline-call" in request.url.params and self.breaks:
                 self.breaks -= 1
                 response.close()
                 raise httpx2.ReadError("reset")
@@ -165,17 +164,18 @@ def test_a_prompt_that_takes_four_seconds_to_upload_is_served_beside_other_calls
 
 
 def test_a_slow_prompt_that_is_refused_leaves_its_payment_as_credit(start_gateway, stand_in, account):
+    """A later call's voucher pays for both."""
     gateway = start_gateway(stand_in)
     payer = Payer(gateway, account)
     headers = payer.pay(payer.offer(ask("")).json()["accepts"][0], PRICE)
 
     def upload():
         yield b'{"model": '
-        until(lambda: gateway.metric("till_received_total"), "the payment to be taken")
+        assert payer.buy_work().status_code == 200
         yield b'"unpriced"}'
 
     refused = payer.http.post(gateway.url + CHAT, content=upload(), headers=headers)
-    assert (refused.status_code, decode(refused.headers["payment-response"])["extra"]["credit"]) == (400, str(PRICE))
+    assert (refused.status_code, gateway.metric("till_owed"), payer.used()) == (400, PRICE, PRICE)
 
 
 def test_a_reader_is_told_at_once_though_the_gateway_must_read_on_for_a_report(start_gateway, stand_in, account, tag):

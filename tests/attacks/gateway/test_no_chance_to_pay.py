@@ -98,18 +98,20 @@ def test_a_gateway_that_is_stopping_takes_the_payments_of_its_streams(world, sta
     assert gateway.process.child.wait(PATIENCE_S) == 0
 
 
-def test_a_voucher_that_was_refused_is_not_sent_again_after_a_kill(start_gateway, stand_in, account):
-    """The voucher is early, and is refused after 3 s. Meanwhile another process holds up the store's writer."""
+def test_a_voucher_that_was_refused_is_not_sent_again_after_a_kill(world, start_gateway, stand_in, account):
+    """The voucher is beyond the deposit. While its hub refuses it, another process holds up the store's writer."""
     gateway = start_gateway(stand_in)
     payer = Payer(gateway, account)
     assert payer.buy_work().status_code == 200
     [file] = gateway.folder.glob("*/provider.receipts")
-    with send(gateway, "GET /work", {"payment-signature": payer.header(gateway.terms, 3 * PRICE, PRICE)}) as call:
-        until(lambda: gateway.metric("till_undecided") or is_readable(call), "the payment to leave")
-        time.sleep(1)
-        with closing(sqlite3.connect(file, timeout=PATIENCE_S)) as store:
+    with closing(sqlite3.connect(file, timeout=PATIENCE_S)) as store:
+        with paused_hub(world):
+            call = send(gateway, "GET /work", payer.pay(gateway.terms, 100_000_000))
+            until(lambda: gateway.metric("till_undecided") or is_readable(call), "the payment to leave")
+            time.sleep(1)
             store.execute("BEGIN IMMEDIATE")
-            time.sleep(3)
+        time.sleep(3)
+        with call:
             was_refused = is_readable(call)
             gateway.crash()
     assert not (was_refused and gateway.start().metric("till_undecided"))
@@ -131,8 +133,8 @@ def test_a_call_whose_payment_the_gateway_turns_away_is_free(start_gateway, stan
     assert charged(gateway) == 0
 
 
-def test_an_answer_that_is_dropped_while_its_payers_hub_is_paused_is_free(world, start_gateway, account):
-    """Five answers of 60 MiB become due at once, which is more than the gateway keeps."""
+def test_large_answers_that_become_due_while_their_payers_hub_is_paused_are_all_served(world, start_gateway, account):
+    """Five answers of 60 MiB become due at once, which is more than the gateway would keep in memory."""
     has_begun, may_answer = threading.Semaphore(0), threading.Event()
     whole = json.dumps({"choices": [], "usage": {"prompt_tokens": 1, "completion_tokens": 1000}}).encode()
 
@@ -152,9 +154,9 @@ def test_an_answer_that_is_dropped_while_its_payers_hub_is_paused_is_free(world,
             assert has_begun.acquire(timeout=PATIENCE_S)
         with paused_hub(world):
             may_answer.set()
-            until(lambda: gateway.metric("gate_unpaid_total"), "an answer to be dropped")
+            until(lambda: gateway.metric("gate_calls_total", "reported") == 5, "the answers")
         served = sum(call.result().status_code == 200 for call in calls)
-    assert (served, charged(gateway)) == (4, 4 * 10_002)
+    assert (served, charged(gateway)) == (5, 5 * 10_002)
 
 
 @pytest.mark.parametrize("stream", [False, True])
@@ -252,32 +254,27 @@ def test_a_pause_of_the_gateway_does_not_lengthen_a_later_wait(world, start_gate
 
 
 @pytest.mark.parametrize("streams", [False, True])
-def test_the_time_to_pay_does_not_run_while_the_gateway_holds_the_payment(start_gateway, stand_in, account, streams):
-    """The payment waits twice for 3 s behind a voucher that is lost, and is then signed again."""
+def test_a_lost_voucher_does_not_use_up_a_calls_time_to_pay(start_gateway, stand_in, account, streams):
     gateway = start_gateway(stand_in, settings="payment_timeout_s = 5")
     payer = Payer(gateway, account)
 
     def pay_behind_a_gap(need):
-        step = int(need["amount"])
-        early = {"payment-signature": payer.header(payer.terms, payer.total + PRICE + step, step)}
-        for _ in range(2):
-            refusal = payer.http.post(gateway.url + need["url"], headers=early)
-            assert decode(refusal.headers["payment-response"])["errorReason"] == "meterline_early"
+        payer.total += PRICE
         return payer.top_up(need)
 
-    assert payer.call(ask("tokens=900", stream=streams), on_need=pay_behind_a_gap).text == numbered(900)
+    haul = payer.call(ask("tokens=900", stream=streams), on_need=pay_behind_a_gap)
+    assert (haul.text, gateway.metric("till_owed")) == (numbered(900), payer.total - haul.charged)
 
 
-def test_a_payer_cannot_hold_its_place_with_payments_that_are_always_early(start_gateway, stand_in, account):
+def test_a_payer_cannot_keep_an_answer_waiting_with_payments_that_are_always_short(start_gateway, stand_in, account):
     gateway = start_gateway(stand_in, settings="payment_timeout_s = 2")
     payer = Payer(gateway, account)
 
     def never_pay(need):
-        early = {"payment-signature": payer.header(payer.terms, payer.total + PRICE, 1)}
-        until(lambda: payer.http.post(gateway.url + need["url"], headers=early) and charged(gateway), "the charge")
+        until(lambda: payer.top_up({**need, "amount": 0}).status_code == 410, "the call's end")
 
     payer.call(ask("tokens=900"), on_need=never_pay)
-    assert charged(gateway) == payer.total
+    assert (charged(gateway), payer.used()) == (0, payer.total)
 
 
 def test_a_restarted_wallets_inquiry_outlasts_an_outage_of_its_hub(world, start_gateway, stand_in, account):
@@ -287,22 +284,21 @@ def test_a_restarted_wallets_inquiry_outlasts_an_outage_of_its_hub(world, start_
     client = paying_client(wallet_of(account, per_call=PRICE))
     with ThreadPoolExecutor(1) as threads, paused_hub(world):
         call = threads.submit(client.get, f"{gateway.url}/work")
-        outcomes = ["meterline_busy", "meterline_inquiry"]
+        outcomes = ["meterline_busy", "meterline_short"]
         until(lambda: any(gateway.metric("till_payments_total", it) for it in outcomes), "the first inquiry's end")
     assert call.result().text == "work"
 
 
-def test_an_answer_that_is_dropped_before_its_payer_pays_in_time_is_free(start_gateway, stand_in, account):
-    """The gateway keeps four answers of 60 MiB. The one that it drops for a fifth has waited for over 2 s."""
+def test_a_large_answer_is_not_dropped_for_later_ones(start_gateway, stand_in, account):
     gateway = start_gateway(stand_in, settings="payment_timeout_s = 600")
     payer, dues = Payer(gateway, account), []
     for wait_s in [0, 0, 0, 0, 2.5]:
         time.sleep(wait_s)
         dues.append(payer.call(ask("tokens=1000 pad=60"), on_need=lambda due: None).due)
     statuses = [payer.top_up(due).status_code for due in dues]
-    assert sorted(statuses) == [200] * 4 + [410]
+    assert statuses == [200] * 5
     until(lambda: sum(gateway.metric("gate_calls_total", it) for it in ["reported", "none"]) == 5, "the bills")
-    assert charged(gateway) == 4 * 10_059
+    assert charged(gateway) == 5 * 10_059
 
 
 @pytest.mark.parametrize("stream", [False, True])
@@ -316,24 +312,20 @@ def test_a_call_can_be_paid_at_the_bound_on_undecided_payments(start_gateway, st
     def pay_behind_the_others(need):
         if gateway.metric("till_payments_total", "paid") > 1:
             return payer.top_up(need)
-        # They are all replays, so their order does not matter.
-        replay = {"payment-signature": payer.header(gateway.terms, payer.total, payer.total)}
+        beyond_the_deposit = [payer.header(gateway.terms, 100_000_000, PRICE) for _ in range(2100)]
         with ExitStack() as calls, ThreadPoolExecutor(1) as threads:
             with closing(sqlite3.connect(file, timeout=PATIENCE_S)) as store:
                 store.execute("BEGIN IMMEDIATE")
-                for _ in range(2048):
-                    calls.enter_context(send(gateway, "GET /work", replay))
+                for header in beyond_the_deposit:
+                    calls.enter_context(send(gateway, "GET /work", {"payment-signature": header}))
                 until(lambda: gateway.metric("till_undecided") == 2048, "the bound")
-                assert payer.http.get(f"{gateway.url}/work", headers=replay).status_code == 503
-                payment = threads.submit(payer.top_up, need)
-                until(lambda: payment.done() or gateway.metric("till_undecided") > 2048, "the payment")
-            assert payment.result().status_code == 200
-            return payment.result()
+                first_try = threads.submit(payer.top_up, need)
+                time.sleep(1)
+                assert gateway.metric("till_undecided") == 2048
+            payment = first_try.result()
+            while payment.status_code == 503:
+                payment = payer.top_up({**need, "amount": 0})
+            return payment
 
     haul = payer.call(ask("reasoning=1900 batch=100 tokens=10", stream=stream), on_need=pay_behind_the_others)
     assert haul.text == numbered(10)
-
-
-def test_the_wrong_instance_closes_its_connection_so_that_a_balancer_chooses_again(world, start_gateway, stand_in):
-    refusal = world.http.post(f"{start_gateway(stand_in).url}/.meterline/another/.answers/0")
-    assert (refusal.status_code, refusal.headers.get("connection")) == (409, "close")
