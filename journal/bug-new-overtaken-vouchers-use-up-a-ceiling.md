@@ -1,6 +1,6 @@
 # If two wallets pay from one account at once, a call can reach its limits and pay for no answer
 
-State: open
+State: fixed
 Found by: a tester of the gateway
 
 This is what [a fix](bug-new-two-wallets-outbid-a-due.md) has left. Each voucher that the other wallet overtakes counts towards the call's ceiling and the budgets. If one of those runs out, or the collisions outlast the time to pay, the call is charged its first payment and gets no answer. [The documents](../docs/agents.md) say to give each process its own account, which avoids it.
@@ -11,4 +11,6 @@ This is what [a fix](bug-new-two-wallets-outbid-a-due.md) has left. Each voucher
 
 **The gateway cannot make up for it.** A payer can overtake its own voucher at will, with a step that stays its credit. So to release the answer would give answers away, and to make the first payment credit would let anyone keep the model busy for nothing. To keep the answer for a later call would only move the same payment under a second ceiling, which is what raising the ceiling does. Nor can a gateway keep the total still until the payment comes: all of a provider's instances and facilitators share that total, and the other wallet may pay at any of them. We built none of these.
 
-The scenario `test_a_call_within_its_ceiling_is_answered_although_another_wallet_overtakes_it` shows it.
+**The fix** came with [orders](gateway-on-orders.md), which undo both arguments. A wallet whose ceiling has no room first sends its order with a spent total, and is told what it needs. The store keeps that call's place in its signer's queue, so whatever the other wallet pays meanwhile goes to it first. And a withheld answer is no longer charged: its first payment is pledged, which bounds unpaid work as well as keeping it did.
+
+The scenario `test_a_call_within_its_ceiling_is_answered_although_another_wallet_overtakes_it` showed it.
