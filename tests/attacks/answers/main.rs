@@ -22,9 +22,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use self::world::{EVER, PRICE, Server, Shop, proxy::Proxy};
+use self::world::{DEPOSIT, EVER, PRICE, Server, Shop, proxy::Proxy};
 
 const HUB: HubId = HubId(0);
+/// The hub refuses a voucher for this many steps.
+const BEYOND_DEPOSIT: u64 = DEPOSIT / PRICE + 1;
 
 async fn start(adjust: impl FnOnce(&mut Plan)) -> (Shop, Proxy) {
     let mut plan = Plan::local(1, 1).unwrap();
@@ -45,9 +47,23 @@ impl Shop {
         assert_eq!(answer.status(), 200, "{}", answer.reason());
     }
 
+    /// Has each of these payers buy its first step. No voucher leaves before its pair's total is known.
+    async fn introduce(&self, gate: &Server, payers: usize) {
+        for payer in 0..payers {
+            self.buy_step(gate, payer, 1).await;
+        }
+    }
+
+    /// Orders a new call with a voucher that has bought work already.
+    async fn replay_in_vain(&self, gate: &Server, payer: usize, steps: u64) {
+        let (url, payment) = (format!("{}/work", gate.url), self.steps(payer, steps));
+        assert_eq!(self.agent(payer).send(&url, &payment, &Null).await.reason(), "meterline_short");
+    }
+
     /// Sends payments while the hub's answers are being lost, and waits until all are undecided.
     async fn leave_undecided(&self, gate: &Server, payments: &[Payment]) -> Vec<TcpStream> {
-        let (mut requests, before) = (Vec::new(), self.metric(gate, "till_undecided").await as usize);
+        let (mut requests, before) =
+            (Vec::new(), self.metric(gate, "till_undecided").await as usize);
         for payment in payments {
             requests.push(gate.begin("/work", payment, "\r\n").await);
         }
@@ -75,13 +91,9 @@ impl Shop {
         self.fleet.ledger().execute(&self.owner(), Action::Freeze { hub: HUB }).await.unwrap();
     }
 
-    /// Waits until the servers have decided every payment. Returns all that they owe, in steps.
-    async fn credit_once_decided(&self, servers: &[&Server]) -> f64 {
-        let mut owed = 0.0;
-        for server in servers {
-            self.await_metric(server, "till_undecided", 0).await;
-            owed += self.metric(server, "till_owed").await;
-        }
-        owed / PRICE as f64
+    /// Waits until the store has decided every payment. Returns all that it owes, in steps.
+    async fn credit_once_decided(&self, server: &Server) -> f64 {
+        self.await_metric(server, "till_undecided", 0).await;
+        self.metric(server, "till_owed").await / PRICE as f64
     }
 }
