@@ -92,6 +92,8 @@ pub struct AttemptKey {
 pub struct Attempt {
     pub signature: Signature,
     pub opened_ms: u64,
+    /// Only totals above this can be presumed paid by it. It is zero unless its step had a price.
+    pub low: Amount,
 }
 
 /// A row's new value. `None` removes the row.

@@ -34,7 +34,8 @@ impl Transaction<'_> {
         if !has_place {
             return Verdict::TooManyAttempts;
         }
-        self.set_attempt(key, Some(Attempt { signature, opened_ms: self.context.now_ms }));
+        let attempt = Attempt { signature, opened_ms: self.context.now_ms, low: Amount::ZERO };
+        self.set_attempt(key, Some(attempt));
         Verdict::Send(key)
     }
 
@@ -84,11 +85,12 @@ impl Transaction<'_> {
     /// Nobody can say whose attempt raised the total, so the payer is favoured. That is exact while
     /// the provider has one store, and is the only rule that a second store can fool.
     fn presume_paid(&mut self, pair: &mut Pair, key: AttemptKey) {
-        if key.total > pair.newest || !self.rows.attempts.contains_key(&key) {
+        let Some(attempt) = self.rows.attempts.get(&key).filter(|_| key.total <= pair.newest)
+        else {
             return;
-        }
+        };
         let gap = pair.gaps.iter().find(|gap| gap.from < key.total && key.total <= gap.to);
-        let from = gap.map_or(key.total, |gap| gap.from);
+        let from = gap.map_or(key.total, |gap| gap.from.max(attempt.low));
         let unseen = self.explain(key.account, pair, from, key.total);
         self.set_attempt(key, None);
         self.credit(key.account, pair, unseen, pair.epoch);
