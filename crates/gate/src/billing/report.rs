@@ -81,7 +81,9 @@ struct WithUsage<'a> {
 
 /// The usage in an answer that was not streamed. Zeros account for no answer, so they are no report.
 pub fn usage_of_answer(format: Format, body: &[u8]) -> Option<Usage> {
-    let usage = Event::parse(body.trim_ascii())?.usage_counts(format, 1)?.usage(format)?;
+    // A model can be made to write half a character, which must not make its work free.
+    let text = String::from_utf8_lossy(body.trim_ascii());
+    let usage = Event::parse(text.as_bytes())?.usage_counts(format, 1)?.usage(format)?;
     (usage != Usage::default()).then_some(usage)
 }
 
@@ -223,6 +225,8 @@ mod tests {
             let expected = has_usage.then_some(Usage { input: 20, output: 5, ..Usage::default() });
             assert_eq!(usage_of_answer(Format::Chat, body.as_bytes()), expected, "{answer}");
         }
+        let broken_text = b"{\"data\":\"\xc3\",\"usage\":{\"prompt_tokens\":2}}";
+        assert_eq!(usage_of_answer(Format::Embeddings, broken_text).map(|it| it.input), Some(2));
     }
 
     #[test]

@@ -1,0 +1,58 @@
+//! What a stream is charged, wherever it ends.
+
+use meterline_protocol::Amount;
+
+use super::{Meter, Report};
+use crate::billing::{BYTES_PER_TOKEN, Basis, Call, Outcome, Usage};
+
+impl Meter {
+    /// What the call is charged for if it ends now.
+    pub fn outcome(&self) -> Outcome {
+        let reported_text = self.report.map_or(0, |report| report.text);
+        let unreported_text = self.released.text.saturating_sub(reported_text);
+        // A payer that has a prompt read and then has the server stopped must not get that for free.
+        let was_stopped = self.is_counted && self.is_abandoned;
+        match self.report {
+            _ if self.may_leave_free => Outcome::default(),
+            Some(report) if unreported_text == 0 => Outcome::reported(report.usage),
+            None if unreported_text == 0 && !was_stopped => Outcome::default(),
+            _ => Outcome { basis: Basis::Estimated, usage: self.estimate(unreported_text) },
+        }
+    }
+
+    /// The most that the released events are worth.
+    fn released_cost(&self) -> Amount {
+        self.outcome().cost(&self.call.model).min(self.released.cover)
+    }
+
+    /// What a stream should be charged if an outage or the gateway's end stops it here. Without running
+    /// counts a cover can be far too high, so the reported output is divided by the bytes of text.
+    pub fn released_share(&self) -> Amount {
+        let Some(Report { usage, text, .. }) =
+            self.report.filter(|report| !self.is_counted && report.text > self.released.text)
+        else {
+            return self.released_cost();
+        };
+        let output = u128::from(usage.output) * u128::from(self.released.text) / u128::from(text);
+        self.call.price(Usage { output: output as u64, ..usage }).min(self.released_cost())
+    }
+
+    fn estimate(&self, unreported_text: u64) -> Usage {
+        if self.call.model.earned_at_first_byte && unreported_text > 0 {
+            return self.worst_usage(self.released.arrived);
+        }
+        let Call { text_bytes, quote, .. } = self.call;
+        let input = (text_bytes / BYTES_PER_TOKEN).min(quote.input_bound);
+        let known = self.report.map(|report| report.usage).or(self.known_input);
+        // The whole prompt may have been cached. A payer that has had the server stopped gets no such doubt.
+        let is_payers_doing = self.is_counted && self.is_abandoned;
+        let [fresh, cached, ..] = self.call.model.rates();
+        let usage = known.unwrap_or(if cached < fresh && !is_payers_doing {
+            Usage { cached: input, ..Usage::default() }
+        } else {
+            Usage { input, ..Usage::default() }
+        });
+        let output = usage.output.saturating_add(unreported_text / BYTES_PER_TOKEN);
+        Usage { output: output.min(quote.output_bound), ..usage }
+    }
+}
