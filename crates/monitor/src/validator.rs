@@ -14,7 +14,7 @@ const GAUGES: [HubMetric<f64>; 7] = [
     ("validator_newest_epoch", "The newest root on the ledger", |hub| hub.status.newest.0.into()),
     ("validator_held_epoch", "The newest root that it holds", |hub| hub.status.held.0.into()),
     ("validator_faulty", "1 if it may have lost a signed root", |hub| hub.status.faulty.into()),
-    ("validator_store_failing", "1 if its last write failed", |hub| {
+    ("validator_store_failing", "1 while it cannot write or read its store", |hub| {
         hub.store_error.is_some().into()
     }),
     ("validator_store_bytes", "The size of its store", |hub| hub.store_bytes as f64),

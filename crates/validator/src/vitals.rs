@@ -33,7 +33,7 @@ pub struct HubVitals {
     pub pairs: u64,
     /// The size of the stored objects that it has written or read since it started, and still keeps.
     pub store_bytes: u64,
-    /// Why the last attempt to write to the store failed, if it did.
+    /// Why the store cannot keep a root, if it failed a write or gives nothing back.
     pub store_error: Option<String>,
     /// Whether it lacks the newest root, and its store has objects that it has failed to read.
     pub has_unread: bool,
@@ -134,7 +134,7 @@ impl HubVitals {
                     .into(),
             )
         } else if let Some(error) = &self.store_error {
-            Some(format!("it cannot write to its store: {error}"))
+            Some(format!("it cannot write to its store, or read that back: {error}"))
         } else if self.is_left_out {
             None
         } else if newest.0.saturating_sub(held.0) > allowed_lag {

@@ -27,7 +27,10 @@ impl Storage {
         let mut compact_from = Instant::now();
         loop {
             let epoch = hub.state.borrow().held().epoch();
-            last_scrubbed = self.scrub_next(last_scrubbed).await;
+            // Otherwise every record would be taken for damaged, one after another.
+            if !self.has_failed_a_read() {
+                last_scrubbed = self.scrub_next(last_scrubbed).await;
+            }
             if let Ok(held) = self.report(self.repair_and_sweep(hub)).await
                 && Instant::now() >= compact_from
             {
@@ -67,10 +70,15 @@ impl Storage {
             (state.held().clone(), state.signed().and_then(|signed| signed.leaves.clone()))
         };
         let mut names = self.refresh(hub).await?;
-        let mut repaired = self.ensure(&held, &Arc::default()).await;
-        if let (Ok(()), Some(signed)) = (&repaired, signed) {
-            repaired = self.ensure(&signed, &held).await;
-        }
+        let repair = async {
+            if self.has_failed_a_read() {
+                self.probe().await?;
+            }
+            self.ensure(&held, &Arc::default()).await?;
+            let Some(signed) = signed else { return Ok(()) };
+            self.ensure(&signed, &held).await
+        };
+        let repaired = repair.await;
         // The sweep follows a failed write too, since it may free the room that the write lacked.
         // A peer's refill may have found a record unreadable meanwhile. Nothing may be deleted until
         // the next round has replaced that record.

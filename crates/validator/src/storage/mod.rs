@@ -19,6 +19,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use meterline_protocol::{Epoch, HubId};
 use meterline_validator_core::{Export, Snapshot};
 use parking_lot::Mutex;
@@ -45,6 +46,8 @@ pub(crate) struct Storage {
     writing: tokio::sync::Mutex<()>,
     last_error: Mutex<Option<String>>,
     has_unread: AtomicBool,
+    /// Whether the last read succeeded. It is `None` before the first.
+    is_readable: Mutex<Option<bool>>,
 }
 
 impl Storage {
@@ -58,6 +61,7 @@ impl Storage {
             writing: tokio::sync::Mutex::new(()),
             last_error: Mutex::default(),
             has_unread: AtomicBool::new(false),
+            is_readable: Mutex::default(),
         }
     }
 
@@ -84,6 +88,9 @@ impl Storage {
         let _writing = self.writing.lock().await;
         self.report(async {
             self.refresh(hub).await?;
+            if *self.is_readable.lock() != Some(true) {
+                self.probe().await?;
+            }
             self.ensure(base, &Arc::default()).await?;
             self.ensure(next, base).await
         })
@@ -119,8 +126,31 @@ impl Storage {
 
     async fn read_sized(&self, part: &PartName) -> io::Result<(Part, u64)> {
         let name = part.to_name(&self.prefix);
-        let bytes = timeout(STORE_TIMEOUT, self.store.get(&name)).await??;
+        let bytes = self.get(&name).await?;
         Ok((Part::from_bytes(&name, &bytes)?, bytes.len() as u64))
+    }
+
+    async fn get(&self, name: &str) -> io::Result<Bytes> {
+        let read = async { timeout(STORE_TIMEOUT, self.store.get(name)).await? }.await;
+        *self.is_readable.lock() = Some(read.is_ok());
+        read
+    }
+
+    fn has_failed_a_read(&self) -> bool {
+        *self.is_readable.lock() == Some(false)
+    }
+
+    /// Writes a small object and reads it back. That tells one bad object, which can be written
+    /// again, from a store that gives nothing back, on which no signature may rest.
+    async fn probe(&self) -> io::Result<()> {
+        let name = format!("{}probe", self.prefix);
+        timeout(STORE_TIMEOUT, self.store.put(&name, Bytes::from_static(b"probe"))).await??;
+        self.get(&name).await.map_err(|error| {
+            io::Error::new(error.kind(), format!("it cannot read back what it wrote: {error}"))
+        })?;
+        // If it stays, it is swept as garbage.
+        let _ = self.remove(&name).await;
+        Ok(())
     }
 
     /// The names of all the hub's objects.

@@ -1,15 +1,15 @@
 //! A store in an S3 bucket.
 
-use std::{future::ready, io, sync::Arc};
+use std::{io, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures_util::TryStreamExt;
 use object_store::{
-    ObjectStore, ObjectStoreExt,
+    ObjectStoreExt,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
     client::ClientConfigKey,
-    prefix::PrefixStore,
+    list::{PaginatedListOptions, PaginatedListStore},
+    path::Path,
 };
 
 use super::{MAX_OBJECT, Store};
@@ -25,15 +25,29 @@ pub fn s3(url: &str) -> io::Result<Arc<dyn Store>> {
     // A pooled connection would die with the thread that opened it, while another thread used it.
     let pooled = AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost);
     let client = AmazonS3Builder::from_env().with_bucket_name(bucket).with_config(pooled, "0");
-    Ok(Arc::new(Bucket(PrefixStore::new(client.build()?, prefix))))
+    // Objects are deleted one at a time, and some compatible stores lack the call for many.
+    let client = client.with_disable_bulk_delete(true).build()?;
+    let is_directory_bucket = ["--x-s3", "--xa-s3"].iter().any(|end| bucket.ends_with(end));
+    Ok(Arc::new(Bucket { client, folder: prefix.into(), is_directory_bucket }))
 }
 
-struct Bucket(PrefixStore<AmazonS3>);
+struct Bucket {
+    client: AmazonS3,
+    folder: Path,
+    /// Such a bucket (S3 Express) lists only whole folders.
+    is_directory_bucket: bool,
+}
+
+impl Bucket {
+    fn path(&self, name: &str) -> Path {
+        self.folder.clone().join(name)
+    }
+}
 
 #[async_trait]
 impl Store for Bucket {
     async fn get(&self, name: &str) -> io::Result<Bytes> {
-        let found = self.0.get(&name.into()).await?;
+        let found = self.client.get(&self.path(name)).await?;
         if found.meta.size > MAX_OBJECT {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
@@ -41,20 +55,31 @@ impl Store for Bucket {
     }
 
     async fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        self.0.put(&name.into(), bytes.into()).await?;
+        self.client.put(&self.path(name), bytes.into()).await?;
         Ok(())
     }
 
     async fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
-        // S3 lists in ascending order, so the names wanted are the first that follow the prefix.
-        let objects = self.0.list_with_offset(None, &prefix.into());
-        let names = objects.map_ok(|object| String::from(object.location));
-        let wanted = names.try_take_while(|name| ready(Ok(name.starts_with(prefix))));
-        Ok(wanted.try_collect().await?)
+        let folder = String::from_iter(self.folder.parts().map(|it| format!("{}/", it.as_ref())));
+        let asked = format!("{folder}{}", if self.is_directory_bucket { "" } else { prefix });
+        let (mut names, mut page_token) = (Vec::new(), None);
+        // No order is promised, so every page is read.
+        loop {
+            let options = PaginatedListOptions { page_token, ..Default::default() };
+            let page = self.client.list_paginated(Some(&asked), options).await?;
+            let paths = page.result.objects.iter().map(|object| object.location.as_ref());
+            let listed = paths.filter_map(|path| path.strip_prefix(&folder));
+            names.extend(listed.filter(|name| name.starts_with(prefix)).map(String::from));
+            page_token = page.page_token;
+            if page_token.is_none() {
+                names.sort_unstable();
+                return Ok(names);
+            }
+        }
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {
-        match self.0.delete(&name.into()).await {
+        match self.client.delete(&self.path(name)).await {
             Err(object_store::Error::NotFound { .. }) => Ok(()),
             removed => Ok(removed?),
         }
