@@ -163,20 +163,29 @@ fn terms(hub: &Hub, info: HubInfo, lease: Duration) -> Result<Terms, Error> {
 /// lets everyone tell a hub that is idle from one that is dead.
 async fn seal(hub: &Hub) -> Infallible {
     loop {
-        let last = hub.view.head.borrow().epochs.seal;
+        let epoch = until_seal_is_due(hub).await;
+        hub.when(|head| head.can_seal().then_some(())).await;
+        propose(hub, Command::Seal { epoch, at_ms: hub.host.system.unix_ms() }).await;
+    }
+}
+
+/// Returns the open epoch once a timer or the date says that it is over. The lease runs by the
+/// date, so after a step forward it may end long before the timer does.
+async fn until_seal_is_due(hub: &Hub) -> Epoch {
+    let last = hub.view.head.borrow().epochs.seal;
+    let left = || {
         // Another machine may have dated it. If its clock is ahead, the epoch is at worst doubled.
         let age_ms = hub.host.system.unix_ms().saturating_sub(last.at_ms);
-        let left = Duration::from_millis(hub.config.epoch_ms.saturating_sub(age_ms));
+        Duration::from_millis(hub.config.epoch_ms.saturating_sub(age_ms))
+    };
+    // The head changes with every block, so the date is read at least that often.
+    let is_due = hub.when(|head| {
         // The lease starts with the first root, and a draining hub has no vouchers to wait for.
-        let is_urgent = hub.when(|head| {
-            let is_last = head.last_intake_epoch == Some(head.epochs.open);
-            (last.epoch == Epoch(0) || is_last).then_some(())
-        });
-        let _ = timeout(left, is_urgent).await;
-        hub.when(|head| head.can_seal().then_some(())).await;
-        let at_ms = hub.host.system.unix_ms();
-        propose(hub, Command::Seal { epoch: last.epoch.next(), at_ms }).await;
-    }
+        let is_last = head.last_intake_epoch == Some(head.epochs.open);
+        (last.epoch == Epoch(0) || is_last || left().is_zero()).then_some(())
+    });
+    let _ = timeout(left(), is_due).await;
+    last.epoch.next()
 }
 
 /// Posts each root once the log holds a quorum's signatures on it (S3).
@@ -223,8 +232,62 @@ async fn complain(trouble: impl std::fmt::Display) {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    };
+
+    use futures_util::FutureExt;
+    use meterline_host::{Job, Os, Priority, System};
+
     use super::*;
     use crate::{sealer, testing::TestHub};
+
+    /// This machine, with a date that the test sets.
+    struct Dated(AtomicU64);
+
+    impl System for Dated {
+        fn spawn(&self, name: &str, priority: Priority, job: Job) {
+            Os.spawn(name, priority, job);
+        }
+
+        fn cores(&self) -> usize {
+            Os.cores()
+        }
+
+        fn stolen(&self) -> Option<Duration> {
+            None
+        }
+
+        fn descriptors(&self) -> usize {
+            Os.descriptors()
+        }
+
+        fn unix_ms(&self) -> u64 {
+            self.0.load(Relaxed)
+        }
+
+        fn random(&self) -> u64 {
+            Os.random()
+        }
+    }
+
+    #[tokio::test]
+    async fn a_step_of_the_clock_past_the_epochs_end_makes_a_seal_due_at_the_next_block() {
+        const HOUR_MS: u64 = 3_600_000;
+        let (mut test, _seals) = TestHub::new().await;
+        let clock = Arc::new(Dated(AtomicU64::new(0)));
+        let hub = Arc::get_mut(&mut test.hub).unwrap();
+        hub.host.system = clock.clone();
+        hub.config.epoch_ms = HOUR_MS;
+        test.seal_first_epoch();
+        let mut due = std::pin::pin!(until_seal_is_due(&test.hub));
+        for (date_ms, epoch) in [(0, None), (HOUR_MS - 1, None), (HOUR_MS, Some(Epoch(2)))] {
+            clock.0.store(date_ms, Relaxed);
+            test.hub.view.head.send_modify(|_| {});
+            assert_eq!(due.as_mut().now_or_never(), epoch);
+        }
+    }
 
     #[tokio::test]
     async fn a_root_is_posted_only_once_a_majority_has_computed_it() {
