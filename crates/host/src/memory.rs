@@ -10,12 +10,16 @@
 //!
 //! [`open_lasting`] keeps such a file on the machine's own disk instead, where it outlasts a reboot.
 
+mod record;
+
 use std::{
     fs, io,
     os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, symlink},
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
+
+pub use self::record::Record;
 
 const MEMORY: &str = "/dev/shm";
 const LASTING: &str = "/var/tmp";
@@ -27,18 +31,13 @@ const UNUSED_AFTER: Duration = Duration::from_secs(600);
 const FILES_KEPT: usize = 1024;
 
 /// Opens the memory file `name`, which describes `folder`, and creates it if need be.
-pub fn open(folder: &Path, name: &str) -> io::Result<fs::File> {
-    open_in(&private_directory(MEMORY)?, folder, &of_this_boot(name)?)
+pub fn open(folder: &Path, name: &str) -> io::Result<Record> {
+    Record::open(MEMORY, folder, &of_this_boot(name)?)
 }
 
 /// As [`open`], for a file that outlasts a reboot. Its writes must be synced to outlast a power cut.
-pub fn open_lasting(folder: &Path, name: &str) -> io::Result<fs::File> {
-    let directory = private_directory(LASTING)?;
-    let file = open_in(&directory, folder, name)?;
-    if file.metadata()?.len() == 0 {
-        fs::File::open(directory)?.sync_all()?;
-    }
-    Ok(file)
+pub fn open_lasting(folder: &Path, name: &str) -> io::Result<Record> {
+    Record::open(LASTING, folder, name)
 }
 
 fn open_in(directory: &Path, folder: &Path, name: &str) -> io::Result<fs::File> {
@@ -141,7 +140,9 @@ fn links(directory: &Path) -> io::Result<Vec<PathBuf>> {
 }
 
 fn remove_with_file(link: &Path) -> io::Result<()> {
-    remove_if_present(&link.with_extension(""))?;
+    let file = link.with_extension("");
+    record::release(&file);
+    remove_if_present(&file)?;
     remove_if_present(link)
 }
 

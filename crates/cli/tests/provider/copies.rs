@@ -1,6 +1,6 @@
 //! A store can move to another machine, and no copy that it leaves behind takes payments.
 
-use std::{fs::File, os::unix::fs::FileExt, time::Duration};
+use std::{os::unix::fs::FileExt, time::Duration};
 
 use meterline_host::memory;
 use meterline_keeper::{Keeper, Policy, Sharing};
@@ -31,7 +31,7 @@ impl Machine {
         self.file(shop).write_all_at(&self.record, 0).unwrap();
     }
 
-    fn file(&self, shop: &Shop) -> File {
+    fn file(&self, shop: &Shop) -> memory::Record {
         memory::open_lasting(shop.file().parent().unwrap(), &self.name).unwrap()
     }
 }

@@ -6,7 +6,7 @@
 //! memory, which outlives a process and is either current or gone. If it is gone, the charges are
 //! [in doubt](super::doubts).
 
-use std::{fs::File, io::Read, os::unix::fs::FileExt, path::Path, sync::Arc};
+use std::{os::unix::fs::FileExt, path::Path, sync::Arc};
 
 use anyhow::Result;
 use meterline_host::memory;
@@ -21,7 +21,7 @@ pub struct Unsent {
     book: Book,
     file_name: String,
     /// A copy of the slots, if the machine has a place for it.
-    file: Option<File>,
+    file: Option<memory::Record>,
     /// Whether the last process's list was still there.
     pub has_survived: bool,
     slots: Mutex<Slots>,
@@ -51,9 +51,9 @@ impl Unsent {
         });
         let mut list =
             Self { book, file_name, file: file.ok(), has_survived: false, slots: Mutex::default() };
-        if let Some(mut file) = list.file.as_ref() {
-            let mut keys = Vec::new();
-            file.read_to_end(&mut keys)?;
+        if let Some(file) = list.file.as_ref() {
+            let mut keys = vec![0; file.metadata()?.len() as usize];
+            file.read_exact_at(&mut keys, 0)?;
             list.cancel(keys.as_chunks().0);
             list.has_survived = !keys.is_empty();
             if list.has_survived {

@@ -13,7 +13,6 @@
 //! witness. A copy makes the earlier ones old only by taking a payment, so a trial does no harm.
 
 use std::{
-    fs::File,
     io,
     os::unix::fs::FileExt,
     path::Path,
@@ -23,7 +22,7 @@ use std::{
     },
 };
 
-use meterline_host::memory;
+use meterline_host::memory::{self, Record};
 
 use super::db::{Fault, Owner, Result};
 
@@ -48,7 +47,7 @@ enum Doubt {
 
 /// It has a file in each place that this machine offers.
 #[derive(Default)]
-struct Number(Vec<File>);
+struct Number(Vec<Record>);
 
 impl Default for Witness {
     fn default() -> Self {
@@ -156,7 +155,7 @@ impl Number {
 
     /// Writes the files that are empty, and does without those that have no room.
     fn fill(&mut self, number: u64) {
-        let fill = |file: &File| write(file, number).and_then(|()| file.sync_data());
+        let fill = |file: &Record| write(file, number).and_then(|()| file.sync_data());
         self.0.retain(|file| read(file).is_some() || fill(file).inspect_err(warn).is_ok());
     }
 
@@ -168,18 +167,18 @@ impl Number {
 
     /// The file on the disk is the last one. Syncing the one in memory would do nothing.
     fn sync(&self) -> io::Result<()> {
-        self.0.last().map_or(Ok(()), File::sync_data)
+        self.0.last().map_or(Ok(()), Record::sync_data)
     }
 }
 
-fn read(file: &File) -> Option<u64> {
+fn read(file: &Record) -> Option<u64> {
     let mut bytes = [0; 16];
     file.read_exact_at(&mut bytes, 0).ok()?;
     let (number, inverse): (u64, u64) = borsh::from_slice(&bytes).ok()?;
     (number == !inverse).then_some(number)
 }
 
-fn write(file: &File, number: u64) -> io::Result<()> {
+fn write(file: &Record, number: u64) -> io::Result<()> {
     file.write_all_at(&borsh::to_vec(&(number, !number))?, 0)
 }
 
