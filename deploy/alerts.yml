@@ -1,5 +1,5 @@
 # Prometheus alert rules. docs/monitoring.md has the scrape configuration that they expect:
-# the job `meterline`, and on each target a label `group`, such as hub0 or ledger.
+# the job `meterline`, and on each target a label `group`, such as hub0, ledger or validators.
 groups:
   - name: meterline
     rules:
@@ -15,7 +15,7 @@ groups:
           summary: "No replica of {{ $labels.group }} serves. Each one's /readyz says why."
 
       - alert: ReplicaDown
-        expr: up{job="meterline"} == 0
+        expr: up{job="meterline", group!~"validator.*"} == 0
         for: 2m
         labels: { severity: ticket }
         annotations:
@@ -35,8 +35,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} waits for {{ $value }} of its peers (R7). See docs/replicas.md."
 
+      # To freeze a drained hub is the last step of its retirement.
       - alert: HubFrozen
-        expr: max by (group) (meterline_hub_frozen) == 1
+        expr: max by (group) (meterline_hub_frozen) == 1 unless max by (group) (meterline_hub_retirement) == 3
         labels: { severity: page }
         annotations:
           summary: "The ledger has frozen {{ $labels.group }}. It returns no more receipts."
@@ -67,7 +68,7 @@ groups:
       - alert: HubFillingUp
         expr: |
           max by (group) (meterline_hub_pairs / meterline_hub_pair_limit) >= 0.7
-            unless on (group) max by (group) (meterline_hub_retirement) > 0
+            unless on (group) max by (group) (meterline_hub_retirement + meterline_hub_frozen) > 0
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.group }} holds {{ $value | humanizePercentage }} of its limit on pairs. Admit a successor, and close it."
@@ -107,18 +108,32 @@ groups:
       - alert: HubLeaseRunningOut
         expr: |
           time() - max by (group) (meterline_hub_seal_timestamp_seconds > 0)
-            > scalar(max(max_over_time(meterline_ledger_lease_seconds[1d]))) / 3
+            > max by (group) (meterline_hub_lease_seconds) / 3
+            > max by (group) (meterline_hub_epoch_length_seconds)
+            unless max by (group) (meterline_hub_frozen) == 1
         for: 15s
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.group }} has not sealed for {{ $value | humanizeDuration }}, and stops when its lease ends (R14)."
 
       - alert: HubBehindLedger
-        expr: scalar(max(meterline_ledger_height)) - max by (group) (meterline_hub_next_block) > 15
+        expr: |
+          scalar(max(meterline_ledger_height or meterline_hub_ledger_height)) - max by (group) (meterline_hub_next_block) > 15
+            unless max by (group) (meterline_hub_frozen) == 1
         for: 1m
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.group }} is {{ $value }} blocks behind, so it sees no deposits or withdrawals."
+
+      - alert: HubHearsOfNoBlocks
+        expr: |
+          max by (group) (changes(meterline_hub_ledger_height[1m])) == 0
+            and max by (group) (count_over_time(meterline_hub_ledger_height[1m])) > 1
+            and max by (group) (meterline_hub_frozen) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "No replica of {{ $labels.group }} hears of new blocks. The ledger has stalled, or they cannot reach it."
 
       - alert: HubSlow
         expr: histogram_quantile(0.99, sum by (group, le) (rate(meterline_hub_wait_seconds_bucket[5m]))) > 0.02
@@ -140,6 +155,13 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "More than a block's worth of {{ $labels.class }} transactions has waited for ten minutes."
+
+      - alert: ValidatorDown
+        expr: up{job="meterline", group=~"validator.*"} == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Validator {{ $labels.instance }} does not answer, and counts as a fault. Do not wipe another meanwhile."
 
       - alert: ValidatorUnhealthy
         expr: meterline_validator_healthy == 0
@@ -167,3 +189,41 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Relay {{ $labels.instance }} has little room for the providers of one that fails. Add relays."
+
+  # These hold for every process that is scraped, and so for gates and facilitators too.
+  - name: meterline-machines
+    rules:
+      - alert: ProcessRestarting
+        expr: changes(meterline_start_time_seconds[30m]) >= 3
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has started {{ $value }} times in half an hour. Its log says why it ended."
+
+      - alert: DiskFillingUp
+        expr: meterline_disk_free_bytes / meterline_disk_size_bytes < 0.15
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the disk of {{ $labels.instance }} is free."
+
+      # A group's replicas hold the same data, so equal disks fill together.
+      - alert: DiskAlmostFull
+        expr: meterline_disk_free_bytes / meterline_disk_size_bytes < 0.05
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the disk of {{ $labels.instance }} is free. It stops when that is gone."
+
+      - alert: MemoryAlmostFull
+        expr: meterline_memory_resident_bytes / meterline_memory_limit_bytes > 0.85
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of the memory that it may have."
+
+      - alert: CpuThrottled
+        expr: rate(meterline_cpu_throttled_seconds_total[5m]) > 0.1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A CPU quota keeps stopping {{ $labels.instance }}, and its clients wait meanwhile. Raise the quota."

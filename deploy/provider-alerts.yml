@@ -1,4 +1,5 @@
 # Prometheus alert rules for a provider's gates and facilitators, scraped as the job `meterline-till`.
+# Load alerts.yml too, for its rules about disks, memory and restarts.
 groups:
   - name: meterline-till
     rules:

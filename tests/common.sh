@@ -15,6 +15,14 @@ find_program() {
     export METERLINE
 }
 
+# run_rust PROGRAM [NEXTEST'S ARGUMENTS]: runs a Rust test program. It is built unless BINARIES names nextest's list of
+# built ones. `./check` sets that, so that an edit or a commit starts no build beside tests that run in real time.
+run_rust() {
+    local built=(--locked --workspace --test "$1")
+    [[ -z ${BINARIES:-} ]] || built=(--binaries-metadata "$BINARIES")
+    cargo nextest run "${built[@]}" --filterset "binary(=$1)" "${@:2}"
+}
+
 # run_in_shards MOST FOLDER [PYTEST'S ARGUMENTS]: one shard for each two cores, up to MOST, or as many as SHARDS says.
 run_in_shards() {
     local fit=$((($(nproc) + 1) / 2))

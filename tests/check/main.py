@@ -137,7 +137,7 @@ def main() -> None:
     if not options.steps:
         tools.require_descriptors(20_000)
     # Incremental builds make slower programs, and several times as many files.
-    os.environ.update(CARGO_INCREMENTAL="0", CARGO_TERM_COLOR="never", CHECK_TARGET=str(TARGET))
+    os.environ.update(CARGO_INCREMENTAL="0", CARGO_TERM_COLOR="never", BINARIES=str(LOGS / "binaries.json"))
     # The program that the Rust tests run. To build it alone would be to build it again.
     os.environ["METERLINE"] = str(TARGET / "debug/meterline")
     LOGS.mkdir(parents=True, exist_ok=True)

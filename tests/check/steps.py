@@ -5,8 +5,6 @@ from pathlib import Path
 from schedule import Step
 
 ROOT = Path(__file__).resolve().parents[2]
-#: With this list nextest does not call Cargo, and so does not wait for another step's build.
-BINARIES = '"$CHECK_TARGET/check/binaries.json"'
 WITH_PACKAGES = ("build", "packages")
 
 # Sets of Rust tests, in nextest's language.
@@ -15,7 +13,8 @@ BENCH = "binary_id(meterline::bench)"
 
 
 def nextest(tests: str, options: str = "") -> str:
-    return f"cargo nextest run --binaries-metadata {BINARIES} --filterset '{tests}' {options}".strip()
+    """With the list that `build` makes, nextest neither builds nor waits for another step's build."""
+    return f"""cargo nextest run --binaries-metadata "$BINARIES" --filterset '{tests}' {options}""".strip()
 
 
 def prepare(*suites: str) -> str:
@@ -27,7 +26,7 @@ STAGES = {
     "compute": [
         Step(
             "build",
-            f"cargo nextest list --locked --workspace --list-type binaries-only --message-format json >{BINARIES}",
+            'cargo nextest list --locked --workspace --list-type binaries-only --message-format json >"$BINARIES"',
             needs=(),
         ),
         Step("packages", prepare("interop"), needs=()),
@@ -35,10 +34,11 @@ STAGES = {
         Step("lint", "tests/lint/run", needs=("packages",)),
         Step("self-test", "tests/check/run", needs=("packages",)),
         Step("sdks", "tests/interop/run --sdks", needs=("packages",)),
+        Step("alerts", "tests/alerts/run", needs=("packages",)),
         Step("verify", "tests/verify/run", needs=()),
         Step("planted-build", prepare("planted")),
         Step("simulations", "nice " + nextest(SIMULATED)),
-        Step("few-seeds", '"$CHECK_TARGET/debug/meterline-sim" run 16'),
+        Step("few-seeds", '"$METERLINE-sim" run 16'),
         Step("planted-seeds", "nice tests/planted/run --seeds", needs=("planted-build",)),
         Step("clippy", "cargo clippy --locked --workspace --all-targets --keep-going -- -D warnings"),
         Step("doc-tests", "cargo test --locked --workspace --doc --no-fail-fast"),

@@ -113,7 +113,7 @@ impl Command {
             }
             Self::Run { http, unsafe_skip_restart_barrier, .. } => {
                 config.replica.unsafe_skip_restart_barrier = unsafe_skip_restart_barrier;
-                let (probe, host) = (http.open().await?, open(&config.folder)?);
+                let (probe, host) = (http.open(&config.folder).await?, open(&config.folder)?);
                 Ok(meterline_hub::run(host, config, probe, process::interrupted()?).await?)
             }
         }
@@ -128,7 +128,7 @@ impl Command {
             }
             Self::Run { http, unsafe_skip_restart_barrier, .. } => {
                 config.replica.unsafe_skip_restart_barrier = unsafe_skip_restart_barrier;
-                let (probe, host) = (http.open().await?, open(&config.folder)?);
+                let (probe, host) = (http.open(&config.folder).await?, open(&config.folder)?);
                 Ok(meterline_ledger::run(host, config, probe, process::interrupted()?).await?)
             }
         }
@@ -144,7 +144,7 @@ impl Validator {
     pub async fn run(self, open: Open) -> Result<()> {
         let Self::Run(RunArgs { file, tethered, http }) = self;
         let config: meterline_validator::Config = enter(&file, tethered)?;
-        let probe = http.open().await?;
+        let probe = http.open(&config.folder).await?;
         let host = open(&config.folder)?;
         Ok(meterline_validator::run(host, config, probe, process::interrupted()?).await?)
     }
@@ -159,7 +159,7 @@ impl Relay {
         thread::Builder::new()
             .name("config".into())
             .spawn(move || follow_private_addresses(&file, &addresses))?;
-        let probe = http.open().await?;
+        let probe = http.open(&config.folder).await?;
         let host = open(&config.folder)?;
         Ok(meterline_relay::run(host, config, probe, process::interrupted()?).await?)
     }

@@ -43,7 +43,14 @@ fn forbid_core_files() {
 }
 
 /// Resolves on SIGTERM or Ctrl-C. From this call on, neither ends the process by itself.
+///
+/// Without a terminal that could hang up, SIGHUP asks for a reload. There is nothing to reload, so
+/// it is ignored from this call on.
 pub fn interrupted() -> Result<impl Future<Output = ()> + Send + 'static> {
+    if std::fs::File::open("/dev/tty").is_err() {
+        // The handler outlasts this stream.
+        drop(signal(SignalKind::hangup())?);
+    }
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     Ok(async move {

@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, Write},
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -29,12 +29,12 @@ pub struct Exposure {
 
 impl Exposure {
     /// Serves metrics and health, if asked to, from before there is anything to probe.
-    pub async fn open<V: Vitals>(&self) -> Result<Probe<V>> {
+    pub async fn open<V: Vitals>(&self, folder: &Path) -> Result<Probe<V>> {
         let probe = Probe::default();
         if let Some(address) = &self.http {
             let listener = listen(address).await?;
             tracing::info!(address = %listener.local_addr()?, "serving metrics and health");
-            tokio::spawn(meterline_monitor::expose(listener, probe.clone()));
+            tokio::spawn(meterline_monitor::expose(listener, probe.clone(), folder.into()));
         }
         Ok(probe)
     }
@@ -52,7 +52,8 @@ pub struct GateArgs {
 impl GateArgs {
     pub async fn run(self) -> Result<()> {
         let config = Config::read(&self.file)?;
-        let (listener, probe) = (listen(&config.listen).await?, self.http.open().await?);
+        let (listener, probe) =
+            (listen(&config.listen).await?, self.http.open(&config.folder).await?);
         let gate = Gate::open(config, listener.local_addr()?).await?;
         let vitals = gate.vitals();
         probe.attach(move || vitals.clone());
@@ -96,7 +97,7 @@ pub struct FacilitatorArgs {
 
 impl FacilitatorArgs {
     pub async fn run(self, client: Client) -> Result<()> {
-        let (listener, probe) = (listen(&self.listen).await?, self.http.open().await?);
+        let (listener, probe) = (listen(&self.listen).await?, self.http.open(&self.folder).await?);
         let claim_every = Duration::from_secs(self.claim_every_s.into());
         let sharing = Sharing::from_settings(self.count_listen, self.count_address).context(
             "give --count-listen to one instance, and only --count-address to the others",

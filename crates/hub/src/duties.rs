@@ -34,6 +34,8 @@ const SETTLE_RETRY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy)]
 pub struct Fees {
+    /// The newest block when they were read.
+    pub height: Height,
     /// The hot key's balance.
     pub balance: Amount,
     /// What posting one root costs.
@@ -48,13 +50,13 @@ pub async fn run(hub: &Hub, ledger: &dyn Ledger) -> Infallible {
         hub.replica.report(READ_LEDGER, reading.is_some());
         if !hub.replica.status().borrow().leading {
             progress = Progress::default();
-        } else if let Some((height, fees)) = reading {
+        } else if let Some(fees) = reading {
             let head = hub.view.head.borrow().clone();
             let postable = postable(&head, hub.replica_count(), fees);
-            failed_at = progress.is_stalled(height, head.cursor, postable).then(Instant::now);
+            failed_at = progress.is_stalled(fees.height, head.cursor, postable).then(Instant::now);
         }
         hub.replica.report(SETTLE, failed_at.is_none_or(|at| at.elapsed() > SETTLE_RETRY));
-        if let Some((_, fees)) = reading {
+        if let Some(fees) = reading {
             *hub.fees.lock() = Some(fees);
         }
         sleep(PROBE_INTERVAL).await;
@@ -62,10 +64,10 @@ pub async fn run(hub: &Hub, ledger: &dyn Ledger) -> Infallible {
 }
 
 /// Reads the ledger's height, and the hot key's money.
-async fn probe(hub: &Hub, ledger: &dyn Ledger) -> Result<(Height, Fees), ledger::Error> {
+async fn probe(hub: &Hub, ledger: &dyn Ledger) -> Result<Fees, ledger::Error> {
     let (balance, status) =
         tokio::try_join!(biased; ledger.balance(hub.key.public()), ledger.status())?;
-    Ok((status.newest.height, Fees { balance, root_fee: status.terms.fee }))
+    Ok(Fees { height: status.newest.height, balance, root_fee: status.terms.fee })
 }
 
 /// The epoch of the root that any leader could post now. Without a quorum or a fee, none could.

@@ -31,10 +31,7 @@ use meterline_client::ledger::Remote;
 use meterline_escrow::{Checksummed, Command, Head};
 use meterline_host::{Host, Priority, Probe};
 use meterline_listener::Listening;
-use meterline_protocol::{
-    Epoch, SecretKey, encode,
-    hub::{Status, Traffic},
-};
+use meterline_protocol::{Epoch, Height, SecretKey, encode, hub::Vitals};
 use meterline_replica::{Replica, Unknown};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -93,7 +90,7 @@ enum Phase {
 pub async fn run(
     host: Host,
     config: Config,
-    probe: Probe<Listening<(Status, Traffic)>>,
+    probe: Probe<Listening<Vitals>>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     let keys = Keys::read(&config)?;
@@ -105,7 +102,7 @@ pub async fn run_with(
     host: Host,
     config: Config,
     keys: Keys,
-    probe: Probe<Listening<(Status, Traffic)>>,
+    probe: Probe<Listening<Vitals>>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     config.check().map_err(Error::Config)?;
@@ -135,7 +132,7 @@ pub async fn run_with(
     let probed = hub.clone();
     let listeners = ports.listeners();
     probe.attach(move || Listening {
-        node: (queries::status(&probed), probed.tally.read()),
+        node: probed.vitals(),
         listeners: listeners.iter().map(|listener| listener.report()).collect(),
     });
     intake::start(&hub, ports);
@@ -195,6 +192,13 @@ impl Hub {
     /// Tries once to append a command to the log. On success, this replica has applied it.
     async fn propose(&self, command: Command) -> Result<(), Unknown> {
         self.replica.propose(encode(&command).into()).await.map(drop)
+    }
+
+    fn vitals(&self) -> Vitals {
+        let lease_ms = self.view.verified_head().terms.lease_ms;
+        let ledger_height = self.fees.lock().map_or(Height(0), |fees| fees.height);
+        let public = (queries::status(self), self.tally.read());
+        Vitals { public, epoch_ms: self.config.epoch_ms, lease_ms, ledger_height }
     }
 
     fn replica_count(&self) -> usize {

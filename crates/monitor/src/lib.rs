@@ -11,6 +11,7 @@ mod listener;
 mod metrics;
 mod node;
 mod page;
+mod process;
 mod pulse;
 mod relay;
 mod survey;

@@ -1,9 +1,6 @@
 //! A node's status as Prometheus metrics. They are read from it at each scrape, never kept twice.
 
-use std::{
-    fmt::{self, Debug},
-    thread::available_parallelism,
-};
+use std::fmt::{self, Debug};
 
 use meterline_protocol::{
     hub::{self, Traffic, WAIT_BOUNDS_US},
@@ -15,7 +12,8 @@ use prometheus_client::{
     metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge},
     registry::Registry,
 };
-use rustix::time::{ClockId, clock_gettime};
+
+use crate::process::Process;
 
 /// What a process says about itself.
 pub trait Vitals: Send + Sync + 'static {
@@ -178,14 +176,14 @@ fn seconds(unix_ms: u64) -> f64 {
     unix_ms as f64 / 1e3
 }
 
-pub fn render(vitals: impl Vitals) -> String {
+pub(crate) fn render(process: &Process, vitals: impl Vitals) -> String {
     let (mut registry, mut page) = (Registry::with_prefix("meterline"), String::new());
-    registry.register_collector(Box::new(Scrape(vitals)));
+    registry.register_collector(Box::new(Scrape(process.clone(), vitals)));
     text::encode(&mut page, &registry).expect("a string takes any text");
     page
 }
 
-struct Scrape<V>(V);
+struct Scrape<V>(Process, V);
 
 impl<V> Debug for Scrape<V> {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
@@ -196,17 +194,26 @@ impl<V> Debug for Scrape<V> {
 impl<V: Vitals> Collector for Scrape<V> {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let mut sheet = Sheet(encoder);
-        measure_process(&mut sheet)?;
-        self.0.measure(&mut sheet)
+        let Self(process, vitals) = self;
+        sheet.gauges(&[("ready", "1 when /readyz is 200", vitals.hindrance().is_none().into())])?;
+        process.measure(&mut sheet)?;
+        vitals.measure(&mut sheet)
     }
 }
 
-fn measure_process(sheet: &mut Sheet) -> fmt::Result {
-    let used = clock_gettime(ClockId::ProcessCPUTime);
-    let used = ConstCounter::new(used.tv_sec as f64 + used.tv_nsec as f64 / 1e9);
-    sheet.one("cpu_seconds", "CPU time that this process has used", &used)?;
-    let cores = available_parallelism().map_or(1, usize::from);
-    sheet.gauges(&[("cores", "Cores that it may use, by its affinity and its quota", cores as f64)])
+impl Vitals for hub::Vitals {
+    fn hindrance(&self) -> Option<String> {
+        self.public.hindrance()
+    }
+
+    fn measure(&self, sheet: &mut Sheet) -> fmt::Result {
+        Vitals::measure(&self.public, sheet)?;
+        sheet.gauges(&[
+            ("hub_epoch_length_seconds", "How often it seals", seconds(self.epoch_ms)),
+            ("hub_lease_seconds", "How long a posted seal lets it serve", seconds(self.lease_ms)),
+            ("hub_ledger_height", "The newest block it has heard of", self.ledger_height.0 as f64),
+        ])
+    }
 }
 
 impl<R: Replica> Vitals for R {

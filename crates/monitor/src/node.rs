@@ -1,25 +1,30 @@
 //! One process's HTTP port, for Prometheus and for whatever restarts it or routes to it.
 
-use std::future::{pending, ready};
+use std::{
+    future::{pending, ready},
+    path::PathBuf,
+};
 
 use hyper::StatusCode;
 use meterline_host::Probe;
 use meterline_http::{Request, Response, json, typed};
 use tokio::net::TcpListener;
 
-use crate::{Vitals, listener::throttled, metrics};
+use crate::{Vitals, listener::throttled, metrics, process::Process};
 
 /// A full server closes its oldest connections, so silent sockets only delay a health check.
 const CONNECTIONS: usize = 256;
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// Serves for as long as the process lives.
-pub async fn expose<V: Vitals>(listener: TcpListener, probe: Probe<V>) {
-    let answer = move |request: Request| ready(answer(request.uri().path(), probe.read()));
+/// Serves for as long as the process lives. `folder` is where the process keeps its data.
+pub async fn expose<V: Vitals>(listener: TcpListener, probe: Probe<V>, folder: PathBuf) {
+    let process = Process::starting_now(folder);
+    let answer =
+        move |request: Request| ready(answer(request.uri().path(), &process, probe.read()));
     meterline_http::serve(listener, CONNECTIONS, answer, pending()).await;
 }
 
-fn answer(path: &str, vitals: Option<impl Vitals>) -> Response {
+fn answer(path: &str, process: &Process, vitals: Option<impl Vitals>) -> Response {
     let say = |status, words: &str| typed(status, "text/plain", format!("{words}\n"));
     match (path, vitals) {
         // A replica that must stop exits. One that waits for its peers is not helped by a restart.
@@ -31,7 +36,9 @@ fn answer(path: &str, vitals: Option<impl Vitals>) -> Response {
             None => say(StatusCode::OK, "serving"),
             Some(why) => say(StatusCode::SERVICE_UNAVAILABLE, &why),
         },
-        ("/metrics", Some(vitals)) => typed(StatusCode::OK, OPEN_METRICS, metrics::render(vitals)),
+        ("/metrics", Some(vitals)) => {
+            typed(StatusCode::OK, OPEN_METRICS, metrics::render(process, vitals))
+        }
         ("/throttled", Some(vitals)) => json(StatusCode::OK, &throttled(vitals.listeners())),
         _ => say(StatusCode::NOT_FOUND, "ask for /metrics, /healthz, /readyz or /throttled"),
     }
@@ -53,7 +60,7 @@ mod tests {
     async fn silent_sockets_do_not_block_a_health_check() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        tokio::spawn(expose(listener, Probe::<meterline_validator::Vitals>::default()));
+        tokio::spawn(expose(listener, Probe::<meterline_validator::Vitals>::default(), ".".into()));
         let mut silent = Vec::new();
         for _ in 0..CONNECTIONS + 64 {
             silent.push(TcpStream::connect(address).await.unwrap());
