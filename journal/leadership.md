@@ -109,3 +109,8 @@ In that last case `meterline status` showed all three replicas as not serving.
 
 **Seeds.** Before the last fix to the client, 2,298 seeds ran: 918 of `gray`, 1,253 of `faults` and 127 of the other stories. Only the one above failed, and it passes now.
 At 200 ms apart there is little to spare: the library may hold an early voucher for over 4 s, and a failover can then take 5.
+
+## A step of the leader's clock
+
+The lease runs by the date, and the epoch ran by a timer. When a leader's clock that was two hours slow was corrected, the lease ended at once, and nothing sold for 24 s, until the timer ended.
+To seal when the lease has lapsed would miss a step that leaves only a moment of it. So a seal is due once either the timer or the date says that the epoch is over, and the date is read at every block.

@@ -65,3 +65,12 @@ Each figure is from one run of a test build, on a machine that was busy with oth
 We did not measure the cost of the record's write by itself.
 
 The tests are in `crates/replica/tests/group/restart.rs`. Two planted bugs make the witness too trusting, and both are caught. The [model](barrier-model.md) drives the same code.
+
+## Records that are removed while they are open
+
+logind removes an ordinary user's files in `/dev/shm` at the last logout, and systemd-tmpfiles cleans `/var/tmp`. Writes to the removed file went on succeeding.
+With the records unlinked by hand, a hub with one replica down stopped when a second one's process restarted, and a gateway asked for `adopt-store` after a reboot.
+
+A record now makes itself again from its open file. The first plan was only a thread that looks at the link count. But two processes may share a store's record: the first copies it, the second
+goes on writing to the removed file until it looks, and the copy then vouches for an older store. So each read, write and sync checks the count afterwards, for one `fstat`, and is repeated on the new file.
+The thread remains for records that are idle. A shared lock on the directory keeps systemd-tmpfiles away while a process runs, and `deploy/tmpfiles.conf` does while none runs. The cost was not measured.

@@ -60,3 +60,25 @@ backup from then on is from the same epoch, and restoring each signer in turn wo
 all looked healthy. Now a validator is faulty after every start until the next root, unless its store has
 the leaves of the one root that it could have signed. That costs one epoch of unreadiness for each restart,
 and at a hub that has stopped it lasts until the freeze.
+
+## A bucket that gives nothing back, or lists in no order
+
+Both were found by reading S3's reference against the code, and shown with a mock bucket, four validators and three hubs over 22 roots.
+
+| The bucket | What happened |
+|---|---|
+| Refused every read | `/readyz` was 200 in 120 of 120 polls, and every root was signed. The scrub forgot each record, and writing it again counted as success. After a restart no validator gave a proof |
+| Listed in no order | The listing stopped at another hub's first name. It wrote 350 checkpoints against 136, and after a restart some hub's newest root was loaded by nobody |
+| Lacked DeleteObjects | Nothing was deleted: 276 objects against 68 |
+
+For reads we weighed these, and built only the last:
+
+| Option | Why not |
+|---|---|
+| Report the scrub's last error | It would still sign, and one bad sector would make it a fault although the next write mends that |
+| Read back a part of every record | One more read on the path of every root. While reads fail, each root leaves a part behind that nothing may delete |
+| Keep a small object, and read it before every signature | One more read for every root, and a new object in the stored format |
+| **Write a small object and read it back, but only while no read has succeeded since the start or since the last failure** | A sound store pays once. A store that turns unreadable is noticed by the scrub, after the next root or within 5 s, and a root can be signed meanwhile |
+
+A listing now asks the bucket for the hub's prefix, reads every page and sorts. To list the whole folder would be simpler, but each hub would then read all hubs' names before each signature.
+Only a directory bucket is listed whole, since it takes no other prefix.

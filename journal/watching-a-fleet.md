@@ -31,3 +31,15 @@ parser caught our one wrong guess: we gave the last bucket the bound `f64::MAX`,
 not write as `+Inf`. The alert rules were run once by hand in Prometheus 2.42, against six nodes. None
 fired while they were healthy; with two ledger replicas killed, `GroupNotServing` and `LedgerStalled`
 fired. The rules for a frozen, slow, lagging or gated hub, and for a backlog, have not been seen to fire.
+
+## Alerts that were only ever read as text
+
+A real Prometheus beside twelve nodes showed that the two alerts about a hub's lease and lag were silent unless it also scraped the ledger, since `scalar()` of nothing is NaN. A hub that had retired in good order paged,
+a dead validator did not, and nothing watched disks, memory or restarts. Writing the cases found one more: a hub whose epoch is over a third of its lease paged in every epoch.
+
+`tests/alerts` now gives promtool a healthy fleet with one change, and names exactly the alerts that must fire, so a rule that pages for nothing fails too. A real Prometheus in the tests would have to wait out `for: 10m`.
+The hub's lease and the ledger's height go to the metrics directly, and not through its public status, which would have changed the protocol.
+
+A CPU quota and a memory limit are now measured and alerted on. A leader still hands over only for time that its host steals, and not for a quota.
+
+SIGHUP ended a node, and systemd took that for a clean exit. The units now always restart, and a process without a terminal ignores the signal. To ignore it always would leave a node running after its terminal had closed.
