@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, Write},
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -28,12 +28,12 @@ pub struct Exposure {
 
 impl Exposure {
     /// Serves metrics and health, if asked to, from before there is anything to probe.
-    pub async fn open<V: Vitals>(&self) -> Result<Probe<V>> {
+    pub async fn open<V: Vitals>(&self, folder: &Path) -> Result<Probe<V>> {
         let probe = Probe::default();
         if let Some(address) = &self.http {
             let listener = listen(address).await?;
             tracing::info!(address = %listener.local_addr()?, "serving metrics and health");
-            tokio::spawn(meterline_monitor::expose(listener, probe.clone()));
+            tokio::spawn(meterline_monitor::expose(listener, probe.clone(), folder.into()));
         }
         Ok(probe)
     }
@@ -51,7 +51,8 @@ pub struct GateArgs {
 impl GateArgs {
     pub async fn run(self) -> Result<()> {
         let config = Config::read(&self.file)?;
-        let (listener, probe) = (listen(&config.listen).await?, self.http.open().await?);
+        let folder = config.folder.clone().unwrap_or_default();
+        let (listener, probe) = (listen(&config.listen).await?, self.http.open(&folder).await?);
         let gate = Gate::open(config, listener.local_addr()?).await?;
         let vitals = gate.vitals();
         probe.attach(move || vitals.clone());
@@ -95,7 +96,7 @@ pub struct FacilitatorArgs {
 
 impl FacilitatorArgs {
     pub async fn run(self, client: Client) -> Result<()> {
-        let (listener, probe) = (listen(&self.listen).await?, self.http.open().await?);
+        let (listener, probe) = (listen(&self.listen).await?, self.http.open(&self.folder).await?);
         ensure!(
             self.count_listen.is_empty(),
             "remove --count-listen and --count-address; {SHARED_COUNT_UPGRADE}"

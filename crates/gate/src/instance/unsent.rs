@@ -23,7 +23,7 @@ const SLOT_BYTES: usize = 64;
 #[derive(Default)]
 pub struct Unsent {
     /// A copy of the slots, and its name.
-    file: Option<(std::fs::File, String)>,
+    file: Option<(memory::Record, String)>,
     slots: Mutex<Slots>,
 }
 
