@@ -265,8 +265,10 @@ class Nemesis:
         for _ in range(2):
             for node in victims:
                 await node.start("faulty-node")
+            self.record.write("power back", group=self.group.name)
             await self.whole()
             await self.hold()
+            self.record.write("power lost", group=self.group.name)
             await self.crash(victims, unsynced_writes_lost)
         for node in victims:
             await node.start()

@@ -9,7 +9,7 @@ import gc
 import multiprocessing
 import os
 import unittest
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from types import SimpleNamespace
 
@@ -332,6 +332,13 @@ def objects(case):
     return any(check(Model(doctored()[check.__name__][number]())))
 
 
+def outage(group, *steps):
+    events = defaultdict(list)
+    for name, at in steps:
+        events[name].append(dict(at=at, group=group, majority=True, kind="kill_all"))
+    return events
+
+
 class Doctored(unittest.TestCase):
     def test_every_check_is_tried(self):
         self.assertEqual({check.__name__ for check in checker.CHECKS}, {*FAULTS, *EXITS, *UPKEEP, *STORAGE})
@@ -339,8 +346,7 @@ class Doctored(unittest.TestCase):
     def test_a_lease_is_excused_only_for_what_the_ledgers_outage_cost(self):
         def excused(group, since, until, renewed):
             """A lease of 30 s begins at 1, there is one outage, and block n is made at n."""
-            fault = dict(fault=0, at=since, group=group, majority=True, kind="kill_all")
-            events = {"fault": [fault], "healed": [{**fault, "at": until}]}
+            events = outage(group, ("fault", since), ("undone", until - 1), ("healed", until))
             roots = {(0, 1): {"root": {"seen": 1}}, (0, 2): {"posted": renewed}}
             h = SimpleNamespace(genesis={"terms": {"lease_s": 30}}, events=events, roots=roots, made=float)
             return list(checker.service.leases_lost_with_the_ledger(h, 0))
@@ -349,6 +355,16 @@ class Doctored(unittest.TestCase):
         self.assertEqual(excused("ledger", 5, 40, renewed=60), [(31, 50)])
         self.assertEqual(excused("ledger", 5, 11, renewed=36), [])
         self.assertEqual(excused("hub0", 5, 40, renewed=44), [])
+
+    def test_a_majoritys_recovery_is_not_excused(self):
+        def excused(*steps, **options):
+            return list(checker.service.outages(SimpleNamespace(events=outage("ledger", *steps)), None, **options))
+
+        restart = ("fault", 5), ("undone", 6), ("healed", 30)
+        self.assertEqual(excused(*restart), [(5, 6)])
+        self.assertEqual(excused(*restart, with_recovery=True), [(5, 16)])
+        power_cuts = ("fault", 5), ("power back", 6), ("power lost", 20), ("undone", 21)
+        self.assertEqual(excused(*power_cuts), [(5, 6), (20, 21)])
 
     def test_every_check_objects_to_a_doctored_record(self):
         cases = [(check, n) for check in checker.CHECKS for n in range(len(doctored().get(check.__name__, ())))]

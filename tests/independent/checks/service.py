@@ -28,13 +28,24 @@ def lease_lasts_until(h, hub, time):
     return (h.made(posted["posted"]) if posted else 0) + h.genesis["terms"]["lease_s"]
 
 
-def outages(h, hub):
-    """The spans in which this hub, or the ledger for None, lacked a majority or a lease, or was recovering."""
-    healed = {event["fault"]: event["at"] for event in h.events["healed"]}
+def outages(h, hub, with_recovery=False):
+    """The spans in which a fault kept this hub, or the ledger for None, without a majority or a lease.
+
+    The group's own 10 s run from the end of each. `with_recovery` adds what it took of those, for its dependants.
+    """
     for fault in h.events["fault"]:
         if fault["group"] == ("ledger" if hub is None else f"hub{hub}") and fault["majority"]:
+            powered, unpowered, undone, healed = (
+                [it["at"] for it in h.events[name] if it["group"] == fault["group"] and it["at"] > fault["at"]]
+                for name in ("power back", "power lost", "undone", "healed")
+            )
             since = max(fault["at"], lease_lasts_until(h, hub, fault["at"]) if fault["kind"] == "isolate" else 0)
-            yield since, healed.get(fault["fault"], math.inf)
+            until = min(undone, default=math.inf)
+            if with_recovery:
+                yield since, min([until + LONGEST_GAP_S, *healed])
+            else:
+                times = [since, *sorted(at for at in powered + unpowered if at < until), until]
+                yield from zip(times[::2], times[1::2], strict=False)
 
 
 def leases_lost_with_the_ledger(h, hub):
@@ -44,8 +55,8 @@ def leases_lost_with_the_ledger(h, hub):
     Nothing is excused unless the next root would have come in time, but for the outages,
     and the hub has 10 s after the last of those to get it.
     """
-    lease_s, ledger_away = h.genesis["terms"]["lease_s"], list(outages(h, None))
-    away = [*ledger_away, *outages(h, hub)]
+    lease_s, ledger_away = h.genesis["terms"]["lease_s"], list(outages(h, None, with_recovery=True))
+    away = [*ledger_away, *outages(h, hub, with_recovery=True)]
     for old, new in itertools.pairwise(posted for (of, _), posted in h.roots.items() if of == hub):
         sealed, renewed = h.made(max(1, old["root"]["seen"])), h.made(new["posted"])
         readable = max([renewed, *(until for since, until in ledger_away if since < renewed < until)])

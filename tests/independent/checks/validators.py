@@ -51,7 +51,7 @@ def only_its_provider_gets_a_pairs_proof(h):
 @check
 def a_posted_root_can_be_proven_within_ten_seconds(h):
     """The time for which the ledger lacked a majority does not count, since a validator must read the root there."""
-    excused = list(outages(h, None))
+    excused = list(outages(h, None, with_recovery=True))
     return (it for it in h.events["proved"] if uncovered(it["began"], it["at"], excused) > LONGEST_GAP_S)
 
 
