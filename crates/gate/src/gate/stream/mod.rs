@@ -151,7 +151,11 @@ impl Stream {
         // that the response can end and the connection be reused.
         let _upstream = last_event.is_ok().then_some(upstream);
         let limit = if is_withheld { meter.released_share() } else { self.funds.funded() };
-        let (work, bill) = bill(&call, meter.outcome(), limit, &gate.metrics);
+        let (mut work, bill) = bill(&call, meter.outcome(), limit, &gate.metrics);
+        if is_withheld && meter.has_running_counts() {
+            // No count shows what the server did in a silence, but it was taken to pass the funds.
+            work.written_off = work.written_off.max(self.funds.funded().saturating_sub(work.cost));
+        }
         match self.funds.finish(&gate.instance, Work { is_withheld, ..work }, None).await {
             Ok(Charged { standing, delivery, .. }) => {
                 delivery.confirm();
