@@ -92,7 +92,8 @@ def test_a_call_whose_payment_is_shed_in_an_overload_is_free(fleet, trigger):
             for _ in range(100):
                 request = others.enter_context(socket.create_connection((fleet.host, 8402)))
                 # It is beyond the deposit, so it is never charged.
-                request.sendall(b"GET /work HTTP/1.1\r\nhost: shop\r\npayment-signature: %s\r\n\r\n" % other.header(2000))
+                header = other.header(2000)
+                request.sendall(b"GET /work HTTP/1.1\r\nhost: shop\r\npayment-signature: %s\r\n\r\n" % header)
                 time.sleep(0.005)
             return fleet.metrics("gate").get('till_payments_total{outcome="meterline_busy"}')
 

@@ -266,15 +266,15 @@ def test_a_lost_voucher_does_not_use_up_a_calls_time_to_pay(start_gateway, stand
     assert (haul.text, gateway.metric("till_owed")) == (numbered(900), payer.total - haul.charged)
 
 
-def test_a_payer_cannot_keep_an_answer_waiting_with_payments_that_are_always_short(start_gateway, stand_in, account):
+def test_a_payer_cannot_hold_its_place_with_payments_that_are_always_short(start_gateway, stand_in, account):
     gateway = start_gateway(stand_in, settings="payment_timeout_s = 2")
     payer = Payer(gateway, account)
 
     def never_pay(need):
         until(lambda: payer.top_up({**need, "amount": 0}).status_code == 410, "the call's end")
 
-    payer.call(ask("tokens=900"), on_need=never_pay)
-    assert (charged(gateway), payer.used()) == (0, payer.total)
+    payer.call(ask("tokens=900", stream=True), on_need=never_pay)
+    assert (gateway.metric("gate_streams"), payer.used()) == (0, payer.total)
 
 
 def test_a_restarted_wallets_inquiry_outlasts_an_outage_of_its_hub(world, start_gateway, stand_in, account):

@@ -48,7 +48,9 @@ def test_every_kind_of_line_end_is_metered(start_gateway, scripted, account, lin
     scripted.answer = (200, "text/event-stream", counted_stream(1000, line_end))
     payer = Payer(start_gateway(scripted.url, "vllm"), account)
     cheated = payer.call(ask("hi", stream=True))
-    assert 0 < price({"input": 5, "output": len(cheated.text.split())}) <= cheated.charged <= payer.used() == payer.total
+    assert (
+        0 < price({"input": 5, "output": len(cheated.text.split())}) <= cheated.charged <= payer.used() == payer.total
+    )
     paid = payer.call(ask("hi", stream=True), on_need=payer.top_up)
     assert (len(paid.text.split()), paid.charged) == (1000, price({"input": 5, "output": 1000}))
 

@@ -100,7 +100,9 @@ const tricks = {
   "long-input": (call) => answer(call, { ...TRUE_BILL, usage: { ...USAGE, cached: 1000 } }),
   "no-bill": (call) => answer(call, undefined),
   // Takes the payment, and sends the client on to an address that asks for another.
-  carousel: ({ response, query }) => {
+  carousel: ({ response, query, voucher, order }) => {
+    if (voucher.total === query.get("paid")) return callShort(response, voucher, Number(order.limit));
+    query.set("paid", voucher.total);
     response.setHeader("location", `?${query}`);
     accept(response, { status: 307 }).end();
   },

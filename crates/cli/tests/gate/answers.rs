@@ -123,13 +123,12 @@ async fn an_answer_is_released_only_when_its_reported_cost_is_paid() {
 #[tokio::test]
 async fn a_payer_that_walks_away_is_charged_only_for_an_answer_that_it_can_fetch() {
     let shop = shop(1).await;
-    let gate = shop.gate("a", "payment_timeout_s = 1");
+    let gate = shop.gate("a", "");
     let terms = shop.model_terms(&gate).await;
     let chat = format!("{}{CHAT}", gate.url);
 
     let held = shop.agent(0).buy(&chat, &terms, UNIT_PRICE, &prompt(1000).body()).await;
     assert_eq!(held.status(), 402);
-    shop.await_metric(&gate, "gate_unpaid_total", 1500).await;
     shop.await_metric(&gate, "till_owed", UNIT_PRICE).await;
 
     // This one hangs up while the server works.
@@ -171,9 +170,9 @@ async fn any_instance_takes_each_of_a_calls_payments() {
 #[tokio::test]
 async fn withheld_answers_cost_nothing_and_cannot_buy_more_unpaid_work() {
     let shop = shop(1).await;
-    let gate = shop.gate("a", "payment_timeout_s = 2");
+    let gate = shop.gate("a", "");
     let (chat, terms) = (format!("{}{CHAT}", gate.url), shop.model_terms(&gate).await);
-    for (payer, ending) in ["declines", "gives up", "is silent"].into_iter().enumerate() {
+    for (payer, ending) in ["declines", "gives up"].into_iter().enumerate() {
         let (agent, body) = (shop.agent(payer), prompt(1000).body());
         let due = agent.buy(&chat, &terms, UNIT_PRICE, &body).await.settlement().extra.due.unwrap();
         let assert_starts_no_other = async || {
@@ -184,7 +183,7 @@ async fn withheld_answers_cost_nothing_and_cannot_buy_more_unpaid_work() {
         assert_starts_no_other().await;
         if ending == "declines" {
             assert_eq!(agent.decline(&gate.url, &terms, &due).await.status(), 204);
-        } else if ending == "gives up" {
+        } else {
             let inquiry = agent.order(&terms, call_of(&due), 0, 0, &[call_of(&due)]);
             let answer = agent.send(&chat, &inquiry, &json!(null)).await;
             assert_eq!(answer.settlement().extra.ended, [call_of(&due)]);
@@ -200,5 +199,5 @@ async fn withheld_answers_cost_nothing_and_cannot_buy_more_unpaid_work() {
         let answer = agent.buy(&chat, &terms, 0, &whole).await;
         assert_eq!(figures(&answer), (200, Basis::Reported, UNIT_PRICE, 0));
     }
-    assert_eq!(shop.api.calls(), 6);
+    assert_eq!(shop.api.calls(), 4);
 }

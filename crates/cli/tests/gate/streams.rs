@@ -167,10 +167,7 @@ async fn a_stream_without_running_counts_is_covered_ahead_and_charged_its_report
     assert_eq!(need.amount.0.0, 600 - UNIT_PRICE);
     decline(need).await;
     reader.read_to(100).await;
-    let (output, charged, credit, end) = figures(reader.end().await);
-    assert_eq!((output, charged + credit, &*end), (400, 90 + UNIT_PRICE, "payment_declined"));
-    // Its share goes by the bytes of text, and the first tokens have the shortest numbers.
-    assert!((120..=UNIT_PRICE).contains(&charged), "{charged}");
+    assert_eq!(figures(reader.end().await), (400, UNIT_PRICE, 90, "payment_declined".into()));
 
     // A stock x402 client pays the most at once, and is not asked again.
     let mut stock_terms = terms.clone();

@@ -65,6 +65,8 @@ pub struct Meter {
     may_leave_free: bool,
     /// The last event that was released.
     released: Held,
+    /// Whether that was after the server's last report, so that its cover is close to its worth.
+    has_released_after_report: bool,
     /// Whether the payer stopped paying or hung up. No event is held after that.
     is_abandoned: bool,
     end: Option<End>,
@@ -105,6 +107,7 @@ impl Meter {
             started: None,
             may_leave_free: false,
             released: Held::default(),
+            has_released_after_report: false,
             is_abandoned: false,
             end: None,
         }
@@ -166,6 +169,7 @@ impl Meter {
         {
             self.held.pop_front();
             self.released = event;
+            self.has_released_after_report = matches!(self.end, Some(End::Done(_)));
             self.may_leave_free = false;
             length += event.length;
         }

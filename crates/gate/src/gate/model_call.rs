@@ -10,7 +10,7 @@ use hyper::{
     header::{self, HeaderValue},
     http::request::Parts,
 };
-use meterline_orders::{Item, Work};
+use meterline_orders::{Item, RETENTION_MS, Work};
 use meterline_protocol::Amount;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit},
@@ -157,7 +157,9 @@ impl ModelCall {
     async fn sell(self, mut answer: WholeAnswer, done: Outcome, limit: Amount) -> Served {
         let Self { gate, call, funds } = self;
         let (work, bill) = bill(&call, done, limit, &gate.metrics);
-        let time_to_pay_ms = u64::from(gate.config.payment_timeout_s.get()) * 1000;
+        // A due answer holds no place and no money, so it can wait out an outage of either side.
+        let time_to_pay_ms =
+            RETENTION_MS.max(u64::from(gate.config.payment_timeout_s.get()) * 1000);
         answer.bill = Some(bill);
         let (signer, is_due) = (funds.running.signer(), work.cost > funds.funded());
         let stored = (is_due || gate.config.stores(answer.body.len())).then(|| answer.encode());

@@ -25,7 +25,16 @@ impl Meter {
         self.outcome().cost(&self.call.model).min(self.released.cover)
     }
 
-    /// What a stream should be charged if an outage or the gateway's end stops it here. Without running
+    /// What a stream is charged if its rest is withheld for want of money.
+    pub fn cost_if_withheld(&self) -> Amount {
+        match self.has_released_after_report {
+            _ if !self.has_released_text() => Amount::ZERO,
+            true => self.released_cost(),
+            false => self.released_share(),
+        }
+    }
+
+    /// What a stream should be charged if the gateway's end stops it here. Without running
     /// counts a cover can be far too high, so the reported output is divided by the bytes of text.
     pub fn released_share(&self) -> Amount {
         let Some(Report { usage, text, .. }) =

@@ -150,7 +150,7 @@ impl Stream {
         // Closing the connection stops the server. After a whole answer it is kept a moment longer, so
         // that the response can end and the connection be reused.
         let _upstream = last_event.is_ok().then_some(upstream);
-        let limit = if is_withheld { meter.released_share() } else { self.funds.funded() };
+        let limit = if is_withheld { meter.cost_if_withheld() } else { self.funds.funded() };
         let (mut work, bill) = bill(&call, meter.outcome(), limit, &gate.metrics);
         if is_withheld && meter.has_running_counts() {
             // No count shows what the server did in a silence, but it was taken to pass the funds.
