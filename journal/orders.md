@@ -47,7 +47,7 @@ The rules that judged whether a payer had had a fair chance to pay are deleted, 
 
 It has two costs. Unpaid work is bounded by ten times what the payer has paid, where it was nine, and a payer that also buys real work gets its first payments back as that work. And a payer with an empty deposit can spend pledged credit only on calls that it funds in full.
 
-A first draft limited the pledge to the credit that no call held. A payer could then hold the money with a request that fails, and get it back unpledged. A test now has that case.
+A first draft limited the pledge to the credit that no call held. A payer could then hold the money with a request that fails, and get it back unpledged. It could also crowd its due answer out of the store, pay for it, and have the charge taken back unpledged. Tests now have both cases.
 
 ### Several wallets on one account
 

@@ -143,6 +143,10 @@ impl Transaction<'_> {
             && *delivery != Delivery::Sent
         {
             self.refund(job, *at_ms, closed.charge - job.checkpoint);
+            // A payer can crowd its own due answers out of the store, so that they cannot be sent.
+            if closed.charge > job.funded {
+                self.pledge(closed.charge + job.funded);
+            }
             *closed =
                 Closed { charge: job.checkpoint, ending: Ending::TakenBack, has_answer: false };
             *delivery = Delivery::Sent;

@@ -65,6 +65,16 @@ fn the_same_money_never_funds_two_withheld_answers_but_still_buys_work() {
 }
 
 #[test]
+fn a_due_answer_that_the_store_has_dropped_is_free_but_cannot_be_repeated_for_nothing() {
+    let mut store = Store::with_credit(100);
+    let call = store.start(10).unwrap();
+    store.finish(call, 100, true);
+    assert_eq!(charge(store.buy(call, 1, 100, Purpose::Resume)), Some((Ending::Finished, 100)));
+    store.run(Command::TakeBack { call });
+    assert_eq!((store.start(10), store.credit()), (None, 100));
+}
+
+#[test]
 fn a_short_call_keeps_its_place_for_a_while() {
     let mut store = Store::with_credit(8);
     let [early, late] = [(); 2].map(|()| store.new_call());
