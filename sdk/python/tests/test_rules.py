@@ -1,6 +1,7 @@
 """Runs sdk/wallet-cases.txt, whose head explains it."""
 
 import json
+import struct
 import time
 from pathlib import Path
 
@@ -47,6 +48,8 @@ class Caller:
         extra = {"standing": "0", **extra, "total": forged or extra["total"]}
         extra["voucher"] = (FORGER if forged else SIGNER).sign(LEDGER, 7, int(extra["total"])).to_json()
         extra |= {"due": due and {"url": FOLLOW_UP, "limit": due}, "bill": charged and bill(charged)}
+        if "receipt" in extra:
+            extra["receipt"] = struct.pack("<18xQQ", *map(int, extra["receipt"].split(".."))).hex()
         settlement = {"success": code == "paid", "errorReason": code, "amount": amount, "extra": extra}
         headers = {"payment-response": encode_header(settlement), "content-type": "text/event-stream" * self.is_stream}
         return self.go_on(Reply(200 if code == "paid" and not due else 402, headers))

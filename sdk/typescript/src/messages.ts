@@ -132,10 +132,16 @@ export function parseSettlement(body: Json): Settlement | undefined {
     error: body.success ? undefined : error,
     amount: whole(body.amount),
     report: parseReport(extra, code),
-    receipt: text(extra.receipt) || undefined,
+    receipt: /^([0-9a-f]{2}){34,}$/.exec(text(extra.receipt))?.[0],
     due: extra.due ? fields(extra.due) : undefined,
     bill: extra.bill ? fields(extra.bill) : undefined,
   };
+}
+
+/** What a receipt is for. Its statement has the old total and the new one from byte 18. */
+export function paidBy(receipt: string): bigint {
+  const statement = Buffer.from(receipt, "hex");
+  return max(0n, statement.readBigUInt64LE(26) - statement.readBigUInt64LE(18));
 }
 
 export function isNetwork(name: string): boolean {

@@ -3,7 +3,15 @@
 // It does no I/O. Each flow is a generator that yields a `Send` for every HTTP request, and is resumed with the
 // `Reply`. It yields a number to pause for that many milliseconds.
 
-import { decodeHeader, encodeHeader, parseSettlement, PaymentError, type Report, type Settlement } from "./messages.js";
+import {
+  decodeHeader,
+  encodeHeader,
+  paidBy,
+  parseSettlement,
+  PaymentError,
+  type Report,
+  type Settlement,
+} from "./messages.js";
 import type { Order, Purchase } from "./purchase.js";
 import type { Payment, Wallet } from "./wallet.js";
 
@@ -80,8 +88,8 @@ export class Payer {
   /** Whether the call is over, so that a payment under way is not worth another order. */
   isClosed = false;
   readonly #startedAt = Date.now();
-  /** What its orders have paid, or tried to, since `onPayment` was last told. */
-  #untold = 0n;
+  /** The last order that may have paid, while `onPayment` has not been told of it. */
+  #untold?: Order;
 
   constructor(
     private readonly wallet: Wallet,
@@ -122,7 +130,7 @@ export class Payer {
     try {
       return yield* this.#pay(send);
     } finally {
-      this.#tell("unknown");
+      this.#tellUnknown();
     }
   }
 
@@ -152,23 +160,24 @@ export class Payer {
 
   async *#sendOrder(send: Send): Flow<Reply> {
     const order = this.purchase.sign();
-    this.#untold += order.amount;
-    // It is set first, since the caller may give up while we wait.
-    const wasInDoubt = this.isInDoubt;
+    if (this.#untold && this.#untold.total !== order.total) this.#tellUnknown();
+    // These are set first, since the caller may give up while we wait.
+    const [wasInDoubt, earlier] = [this.isInDoubt, this.#untold];
     this.isInDoubt = true;
+    this.#untold ??= order;
     const reply = yield { ...send, payment: this.#header(order) };
     const { code, settlement } = reply;
     const mayHaveActed = code === "settlement_pending" || code === "meterline_replay" || isLost(send, reply);
-    this.isInDoubt = wasInDoubt || (mayHaveActed && !reply.failure?.isUnsent);
-    if (!settlement) return reply;
-    this.purchase.hear(order, settlement);
-    this.hasBegun ||= !code || code === "meterline_running";
-    this.isInDoubt &&= Boolean(code);
-    if (!code || settlement.receipt) {
-      this.#tell("paid", code, settlement.receipt);
-    } else if (!SEND_AGAIN.has(code) && code !== "meterline_running") {
-      const mayBePaid = this.isInDoubt || (settlement.report && settlement.report.total >= order.total);
-      this.#tell(mayBePaid ? "unknown" : "refused", code);
+    if (reply.failure?.isUnsent || !mayHaveActed) {
+      this.isInDoubt = wasInDoubt;
+      // A store can fail between a payment and its record.
+      if (code !== "meterline_busy") this.#untold = earlier;
+    }
+    if (settlement) {
+      this.purchase.hear(order, settlement);
+      this.hasBegun ||= !code || code === "meterline_running";
+      this.isInDoubt &&= Boolean(code);
+      this.#tellOutcome(order, settlement, code);
     }
     return reply;
   }
@@ -233,10 +242,26 @@ export class Payer {
     return encodeHeader({ x402Version: 2, accepted: this.purchase.terms.accepted, payload });
   }
 
-  #tell(status: Payment["status"], reason?: string, receipt?: string): void {
-    const [amount, { provider }] = [this.#untold, this.purchase.terms];
-    this.#untold = 0n;
-    if (status === "refused") this.purchase.noteRefused(amount);
+  /** A voucher that a higher or an equal one has overtaken is no payment. That one's receipt covers it. */
+  #tellOutcome(order: Order, { receipt }: Settlement, code?: string): void {
+    if (receipt) {
+      this.#untold = undefined;
+      this.#tell(paidBy(receipt), "paid", code, receipt);
+    } else if (!this.#untold && this.purchase.settled < order.total) {
+      this.#tell(order.amount, code ? "refused" : "unknown", code);
+    } else if (!this.#untold && this.purchase.settled === order.total && order.isHighest) {
+      this.#tell(order.amount, "unknown", code);
+    }
+  }
+
+  #tellUnknown(): void {
+    const amount = this.#untold?.amount ?? 0n;
+    this.#untold = undefined;
+    this.#tell(amount, "unknown");
+  }
+
+  #tell(amount: bigint, status: Payment["status"], reason?: string, receipt?: string): void {
+    const { provider } = this.purchase.terms;
     if (amount) this.wallet.tell({ url: this.url, provider, amount, status, reason, receipt });
   }
 }

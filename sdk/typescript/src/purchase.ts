@@ -34,8 +34,10 @@ export class Purchases extends Pair {
 export interface Order {
   readonly payload: Json;
   readonly total: bigint;
-  /** What it pays that no other order does. */
+  /** The most that its voucher can pay. */
   readonly amount: bigint;
+  /** Whether no earlier order had so high a total. */
+  readonly isHighest: boolean;
   readonly billed: bigint;
   readonly version: number;
 }
@@ -148,31 +150,32 @@ export class Purchase {
 
   sign(pays = true): Order {
     const [pair, total] = [this.#pair, pays ? this.#total : 0n];
-    const amount = max(0n, total - pair.told);
-    pair.told += amount;
+    const [amount, isHighest] = [max(0n, total - pair.settled), total > pair.sent];
+    pair.sent = max(total, pair.sent);
     this.#releasesSeen = pair.releases;
     const call = { call: this.id, seq: ++this.#seq, unanswered: this.#site.listUnanswered() };
     const payload = this.#signer.order(this.terms.ledger, this.terms.provider, total, this.#origin, this.limit, call);
-    return { payload, total, amount, billed: pair.billed, version: this.#site.version };
+    return { payload, total, amount, isHighest, billed: pair.billed, version: this.#site.version };
   }
 
   /** Takes in the reply to an order. It adopts a higher total only under the wallet's own signature. */
   hear(order: Order, { report, bill }: Settlement): void {
     if (!report) return;
     const [pair, site, { ledger, provider }] = [this.#pair, this.#site, this.terms];
-    if (report.total > pair.allowed && this.#signer.signed(ledger, provider, report.total, report.signature)) {
+    const { total, signature } = report;
+    if (total > pair.settled && (total === order.total || this.#signer.signed(ledger, provider, total, signature))) {
       // The first that a wallet hears may be of its own earlier run.
-      if ([...pair.sites.values()].some((it) => it.version)) pair.sharedFor = SHARED_FOR_CALLS;
-      pair.allowed = pair.told = report.total;
+      if (total > pair.allowed && [...pair.sites.values()].some((it) => it.version)) pair.sharedFor = SHARED_FOR_CALLS;
+      pair.settled = total;
+      pair.allowed = max(total, pair.allowed);
     }
     site.hear(report, order.billed + min(whole(bill?.charged) ?? 0n, this.#highestLimit), order.version);
     if (report.nowMs) site.skewMs = report.nowMs - Date.now();
     for (const call of report.ended) site.unanswered.delete(call);
   }
 
-  /** The order that next signs those totals is the one that pays them. */
-  noteRefused(amount: bigint): void {
-    this.#pair.told -= amount;
+  get settled(): bigint {
+    return this.#pair.settled;
   }
 
   noteDue(): void {

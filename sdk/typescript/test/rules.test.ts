@@ -22,6 +22,9 @@ type Options = Record<string, string | undefined>;
 
 const bill = (charged: string) => ({ usage: { input: 0, cached: 0, written: 0, output: Number(charged) }, charged });
 
+const receipt = (totals: string) =>
+  "00".repeat(18) + Buffer.from(BigUint64Array.from(totals.split(".."), BigInt).buffer).toString("hex");
+
 /** One call, with the test in the place of its transport. */
 class Caller {
   readonly call: Call;
@@ -50,7 +53,11 @@ class Caller {
   settle(code: string, { amount, due, charged, forged, ...rest }: Options, ended: unknown[] = []) {
     const total = forged ?? rest.total!;
     const voucher = { ...(forged ? FORGER : SIGNER).sign(LEDGER, 7, BigInt(total)), total };
-    const notes = { due: due && { url: FOLLOW_UP, limit: due }, bill: charged && bill(charged) };
+    const notes = {
+      due: due && { url: FOLLOW_UP, limit: due },
+      bill: charged && bill(charged),
+      receipt: rest.receipt && receipt(rest.receipt),
+    };
     const extra = { standing: "0", ...rest, total, voucher, ended, ...notes };
     const settlement = encodeHeader({ success: code === "paid", errorReason: code, amount, extra });
     const headers = { "payment-response": settlement, "content-type": this.options.stream ? "text/event-stream" : "" };

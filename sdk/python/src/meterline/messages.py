@@ -3,6 +3,7 @@
 import base64
 import json
 import re
+import struct
 from dataclasses import dataclass, replace
 from typing import Any, Self
 
@@ -144,6 +145,12 @@ class Settlement:
     bill: Json
 
     @property
+    def paid(self) -> int:
+        """What the receipt is for. Its statement has the old total and the new one from byte 18."""
+        previous, total = struct.unpack_from("<QQ", bytes.fromhex(self.receipt or ""), 18)
+        return max(0, int(total - previous))
+
+    @property
     def billed(self) -> int:
         return whole(self.bill.get("charged")) or 0
 
@@ -152,7 +159,7 @@ class Settlement:
         if not isinstance(body.get("success"), bool):
             return None
         extra = fields(body.get("extra"))
-        code = text(body.get("errorReason"))
+        code, receipt = text(body.get("errorReason")), text(extra.get("receipt"))
         message = text(body.get("errorMessage")) or "no reason given"
         if not _OUR_CODES.fullmatch(code):
             code, message = "settlement_pending", f"the server could not settle the payment: {code or message}"
@@ -160,7 +167,7 @@ class Settlement:
             error=None if body["success"] else PaymentError(code, message),
             amount=whole(body.get("amount")),
             report=Report.parse(extra, code),
-            receipt=text(extra.get("receipt")) or None,
+            receipt=receipt if re.fullmatch("([0-9a-f]{2}){34,}", receipt) else None,
             due=fields(extra.get("due")),
             bill=fields(extra.get("bill")),
         )

@@ -65,8 +65,9 @@ class Pair:
     room: int = 0
     #: The sum of the ended calls' charges.
     billed: int = 0
-    #: The total up to which `on_payment` needs no more news.
-    told: int = 0
+    #: The highest total that this wallet has sent, and the highest that a server says has been paid.
+    sent: int = 0
+    settled: int = 0
     #: For how many more calls it takes the account to be shared with another wallet.
     shared_for: int = 0
     #: How often a call has stopped holding funds, which may let a short one go on.

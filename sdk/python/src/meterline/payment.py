@@ -89,8 +89,8 @@ class Payer:
         self._url = url
         self._patience_s = patience_s
         self._started_at = time.time()
-        #: What its orders have paid, or tried to, since `on_payment` was last told.
-        self._untold = 0
+        #: The last order that may have paid, while `on_payment` has not been told of it.
+        self._untold: Order | None = None
 
     def approve(self, amount: int) -> None:
         if amount > 0:
@@ -122,7 +122,7 @@ class Payer:
         try:
             return (yield from self._pay(send))
         finally:
-            self._tell("unknown")
+            self._tell_unknown()
 
     def _pay(self, send: Send) -> Flow[Reply]:
         since, tries, shorts = time.monotonic(), 0, 0
@@ -152,24 +152,23 @@ class Payer:
 
     def _send_order(self, send: Send) -> Flow[Reply]:
         order = self.purchase.sign()
-        self._untold += order.amount
-        # It is set first, since the caller may give up while we wait.
+        if self._untold and self._untold.total != order.total:
+            self._tell_unknown()
+        # These are set first, since the caller may give up while we wait.
         was_in_doubt, self.is_in_doubt = self.is_in_doubt, True
+        earlier, self._untold = self._untold, self._untold or order
         reply = yield replace(send, payment=self._header(order))
         code, settlement = reply.code, reply.settlement
         may_have_acted = code in ("settlement_pending", "meterline_replay") or _is_lost(send, reply)
-        self.is_in_doubt = was_in_doubt or (may_have_acted and not reply.is_unsent)
-        if not settlement:
-            return reply
-        self.purchase.hear(order, settlement)
-        self.has_begun |= code in (None, "meterline_running")
-        self.is_in_doubt &= bool(code)
-        report = settlement.report
-        if not code or settlement.receipt:
-            self._tell("paid", code, settlement.receipt)
-        elif code not in ("settlement_pending", "meterline_replay", "meterline_busy", "meterline_running"):
-            may_be_paid = self.is_in_doubt or (report and report.total >= order.total)
-            self._tell("unknown" if may_be_paid else "refused", code)
+        if reply.is_unsent or not may_have_acted:
+            self.is_in_doubt = was_in_doubt
+            # A store can fail between a payment and its record.
+            self._untold = self._untold if code == "meterline_busy" else earlier
+        if settlement:
+            self.purchase.hear(order, settlement)
+            self.has_begun |= code in (None, "meterline_running")
+            self.is_in_doubt &= bool(code)
+            self._tell_outcome(order, settlement, code)
         return reply
 
     def _make_up(self, refusal: PaymentError, report: Report, since: float, shorts: int) -> Flow[None]:
@@ -229,10 +228,21 @@ class Payer:
     def _header(self, order: Order) -> str:
         return encode_header({"x402Version": 2, "accepted": self.purchase.terms.accepted, "payload": order.payload})
 
-    def _tell(self, status: str, reason: str | None = None, receipt: str | None = None) -> None:
-        amount, self._untold = self._untold, 0
-        if status == "refused":
-            self.purchase.note_refused(amount)
+    def _tell_outcome(self, order: Order, settlement: Settlement, code: str | None) -> None:
+        """A voucher that a higher or an equal one has overtaken is no payment. That one's receipt covers it."""
+        if settlement.receipt:
+            self._untold = None
+            self._tell(settlement.paid, "paid", code, settlement.receipt)
+        elif not self._untold and self.purchase.settled < order.total:
+            self._tell(order.amount, "refused" if code else "unknown", code)
+        elif not self._untold and self.purchase.settled == order.total and order.is_highest:
+            self._tell(order.amount, "unknown", code)
+
+    def _tell_unknown(self) -> None:
+        order, self._untold = self._untold, None
+        self._tell(order.amount if order else 0, "unknown")
+
+    def _tell(self, amount: int, status: str, reason: str | None = None, receipt: str | None = None) -> None:
         if amount:
             self._wallet.tell(Payment(self._url, self.purchase.terms.provider, amount, status, reason, receipt))
 

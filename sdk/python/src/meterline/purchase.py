@@ -50,8 +50,10 @@ class Order:
 
     payload: Json
     total: int
-    #: What it pays that no other order does.
+    #: The most that its voucher can pay.
     amount: int
+    #: Whether no earlier order had so high a total.
+    is_highest: bool
     billed: int
     version: int
 
@@ -152,13 +154,12 @@ class Purchase:
     def sign(self, pays: bool = True) -> Order:
         with self._limits.lock:
             pair, total = self._pair, self._total if pays else 0
-            amount = max(0, total - pair.told)
-            pair.told += amount
+            is_highest, pair.sent = total > pair.sent, max(total, pair.sent)
             self._seq += 1
             self._releases_seen = pair.releases
             order = (self._origin, self.limit, self.id, self._seq, self._site.list_unanswered())
             payload = self._signer.order(self.terms.ledger, self.terms.provider, total, *order)
-            return Order(payload, total, amount, pair.billed, self._site.version)
+            return Order(payload, total, max(0, total - pair.settled), is_highest, pair.billed, self._site.version)
 
     def hear(self, order: Order, settlement: Settlement) -> None:
         """Takes in the reply to an order. It adopts a higher total only under the wallet's own signature."""
@@ -166,22 +167,21 @@ class Purchase:
             return
         with self._limits.lock:
             pair, site, terms = self._pair, self._site, self.terms
-            is_news = report.total > pair.allowed
-            if is_news and self._signer.signed(terms.ledger, terms.provider, report.total, report.signature):
+            voucher = (terms.ledger, terms.provider, report.total, report.signature)
+            if report.total > pair.settled and (report.total == order.total or self._signer.signed(*voucher)):
                 # The first that a wallet hears may be of its own earlier run.
-                if any(it.version for it in pair.sites.values()):
+                if report.total > pair.allowed and any(it.version for it in pair.sites.values()):
                     pair.shared_for = SHARED_FOR_CALLS
-                pair.allowed = pair.told = report.total
+                pair.settled, pair.allowed = report.total, max(report.total, pair.allowed)
             site.hear(report, order.billed + min(settlement.billed, self._highest_limit), order.version)
             if report.now_ms:
                 site.skew_ms = report.now_ms - unix_ms()
             for call in report.ended:
                 site.unanswered.pop(call, None)
 
-    def note_refused(self, amount: int) -> None:
-        """The order that next signs those totals is the one that pays them."""
-        with self._limits.lock:
-            self._pair.told -= amount
+    @property
+    def settled(self) -> int:
+        return self._pair.settled
 
     def note_due(self) -> None:
         with self._limits.lock:
