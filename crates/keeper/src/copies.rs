@@ -19,13 +19,13 @@ impl Keeper {
     /// Lets a store that has come from another machine take payments on this one. The caller
     /// vouches that these are its newest files. It still refuses a copy that is known to be old.
     ///
-    /// A store that is no part of the count is adopted too, and that ends in [`Error::Adopted`].
+    /// A store that the ledger has replaced is adopted too, and that ends in [`Error::Adopted`].
     /// It can be repeated, and must be if it fails for want of the ledger.
     pub async fn adopt(provider: &Provider, file: &Path) -> Result<(), Error> {
         if matches!(file.try_exists(), Ok(false)) {
             return Err(Error::Store { file: file.into(), why: "it does not exist".into() });
         }
-        if Store::is_holders_backup(file) {
+        if Store::is_backup(file) {
             return Err(naming::refuse_backup(file));
         }
         let us = provider.info().await?;
@@ -35,8 +35,8 @@ impl Keeper {
         store.adopt().await?;
         let store = open_store(provider, file, Policy::default())?;
         record_position(provider, &store, &us).await?;
-        // A former holder must be adopted before it can join, so this comes last.
-        naming::check_part_of_count(&store, &us).await.map_err(|why| Error::Adopted(why.into()))
+        // A replaced store must be adopted before it can start a new count, so this comes last.
+        naming::check_name(&store, &us).map_err(|why| Error::Adopted(why.into()))
     }
 
     pub(crate) async fn keep_recording_position(&self) -> Result<Infallible, Error> {
@@ -65,7 +65,7 @@ pub async fn record_position(
     let position = store.position().await?;
     // No crash may leave the store behind what the ledger says of it.
     store.synced().await?;
-    if us.store == Some(position.store) && !store.is_trial() && us.last_store < Some(position) {
+    if us.store == Some(position.store) && us.last_store < Some(position) {
         provider.advance_store(position).await?;
     }
     Ok(())

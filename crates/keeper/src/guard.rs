@@ -14,7 +14,6 @@ use crate::{
     Error, Keeper,
     hubs::{Hub, Hubs},
     standing::Standing,
-    store::HubView,
 };
 
 /// A hub that has owed us a root for this many blocks, or for a quarter of the ledger's `silence`,
@@ -83,15 +82,9 @@ impl Hubs {
         if info.frozen.is_some() || now < info.silent_from(&terms) {
             return Ok(());
         }
-        if info.newest.is_some() {
-            let has_receipts = self.save_exit_proofs(info).await?;
-            let is_shared = |view: &mut HubView| {
-                view.record.is_member || view.record.count.members().next().is_some()
-            };
-            // Other stores may lack their proofs, so a validator must be answering now.
-            if !has_receipts || self.store.update_hub(info.id, is_shared).await? {
-                self.provider.leaf(info).await?;
-            }
+        // With no receipts to fetch proofs for, only our leaf shows that a validator is answering.
+        if info.newest.is_some() && !self.save_exit_proofs(info).await? {
+            self.provider.leaf(info).await?;
         }
         tracing::warn!(hub = %info.id, "the hub is silent: freezing it");
         Ok(self.provider.try_freeze(info.id).await?)

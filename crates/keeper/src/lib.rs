@@ -22,17 +22,17 @@
 
 mod compare;
 mod copies;
-mod doubt;
 mod exposure;
 mod guard;
 mod hubs;
 mod line;
-mod member;
+mod location;
 mod naming;
 mod outage;
+mod predecessor;
 mod recovery;
 pub mod sales;
-mod share;
+mod selling;
 mod standing;
 pub mod statement;
 pub mod store;
@@ -47,16 +47,11 @@ use std::{
 };
 
 use meterline_client::{Client, Error as ClientError, Provider};
-use meterline_host::{Net, Tls};
-use meterline_protocol::{Amount, HubId, SecretKey, Submission, ledger::BLOCK_INTERVAL};
+use meterline_protocol::{Amount, HubId, Submission, ledger::BLOCK_INTERVAL};
 use tokio::{task::JoinSet, time::sleep};
 
-pub use crate::{exposure::MIN_DEFAULT_CAP, outage::despite_outages};
-use crate::{
-    hubs::{Hubs, Role},
-    share::Holder,
-    store::Store,
-};
+pub use crate::{exposure::MIN_DEFAULT_CAP, location::Location, outage::despite_outages};
+use crate::{hubs::Hubs, store::Store};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Policy {
@@ -88,30 +83,6 @@ impl Default for Policy {
     }
 }
 
-/// How a provider's instances share its one count. The ledger names the store that holds it.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub enum Sharing {
-    /// This is the provider's only instance.
-    #[default]
-    Alone,
-    /// This instance holds the count, and listens for the others at this address.
-    Hold(String),
-    /// The instance at this address holds the count, and its cap applies.
-    Join(String),
-}
-
-impl Sharing {
-    /// From the settings `count_listen` and `count_address`. Returns `None` if both are given.
-    pub fn from_settings(listen: Option<String>, address: Option<String>) -> Option<Self> {
-        match (listen, address) {
-            (None, None) => Some(Self::Alone),
-            (Some(listen), None) => Some(Self::Hold(listen)),
-            (None, Some(address)) => Some(Self::Join(address)),
-            (Some(_), Some(_)) => None,
-        }
-    }
-}
-
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     #[error("cannot use the store {}: {why}", file.display())]
@@ -126,27 +97,23 @@ pub enum Error {
     /// the store works again.
     #[error("the payer may have been charged, but {why}")]
     Unsaved { submission: Box<Submission>, why: Box<Error> },
-    #[error("cannot share the count of exposure at {address}: {why}")]
-    Count { address: String, why: String },
     #[error(
         "another store counts this provider's payments: the ledger names store {named:016x}, and {} \
          {}. Use that store: a gateway keeps it in its `folder`, `accept` keeps it beside the key \
-         file that it was given, and commands take it as `--receipts`. To sell beside it, set \
-         `count_listen` on that instance and `count_address` on this one. If it is lost, or will \
+         file that it was given, and commands take it as `--receipts`. Several instances must all \
+         have the same PostgreSQL URL as their `store`. If it is lost, or will \
          take no more payments, run `meterline forget-store`",
         file.display(),
         found.map_or("does not exist".into(), |it| format!("is store {it:016x}"))
     )]
     OtherStore { file: PathBuf, named: u64, found: Option<u64> },
     #[error(
-        "it is not known whether all is paid: store {0:016x} was forgotten, and it or its members may \
-         have receipts that need presenting. Run `exit` with each as `--receipts`, unless it is lost"
+        "it is not known whether all is paid: store {0:016x} was forgotten, and may \
+         have receipts that need presenting. Run `exit` with it as `--receipts`, unless it is lost"
     )]
     Forgotten(u64),
     #[error("the store was adopted, but takes no payments as it is, because {0}")]
     Adopted(Box<Error>),
-    #[error("this member's store is an old copy: a later copy of it is selling")]
-    Replaced,
     #[error("that is not a hub's receipt for a payer's voucher to this provider: do not serve")]
     NoEvidence,
     #[error("this step may have become credit already: do not serve, and ask `Keeper::recover`")]
@@ -199,7 +166,7 @@ impl Keeper {
     /// the watcher and a statement.
     pub fn open(provider: Provider, file: &Path, policy: Policy) -> Result<Self, Error> {
         let store = open_store(&provider, file, policy)?;
-        let (hubs, tasks) = start(provider, store, policy, Role::AsBefore);
+        let (hubs, tasks) = start(provider, store, policy);
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
     }
 
@@ -209,14 +176,14 @@ impl Keeper {
     /// It opens an old copy too, which takes no payment, so that [`Self::exit`] can present from it.
     pub async fn resume(provider: Provider, file: &Path, policy: Policy) -> Result<Self, Error> {
         let ledger = provider.client().ledger().id();
-        // Such a backup can only present. It must keep its name, in case it joins the count later.
-        let is_spare = Store::is_holders_backup(file) && provider.info().await?.store.is_some();
+        // Such a backup can only present, and must stay a backup.
+        let is_spare = Store::is_backup(file) && provider.info().await?.store.is_some();
         let open = || match is_spare {
             true => Store::open_to_read(file, ledger, provider.id()),
             false => Store::open_any_copy(file, ledger, provider.id(), policy.sync),
         };
         let store = naming::open_known_store(&provider, file, open).await?;
-        let (hubs, tasks) = start(provider, store, policy, Role::AsBefore);
+        let (hubs, tasks) = start(provider, store, policy);
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
     }
 
@@ -226,45 +193,24 @@ impl Keeper {
         let policy = Policy::default();
         let open = || Store::open_to_read(file, provider.client().ledger().id(), provider.id());
         let store = naming::open_known_store(&provider, file, open).await?;
-        let hubs = Hubs::new(provider, store, Role::AsBefore, policy.cap).into();
+        let hubs = Hubs::new(provider, store, policy.cap).into();
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: Arc::default() })
     }
 
-    /// As [`Self::open`], for one of several instances. `key` is the provider's, and every
-    /// instance proves to the others that it holds it. Unless this instance joins another, its store
-    /// is named on the ledger at once. It waits for as long as the ledger is away.
-    pub async fn open_shared(
+    /// As [`Self::open`], for a process that sells by [orders](Self::orders). Only one at a time can
+    /// do that from a file. The store is named on the ledger at once, and this waits for as long as
+    /// the ledger is away.
+    pub async fn open_to_sell(
         provider: Provider,
-        file: &Path,
+        location: &Location,
         policy: Policy,
-        sharing: &Sharing,
-        key: &SecretKey,
     ) -> Result<Self, Error> {
-        let role = match sharing {
-            Sharing::Alone | Sharing::Hold(_) => Role::Holder,
-            Sharing::Join(address) => {
-                Role::Member(Holder::new(address.clone(), key.clone()).into())
-            }
-        };
-        let store = match sharing {
-            Sharing::Join(address) => {
-                despite_outages(|| naming::open_member(&provider, file, policy, address)).await?
-            }
-            _ => despite_outages(|| naming::open_named_store(&provider, file, policy)).await?,
-        };
-        // The first sync is slow, and no payment should wait for it.
-        store.synced().await?;
-        let (hubs, mut tasks) = start(provider, store, policy, role);
+        let Location::File(file) = location;
+        let store = despite_outages(|| naming::open_named_store(&provider, file, policy)).await?;
+        store.start_selling().await?;
+        let (hubs, tasks) = start(provider, store, policy);
         despite_outages(|| hubs.become_named()).await?;
         despite_outages(|| hubs.find_those_in_use()).await?;
-        if let Sharing::Hold(address) = sharing {
-            let failed = |why: std::io::Error| Error::Count {
-                address: address.clone(),
-                why: why.to_string(),
-            };
-            let listener = Tls::default().listen(address, key).await.map_err(failed)?;
-            tasks.spawn(share::serve(hubs.clone(), listener, key.public()));
-        }
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
     }
 
@@ -279,7 +225,8 @@ impl Keeper {
     pub fn exposure(&self) -> Vec<Exposure> {
         let mut all = Vec::new();
         for hub in self.hubs.all() {
-            let standing = hub.standing.lock();
+            let mut standing = hub.standing.lock();
+            standing.note_used(self.store().taken(hub.id));
             if standing.is_counted && !standing.is_retired {
                 all.push(Exposure {
                     hub: hub.id,
@@ -293,18 +240,11 @@ impl Keeper {
         all
     }
 
-    /// Why this member of a shared count got no answer to its last report, if it got none.
-    pub fn sharing_trouble(&self) -> Option<String> {
-        match &self.hubs.role {
-            Role::Member(holder) => holder.trouble(),
-            Role::AsBefore | Role::Holder => None,
-        }
-    }
-
-    /// Lets the other instances of a shared count do without this one, and lets commands find the
-    /// receipts of a store that was forgotten while it ran. Call it before stopping.
+    /// Syncs the store, and lets commands find its receipts if it was forgotten while it ran. Call it
+    /// before stopping.
     pub async fn leave(&self) -> Result<(), Error> {
-        self.hubs.leave().await
+        self.store().synced().await?;
+        self.hubs.leave_named().await
     }
 
     fn client(&self) -> &Client {
@@ -318,15 +258,11 @@ fn open_store(provider: &Provider, file: &Path, policy: Policy) -> Result<Store,
 
 /// Starts the tasks that every keeper needs. They end if the store fails, which the next payment
 /// and the watcher report.
-fn start(provider: Provider, store: Store, policy: Policy, role: Role) -> (Arc<Hubs>, JoinSet<()>) {
-    let hubs = Arc::new(Hubs::new(provider, store.clone(), role, policy.cap));
+fn start(provider: Provider, store: Store, policy: Policy) -> (Arc<Hubs>, JoinSet<()>) {
+    let hubs = Arc::new(Hubs::new(provider, store.clone(), policy.cap));
     let mut tasks = JoinSet::new();
     let following = hubs.clone().follow();
     tasks.spawn(async { drop(following.await) });
-    let polling = hubs.clone();
-    tasks.spawn(async move { drop(polling.keep_polling().await) });
-    let saving = hubs.clone();
-    tasks.spawn(async move { drop(saving.keep_saving_tally().await) });
     let deciding = hubs.clone();
     tasks.spawn(async move { drop(deciding.keep_deciding().await) });
     tasks.spawn(async move {

@@ -2,7 +2,7 @@
 //!
 //! Two stores that knew nothing of each other would each take the other's earnings for its own. A
 //! dishonest hub could then pass the cap, and a payer could get credit for work that the other
-//! store sold. So a store takes no payment unless it is named, or is a member of the one that is.
+//! store sold. So a store takes no payment unless it is named.
 //!
 //! Receipts can be presented only from the store that took them, and any other would report that
 //! nothing is unpaid. So the watcher, a statement and an exit check the name too.
@@ -19,10 +19,10 @@ use tokio::time::{Instant, timeout};
 use crate::{
     Error, Keeper, Policy,
     copies::record_position,
-    doubt::{Predecessor, TERM, seen},
     exposure::Takings,
-    hubs::{Hubs, Role},
+    hubs::Hubs,
     open_store,
+    predecessor::{Predecessor, TERM, seen},
     store::{HubView, Store},
 };
 
@@ -33,7 +33,7 @@ pub async fn open_named_store(
     policy: Policy,
 ) -> Result<Store, Error> {
     let us = provider.info().await?;
-    if us.store.is_some() && Store::is_holders_backup(file) {
+    if us.store.is_some() && Store::is_backup(file) {
         return Err(refuse_backup(file));
     }
     let store = open_unless_missing(&us, file, || open_store(provider, file, policy))?;
@@ -41,31 +41,14 @@ pub async fn open_named_store(
     Ok(store)
 }
 
-/// A holder's backup is refused unopened. It may yet join a count, and must then have its old name.
+/// A backup is refused unopened, since opening it would give it a new name.
 pub fn refuse_backup(file: &Path) -> Error {
-    let why = "it is a backup, which needs no adoption, and was left as it is. Start it with \
-               `count_address` to join another store's count, or first run `meterline forget-store`";
+    let why = "it is a backup, which needs no adoption, and was left as it is. To sell from it, \
+               first run `meterline forget-store`";
     Error::Store { file: file.into(), why: why.into() }
 }
 
-/// Opens any store but the one that the ledger names, which would drop its count by joining.
-pub async fn open_member(
-    provider: &Provider,
-    file: &Path,
-    policy: Policy,
-    address: &str,
-) -> Result<Store, Error> {
-    let ledger = provider.client().ledger().id();
-    let store = Store::open_to_join(file, ledger, provider.id(), policy.sync)?;
-    if provider.info().await?.store == Some(store.instance()) {
-        let why = "the ledger names this store as the one that holds the count. Give it \
-                   `count_listen`, or first run `meterline forget-store`";
-        return Err(Error::Count { address: address.into(), why: why.into() });
-    }
-    Ok(store)
-}
-
-/// As [`open_named_store`], but it also opens a member's store, and one that has been replaced.
+/// As [`open_named_store`], but it also opens a store that has been replaced.
 pub async fn open_known_store(
     provider: &Provider,
     file: &Path,
@@ -74,7 +57,7 @@ pub async fn open_known_store(
     let us = provider.info().await?;
     let store = open_unless_missing(&us, file, open)?;
     if store.takings().await?.values().all(|takings| takings.total == Amount::ZERO) {
-        check_part_of_count(&store, &us).await?;
+        check_name(&store, &us)?;
     }
     Ok(store)
 }
@@ -92,33 +75,20 @@ fn open_unless_missing(
     }
 }
 
-/// Fails if the ledger names another store, or the one of which this is a backup.
-fn check_name(store: &Store, us: &ProviderInfo) -> Result<(), Error> {
+/// Fails if the ledger names another store.
+pub fn check_name(store: &Store, us: &ProviderInfo) -> Result<(), Error> {
     match us.store {
         Some(named) if named != store.instance() => {
             let (file, found) = (store.file().into(), Some(store.instance()));
             Err(Error::OtherStore { file, named, found })
         }
-        Some(_) if store.is_trial() => {
-            let why = "it is a backup from before its store held the count. Use that store. If it \
-                       is lost, run `meterline forget-store`";
-            Err(Error::Store { file: store.file().into(), why: why.into() })
-        }
         _ => Ok(()),
-    }
-}
-
-/// Fails if the ledger names another store, unless this one has joined a shared count.
-pub async fn check_part_of_count(store: &Store, us: &ProviderInfo) -> Result<(), Error> {
-    match check_name(store, us) {
-        Err(Error::OtherStore { .. }) if store.is_member().await? => Ok(()),
-        checked => checked,
     }
 }
 
 impl Keeper {
     /// Fails with [`Error::OtherStore`] if the provider's new receipts go to another store than
-    /// this one: the ledger names another, and this one is no member of a shared count.
+    /// this one: the ledger names another.
     /// It also fails for an old copy.
     pub async fn check_store(&self) -> Result<(), Error> {
         self.hubs.check_store(&self.provider().info().await?).await
@@ -127,19 +97,16 @@ impl Keeper {
     /// Fails if the store that was named before this one may have receipts beyond a hub's newest root.
     pub async fn check_predecessor(&self, hub: &HubInfo) -> Result<(), Error> {
         match self.store().predecessor().await? {
-            Some(it) if it.may_be_beyond(seen(hub)) && !self.store().is_member().await? => {
-                Err(Error::Forgotten(it.store))
-            }
+            Some(it) if it.may_be_beyond(seen(hub)) => Err(Error::Forgotten(it.store)),
             _ => Ok(()),
         }
     }
 }
 
 impl Hubs {
-    /// Whether the ledger has named this store within the [`TERM`], or need not because it is a member.
+    /// Whether the ledger has named this store within the [`TERM`].
     pub fn is_named(&self) -> bool {
-        matches!(self.role, Role::Member(_))
-            || self.named.lock().is_some_and(|named| named.elapsed() < TERM)
+        self.named.lock().is_some_and(|named| named.elapsed() < TERM)
     }
 
     /// Whether this process has ever found its store named.
@@ -153,7 +120,7 @@ impl Hubs {
         *named = named.max(Some(asked));
     }
 
-    /// Has the ledger name this store, unless it does already or this store is a member.
+    /// Has the ledger name this store, unless it does already.
     pub async fn become_named(&self) -> Result<(), Error> {
         self.store.check_newest()?;
         if self.is_named() {
@@ -171,11 +138,7 @@ impl Hubs {
     pub async fn check_store(&self, us: &ProviderInfo) -> Result<(), Error> {
         self.store.check_newest()?;
         self.store.check_position(us.last_store).await?;
-        match self.role {
-            Role::Member(_) => Ok(()),
-            Role::Holder => check_name(&self.store, us),
-            Role::AsBefore => check_part_of_count(&self.store, us).await,
-        }
+        check_name(&self.store, us)
     }
 
     /// Fails if another store was forgotten and has no successor. It may have sold on until it was
@@ -183,9 +146,7 @@ impl Hubs {
     pub async fn check_none_forgotten(&self) -> Result<(), Error> {
         let us = self.provider.info().await?;
         match us.last_store.map(|last| last.store).filter(|_| us.store.is_none()) {
-            Some(last) if last != self.store.instance() && !self.store.is_member().await? => {
-                Err(Error::Forgotten(last))
-            }
+            Some(last) if last != self.store.instance() => Err(Error::Forgotten(last)),
             _ => Ok(()),
         }
     }
@@ -229,8 +190,7 @@ impl Hubs {
     /// Another store may have taken payments since this one last counted.
     async fn start_new_count(&self, us: &ProviderInfo) -> Result<(), Error> {
         let now = self.provider.client().ledger().reach(Height(0)).await?;
-        let is_trial = self.store.is_trial();
-        let other = us.last_store.filter(|it| is_trial || it.store != self.store.instance());
+        let other = us.last_store.filter(|it| it.store != self.store.instance());
         if let Some(last) = other {
             self.store.note_predecessor(Predecessor { store: last.store, ended: now }).await?;
         }
@@ -240,23 +200,16 @@ impl Hubs {
                 accounts.undecided(id).saturating_add(self.store.unanswered_at(id).await?);
             let hub = self.look_up(id).await?;
             let _turn = hub.counting.lock().await;
-            let info = hub.standing.lock().info.clone();
-            let (rooted, blocks) = (info.newest_epoch(), (seen(&info), now));
+            let rooted = hub.standing.lock().rooted();
             let restart = move |view: &mut HubView| {
-                view.record.is_member = false;
-                view.record.count =
-                    view.record.count.successor(rooted, blocks, undecided, &view.takings);
+                view.record.count = view.record.count.successor(rooted, undecided, &view.takings);
                 if other.is_some() {
-                    view.record.count.note_other_holder();
+                    view.record.count.note_other_store();
                 }
                 view.takings.note_beginning(None);
-                view.takings.set_aside = Amount::ZERO;
             };
             self.store.update_hub(id, restart).await?;
             hub.standing.lock().is_counted = false;
-        }
-        if is_trial {
-            self.store.end_trial().await?;
         }
         self.store.witnessed().await
     }

@@ -1,10 +1,12 @@
 //! A gateway's record of what it sold: by day, route, model and payer.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use meterline_host::{Os, System};
+pub use meterline_orders::Item;
+use meterline_orders::Sale;
 use meterline_protocol::{AccountId, Amount, HubId};
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
@@ -16,20 +18,11 @@ pub struct Day(pub u32);
 
 impl Day {
     pub fn today() -> Self {
-        Self((Os.unix_ms() / DAY_MS) as u32)
+        Self::of(Os.unix_ms())
     }
-}
 
-/// What was sold. The names come from the provider's configuration, so there are few of them.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Item {
-    pub route: Arc<str>,
-    pub model: Option<Arc<str>>,
-}
-
-impl Item {
-    pub fn new(route: &str, model: Option<&str>) -> Self {
-        Self { route: route.into(), model: model.map(Into::into) }
+    pub fn of(unix_ms: u64) -> Self {
+        Self((unix_ms / DAY_MS) as u32)
     }
 }
 
@@ -41,6 +34,12 @@ pub struct Totals {
     pub calls: u32,
     /// What calls cost beyond the payer's funds and credit, and was never charged.
     pub written_off: u64,
+}
+
+impl From<&Sale> for Totals {
+    fn from(sale: &Sale) -> Self {
+        Self { charged: sale.charged, calls: sale.calls, written_off: sale.written_off.0 }
+    }
 }
 
 impl Totals {

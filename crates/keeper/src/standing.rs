@@ -11,7 +11,6 @@ use meterline_protocol::{
 use tokio::time::Instant;
 
 use crate::{
-    doubt::TERM,
     exposure::{Allowance, Earnings, RootCheck, Takings},
     store::HubView,
 };
@@ -39,10 +38,10 @@ pub struct Standing {
     /// The allowance as of the last recount, and the store's takings at that time.
     pub allowance: Allowance,
     pub takings: Takings,
-    /// When a member asked for that allowance.
-    pub granted: Option<Instant>,
-    /// [`Takings::used`] as of the last payment.
+    /// [`Takings::total`] as of the last bare voucher.
     pub used: Amount,
+    /// What our presented receipts had been paid, when a payment last wanted room at this frozen hub.
+    pub presented: Amount,
     /// Whether there has been a recount since this process started.
     pub is_counted: bool,
     pub is_retired: bool,
@@ -52,8 +51,6 @@ pub struct Standing {
     pub quiet_until: Height,
     /// Somebody is waiting for room, so the hub should be looked up even with no open receipts.
     pub is_wanted: bool,
-    /// Whether a member has found its holder away since it was last granted an allowance.
-    pub has_missed_holder: bool,
 }
 
 impl Standing {
@@ -66,14 +63,13 @@ impl Standing {
             earnings: None,
             allowance: Allowance::default(),
             takings: Takings::default(),
-            granted: None,
+            presented: Amount::ZERO,
             used: Amount::ZERO,
             is_counted: false,
             is_retired: false,
             has_covered: false,
             quiet_until: Height(0),
             is_wanted: false,
-            has_missed_holder: false,
         }
     }
 
@@ -139,32 +135,26 @@ impl Standing {
         epoch.0 <= self.rooted().0.saturating_add(MAX_EPOCHS_AHEAD).saturating_add(unseen)
     }
 
-    /// The allowance's limit, unless it is a member's and was granted too long ago.
-    pub fn limit(&self) -> Amount {
-        match self.granted {
-            Some(granted) if granted.elapsed() >= TERM => Amount::ZERO,
-            _ => self.allowance.limit,
-        }
-    }
-
-    /// The part of the allowance that is not used yet.
-    pub fn unused(&self) -> Amount {
-        self.limit().saturating_sub(self.used)
+    /// What orders may raise the takings to. A retired hub will pay no more than it has.
+    pub fn limit_for_orders(&self) -> Amount {
+        let Allowance { limit, earned, .. } = self.allowance;
+        let limit = if self.is_retired { earned } else { limit };
+        limit.saturating_add(self.presented)
     }
 
     /// The largest step that fits under the cap just now.
     pub fn room(&self) -> Amount {
-        self.unused() + self.allowance.spare
+        self.allowance.limit.saturating_sub(self.used)
     }
 
     pub fn exposure(&self) -> Amount {
-        self.allowance.exposure + self.used.saturating_sub(self.takings.used())
+        self.allowance.exposure + self.used.saturating_sub(self.takings.total)
     }
 
     /// Takes what the store holds about the hub, at a recount.
     pub fn note_count(&mut self, view: &HubView) {
         self.earnings = self.earnings.max(view.record.count.newest);
-        self.used = view.takings.used();
+        self.used = view.takings.total;
         self.takings = view.takings.clone();
         self.is_retired = view.record.is_retired;
         self.has_covered = view.record.has_covered();

@@ -3,28 +3,22 @@
 //! Sealed and claimable amounts are proven under the ledger's newest root. One that cannot be had
 //! just now is `None`, and the line says why.
 
-use std::{collections::BTreeMap, fmt};
+use std::fmt;
 
 use futures_util::future::try_join_all;
 use meterline_client::{Client, Payer};
 use meterline_protocol::{
-    AccountId, AccountIndex, AccountLeaf, Amount, Height, HubId, Receipt, SecretKey, Voucher,
+    AccountLeaf, Amount, Height, HubId, SecretKey,
     ledger::{AccountInfo, HubInfo},
 };
 
-use crate::{
-    Error, Keeper,
-    doubt::seen,
-    exposure::{Count, Earnings, sum},
-    hubs::Hubs,
-    store::HubView,
-};
+use crate::{Error, Keeper, exposure::Earnings, hubs::Hubs, store::HubView};
 
 /// A provider's standing at one hub.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Earned {
     pub hub: HubId,
-    /// All that this store has taken on the hub's receipts. Other instances may have taken more.
+    /// All that this store has taken on the hub's receipts.
     pub receipted: Amount,
     /// Earned, by the newest root.
     pub sealed: Option<Amount>,
@@ -56,8 +50,6 @@ pub struct Spent {
 pub struct Unpaid {
     pub hub: HubId,
     pub amount: Amount,
-    /// How much more members may have taken since their last reports.
-    pub unreported: Amount,
     /// The last block in which they can be presented. It is `None` once that is too late.
     pub deadline: Option<Height>,
     /// Whether some receipts are reserved on the ledger, and so are paid even after the deadline.
@@ -66,12 +58,8 @@ pub struct Unpaid {
 
 impl fmt::Display for Unpaid {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { hub, amount, unreported, deadline, has_reserved } = self;
-        write!(f, "hub {hub} is frozen, and {amount} is unpaid")?;
-        if *unreported > Amount::ZERO {
-            write!(f, " in this count, but members have not reported on up to {unreported} more")?;
-        }
-        write!(f, ": ")?;
+        let Self { hub, amount, deadline, has_reserved } = self;
+        write!(f, "hub {hub} is frozen, and {amount} is unpaid: ")?;
         match deadline {
             Some(block) => write!(f, "run `exit --hub {hub}` with each store before block {block}"),
             None if *has_reserved => write!(f, "run `exit --hub {hub}` for the reserved receipts"),
@@ -89,14 +77,12 @@ impl Keeper {
         try_join_all(hubs.iter().map(|hub| self.line(hub, us.paid_by(hub.id)))).await
     }
 
-    /// Whether this store, or a member of its count, may have receipts that no root of `hub` holds.
+    /// Whether this store may have receipts that no root of `hub` holds.
     pub async fn has_open_receipts(&self, hub: HubId) -> Result<bool, Error> {
-        let rooted = self.client().hub(hub).await?.newest_epoch();
-        let count = self.store().view(hub).await?.unwrap_or_default().record.count;
-        Ok(count.has_members_beyond(rooted) || !self.store().receipts(hub).await?.is_empty())
+        Ok(!self.store().receipts(hub).await?.is_empty())
     }
 
-    /// What a frozen hub has yet to pay for the receipts of this store, and of its members.
+    /// What a frozen hub has yet to pay for the receipts of this store.
     /// While receipts can be presented, it fails as [`Self::check_predecessor`] does.
     pub async fn unpaid(&self, info: &HubInfo) -> Result<Option<Unpaid>, Error> {
         let hub = info.id;
@@ -111,18 +97,17 @@ impl Keeper {
             }
             checked => checked?,
         }
-        let Some(view) = self.store().view(hub).await? else { return Ok(None) };
+        if self.store().view(hub).await?.is_none() {
+            return Ok(None);
+        }
         let earned = self.hubs.earnings(info).await?.earned;
         let amount = self.hubs.unpaid(info, earned).await?;
         let closes = self.provider().freeze(hub).await?.closes;
         let deadline = (self.client().ledger().reach(Height(0)).await? < closes).then_some(closes);
-        let count = &view.record.count;
-        let untallied = self.hubs.members_pairs(info, count).await?.untallied;
-        let unreported = count.unreported() + count.released(seen(info)) + untallied;
         let reserved = self.client().ledger().reserved(hub, self.provider().id()).await?;
         let has_reserved = !reserved.is_empty();
-        let unpaid = Unpaid { hub, amount, unreported, deadline, has_reserved };
-        Ok((amount.max(unreported) > Amount::ZERO).then_some(unpaid))
+        let unpaid = Unpaid { hub, amount, deadline, has_reserved };
+        Ok((amount > Amount::ZERO).then_some(unpaid))
     }
 
     async fn line(&self, info: &HubInfo, claimed: Amount) -> Result<Earned, Error> {
@@ -160,21 +145,11 @@ impl Keeper {
     }
 }
 
-/// What the holder knows of the pairs of those members whose receipts a root may lack.
-#[derive(Default)]
-struct MembersPairs {
-    /// The highest total that any of them has a receipt for.
-    highest: BTreeMap<AccountIndex, Amount>,
-    /// What they have reported beyond that root, and have not said from which pairs.
-    untallied: Amount,
-}
-
 impl Hubs {
     /// What a frozen hub owes beyond `earned` and the receipts that were presented.
     ///
-    /// The count also covers the members, and the receipts that the store has dropped, but other
-    /// earnings can hide a loss in it. So the open receipts and the members' tallies are compared
-    /// pair by pair as well.
+    /// The count also covers the receipts that the store has dropped, but other earnings can hide a
+    /// loss in it. So the open receipts are compared pair by pair as well.
     pub async fn unpaid(&self, info: &HubInfo, earned: Amount) -> Result<Amount, Error> {
         let Self { provider, store, .. } = self;
         let HubView { takings, record, .. } = store.view(info.id).await?.unwrap_or_default();
@@ -182,55 +157,9 @@ impl Hubs {
         let (mut receipts, proofs) =
             (store.receipts(info.id).await?, store.exit_proofs(info.id).await?);
         receipts.extend(self.left_out(info).await?);
-        let mut by_pair = provider.unpaid(info, &receipts, &proofs).await?;
-        if !record.is_retired {
-            let highest = self.members_pairs(info, &record.count).await?.highest;
-            by_pair = by_pair.saturating_add(self.unpaid_above(info, highest, &receipts).await?);
-        }
+        let by_pair = provider.unpaid(info, &receipts, &proofs).await?;
         let root = Earnings { epoch: info.newest_epoch(), earned };
         Ok(by_pair.max(record.lost).max(record.count.unpaid(root, presented, &takings)))
-    }
-
-    async fn members_pairs(&self, info: &HubInfo, count: &Count) -> Result<MembersPairs, Error> {
-        let (mut pairs, epoch) = (MembersPairs::default(), info.newest_epoch());
-        let reports = count.open_reports(epoch);
-        let mut tallies = self.store.saved_tallies(info.id).await?;
-        for (instance, report) in &reports {
-            let tallied = tallies.get(instance).map_or(Amount::ZERO, |tally| tally.takings.total);
-            pairs.untallied += report.total.saturating_sub(tallied).min(report.beyond(epoch));
-        }
-        // The other members have no open receipts, but the root may leave out a covered one.
-        tallies.retain(|instance, _| reports.contains_key(instance) || !info.window_closed);
-        for tally in tallies.into_values() {
-            for (account, pair) in tally.pairs {
-                let highest = pairs.highest.entry(account).or_default();
-                *highest = pair.takings.highest.max(*highest);
-            }
-        }
-        Ok(pairs)
-    }
-
-    /// By how much some pairs' `totals` exceed what a frozen hub has paid them, and our own `receipts`.
-    async fn unpaid_above(
-        &self,
-        info: &HubInfo,
-        mut totals: BTreeMap<AccountIndex, Amount>,
-        receipts: &[(Voucher, Receipt)],
-    ) -> Result<Amount, Error> {
-        let accounts = Vec::from_iter(totals.keys().copied());
-        let (_, mut covered) = self.read_leaves(info, &accounts).await?;
-        for (voucher, _) in receipts {
-            covered.entry(voucher.account.index).and_modify(|it| *it = voucher.total.max(*it));
-        }
-        let covered = |index: &AccountIndex| covered.get(index).copied().unwrap_or_default();
-        totals.retain(|index, total| *total > covered(index));
-        let unpaid = totals.into_iter().map(async |(index, total)| {
-            let (account, ledger) =
-                (AccountId { hub: info.id, index }, self.provider.client().ledger());
-            let presented = ledger.presented(account, self.provider.id()).await?;
-            Ok::<_, Error>(total.saturating_sub(presented.unwrap_or_default().max(covered(&index))))
-        });
-        Ok(sum(try_join_all(unpaid).await?))
     }
 }
 

@@ -87,10 +87,6 @@ impl Args {
                 json["error"] = json!(left);
                 whole = false;
             }
-            if keeper.store().is_member().await? {
-                text +=
-                    "The other instances keep their own receipts: exit with each one's store.\n";
-            }
         }
         let (mut refunded, mut refunds) = (Amount::ZERO, Vec::new());
         for account in accounts {

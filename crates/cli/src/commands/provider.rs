@@ -151,7 +151,6 @@ impl ForgetStore {
             )
         };
         let keeper = open_store(client, &self.files).await.with_context(|| refusal(first))?;
-        ensure!(!keeper.store().is_member().await?, "{}. This is a member's store", refusal(first));
         for &hub in unsettled {
             ensure!(!keeper.has_open_receipts(hub).await?, refusal(hub));
         }

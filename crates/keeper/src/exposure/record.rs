@@ -3,14 +3,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{Amount, Epoch};
 
-use super::{Count, Earnings, Takings};
+use super::{Count, Takings};
 
 /// What a store knows about one hub, besides its [`Takings`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HubRecord {
     pub count: Count,
-    /// Whether another instance holds the count. If so, `count` only remembers the earnings.
-    pub is_member: bool,
     /// The root of this epoch holds the receipts of its epoch or earlier that the log had before
     /// the record `checked_log_end`.
     pub checked_epoch: Epoch,
@@ -26,15 +24,6 @@ pub struct HubRecord {
 }
 
 impl HubRecord {
-    /// Drops the count, since another instance holds it. `earnings` are the newest that were read.
-    pub fn become_member(&mut self, earnings: Option<Earnings>, takings: &Takings) {
-        if let Some(earnings) = earnings {
-            self.count.note_root(earnings, takings);
-        }
-        self.count.restart(Epoch(0));
-        self.is_member = true;
-    }
-
     /// Whether a receipt is open: no root is known to hold it.
     pub fn needs_receipt(&self, epoch: Epoch, log_id: u64) -> bool {
         let is_checked = epoch <= self.checked_epoch && log_id < self.checked_log_end;

@@ -1,5 +1,4 @@
-//! The holder's side of recovery. It works in rounds, each of which covers all hubs, because a
-//! tally costs every instance a replay of its log.
+//! Recovery works in rounds, each for all of a hub's payments, because a tally replays the log.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,119 +8,34 @@ use std::{
 
 use futures_util::future::join_all;
 use meterline_client::MAX_PROOFS;
-use meterline_host::{Os, System};
 use meterline_protocol::{
-    AccountId, AccountIndex, Amount, Height, HubId,
+    AccountIndex, Amount, Height, HubId,
     ledger::{BLOCK_INTERVAL, HubInfo},
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::{
-    Answer, News, Poll, Question,
+    Tally,
     rules::{Facts, Frozen, Round, Unanswered},
 };
-use crate::{Error, exposure::Earnings, hubs::Hubs, watch::outlast};
+use crate::{Error, exposure::Earnings, hubs::Hubs, store::HubView, watch::outlast};
 
-/// An instance that has not polled for this long is away, and no round begins that needs it.
-const AWAY_AFTER: Duration = Duration::from_secs(10);
 /// The longest that a round waits for the ledger and a hub's validators.
 const FACTS_TIMEOUT: Duration = Duration::from_secs(20);
-/// The longest that it waits for the instances to replay their logs.
-const TALLY_TIMEOUT: Duration = Duration::from_secs(120);
 /// Rounds that decide nothing back off exponentially, up to this pause.
 const MAX_PAUSE: Duration = Duration::from_secs(30);
 
-/// What the holder has in memory about the instances' polls.
-#[derive(Default)]
-pub struct Desk {
-    /// Each instance's unanswered payments, and when it last polled.
-    polls: BTreeMap<u64, (Vec<Unanswered>, Instant)>,
-    /// The newest copy of each instance's store that has polled. No other speaks for it.
-    generations: BTreeMap<u64, u64>,
-    /// What each unanswered payment is owed, until its instance stops asking.
-    decided: BTreeMap<[u8; 8], Amount>,
-    question: Option<Question>,
-    /// The answers to the question so far.
-    tallies: BTreeMap<u64, Answer>,
-}
-
-impl Desk {
-    pub(super) fn answer(&mut self, poll: Poll) -> News {
-        let Poll { instance, generation, unanswered, tally } = poll;
-        let newest = self.generations.entry(instance).or_default();
-        if generation < Some(*newest) {
-            return News { decided: Vec::new(), question: None };
-        }
-        *newest = generation.unwrap_or_default();
-        if let (Some((round, tally)), Some(question)) = (tally, &self.question)
-            && round == question.round
-        {
-            self.tallies.insert(instance, tally);
-        }
-        let decision = |it: &Unanswered| Some((it.attempt, *self.decided.get(&it.attempt)?));
-        let decided = unanswered.iter().filter_map(decision).collect();
-        self.polls.insert(instance, (unanswered, Instant::now()));
-        let question = self.question.clone().filter(|_| !self.tallies.contains_key(&instance));
-        News { decided, question }
-    }
-
-    /// The instances that are not away.
-    pub(super) fn present(&self) -> BTreeSet<u64> {
-        self.polls.keys().copied().collect()
-    }
-
-    /// Forgets the instances that have gone away. Returns whether there were any.
-    fn forget_absent(&mut self) -> bool {
-        let before = self.polls.len();
-        self.polls.retain(|_, (_, polled)| polled.elapsed() < AWAY_AFTER);
-        self.polls.len() < before
-    }
-
-    /// The instances that have unanswered payments at a hub.
-    fn askers(&self, hub: HubId) -> Vec<u64> {
-        let asks = |payments: &[Unanswered]| payments.iter().any(|it| it.account.hub == hub);
-        Vec::from_iter(self.polls.iter().filter(|(_, (it, _))| asks(it)).map(|(&id, _)| id))
-    }
-
-    /// The payments that still need a decision, by hub. It forgets what nobody asks about.
-    fn undecided(&mut self) -> BTreeMap<HubId, Vec<Unanswered>> {
-        let mut decided = BTreeMap::new();
-        let mut undecided = BTreeMap::<_, Vec<_>>::new();
-        for payment in self.polls.values().flat_map(|(payments, _)| payments) {
-            match self.decided.get(&payment.attempt) {
-                Some(&owed) => drop(decided.insert(payment.attempt, owed)),
-                None => undecided.entry(payment.account.hub).or_default().push(*payment),
-            }
-        }
-        self.decided = decided;
-        undecided
-    }
-}
-
-/// One hub's part of a round.
-struct Case {
-    hub: HubId,
-    payments: Vec<Unanswered>,
-    facts: Facts,
-    /// The instances whose tallies it needs.
-    instances: Vec<u64>,
-}
-
 impl Hubs {
-    /// Runs a round whenever an instance has unanswered payments, until the store fails.
+    /// Runs rounds whenever there are unanswered payments, until the store fails.
     pub async fn keep_deciding(&self) -> Result<Infallible, Error> {
         let mut pause = BLOCK_INTERVAL / 2;
         loop {
             sleep(pause).await;
-            if self.recovery.desk.lock().forget_absent() {
-                // The sums that were trusted since its last poll are now in doubt.
-                self.all().iter().for_each(|hub| hub.standing.lock().is_wanted = true);
-            }
-            let undecided = self.recovery.desk.lock().undecided();
-            let mut has_progressed = undecided.is_empty();
-            if !has_progressed {
-                let round = self.run_round(undecided).await;
-                has_progressed = matches!(round, Ok(1..));
+            let unanswered = self.recovery.unanswered();
+            let mut has_progressed = unanswered.is_empty();
+            let rounds = unanswered.into_iter().map(|(hub, it)| self.run_round(hub, it));
+            for round in join_all(rounds).await {
+                has_progressed |= matches!(round, Ok(1..));
                 outlast("recover payments", round.map(drop)).await?;
             }
             pause = if has_progressed { BLOCK_INTERVAL / 2 } else { (pause * 2).min(MAX_PAUSE) };
@@ -129,58 +43,67 @@ impl Hubs {
     }
 
     /// Returns how many payments it decided.
-    async fn run_round(&self, undecided: BTreeMap<HubId, Vec<Unanswered>>) -> Result<usize, Error> {
-        self.check_store(&self.provider.info().await?).await?;
-        let prepare = async |(hub, payments)| {
-            match timeout(FACTS_TIMEOUT, self.prepare(hub, payments)).await {
-                Ok(Ok(case)) => return case,
-                Ok(Err(error)) => tracing::warn!(%hub, %error, "cannot recover payments just now"),
-                Err(_) => tracing::warn!(%hub, "recovering payments waits for a validator"),
-            }
-            None
+    async fn run_round(&self, hub: HubId, mut payments: Vec<Unanswered>) -> Result<usize, Error> {
+        let accounts = BTreeSet::from_iter(payments.iter().map(|it| it.account.index));
+        let prepare = async {
+            self.check_store(&self.provider.info().await?).await?;
+            // A count needs a first root before it has a surplus.
+            self.get(hub).await?;
+            self.read_facts(hub, &Vec::from_iter(accounts)).await
         };
-        let cases = Vec::from_iter(
-            join_all(undecided.into_iter().map(prepare)).await.into_iter().flatten(),
-        );
-        if cases.is_empty() {
+        let Ok(facts) = timeout(FACTS_TIMEOUT, prepare).await else {
+            tracing::warn!(%hub, "recovering payments waits for a validator");
             return Ok(0);
-        }
-        let mut tallies = self.gather_tallies(&cases).await;
-        let mut decided = Vec::new();
-        for case in cases {
-            // An instance may have frozen the hub, and the receipts that it presents will count.
-            if case.facts.freeze.is_some() || !self.look_up(case.hub).await?.is_frozen() {
-                decided.extend(self.decide(case, &mut tallies).await?);
+        };
+        let facts = facts?;
+        payments.retain(|it| facts.leaves.contains_key(&it.account.index));
+
+        let fence = Some(facts.last_epoch());
+        let raise = move |view: &mut HubView| view.takings.fence = view.takings.fence.max(fence);
+        self.store.update_hub(hub, raise).await?;
+        let ceilings = facts.leaves.keys().map(|&index| (index, facts.ceiling(index))).collect();
+        let tally = self.store.tally(hub, ceilings).await?;
+        // At a frozen hub every open attempt counts, since a presented receipt may pay for it.
+        let mut pending = tally.open(&BTreeMap::new());
+        if facts.freeze.is_none() {
+            let info = self.look_up(hub).await?.standing.lock().info.clone();
+            pending = self.pending(&info, &facts, &tally).await?;
+            // A root that leaves out one of our receipts would take that much from what is owed. This
+            // comes after the tally, which is of no use once a later root has been checked.
+            if info.frozen.is_none() {
+                self.compare(&info).await?;
+            }
+            // If the hub is frozen by now, the receipts that are presented will count.
+            if self.look_up(hub).await?.is_frozen() {
+                return Ok(0);
             }
         }
+
+        let cap = self.cap;
+        let decide = self.store.update_recoveries(hub, move |view, recoveries| {
+            let count = &mut view.record.count;
+            count.note_root(facts.root, &view.takings);
+            let limit = count.allowance(&view.takings, cap).limit;
+            let round = Round { facts: &facts, count, tally: &tally, limit, pending };
+            round.decide(&payments, &mut view.takings, recoveries)
+        });
+        let decided = decide.await?;
         self.store.witnessed().await?;
         let count = decided.len();
-        self.recovery.desk.lock().decided.extend(decided);
+        self.recovery.announce(decided);
         Ok(count)
     }
 
-    /// Returns `None` if the hub's payments must wait for an instance.
-    async fn prepare(&self, hub: HubId, payments: Vec<Unanswered>) -> Result<Option<Case>, Error> {
-        // A count needs a first root before it has a surplus.
-        self.get(hub).await?;
-        let count = self.store.view(hub).await?.unwrap_or_default().record.count;
-        let all = Vec::from_iter(count.members().chain([self.store.instance()]));
-        // A member of an earlier count must join this one first, or its tally would be left out.
-        if !self.recovery.desk.lock().askers(hub).iter().all(|asker| all.contains(asker)) {
-            return Ok(None);
+    /// [`Round::pending`] at a live hub. Most open attempts of a busy gateway are newer than its
+    /// root, which their pairs' leaves show.
+    async fn pending(&self, info: &HubInfo, facts: &Facts, tally: &Tally) -> Result<Amount, Error> {
+        let read = self.read_leaves(info, &tally.open_accounts()).await.ok();
+        let leaves = read.filter(|(root, _)| root.epoch >= facts.root.epoch).unwrap_or_default().1;
+        let backdated = tally.backdated(facts.root.epoch);
+        if backdated > Amount::ZERO {
+            self.store.postpone_compaction().await?;
         }
-        let instances = Vec::from_iter(all.into_iter().filter(|&it| !count.has_left(it)));
-        let is_away = |instance: &&u64| !self.recovery.desk.lock().polls.contains_key(instance);
-        if let Some(instance) = instances.iter().find(is_away) {
-            let count = payments.len();
-            tracing::warn!(%hub, instance, count, "recovering payments waits for an instance");
-            return Ok(None);
-        }
-        let accounts = BTreeSet::from_iter(payments.iter().map(|it| it.account.index));
-        let facts = self.read_facts(hub, &Vec::from_iter(accounts)).await?;
-        let is_known = |it: &Unanswered| facts.leaves.contains_key(&it.account.index);
-        let payments = payments.into_iter().filter(is_known).collect();
-        Ok(Some(Case { hub, payments, facts, instances }))
+        Ok(tally.open(&leaves).saturating_add(backdated))
     }
 
     async fn read_facts(&self, hub: HubId, accounts: &[AccountIndex]) -> Result<Facts, Error> {
@@ -196,10 +119,7 @@ impl Hubs {
             freeze = Some(Frozen { presented, is_window_open });
         }
         let (root, leaves) = self.read_leaves(&info, accounts).await?;
-        let now = client.ledger().reach(Height(0)).await?;
-        let awaits_predecessor =
-            self.store.predecessor().await?.is_some_and(|it| it.is_awaited(now));
-        Ok(Facts { root, leaves, freeze, awaits_predecessor })
+        Ok(Facts { root, leaves, freeze })
     }
 
     /// Reads our earnings and the pairs' totals, under one root. If the hub posts another root
@@ -229,67 +149,5 @@ impl Hubs {
             leaves.extend(batch.iter().copied().zip(proven.items.iter().map(|pair| pair.total)));
         }
         Ok((earnings.unwrap_or_default(), leaves))
-    }
-
-    async fn gather_tallies(&self, cases: &[Case]) -> BTreeMap<u64, Answer> {
-        let mut question = Question {
-            round: Os.random(),
-            ceilings: Vec::new(),
-            frozen: Vec::new(),
-            fences: Vec::new(),
-        };
-        for Case { hub, payments, facts, .. } in cases {
-            let ceiling = |account: AccountId| (account, facts.ceiling(account.index));
-            question.ceilings.extend(payments.iter().map(|payment| ceiling(payment.account)));
-            question.frozen.extend(facts.freeze.map(|_| *hub));
-            question.fences.push((*hub, facts.last_epoch()));
-        }
-        let desk = &self.recovery.desk;
-        desk.lock().question = Some(question);
-        let instances = BTreeSet::from_iter(cases.iter().flat_map(|case| &case.instances));
-        let deadline = Instant::now() + TALLY_TIMEOUT;
-        while Instant::now() < deadline {
-            if instances.iter().all(|instance| desk.lock().tallies.contains_key(instance)) {
-                break;
-            }
-            sleep(BLOCK_INTERVAL / 20).await;
-        }
-        let mut desk = desk.lock();
-        desk.question = None;
-        std::mem::take(&mut desk.tallies)
-    }
-
-    async fn decide(
-        &self,
-        case: Case,
-        tallies: &mut BTreeMap<u64, Answer>,
-    ) -> Result<Vec<([u8; 8], Amount)>, Error> {
-        let Case { hub, payments, facts, .. } = case;
-        let pending = BTreeMap::from_iter(
-            tallies.iter_mut().filter_map(|(&id, it)| Some((id, it.pending.remove(&hub)?))),
-        );
-        let of_hub = |(&instance, answer): (&u64, &mut Answer)| {
-            (instance, answer.tally.remove(&hub).unwrap_or_default())
-        };
-        let tallies = tallies.iter_mut().map(of_hub).collect();
-        let holder = self.store.instance();
-        let cap = self.cap;
-        self.store
-            .update_recoveries(hub, move |view, recoveries| {
-                let count = &mut view.record.count;
-                count.note_root(facts.root, &view.takings);
-                count.fence_those_that_left(facts.last_epoch());
-                let limit = count.allowance(&view.takings, cap).limit;
-                let round = Round {
-                    facts: &facts,
-                    count,
-                    holder,
-                    tallies: &tallies,
-                    limit,
-                    pending: &pending,
-                };
-                round.decide(&payments, &mut view.takings, recoveries)
-            })
-            .await
     }
 }

@@ -3,64 +3,27 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterline_protocol::{AccountId, Amount, AttemptId, PublicKey, Submission};
+use meterline_orders::Change;
+use meterline_protocol::{AccountId, Amount, HubId, PublicKey};
 
-use super::{
-    keyed::{KeyedSale, SaleKey},
-    run::Run,
+use super::run::Run;
+use crate::{
+    recovery::PairTakings,
+    sales::{Day, Item, Totals},
 };
-use crate::sales::{Day, Item, Totals};
 
-/// A change to a gateway's accounts, other than a receipt.
-#[derive(Clone, Debug)]
-pub enum Change {
-    /// A voucher is about to be sent to its hub.
-    Attempted(Attempt),
-    /// The attempt ended with no payment.
-    Refused(AttemptId),
-    /// The attempt got no receipt, but we are paid this much for it, which becomes credit.
-    Recovered(AttemptId, Amount),
-    /// The account's payments become this key's credit. It precedes the account's first credit.
-    Signer(AccountId, PublicKey),
-    /// The account's signer spent credit. A negative amount corrects an earlier, provisional sale.
-    Sold { day: Day, item: Item, account: AccountId, totals: Totals },
-    /// As [`super::KeyedSales::set`]. It moves no money.
-    Keyed(SaleKey, Option<KeyedSale>),
-}
-
-/// A submission whose outcome is not known yet. It has a price.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Attempt {
-    pub submission: Submission,
-    /// The key that signed the voucher, unless the store has the account's signer already.
-    pub signer: Option<PublicKey>,
-}
-
-/// The changes of one commit, grouped by kind. They apply in the order of the fields.
+/// The changes of one commit, grouped by kind.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Batch {
-    /// The day of the commit, on which its receipts count as received.
+    /// The day of the commit, and what joined payers' balances then.
     pub day: Day,
-    pub signers: Vec<(AccountId, PublicKey)>,
-    pub attempts: Vec<Attempt>,
+    pub received: BTreeMap<HubId, Amount>,
+    /// If this commit restores a backup, the time for [`meterline_orders::Rows::restore`].
+    pub restored_ms: Option<u64>,
+    /// What each command changed, in order.
+    pub rows: Vec<(PublicKey, Vec<Change>)>,
     pub runs: Vec<Run>,
-    pub recoveries: Vec<(AttemptId, Amount)>,
-    pub refusals: Vec<AttemptId>,
+    /// What was taken from pairs, other than the whole step of a receipt in `runs`.
+    pub other_takings: Vec<(AccountId, PairTakings)>,
     pub sales: BTreeMap<(Day, Item), Vec<(AccountId, Totals)>>,
-    pub keyed_sales: Vec<(SaleKey, Option<KeyedSale>)>,
-}
-
-impl Batch {
-    pub fn push(&mut self, change: Change) {
-        match change {
-            Change::Attempted(attempt) => self.attempts.push(attempt),
-            Change::Refused(attempt) => self.refusals.push(attempt),
-            Change::Recovered(attempt, amount) => self.recoveries.push((attempt, amount)),
-            Change::Signer(account, key) => self.signers.push((account, key)),
-            Change::Keyed(key, sale) => self.keyed_sales.push((key, sale)),
-            Change::Sold { day, item, account, totals } => {
-                self.sales.entry((day, item)).or_default().push((account, totals));
-            }
-        }
-    }
 }

@@ -16,7 +16,7 @@ use meterline_protocol::{HubId, LedgerId, ProviderId};
 use rusqlite::{Connection, ErrorCode, Transaction, TransactionBehavior, config::DbConfig};
 
 use super::mark::companion;
-use crate::{doubt::Predecessor, exposure::Takings, sales::Day};
+use crate::{exposure::Takings, predecessor::Predecessor, sales::Day};
 
 /// Another process may be paused while it holds SQLite's write lock. That is no failure of the
 /// store, so we wait for as long as SQLite can, which is 24 days.
@@ -27,7 +27,7 @@ const PAGE_BYTES: u32 = 2048;
 const WAL_BYTES: u32 = 16 << 20;
 
 /// It rises whenever any record changes. The first format had no number.
-pub const FORMAT: u32 = 10;
+pub const FORMAT: u32 = 11;
 
 const SCHEMA: &str = "
     CREATE TABLE meta (id INTEGER PRIMARY KEY, body BLOB);
@@ -38,6 +38,8 @@ const SCHEMA: &str = "
     CREATE TABLE recoveries (id INTEGER PRIMARY KEY, body BLOB);
     CREATE TABLE retries (payment BLOB PRIMARY KEY, day INTEGER, is_recovered INTEGER) WITHOUT ROWID;
     CREATE TABLE attempts (submission BLOB PRIMARY KEY, day INTEGER) WITHOUT ROWID;";
+pub const ANSWERS_SCHEMA: &str = "CREATE TABLE answers
+    (id INTEGER PRIMARY KEY, call BLOB, until_ms INTEGER, checksum INTEGER, body BLOB)";
 
 #[derive(Clone, Copy, Debug)]
 pub enum Table {
@@ -114,22 +116,18 @@ pub trait Singleton: BorshSerialize + BorshDeserialize {
 pub struct Owner {
     pub ledger: LedgerId,
     pub provider: ProviderId,
-    /// A random number that names this store on the ledger, or to the holder of a shared count.
+    /// A random number that names this store on the ledger.
     pub instance: u64,
     /// The [`FORMAT`] of all its records.
     pub format: u32,
     /// Its generation, which tells apart the copies that have the same name. It is when the store was
-    /// adopted, or restored from a member's backup, in Unix milliseconds, or else zero.
+    /// adopted, in Unix milliseconds, or else zero.
     pub restored: u64,
-    /// Whether it is a member's backup that has not taken that member's place yet.
-    pub is_trial: bool,
-    /// If it was adopted, the generation whose newest files its provider says that it has.
-    pub adopted_from: Option<u64>,
 }
 
 impl Owner {
     pub fn next_generation(self) -> Self {
-        Self { restored: Os.unix_ms().max(self.restored + 1), adopted_from: None, ..self }
+        Self { restored: Os.unix_ms().max(self.restored + 1), ..self }
     }
 }
 
@@ -193,14 +191,6 @@ impl Singleton for Option<Predecessor> {
     const ID: u64 = 5;
 }
 
-/// The names of the stores whose backups this one was restored from. Its log has their earlier steps.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-pub struct FormerNames(pub Vec<u64>);
-
-impl Singleton for FormerNames {
-    const ID: u64 = 6;
-}
-
 /// Fails if there is a write-ahead log but no database, since SQLite would then delete that log.
 pub fn check_main_file(file: &Path) -> Result<()> {
     let is_blank = |file: &Path| file.metadata().map_or(true, |found| found.len() == 0);
@@ -245,13 +235,13 @@ pub fn create(db: &mut Connection, owner: Owner) -> Result<()> {
     db.pragma_update(None, "journal_mode", "WAL")?;
     let transaction = begin(db)?;
     transaction.execute_batch(SCHEMA)?;
+    transaction.execute_batch(ANSWERS_SCHEMA)?;
     owner.save(&transaction)?;
     Head::default().save(&transaction)?;
     Manifest::default().save(&transaction)?;
     DueSince::default().save(&transaction)?;
     CompactFrom::default().save(&transaction)?;
     None::<Predecessor>.save(&transaction)?;
-    FormerNames::default().save(&transaction)?;
     Ok(transaction.commit()?)
 }
 
@@ -263,13 +253,25 @@ pub fn commit<T>(
     let transaction = begin(db)?;
     let mut head = Head::load(&transaction)?;
     let value = change(&transaction, &mut head)?;
-    head.commits += 1;
-    head.save(&transaction)?;
-    transaction.commit()?;
+    finish(transaction, &mut head)?;
     Ok((value, head))
 }
 
-fn begin(db: &mut Connection) -> Result<Transaction<'_>> {
+/// Commits a transaction, and counts that in the head.
+pub fn finish(transaction: Transaction, head: &mut Head) -> Result<()> {
+    head.commits += 1;
+    head.save(&transaction)?;
+    Ok(transaction.commit()?)
+}
+
+/// The number of the store's format. Every format's [`Owner`] begins with the same four fields.
+pub fn format(db: &Connection) -> Result<u32> {
+    let owner = get_bytes(db, Table::Meta, Owner::ID)?;
+    let start = <(LedgerId, ProviderId, u64, u32)>::deserialize(&mut &owner[..]);
+    Ok(start.map_or(1, |(.., format)| format))
+}
+
+pub fn begin(db: &mut Connection) -> Result<Transaction<'_>> {
     Ok(db.transaction_with_behavior(TransactionBehavior::Immediate)?)
 }
 
@@ -279,7 +281,7 @@ pub fn verify(db: &Connection) -> Result<Head> {
     if verdict != "ok" {
         return Err(Fault::Damaged(verdict.replace('\n', " ")));
     }
-    let format = Owner::load(db)?.format;
+    let format = format(db)?;
     if format != FORMAT {
         return Err(Fault::Other(format!(
             "it has format {format}, and this program reads {FORMAT}"
@@ -290,7 +292,6 @@ pub fn verify(db: &Connection) -> Result<Head> {
     DueSince::load(db)?;
     CompactFrom::load(db)?;
     Option::<Predecessor>::load(db)?;
-    FormerNames::load(db)?;
     for hub in head.takings.keys() {
         get_bytes(db, Table::Hubs, hub.0.into())?;
         get_bytes(db, Table::Recoveries, hub.0.into())?;

@@ -15,8 +15,8 @@ use super::{
 };
 use crate::{
     Error,
-    doubt::Predecessor,
     exposure::{HubRecord, Takings},
+    predecessor::Predecessor,
     recovery::Recoveries,
 };
 
@@ -34,18 +34,13 @@ impl Store {
         self.shared.owner.instance
     }
 
-    /// When this store was adopted or restored from a member's backup, or zero if it never was.
+    /// When this store was adopted, or zero if it never was.
     pub fn restored(&self) -> u64 {
         self.shared.owner.restored
     }
 
     pub(crate) fn file(&self) -> &Path {
         &self.shared.file
-    }
-
-    /// Whether this store has joined a count that another one holds.
-    pub async fn is_member(&self) -> Result<bool, Error> {
-        self.blocking(|shared| is_member(&shared.writer.lock())).await
     }
 
     pub(crate) async fn predecessor(&self) -> Result<Option<Predecessor>, Error> {
@@ -85,11 +80,6 @@ impl Store {
             Ok(value)
         })
         .await
-    }
-
-    /// The recoveries at a hub that the store has dealt with.
-    pub(crate) async fn recoveries(&self, hub: HubId) -> Result<Recoveries, Error> {
-        self.read(move |db| db::get(db, Table::Recoveries, hub.0.into())).await
     }
 
     /// As [`Self::update_hub`], with the hub's recoveries too.
@@ -152,15 +142,6 @@ impl Store {
         .await?;
         self.synced().await
     }
-}
-
-pub fn is_member(db: &Connection) -> db::Result<bool> {
-    for hub in Head::load(db)?.takings.into_keys() {
-        if db::get::<HubRecord>(db, Table::Hubs, hub.0.into())?.is_member {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }
 
 fn read_view(db: &mut Connection, hub: HubId) -> db::Result<Option<HubView>> {

@@ -1,4 +1,4 @@
-//! A provider's one durable store: receipts, exposure, credit, open attempts and sales.
+//! A provider's one durable store: receipts, exposure, balances, calls and sales.
 //!
 //! It is a log with snapshots inside an SQLite file, which processes on one machine may share.
 //!
@@ -9,17 +9,18 @@
 //! ```
 //!
 //! A payment updates no index, because a row for each payer would cost a page for each payment.
-//! Nothing is read on a payment's path either: the gateway holds credit in memory, and receipts
+//! Nothing is read on a payment's path either: the gateway holds its rows in memory, and receipts
 //! are needed only if a hub dies or cheats. Once a root's sum pays for a pair's receipts, only the
 //! highest is kept. That is dropped if it is ever found in the pair's leaf.
 
+mod answers;
 mod backup;
 mod batch;
 mod compact;
 mod db;
 mod hubs;
-mod keyed;
 mod mark;
+mod orders;
 mod position;
 mod reader;
 mod retries;
@@ -35,7 +36,7 @@ use std::{
     ops::RangeBounds,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
-    sync::{Arc, atomic::AtomicBool, mpsc},
+    sync::{Arc, OnceLock, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -47,18 +48,17 @@ use rusqlite::{Connection, config::DbConfig};
 use tokio::sync::{oneshot, watch};
 
 pub(crate) use self::hubs::HubView;
-pub use self::{
-    batch::{Attempt, Change},
-    keyed::{KeyedSale, KeyedSales, SaleKey},
-    state::Accounts,
-    writer::{Deposit, Purpose, Verdict},
-};
 use self::{
     db::{Fault, Head, Owner, Singleton},
     mark::Mark,
+    orders::Seller,
     reader::Reader,
     witness::Witness,
-    writer::{Queue, Waiter},
+    writer::{Job, Queue},
+};
+pub use self::{
+    state::Accounts,
+    writer::{Deposit, Purpose, Verdict},
 };
 use crate::{
     Error,
@@ -78,7 +78,7 @@ struct Shared {
     file: PathBuf,
     /// As it was when the store was opened.
     owner: Owner,
-    is_trial: AtomicBool,
+    seller: OnceLock<Seller>,
     witness: Witness,
     /// Each process that has the store open holds a shared lock on the write-ahead log.
     presence: File,
@@ -99,8 +99,6 @@ enum OldCopy {
     Ignore,
     Note,
     Refuse,
-    /// It refuses too, and restores any backup as a member's.
-    RefuseAndJoin,
 }
 
 /// Ends the threads when the last handle is dropped. They first finish what is queued.
@@ -129,17 +127,6 @@ impl Store {
             .map_err(|fault| explain(file, fault))
     }
 
-    /// As [`Self::open_newest`], for a member. A backup keeps its name, even one from before it joined.
-    pub(crate) fn open_to_join(
-        file: &Path,
-        ledger: LedgerId,
-        provider: ProviderId,
-        syncs_receipts: bool,
-    ) -> Result<Self, Error> {
-        Self::start(file, (ledger, provider), syncs_receipts, OldCopy::RefuseAndJoin)
-            .map_err(|fault| explain(file, fault))
-    }
-
     /// As [`Self::open_newest`], but an old copy is opened, and fails [`Self::check_newest`].
     pub(crate) fn open_any_copy(
         file: &Path,
@@ -157,15 +144,8 @@ impl Store {
         syncs_receipts: bool,
         old_copy: OldCopy,
     ) -> db::Result<Self> {
-        let owner = Owner {
-            ledger,
-            provider,
-            instance: Os.random(),
-            format: db::FORMAT,
-            restored: 0,
-            is_trial: false,
-            adopted_from: None,
-        };
+        let owner =
+            Owner { ledger, provider, instance: Os.random(), format: db::FORMAT, restored: 0 };
         let (db, owner, witness) = open_checked(file, owner, old_copy)?;
         // SQLite takes no locks on this file, so our own handle on it cannot release any.
         let wal = File::options().read(true).write(true).open(mark::companion(file, "-wal"))?;
@@ -176,7 +156,7 @@ impl Store {
         let shared = Arc::new(Shared {
             file: file.into(),
             owner,
-            is_trial: owner.is_trial.into(),
+            seller: OnceLock::new(),
             witness,
             presence,
             reader: Reader::open(file)?.into(),
@@ -194,45 +174,31 @@ impl Store {
         Ok(Self { shared, syncs_receipts, _closer: closer })
     }
 
-    /// Queues a change for the next commit. Changes are committed in the order of these calls.
-    pub fn append(&self, change: Change) {
-        self.append_together([change]);
-    }
-
-    /// As [`Self::append`], for changes that must be in one commit.
-    pub fn append_together(&self, changes: impl IntoIterator<Item = Change>) {
-        let mut queue = self.shared.queue.lock();
-        if !queue.is_closed {
-            changes.into_iter().for_each(|change| queue.batch.push(change));
-            queue.has_changes = true;
-            self.shared.queue_changed.notify_one();
-        }
-    }
-
     /// Saves a receipt and takes its step, if that fits under its limit.
     pub async fn deposit(&self, deposit: Deposit) -> Result<Verdict, Error> {
-        let verdict = self.wait(Some(deposit), self.syncs_receipts).await?;
+        let (reply, verdict) = oneshot::channel();
+        let job = Job::Deposit { deposit, wants_sync: self.syncs_receipts, reply };
+        let verdict = self.wait(job, verdict).await?;
         if verdict.is_taken {
             self.shared.witness.note_payment();
         }
         Ok(verdict)
     }
 
-    /// Waits until all changes so far would survive the end of the process.
-    pub async fn written(&self) -> Result<(), Error> {
-        self.wait(None, false).await.map(drop)
-    }
-
     /// Waits until all changes so far would survive a power cut.
     pub async fn synced(&self) -> Result<(), Error> {
-        self.wait(None, true).await.map(drop)
+        self.sync(false).await
     }
 
     /// As [`Self::synced`], for changes outside the log that others will rely on. It adds an empty
     /// record to the log, so that a copy without those changes is an old one.
     pub(crate) async fn witnessed(&self) -> Result<(), Error> {
-        self.append_together([]);
-        self.synced().await
+        self.sync(true).await
+    }
+
+    async fn sync(&self, is_logged: bool) -> Result<(), Error> {
+        let (reply, synced) = oneshot::channel();
+        self.wait(Job::Sync { is_logged, reply }, synced).await
     }
 
     /// Fails if the store has failed.
@@ -328,11 +294,10 @@ impl Store {
         .await
     }
 
-    async fn wait(&self, deposit: Option<Deposit>, wants_sync: bool) -> Result<Verdict, Error> {
-        let (reply, verdict) = oneshot::channel();
-        self.shared.enqueue(Waiter { deposit, wants_sync, reply });
-        match verdict.await {
-            Ok(verdict) => Ok(verdict),
+    async fn wait<T>(&self, job: Job, reply: oneshot::Receiver<T>) -> Result<T, Error> {
+        self.shared.enqueue(job);
+        match reply.await {
+            Ok(reply) => Ok(reply),
             Err(_) => Err(self.failed().await),
         }
     }
@@ -371,11 +336,10 @@ impl Shared {
         Ok(())
     }
 
-    fn enqueue(&self, waiter: Waiter) {
+    fn enqueue(&self, job: Job) {
         let mut queue = self.queue.lock();
         if !queue.is_closed {
-            queue.has_changes |= waiter.deposit.is_some();
-            queue.waiters.push(waiter);
+            queue.jobs.push(job);
             self.queue_changed.notify_one();
         }
     }
@@ -435,7 +399,8 @@ fn open_checked(
         return Err(Fault::Other(why));
     }
     if backup::is_backup(&db)? {
-        backup::restore(&mut db, new_owner, old_copy == OldCopy::RefuseAndJoin, witness_for)?;
+        witness_for(new_owner);
+        backup::restore(&mut db, new_owner)?;
     }
     // This read also creates a backup's write-ahead log.
     let owner = Owner::load(&db)?;
@@ -443,7 +408,7 @@ fn open_checked(
     if old_copy != OldCopy::Ignore {
         witness = Witness::open(file, owner, || Ok(Head::load(&db)?.log_end))?;
     }
-    if matches!(old_copy, OldCopy::Refuse | OldCopy::RefuseAndJoin) {
+    if old_copy == OldCopy::Refuse {
         witness.check()?;
     }
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;

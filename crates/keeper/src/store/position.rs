@@ -6,7 +6,7 @@ use meterline_protocol::ledger::StorePosition;
 
 use super::{
     Store,
-    db::{self, Fault, Head, Owner, Singleton},
+    db::{self, Fault, Head, Singleton},
     explain,
     witness::{Witness, old_copy},
 };
@@ -23,10 +23,6 @@ impl Store {
         Ok(StorePosition { store, generation, records: head.log_end })
     }
 
-    pub(crate) fn adopted_from(&self) -> Option<u64> {
-        self.shared.owner.adopted_from
-    }
-
     /// Fails if some copy of this store has come further than this one.
     pub(crate) async fn check_position(&self, last: Option<StorePosition>) -> Result<(), Error> {
         match last {
@@ -36,11 +32,6 @@ impl Store {
             }
             _ => Ok(()),
         }
-    }
-
-    /// Ends a store that has turned out to be an old copy.
-    pub(crate) fn end_as_old(&self, why: &str) -> Error {
-        self.shared.fail(old_copy(why))
     }
 
     /// Gives a store from another machine a new generation, and a witness here. It must then be
@@ -56,8 +47,7 @@ impl Store {
                 TryLockError::Error(error) => error.into(),
             })?;
             shared.presence.lock_shared()?;
-            let adopted_from = Some(shared.owner.restored);
-            let owner = Owner { adopted_from, ..shared.owner.next_generation() };
+            let owner = shared.owner.next_generation();
             Witness::create(&shared.file, owner);
             db::commit(&mut shared.writer.lock(), |db, _| owner.save(db))
         })

@@ -18,28 +18,35 @@ pub struct Run {
 }
 
 /// What the log needs to rebuild one statement, given the epoch.
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub enum Payment {
-    /// The receipt of an attempt that is in the log already. It closes that attempt, and its step
-    /// becomes the payer's credit.
-    Credited(AttemptId),
-    /// Any other receipt. Its step is not taken if it is only evidence, or repeats a retry.
-    Kept { voucher: Voucher, previous: Amount, attempt: AttemptId, is_step_taken: bool },
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Payment {
+    pub voucher: Voucher,
+    pub previous: Amount,
+    pub attempt: AttemptId,
+    /// It is false if the receipt is only evidence, or repeats a retry.
+    pub is_step_taken: bool,
+}
+
+impl Payment {
+    pub fn new(voucher: Voucher, said: &Statement, is_step_taken: bool) -> Self {
+        Self { voucher, previous: said.previous, attempt: said.attempt, is_step_taken }
+    }
 }
 
 impl Run {
     /// Packs receipts, which have all been verified, into as few runs as possible.
-    pub fn pack(mut receipts: Vec<(Payment, &Receipt)>) -> Vec<Self> {
+    pub fn pack(receipts: &[(Payment, Receipt)]) -> Vec<Self> {
+        let mut receipts = Vec::from_iter(receipts);
         receipts.sort_unstable_by(|(_, a), (_, b)| {
             (&a.proof.signature.0, a.proof.first).cmp(&(&b.proof.signature.0, b.proof.first))
         });
         let mut runs = Vec::new();
         let mut receipts = receipts.into_iter().peekable();
         while let Some((payment, first)) = receipts.next() {
-            let mut payments = vec![payment];
+            let mut payments = vec![*payment];
             let mut last = first;
             while let Some((payment, next)) = receipts.next_if(|(_, next)| follows(last, next)) {
-                payments.push(payment);
+                payments.push(*payment);
                 last = next;
             }
             let proof = span(&first.proof, &last.proof);
@@ -110,7 +117,9 @@ fn siblings(proof: &GroupProof) -> impl Iterator<Item = Option<Sibling>> {
 
 #[cfg(test)]
 mod tests {
-    use meterline_protocol::{AccountId, AccountIndex, HubId, LedgerId, ProviderId, SecretKey};
+    use meterline_protocol::{
+        AccountId, AccountIndex, HubId, LedgerId, ProviderId, SecretKey, Signature,
+    };
 
     use super::*;
 
@@ -126,6 +135,15 @@ mod tests {
         }
     }
 
+    fn payment(said: &Statement) -> Payment {
+        let &Statement { account, provider, total, .. } = said;
+        Payment::new(
+            Voucher { account, provider, total, signature: Signature([0; 64]) },
+            said,
+            true,
+        )
+    }
+
     #[test]
     fn every_subset_of_a_group_gives_back_the_same_receipts() {
         for size in 1..=11 {
@@ -139,9 +157,8 @@ mod tests {
             for subset in 1..1_u32 << size {
                 let places = (0..size as usize).filter(|place| subset >> place & 1 == 1);
                 let receipts: Vec<_> = places.map(receipt).collect();
-                let shuffled =
-                    receipts.iter().rev().map(|it| (Payment::Credited(it.statement.attempt), it));
-                let runs = Run::pack(shuffled.collect());
+                let shuffled = receipts.iter().rev().map(|it| (payment(&it.statement), it.clone()));
+                let runs = Run::pack(&Vec::from_iter(shuffled));
                 assert_eq!(runs.len() as u32, (subset & !(subset << 1)).count_ones());
 
                 let unpack = |run: &Run| {

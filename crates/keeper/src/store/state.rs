@@ -7,16 +7,15 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
+use meterline_orders::Rows;
 use meterline_protocol::{
-    AccountId, Amount, AttemptId, Epoch, HubId, LedgerId, PublicKey, Receipt, Statement,
-    Submission, Voucher,
+    AccountId, Amount, Epoch, HubId, LedgerId, PublicKey, Receipt, Statement, Voucher,
 };
 use rusqlite::Connection;
 
 use super::{
-    batch::{Attempt, Batch},
+    batch::Batch,
     db::{self, Fault, Head, Manifest, Owner, Result, Singleton, Table},
-    keyed::KeyedSales,
     run::{Payment, Run},
 };
 use crate::{
@@ -25,16 +24,10 @@ use crate::{
     sales::{Day, Sales},
 };
 
-/// What a gateway owes its payers, and the payments whose outcome it does not know yet.
+/// What a gateway owes its payers, their calls, and the payments whose outcome it does not know yet.
 #[derive(Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Accounts {
-    /// The signer of each account that has paid.
-    pub signers: HashMap<AccountId, PublicKey>,
-    /// What each signer has paid and not spent, at all hubs together. Zeros are left out.
-    pub credit: HashMap<PublicKey, Amount>,
-    /// The open attempts, by their ids.
-    pub attempts: HashMap<[u8; 8], Attempt>,
-    pub keyed_sales: KeyedSales,
+    pub signers: HashMap<PublicKey, Rows>,
 }
 
 /// A receipt that may be needed as evidence.
@@ -126,18 +119,19 @@ fn read(
         saved = read_segments(db, manifest.covered.clone())?;
     }
     let open = std::mem::take(&mut state.receipts).into_values();
-    let (covered, logged, changes) = Default::default();
-    let mut replay = Replay { state, covered, logged, wanted, ceilings, changes };
+    let (covered, logged) = Default::default();
+    let mut replay = Replay { state, covered, logged, wanted, ceilings };
     saved.into_iter().chain(open).for_each(|kept| replay.keep(kept));
     for id in manifest.log_start..head.log_end {
-        let contradiction =
-            || Fault::Damaged(format!("record {id} of the log fits no earlier one"));
+        let contradiction = || {
+            Fault::Damaged(format!(
+                "record {id} of the log has receipts that do not fit their proof"
+            ))
+        };
         replay.apply(db::get(db, Table::Log, id)?, id).ok_or_else(contradiction)?;
     }
-    let overspent = || Fault::Damaged("the log spends credit that it never gave".into());
-    let covered = std::mem::take(&mut replay.covered);
-    let logged = std::mem::take(&mut replay.logged);
-    let state = replay.finish().ok_or_else(overspent)?;
+    let Replay { mut state, covered, logged, .. } = replay;
+    state.accounts.signers.retain(|_, rows| !rows.is_empty());
     Ok(Loaded { state, covered, logged, head, manifest })
 }
 
@@ -157,65 +151,39 @@ struct Replay {
     logged: BTreeMap<(HubId, Epoch), Amount>,
     wanted: Wanted,
     ceilings: HashMap<AccountId, Amount>,
-    /// Changes are added up by account, and applied to the state at the end. That saves several
-    /// lookups in large tables for each payment.
-    changes: HashMap<AccountId, AccountChange>,
-}
-
-#[derive(Default)]
-struct AccountChange {
-    credit: i64,
-    takings: PairTakings,
 }
 
 impl Replay {
-    /// Returns `None` if the batch refers to an attempt that is not open.
+    /// Returns `None` if a run's receipts cannot be rebuilt.
     fn apply(&mut self, batch: Batch, log_id: u64) -> Option<()> {
-        let accounts = &mut self.state.accounts;
-        accounts.signers.extend(batch.signers);
-        for attempt in batch.attempts {
-            accounts.attempts.insert(attempt.submission.attempt.0, attempt);
+        let State { accounts, pairs, days, .. } = &mut self.state;
+        if let Some(now_ms) = batch.restored_ms {
+            accounts.signers.values_mut().for_each(|rows| rows.restore(now_ms));
         }
-        for (key, sale) in batch.keyed_sales {
-            accounts.keyed_sales.set(key, sale);
+        for (signer, changes) in batch.rows {
+            let rows = accounts.signers.entry(signer).or_default();
+            changes.into_iter().for_each(|change| rows.apply(change));
         }
-        for run in &batch.runs {
-            self.apply_run(run, batch.day, log_id)?;
+        // No ceiling applies to these, since they may lie on either side of it.
+        for (account, takings) in batch.other_takings {
+            pairs.entry(account).or_default().add(takings);
         }
-        for (attempt, amount) in batch.recoveries {
-            let account = self.state.accounts.close(attempt)?.submission.voucher.account;
-            self.credit(account, amount, batch.day);
-        }
-        for attempt in batch.refusals {
-            self.state.accounts.close(attempt)?;
+        for (hub, amount) in batch.received {
+            days.entry(batch.day).or_default().receive(hub, amount);
         }
         for ((day, item), payers) in batch.sales {
-            for (account, totals) in &payers {
-                self.changes.entry(*account).or_default().credit -= totals.charged;
-            }
-            self.state.days.entry(day).or_default().sell(item, payers);
+            days.entry(day).or_default().sell(item, payers);
         }
-        Some(())
+        batch.runs.iter().try_for_each(|run| self.apply_run(run, log_id))
     }
 
-    fn apply_run(&mut self, run: &Run, day: Day, log_id: u64) -> Option<()> {
+    fn apply_run(&mut self, run: &Run, log_id: u64) -> Option<()> {
         let mut vouchers = Vec::with_capacity(run.payments.len());
         let mut statements = Vec::with_capacity(run.payments.len());
         let mut steps = Amount::ZERO;
-        for payment in &run.payments {
-            let (voucher, previous, attempt, taken) = match *payment {
-                Payment::Kept { voucher, previous, attempt, is_step_taken } => {
-                    let step = voucher.total.saturating_sub(previous);
-                    (voucher, previous, attempt, if is_step_taken { step } else { Amount::ZERO })
-                }
-                Payment::Credited(attempt) => {
-                    let Submission { voucher, price, .. } =
-                        self.state.accounts.close(attempt)?.submission;
-                    let step = price?;
-                    self.credit(voucher.account, step, day);
-                    (voucher, voucher.total.checked_sub(step)?, attempt, step)
-                }
-            };
+        for &Payment { voucher, previous, attempt, is_step_taken } in &run.payments {
+            let step = voucher.total.saturating_sub(previous);
+            let taken = if is_step_taken { step } else { Amount::ZERO };
             self.note_receipt(&voucher, taken);
             steps = steps.saturating_add(taken);
             vouchers.push(voucher);
@@ -240,15 +208,10 @@ impl Replay {
         Some(())
     }
 
-    fn credit(&mut self, account: AccountId, amount: Amount, day: Day) {
-        self.changes.entry(account).or_default().credit += amount.0 as i64;
-        self.state.days.entry(day).or_default().receive(account.hub, amount);
-    }
-
     fn note_receipt(&mut self, voucher: &Voucher, taken: Amount) {
         if self.ceilings.get(&voucher.account).is_none_or(|&ceiling| voucher.total <= ceiling) {
             let receipt = PairTakings::of_step(taken, voucher.total);
-            self.changes.entry(voucher.account).or_default().takings.add(receipt);
+            self.state.pairs.entry(voucher.account).or_default().add(receipt);
         }
     }
 
@@ -260,26 +223,6 @@ impl Replay {
             keep_higher(self.covered.entry(account), kept);
         }
     }
-
-    /// Returns `None` if an account has no signer, or a signer's credit would be negative.
-    fn finish(mut self) -> Option<State> {
-        let accounts = &mut self.state.accounts;
-        let mut by_signer = HashMap::<PublicKey, i64>::default();
-        for (account, change) in self.changes {
-            self.state.pairs.entry(account).or_default().add(change.takings);
-            if change.credit != 0 {
-                *by_signer.entry(*accounts.signers.get(&account)?).or_default() += change.credit;
-            }
-        }
-        for (signer, change) in by_signer {
-            let before = accounts.credit.remove(&signer).unwrap_or_default();
-            let after = before.0.checked_add_signed(change)?;
-            if after > 0 {
-                accounts.credit.insert(signer, Amount(after));
-            }
-        }
-        Some(self.state)
-    }
 }
 
 fn keep_higher<K>(entry: Entry<K, Kept>, kept: Kept) {
@@ -290,13 +233,18 @@ fn keep_higher<K>(entry: Entry<K, Kept>, kept: Kept) {
 }
 
 impl Accounts {
-    /// What the open attempts at a hub come to.
+    /// The most that the undecided payments at a hub can bring.
     pub(crate) fn undecided(&self, hub: HubId) -> Amount {
-        let open = self.attempts.values().map(|attempt| attempt.submission);
-        sum(open.filter(|it| it.voucher.account.hub == hub).filter_map(|it| it.price))
-    }
-
-    fn close(&mut self, attempt: AttemptId) -> Option<Attempt> {
-        self.attempts.remove(&attempt.0)
+        let mut amounts = Vec::new();
+        for rows in self.signers.values() {
+            for account in rows.undecided().filter(|account| account.hub == hub) {
+                let pair = &rows.pairs[&account];
+                let highest = rows.attempts_of(account).last().map(|(key, _)| key.total);
+                amounts.extend(highest.map(|total| total.saturating_sub(pair.newest)));
+                amounts
+                    .extend(pair.gaps.iter().map(|gap| gap.to - gap.from).chain([pair.over_cap]));
+            }
+        }
+        sum(amounts)
     }
 }

@@ -9,8 +9,8 @@
 //! A store has a witness from before it exists. So one without any has come from another machine,
 //! and may be an old copy. It is refused until its provider [adopts](crate::Keeper::adopt) it.
 //!
-//! A member's backup keeps its name, but its log goes its own way, so each restored copy has its own
-//! witness. A copy makes the earlier ones old only by taking a payment, so a trial does no harm.
+//! An adopted store keeps its name, but its log goes its own way, so each generation has its own
+//! witness. A copy makes the earlier ones old by taking a payment.
 
 use std::{
     io,

@@ -12,6 +12,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use meterline_host::{Os, System};
+use meterline_orders::{Command, Reply};
 use meterline_protocol::{Amount, Epoch, Receipt, Voucher};
 use rusqlite::Connection;
 use tokio::sync::oneshot;
@@ -19,9 +21,10 @@ use tokio::sync::oneshot;
 use super::{
     Shared,
     batch::Batch,
-    db::{self, Head, Result, Table},
+    db::{self, Head, Result, Singleton, Table},
     hubs::takings_of,
     mark::Mark,
+    orders::Request,
     retries,
     run::{Payment, Run},
 };
@@ -46,8 +49,6 @@ pub enum Purpose {
     /// It serves on it, unless it has already. The caller may be retrying one piece of work, so the
     /// store remembers the attempt for at least a day, and counts it once.
     RetriedWork,
-    /// It closes an open [`super::Attempt`], and gives the payer credit for it.
-    Credit,
 }
 
 /// A verified receipt on its way into the store.
@@ -58,7 +59,7 @@ pub struct Deposit {
     pub purpose: Purpose,
     /// The epoch of the hub's newest root. A receipt dated earlier counts in this epoch.
     pub rooted: Epoch,
-    /// The receipt is taken only if [`crate::exposure::Takings::used`] stays within this.
+    /// The receipt is taken only if [`crate::exposure::Takings::total`] stays within this.
     pub limit: Amount,
 }
 
@@ -70,58 +71,80 @@ pub struct Verdict {
     pub is_taken: bool,
     /// Whether it was refused because of [`crate::exposure::Takings::fence`].
     pub is_fenced: bool,
-    /// The hub's [`crate::exposure::Takings::used`] afterwards.
+    /// The hub's [`crate::exposure::Takings::total`] afterwards.
     pub used: Amount,
 }
 
-/// A caller that waits for the next commit.
-pub struct Waiter {
-    pub deposit: Option<Deposit>,
-    pub wants_sync: bool,
-    /// It is dropped unanswered if the store fails.
-    pub reply: oneshot::Sender<Verdict>,
+/// Work for the next commit. Its sender is dropped unanswered if the store fails.
+#[expect(clippy::large_enum_variant, reason = "a box would cost an allocation for each payment")]
+pub enum Job {
+    Deposit {
+        deposit: Deposit,
+        wants_sync: bool,
+        reply: oneshot::Sender<Verdict>,
+    },
+    Command(Request, oneshot::Sender<Reply>),
+    /// Waits until all earlier writes are synced. If `is_logged`, it adds a record to the log.
+    Sync {
+        is_logged: bool,
+        reply: oneshot::Sender<()>,
+    },
 }
 
-/// All that the next commit will hold.
 #[derive(Default)]
 pub struct Queue {
-    pub batch: Batch,
-    pub has_changes: bool,
-    pub waiters: Vec<Waiter>,
+    pub jobs: Vec<Job>,
     /// No more will be added, because every handle was dropped or the store has failed.
     pub is_closed: bool,
 }
 
+/// A job's result, on its way to the caller.
+enum Done {
+    Deposit(oneshot::Sender<Verdict>, Verdict),
+    Command(oneshot::Sender<Reply>, Box<Reply>),
+    Sync(oneshot::Sender<()>),
+}
+
+impl Done {
+    fn send(self) {
+        match self {
+            Self::Deposit(caller, verdict) => drop(caller.send(verdict)),
+            Self::Command(caller, reply) => drop(caller.send(*reply)),
+            Self::Sync(caller) => drop(caller.send(())),
+        }
+    }
+}
+
 /// A commit that has not been synced yet, and the callers that wait for that.
+#[derive(Default)]
 pub struct Unsynced {
     commits: u64,
     log_end: u64,
-    replies: Vec<(oneshot::Sender<Verdict>, Verdict)>,
+    /// If not, its commands changed nothing, and wait only for the commits that they read.
+    needs_sync: bool,
+    /// Whether a payer waits for it.
+    is_urgent: bool,
+    replies: Vec<Done>,
+}
+
+/// A transaction, and what it will append to the log.
+pub struct Commit<'a> {
+    pub db: &'a Connection,
+    pub head: &'a mut Head,
+    pub now_ms: u64,
+    pub batch: Batch,
+    pub receipts: Vec<(Payment, Receipt)>,
+    pub has_changes: bool,
 }
 
 pub fn write(shared: &Shared, syncer: &mpsc::Sender<Unsynced>) -> Result<()> {
-    while let Some(Queue { batch, has_changes, waiters, .. }) = next_queue(shared) {
+    while let Some(jobs) = next_jobs(shared) {
         let began = Instant::now();
         *shared.committing_since.lock() = Some(began);
-        let mut db = shared.writer.lock();
-        let (verdicts, head) = if has_changes {
-            db::commit(&mut db, |db, head| append(db, head, batch, &waiters))?
-        } else {
-            // These callers wait only for earlier commits.
-            (vec![Verdict::default(); waiters.len()], db::Singleton::load(&db)?)
-        };
-        drop(db);
+        let (mut unsynced, mut written) = (Unsynced::default(), Vec::new());
+        let has_changes = commit(shared, jobs, &mut unsynced, &mut written)?;
         *shared.committing_since.lock() = None;
-
-        let mut unsynced =
-            Unsynced { commits: head.commits, log_end: head.log_end, replies: Vec::new() };
-        for (waiter, verdict) in waiters.into_iter().zip(verdicts) {
-            if waiter.wants_sync {
-                unsynced.replies.push((waiter.reply, verdict));
-            } else {
-                let _ = waiter.reply.send(verdict);
-            }
-        }
+        written.into_iter().for_each(Done::send);
         let _ = syncer.send(unsynced);
         if has_changes {
             thread::sleep(COMMIT_INTERVAL.saturating_sub(began.elapsed()));
@@ -130,52 +153,86 @@ pub fn write(shared: &Shared, syncer: &mpsc::Sender<Unsynced>) -> Result<()> {
     Ok(())
 }
 
-fn next_queue(shared: &Shared) -> Option<Queue> {
+fn next_jobs(shared: &Shared) -> Option<Vec<Job>> {
     let mut queue = shared.queue.lock();
-    while !queue.has_changes && queue.waiters.is_empty() {
+    while queue.jobs.is_empty() {
         if queue.is_closed {
             return None;
         }
         shared.queue_changed.wait(&mut queue);
     }
-    let empty = Queue { is_closed: queue.is_closed, ..Queue::default() };
-    Some(std::mem::replace(&mut queue, empty))
+    Some(std::mem::take(&mut queue.jobs))
 }
 
-/// Decides each deposit and appends the batch. The limit is checked inside the transaction, so it
-/// holds among all the processes that share the file.
-fn append(
-    db: &Connection,
-    head: &mut Head,
-    mut batch: Batch,
-    waiters: &[Waiter],
-) -> Result<Vec<Verdict>> {
-    batch.day = Day::today();
-    let mut verdicts = Vec::with_capacity(waiters.len());
-    let mut receipts = Vec::with_capacity(waiters.len());
-    for waiter in waiters {
-        let Some(deposit) = &waiter.deposit else {
-            verdicts.push(Verdict::default());
-            continue;
-        };
-        let Decision { verdict, is_kept, is_step_taken } = decide(db, head, deposit, batch.day)?;
-        verdicts.push(verdict);
-        if !is_kept {
-            continue;
+/// Does the jobs in one transaction, and returns whether they changed anything. Limits are checked
+/// inside it, so they hold among all the processes that share the file.
+fn commit(
+    shared: &Shared,
+    jobs: Vec<Job>,
+    unsynced: &mut Unsynced,
+    written: &mut Vec<Done>,
+) -> Result<bool> {
+    let mut db = shared.writer.lock();
+    let db = db::begin(&mut db)?;
+    let (mut head, now_ms) = (Head::load(&db)?, Os.unix_ms());
+    let mut commit = Commit {
+        db: &db,
+        head: &mut head,
+        now_ms,
+        batch: Batch { day: Day::of(now_ms), ..Batch::default() },
+        receipts: Vec::with_capacity(jobs.len()),
+        has_changes: false,
+    };
+    for job in jobs {
+        match job {
+            Job::Deposit { deposit, wants_sync, reply } => {
+                let done = Done::Deposit(reply, commit.deposit(deposit)?);
+                unsynced.is_urgent |= wants_sync;
+                if wants_sync { &mut unsynced.replies } else { &mut *written }.push(done);
+            }
+            Job::Command(request, reply) => {
+                let seller = shared.seller.get().expect("only a seller queues commands");
+                unsynced.is_urgent |= !matches!(request.command, Command::Confirm { .. });
+                let done = Done::Command(reply, seller.run(&mut commit, request)?.into());
+                unsynced.replies.push(done);
+            }
+            Job::Sync { is_logged, reply } => {
+                commit.has_changes |= is_logged;
+                (unsynced.needs_sync, unsynced.is_urgent) = (true, true);
+                unsynced.replies.push(Done::Sync(reply));
+            }
         }
-        let said = &deposit.receipt.statement;
-        let payment = if deposit.purpose == Purpose::Credit {
-            Payment::Credited(said.attempt)
-        } else {
-            let voucher = deposit.voucher;
-            Payment::Kept { voucher, previous: said.previous, attempt: said.attempt, is_step_taken }
-        };
-        receipts.push((payment, &deposit.receipt));
     }
-    batch.runs = Run::pack(receipts);
-    head.log_bytes += db::put(db, Table::Log, head.log_end, &batch)?;
+    let Commit { batch, receipts, has_changes, .. } = commit;
+    if has_changes {
+        if let Some(seller) = shared.seller.get() {
+            seller.answers.lock().expire(&db, now_ms)?;
+        }
+        append(&db, &mut head, &Batch { runs: Run::pack(&receipts), ..batch })?;
+        db::finish(db, &mut head)?;
+    }
+    unsynced.needs_sync |= has_changes;
+    (unsynced.commits, unsynced.log_end) = (head.commits, head.log_end);
+    Ok(has_changes)
+}
+
+pub fn append(db: &Connection, head: &mut Head, batch: &Batch) -> Result<()> {
+    head.log_bytes += db::put(db, Table::Log, head.log_end, batch)?;
     head.log_end += 1;
-    Ok(verdicts)
+    Ok(())
+}
+
+impl Commit<'_> {
+    fn deposit(&mut self, deposit: Deposit) -> Result<Verdict> {
+        let Decision { verdict, is_kept, is_step_taken } =
+            decide(self.db, self.head, &deposit, self.batch.day)?;
+        self.has_changes = true;
+        if is_kept {
+            let payment = Payment::new(deposit.voucher, &deposit.receipt.statement, is_step_taken);
+            self.receipts.push((payment, deposit.receipt));
+        }
+        Ok(verdict)
+    }
 }
 
 struct Decision {
@@ -191,17 +248,13 @@ fn decide(db: &Connection, head: &mut Head, deposit: &Deposit, today: Day) -> Re
     let takings = takings_of(db, head, said.account.hub)?;
     let step = said.total.saturating_sub(said.previous);
     let total_before = takings.total;
-    let fence = match deposit.purpose {
-        Purpose::Credit => takings.attempt_fence,
-        _ => takings.fence,
-    };
-    let is_fenced = Some(said.epoch) <= fence;
+    let is_fenced = Some(said.epoch) <= takings.fence;
     let epoch = said.epoch.max(deposit.rooted);
     let mut take = || !is_fenced && takings.try_add(epoch, step, deposit.limit);
     let mut is_logged = false;
     let is_taken = match deposit.purpose {
         Purpose::Evidence => false,
-        Purpose::Work | Purpose::Credit => take(),
+        Purpose::Work => take(),
         Purpose::RetriedWork => {
             let step = (said.attempt, said.account, said.previous, said.total);
             if let Some(is_recovered) = retries::find(db, step)? {
@@ -218,7 +271,7 @@ fn decide(db: &Connection, head: &mut Head, deposit: &Deposit, today: Day) -> Re
     if deposit.purpose != Purpose::Work && Some(said.epoch) <= takings.began {
         takings.late += takings.total - total_before;
     }
-    let verdict = Verdict { is_taken, is_fenced: is_fenced && !is_taken, used: takings.used() };
+    let verdict = Verdict { is_taken, is_fenced: is_fenced && !is_taken, used: takings.total };
     let is_kept = (is_taken && !is_logged) || deposit.purpose == Purpose::Evidence;
     Ok(Decision { verdict, is_kept, is_step_taken: takings.total > total_before })
 }
@@ -244,13 +297,18 @@ pub fn sync(
     let mut is_first = true;
     let mut was_slow = false;
     while let Ok(mut unsynced) = commits.recv() {
+        if !unsynced.needs_sync {
+            unsynced.replies.into_iter().for_each(Done::send);
+            continue;
+        }
         let deadline = Instant::now() + SYNC_INTERVAL;
         loop {
-            let can_wait = was_slow || unsynced.replies.is_empty();
+            let can_wait = was_slow || !unsynced.is_urgent;
             let left = deadline.saturating_duration_since(Instant::now());
             let later = commits.recv_timeout(if can_wait { left } else { Duration::ZERO });
             let Ok(later) = later else { break };
             (unsynced.commits, unsynced.log_end) = (later.commits, later.log_end);
+            unsynced.is_urgent |= later.is_urgent;
             unsynced.replies.extend(later.replies);
         }
         let began = Instant::now();
@@ -271,9 +329,7 @@ pub fn sync(
         }
         *shared.syncing_since.lock() = None;
         was_slow = began.elapsed() >= SLOW_SYNC;
-        for (reply, verdict) in unsynced.replies {
-            let _ = reply.send(verdict);
-        }
+        unsynced.replies.into_iter().for_each(Done::send);
     }
     Ok(())
 }

@@ -1,0 +1,60 @@
+//! What a keeper gives a [processor of orders](meterline_payments::Processor): its store, and its
+//! view of the hubs' roots.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use meterline_client::Error as ClientError;
+use meterline_orders::Allowance;
+use meterline_payments::{Exposure, HubLimits, Store, Unavailable};
+use meterline_protocol::{AccountId, Amount, Epoch, HubId};
+
+use crate::{Error, Keeper};
+
+impl Keeper {
+    /// The balances and calls. It is unavailable unless the keeper was [opened to sell](Self::open_to_sell).
+    pub fn orders(&self) -> Arc<dyn Store> {
+        Arc::new(self.store().clone())
+    }
+}
+
+impl From<Error> for Unavailable {
+    fn from(error: Error) -> Self {
+        Self(error.to_string())
+    }
+}
+
+#[async_trait]
+impl Exposure for Keeper {
+    async fn limits(&self, hub: HubId) -> Result<Option<HubLimits>, Unavailable> {
+        self.hubs.become_named().await?;
+        let hub = match self.hubs.get(hub).await {
+            Err(Error::Client(ClientError::UnknownHub(_))) => return Ok(None),
+            found => found?,
+        };
+        let mut standing = hub.standing.lock();
+        standing.note_offer();
+        Ok(Some(HubLimits {
+            allowance: Allowance { limit: standing.limit_for_orders(), rooted: standing.rooted() },
+            cap: standing.allowance.cap,
+            is_frozen: standing.info.frozen.is_some(),
+        }))
+    }
+
+    async fn is_plausible(&self, hub: HubId, epoch: Epoch) -> bool {
+        let Ok(hub) = self.hubs.get(hub).await else { return false };
+        self.hubs.is_plausible(&hub, epoch).await
+    }
+
+    async fn expect_news(&self, hub: HubId) {
+        if let Ok(hub) = self.hubs.get(hub).await {
+            hub.standing.lock().want_news();
+        }
+    }
+
+    async fn frozen_total(&self, account: AccountId) -> Result<Amount, Unavailable> {
+        let info = self.hubs.get(account.hub).await?.standing.lock().info.clone();
+        let (_, leaves) = self.hubs.read_leaves(&info, &[account.index]).await?;
+        Ok(leaves[&account.index])
+    }
+}
