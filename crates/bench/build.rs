@@ -1,4 +1,4 @@
-//! Records which commit the program is built from, for the benchmark's report.
+//! Records which commit the program is built from, for `--version` and the benchmark's report.
 
 use std::{path::Path, process::Command};
 

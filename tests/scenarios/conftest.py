@@ -6,6 +6,7 @@ import resource
 import pytest
 
 from fleet import Fleet
+from old_fleet import OldFleet
 
 
 def pytest_configure():
@@ -18,6 +19,15 @@ def pytest_collection_modifyitems(items):
     for item in items:
         if mark := item.get_closest_marker("xfail"):
             item.add_marker(pytest.mark.xfail(**mark.kwargs, raises=AssertionError), append=False)
+
+
+@pytest.fixture
+def old(request, tmp_path):
+    """The sample that a test names by an indirect parameter."""
+    fleet = OldFleet(tmp_path, request.param)
+    print(f"The logs are in {fleet.folder}")
+    yield fleet
+    fleet.close()
 
 
 @pytest.fixture

@@ -2,8 +2,10 @@
 
 import json
 import os
+import re
 import socket
 import tarfile
+from collections import Counter
 from contextlib import suppress
 from http.server import ThreadingHTTPServer
 from pathlib import Path
@@ -32,6 +34,15 @@ def records_in(directory):
     for link in directory.glob("*.folder"):
         with suppress(FileNotFoundError):  # Other tests' nodes replace their links meanwhile.
             yield link.with_suffix(""), link.readlink()
+
+
+def add_up(reports):
+    """The rows of several stores' `sales`, as one table."""
+    table = Counter()
+    for row in (row for report in reports for row in report["sold"]):
+        for column in "calls", "charged", "written_off":
+            table[row["day"], row["route"][:20], len(row["route"]), row["payer"], column] += int(row[column])
+    return table
 
 
 class SampleFleet(Fleet):
@@ -98,6 +109,21 @@ class OldFleet(SampleFleet):
             for name, (folder, content) in self.facts["records"][place].items():
                 (directory / f"{prefix}{name}.folder").symlink_to((self.folder / folder).resolve())
                 (directory / f"{prefix}{name}").write_bytes(bytes.fromhex(content))
+
+    def migration(self, options="", members=("member",)):
+        members = "".join(f" --member {self.store(it)}" for it in members)
+        return f"migrate-store --key shop.key --receipts {self.store('holder')}{members} {options}"
+
+    def replace_count_settings(self, setting=""):
+        for file in (self.folder / f"{gate}.toml" for gate in PROVIDERS["shop"]):
+            file.write_text(re.sub("count_.*", setting, file.read_text()))
+
+    def sales(self, key, store=None):
+        return self.json(f"sales --key {key}.key --receipts {store or self.store(PROVIDERS[key][0])}")
+
+    def has_its_sales(self, key, store=None, gates=None):
+        before = add_up(self.facts["sales"][gate] for gate in gates or PROVIDERS[key])
+        return add_up([self.sales(key, store)]) == before
 
     def resume_hubs(self):
         """Starts hub 0, and freezes the dead ones."""

@@ -50,6 +50,8 @@ def test_a_hub_tells_what_its_alerts_need_to_know_of_its_machine_and_the_ledger(
     metrics = fleet.metrics("hub0-0")
     assert (metrics["ready"], metrics["hub_lease_seconds"], metrics["hub_epoch_length_seconds"]) == (1, 90, 0.5)
     assert metrics[f'build_info{{version="{fleet.do("--version").split()[1]}"}}'] == 1
+    for part, version in (line.split(": ") for line in fleet.do("--version").splitlines()[1:]):
+        assert metrics[f'version_info{{part="{part}",version="{version}"}}'] == 1
     assert began <= metrics["start_time_seconds"] <= time.time()
     assert 2**20 < metrics["memory_resident_bytes"] < 2**30 <= metrics["memory_limit_bytes"]
     assert 0 < metrics["disk_free_bytes"] < metrics["disk_size_bytes"] == shutil.disk_usage(fleet.folder).total

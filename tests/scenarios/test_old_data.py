@@ -1,46 +1,26 @@
 """All that an earlier release stored is there for this one, and can be spent and claimed."""
 
 from collections import Counter
-from contextlib import closing
 
 import pytest
 
 from fleet import PRICE, VALIDATORS, until, within
 from meterline import Wallet, paying_client
-from old_fleet import PAYERS, PROVIDERS, SAMPLES, OldFleet
+from old_fleet import PAYERS, PROVIDERS
+from servers import Postgres
 
 
-@pytest.fixture(params=sorted(it.name.removesuffix(".tar.xz") for it in SAMPLES.glob("*.tar.xz")))
-def old(request, tmp_path):
-    with closing(OldFleet(tmp_path, request.param)) as fleet:
-        print(f"The logs are in {fleet.folder}")
-        yield fleet
+def received(old, key, store):
+    return sum(int(day["amount"]) for day in old.sales(key, store)["received"])
 
 
-def add_up(reports):
-    """The rows of several stores' `sales`, as one table."""
-    table = Counter()
-    for row in (row for report in reports for row in report["sold"]):
-        for column in "calls", "charged", "written_off":
-            table[row["day"], row["route"][:20], len(row["route"]), row["payer"], column] += int(row[column])
-    return table
-
-
-def sales(old, key):
-    return [old.json(f"sales --key {key}.key --receipts {old.store(gate)}") for gate in PROVIDERS[key]]
-
-
-def received(old, key):
-    return sum(int(day["amount"]) for report in sales(old, key) for day in report["received"])
-
-
-def spend_credit(old, key):
+def spend_credit(old, key, gates):
     """Each payer buys more than its credit covers. Returns what they must have paid for that, by account."""
     due = Counter()
     for index, payer in enumerate(PAYERS):
         account, credit = f"0/{index}", old.facts["credit"][key][payer]
         due[account] -= credit
-        for gate in PROVIDERS[key]:
+        for gate in gates:
             wallet = Wallet.from_key_file(old.folder / f"{payer}.key", account=account, budget=1_000_000)
             with paying_client(wallet) as client:
                 for _ in range(credit // PRICE + 3):
@@ -49,7 +29,11 @@ def spend_credit(old, key):
     return due
 
 
-def test_every_root_total_receipt_and_unit_of_credit_is_there_and_is_paid(old):
+@pytest.mark.parametrize(
+    ("old", "is_shared"), [("2e0b9e42-stopped", True), ("2e0b9e42-killed", False)], indirect=["old"]
+)
+def test_every_root_total_receipt_and_unit_of_credit_is_there_and_is_paid(old, is_shared, request):
+    """A holder and its member go on as two instances on PostgreSQL if `is_shared`, and else as one."""
     facts = old.facts
     old.restore_records()
 
@@ -67,18 +51,28 @@ def test_every_root_total_receipt_and_unit_of_credit_is_there_and_is_paid(old):
             again = old.json(f"accept {sale['voucher']} --attempt {statement['attempt']} --key counter.key")
             assert again["receipt"]["statement"] == statement
 
-    for gate in (gate for gates in PROVIDERS.values() for gate in gates):
+    stores = {"shop": old.store("holder"), "solo": old.store("lone"), "counter": "counter.receipts"}
+    if is_shared:
+        database = Postgres(old.address())
+        request.addfinalizer(database.close)
+        stores["shop"] = database.url()
+    old.do(old.migration(f"--to {stores['shop']}" * is_shared))
+    old.replace_count_settings(f'store = "{stores["shop"]}"' * is_shared)
+
+    sellers = {"shop": PROVIDERS["shop"] if is_shared else ["holder"], "solo": ["lone"]}
+    for gate in sellers["shop"] + sellers["solo"]:
         old.start_gate(gate)
     paid = {key: Counter(totals) for key, totals in facts["paid"].items()}
-    for key in "shop", "solo":
-        within(60, lambda key=key: received(old, key) == paid[key].total())
-        assert received(old, key) == paid[key].total(), "the undecided payments were paid, and so are credit"
-        assert add_up(sales(old, key)) == add_up(facts["sales"][gate] for gate in PROVIDERS[key])
-        paid[key].update(spend_credit(old, key))
+    for key, gates in sellers.items():
+        within(60, lambda key=key: received(old, key, stores[key]) == paid[key].total())
+        assert received(old, key, stores[key]) == paid[key].total(), "the undecided payments were paid, so are credit"
+        assert old.has_its_sales(key, stores[key])
+        paid[key].update(spend_credit(old, key, gates))
 
-    for key, gates in PROVIDERS.items():
-        claim = f"claim --wait --key {key}.key" + (f" --receipts {old.store(gates[0])}" if gates else "")
-        until("the receipts to be presented", lambda claim=claim: old.run(claim).code == 0)
+    for key, store in stores.items():
+        files = f"--key {key}.key --receipts {store}"
+        until("the receipts to be presented", lambda files=files: old.run(f"claim --wait {files}").code == 0)
         assert old.balance(f"{key}-payee") == paid[key].total()
+        assert sum(int(it["receipted"]) for it in old.json(f"statement {files}")["lines"]) == paid[key].total()
         for account in "0/0", "0/1":
             assert int(old.json(f"proof {account} --key {key}.key")["total"]) == paid[key][account]

@@ -106,3 +106,6 @@ fn publish(report: &Report, json: Option<File>) -> Result<bool> {
     print!("{report}");
     Ok(report.violations.is_empty())
 }
+
+/// The commit that the program was built from, unless it was built outside a checkout.
+pub const COMMIT: Option<&str> = option_env!("METERLINE_COMMIT");

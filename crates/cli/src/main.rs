@@ -10,6 +10,7 @@ mod node;
 mod process;
 mod report;
 mod serve;
+mod version;
 
 use std::{io::Write, path::PathBuf, process::ExitCode};
 
@@ -32,7 +33,7 @@ use crate::{
 /// Amounts are whole units, each a millionth of the ledger's currency. The exit code is 0 for
 /// success, 1 for a failure or refusal, 2 for a wrong command line, and 3 for an unknown outcome.
 #[derive(Parser)]
-#[command(version)]
+#[command(version, long_version = version::TEXT.as_str())]
 struct Cli {
     /// The file that says where the ledger is
     #[arg(long, global = true, value_name = "FILE", env = "METERLINE_NETWORK")]
@@ -88,6 +89,8 @@ enum Command {
     ForgetStore(Reported<provider::ForgetStore>),
     /// As a provider: let a store that has moved to this machine take payments here
     AdoptStore(Reported<provider::AdoptStore>),
+    /// As a provider: merge an earlier release's stores into one, or move a store into PostgreSQL
+    MigrateStore(Reported<commands::migrate::Args>),
     /// As a provider: turn a payer's voucher into a receipt
     Accept(Reported<accept::Args>),
     /// As a provider: claim earnings from every hub
@@ -216,6 +219,7 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
         Command::ReplaceKey(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Register(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::AdoptStore(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::MigrateStore(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::ForgetStore(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Accept(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Claim(it) => it.run(async |args| args.run(&network.client()?).await).await,

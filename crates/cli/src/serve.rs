@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use meterline_client::{Client, Network};
 use meterline_gate::{Config, Facilitator, Gate, Origin, SHARED_COUNT_UPGRADE, Settings};
 use meterline_host::Probe;
-use meterline_monitor::Vitals;
+use meterline_monitor::{Process, Vitals};
 use meterline_protocol::Amount;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 
@@ -33,7 +33,8 @@ impl Exposure {
         if let Some(address) = &self.http {
             let listener = listen(address).await?;
             tracing::info!(address = %listener.local_addr()?, "serving metrics and health");
-            tokio::spawn(meterline_monitor::expose(listener, probe.clone(), folder.into()));
+            let process = Process::starting_now(crate::version::parts().into(), folder.into());
+            tokio::spawn(meterline_monitor::expose(listener, probe.clone(), process));
         }
         Ok(probe)
     }

@@ -62,27 +62,27 @@ pub enum RootCheck {
 pub struct Count {
     pub newest: Option<Earnings>,
     /// What the provider had earned before this count began. It is set by the first root read.
-    base: Option<Amount>,
+    pub base: Option<Amount>,
     /// The epoch of that root.
-    began: Option<Epoch>,
+    pub began: Option<Epoch>,
     /// The hub's newest root when the count was restarted. An older one cannot set the base, or all
     /// that was earned in between would become room.
-    not_before: Epoch,
+    pub not_before: Epoch,
     /// If this count follows another in the same store, the part of the base that the old one can
     /// account for. The rest may be steps whose answers were lost.
-    explained: Option<Amount>,
+    pub explained: Option<Amount>,
     /// Whether another store held the count after the old one. Its sales are not explained either.
-    is_after_another: bool,
+    pub is_after_another: bool,
     /// The prices of the attempts that were open when this count began.
-    undecided: Amount,
+    pub undecided: Amount,
     /// The part of our own total that the base assumes its root to hold.
-    assumed: Amount,
+    pub assumed: Amount,
     /// The takings over time, by our own clock, oldest first.
-    samples: VecDeque<Sample>,
+    pub samples: VecDeque<Sample>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Sample {
+pub struct Sample {
     unix_ms: u64,
     taken: Amount,
 }

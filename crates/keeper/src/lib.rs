@@ -27,6 +27,7 @@ mod guard;
 mod hubs;
 mod line;
 mod location;
+mod migration;
 mod naming;
 mod outage;
 mod predecessor;

@@ -21,3 +21,4 @@ pub use listener::Throttled;
 pub use metrics::{Sheet, Vitals};
 pub use node::expose;
 pub use page::serve_page;
+pub use process::Process;

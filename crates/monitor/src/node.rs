@@ -1,9 +1,6 @@
 //! One process's HTTP port, for Prometheus and for whatever restarts it or routes to it.
 
-use std::{
-    future::{pending, ready},
-    path::PathBuf,
-};
+use std::future::{pending, ready};
 
 use hyper::StatusCode;
 use meterline_host::Probe;
@@ -16,9 +13,8 @@ use crate::{Vitals, listener::throttled, metrics, process::Process};
 const CONNECTIONS: usize = 256;
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// Serves for as long as the process lives. `folder` is where the process keeps its data.
-pub async fn expose<V: Vitals>(listener: TcpListener, probe: Probe<V>, folder: PathBuf) {
-    let process = Process::starting_now(folder);
+/// Serves for as long as the process lives.
+pub async fn expose<V: Vitals>(listener: TcpListener, probe: Probe<V>, process: Process) {
     let answer =
         move |request: Request| ready(answer(request.uri().path(), &process, probe.read()));
     meterline_http::serve(listener, CONNECTIONS, answer, pending()).await;
@@ -60,7 +56,11 @@ mod tests {
     async fn silent_sockets_do_not_block_a_health_check() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        tokio::spawn(expose(listener, Probe::<meterline_validator::Vitals>::default(), ".".into()));
+        tokio::spawn(expose(
+            listener,
+            Probe::<meterline_validator::Vitals>::default(),
+            Process::starting_now(Vec::new(), ".".into()),
+        ));
         let mut silent = Vec::new();
         for _ in 0..CONNECTIONS + 64 {
             silent.push(TcpStream::connect(address).await.unwrap());

@@ -15,21 +15,26 @@ use crate::Sheet;
 const CGROUPS: &str = "/sys/fs/cgroup";
 
 #[derive(Clone)]
-pub(crate) struct Process {
+pub struct Process {
+    versions: Vec<(&'static str, String)>,
     /// Since 1970.
     started: Duration,
     folder: PathBuf,
 }
 
 impl Process {
-    pub fn starting_now(folder: PathBuf) -> Self {
-        Self { started: UNIX_EPOCH.elapsed().unwrap_or_default(), folder }
+    /// `versions` are those of the program's parts, by name. `folder` is where it keeps its data.
+    pub fn starting_now(versions: Vec<(&'static str, String)>, folder: PathBuf) -> Self {
+        Self { versions, started: UNIX_EPOCH.elapsed().unwrap_or_default(), folder }
     }
 
     /// It leaves out what this system cannot tell.
     pub fn measure(&self, sheet: &mut Sheet) -> fmt::Result {
         let version = [(env!("CARGO_PKG_VERSION"), ConstGauge::new(1))];
         sheet.family("build_info", "The program's version", "version", version)?;
+        let parts = self.versions.iter().map(|(part, it)| ([*part, it], ConstGauge::new(1)));
+        let help = "The program's commit, and the version of each protocol and stored format";
+        sheet.table("version_info", help, ["part", "version"], parts)?;
         let used = clock_gettime(ClockId::ProcessCPUTime);
         let used = ConstCounter::new(used.tv_sec as f64 + used.tv_nsec as f64 / 1e9);
         sheet.one("cpu_seconds", "CPU time that this process has used", &used)?;

@@ -64,10 +64,14 @@ use std::{collections::BTreeSet, io};
 pub use checkpoint::ChunkReader;
 pub use config::{Config, Member, ReplicaId, Tuning};
 pub use error::{Broken, Error, Full, Unknown};
+pub use format::NAME as FOLDER_FORMAT;
 pub use lanes::{Lane, MAX_COMMAND_BYTES, MAX_IN_FLIGHT};
 pub use leadership::duty::Duty;
 pub use recover::create;
 pub use replica::{Replica, Status};
+
+/// The version of the protocol between replicas.
+pub const PROTOCOL: u8 = net::message::Hello::VERSION;
 
 /// The most that [`Machine::next_chunk`] may return.
 pub const MAX_CHUNK_BYTES: usize = 16 << 20;

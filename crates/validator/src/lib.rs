@@ -38,6 +38,7 @@ use tokio::sync::watch;
 pub use self::{
     config::Config,
     ledger::LedgerReader,
+    storage::format::MAGIC as OBJECT_FORMAT,
     store::Store,
     vitals::{HubCounters, HubVitals, ProofCounters, Vitals},
 };

@@ -299,7 +299,7 @@ impl Evidence<'_> {
             priced_share: total.priced as f64 / (total.due + total.unfunded).max(1) as f64,
             relays: self.relays,
             validators: self.validators,
-            commit: option_env!("METERLINE_COMMIT"),
+            commit: crate::COMMIT,
         }
     }
 

@@ -3,6 +3,7 @@
 pub mod accept;
 pub mod exit;
 pub mod keys;
+pub mod migrate;
 pub mod operator;
 pub mod overload;
 pub mod payer;

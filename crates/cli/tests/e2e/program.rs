@@ -238,3 +238,17 @@ async fn a_wrong_configuration_is_named() {
         assert!(said(&output).contains(words), "{words}: {}", said(&output));
     }
 }
+
+#[test]
+fn the_version_names_the_formats_that_are_written() {
+    let output = meterline(Path::new("."), "--version").output().unwrap();
+    for line in [
+        format!("\nprotocol: {}\n", meterline_protocol::VERSION),
+        format!("\nprovider_store: {}\n", meterline_keeper::store::FORMAT),
+        "\nreplica_folder: format-".into(),
+        "\nvalidator_store: MLleaf".into(),
+        "\ncommit: ".into(),
+    ] {
+        assert!(said(&output).contains(&line), "{line}: {}", said(&output));
+    }
+}

@@ -12,11 +12,11 @@ pub struct HubRecord {
     /// The root of this epoch holds the receipts of its epoch or earlier that the log had before
     /// the record `checked_log_end`.
     pub checked_epoch: Epoch,
-    checked_log_end: u64,
+    pub checked_log_end: u64,
     /// The same for the receipts that were compared with their pairs' leaves. The other checked ones
     /// are only *covered*: a root's sum pays for them, or else for as many steps that nobody took.
-    compared_epoch: Epoch,
-    compared_log_end: u64,
+    pub compared_epoch: Epoch,
+    pub compared_log_end: u64,
     /// The hub is frozen and has paid all that it ever will, so it needs no more attention.
     pub is_retired: bool,
     /// What it had left unpaid then. The receipts that showed it are dropped.

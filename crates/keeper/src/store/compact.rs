@@ -7,13 +7,15 @@
 use std::ops::Range;
 
 use borsh::BorshSerialize;
+use foldhash::HashMap;
 use meterline_host::{Os, System};
+use meterline_protocol::AccountId;
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
 use super::{
     db::{self, CompactFrom, Head, Manifest, Result, Singleton, Table},
-    state::{self, Loaded},
+    state::{self, Kept, Loaded, State},
 };
 use crate::sales::Day;
 
@@ -43,20 +45,10 @@ pub fn postpone(db: &Connection) -> Result<()> {
 
 /// Compacts the log. The caller holds the mark's lock exclusively.
 pub fn run(reader: &Connection, writer: &Mutex<Connection>, today: Day) -> Result<()> {
-    let Loaded { mut state, covered, head, mut manifest, .. } =
+    let Loaded { state, covered, head, mut manifest, .. } =
         state::load_with_covered(reader, |_| true)?;
-    let mut next_segment = manifest.snapshot.end;
-
-    // Past days are written once, so the cost of a compaction does not grow with history.
-    for (day, sales) in state.days.extract_if(..today, |_, _| true) {
-        let (segments, _) = write_segments(writer, next_segment, &sales)?;
-        next_segment = segments.end;
-        manifest.days.push((day, segments));
-    }
-    let covered = Vec::from_iter(covered.into_values());
-    (manifest.covered, _) = write_segments(writer, next_segment, &covered)?;
-    (manifest.snapshot, manifest.snapshot_bytes) =
-        write_segments(writer, manifest.covered.end, &state)?;
+    let put = |id, bytes| db::put_bytes(&writer.lock(), Table::Segments, id, bytes);
+    write_snapshot(&put, state, covered, &mut manifest, today)?;
     manifest.log_start = head.log_end;
     manifest.log_bytes = head.log_bytes;
     db::commit(&mut writer.lock(), |db, _| {
@@ -79,16 +71,41 @@ pub fn run(reader: &Connection, writer: &Mutex<Connection>, today: Day) -> Resul
     Ok(())
 }
 
+/// Saves one segment under its id.
+type PutSegment<'a> = &'a dyn Fn(u64, Vec<u8>) -> Result<u64>;
+
+/// Writes the segments of a new snapshot after those of `manifest`, and lists them there.
+pub fn write_snapshot(
+    put: PutSegment,
+    mut state: State,
+    covered: HashMap<AccountId, Kept>,
+    manifest: &mut Manifest,
+    today: Day,
+) -> Result<()> {
+    let mut next_segment = manifest.snapshot.end;
+    // Past days are written once, so the cost of a compaction does not grow with history.
+    for (day, sales) in state.days.extract_if(..today, |_, _| true) {
+        let (segments, _) = write_segments(put, next_segment, &sales)?;
+        next_segment = segments.end;
+        manifest.days.push((day, segments));
+    }
+    let covered = Vec::from_iter(covered.into_values());
+    (manifest.covered, _) = write_segments(put, next_segment, &covered)?;
+    (manifest.snapshot, manifest.snapshot_bytes) =
+        write_segments(put, manifest.covered.end, &state)?;
+    Ok(())
+}
+
 /// Writes `value` as consecutive segments. Returns their ids, and its size in bytes.
 fn write_segments(
-    writer: &Mutex<Connection>,
+    put: PutSegment,
     first: u64,
     value: &impl BorshSerialize,
 ) -> Result<(Range<u64>, u64)> {
     let bytes = borsh::to_vec(value)?;
     let mut ids = first..first;
     for piece in bytes.chunks(SEGMENT_BYTES) {
-        db::put_bytes(&writer.lock(), Table::Segments, ids.end, piece.to_vec())?;
+        put(ids.end, piece.to_vec())?;
         ids.end += 1;
     }
     Ok((ids, bytes.len() as u64))

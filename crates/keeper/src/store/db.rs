@@ -12,7 +12,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_host::{Os, System};
-use meterline_protocol::{HubId, LedgerId, ProviderId};
+use meterline_protocol::{HubId, LedgerId, ProviderId, ledger::StorePosition};
 use rusqlite::{Connection, ErrorCode, Transaction, TransactionBehavior, config::DbConfig};
 
 use super::mark::companion;
@@ -126,6 +126,21 @@ pub struct Owner {
 }
 
 impl Owner {
+    /// Fails unless the store is that provider's, on that ledger.
+    pub fn check(self, ours: (LedgerId, ProviderId)) -> Result<()> {
+        let Self { ledger, provider, .. } = self;
+        if (ledger, provider) != ours {
+            let why =
+                format!("it belongs to provider {provider} of ledger {ledger}: use another file");
+            return Err(Fault::Other(why));
+        }
+        Ok(())
+    }
+
+    pub fn position(self, log_end: u64) -> StorePosition {
+        StorePosition { store: self.instance, generation: self.restored, records: log_end }
+    }
+
     pub fn next_generation(self) -> Self {
         Self { restored: Os.unix_ms().max(self.restored + 1), ..self }
     }
@@ -275,16 +290,23 @@ pub fn begin(db: &mut Connection) -> Result<Transaction<'_>> {
     Ok(db.transaction_with_behavior(TransactionBehavior::Immediate)?)
 }
 
-/// Checks SQLite's own structures, and that every record is present and has a good checksum.
-pub fn verify(db: &Connection) -> Result<Head> {
+/// Checks SQLite's own structures.
+pub fn check_pages(db: &Connection) -> Result<()> {
     let verdict: String = db.query_one("PRAGMA quick_check(1)", [], |row| row.get(0))?;
     if verdict != "ok" {
         return Err(Fault::Damaged(verdict.replace('\n', " ")));
     }
+    Ok(())
+}
+
+/// Checks the pages, and that every record is present and has a good checksum.
+pub fn verify(db: &Connection) -> Result<Head> {
+    check_pages(db)?;
     let format = format(db)?;
     if format != FORMAT {
         return Err(Fault::Other(format!(
-            "it has format {format}, and this program reads {FORMAT}"
+            "it has format {format}, which this program cannot convert to its own format {FORMAT}. \
+             It was left as it is: use the release that wrote it"
         )));
     }
     let head = Head::load(db)?;

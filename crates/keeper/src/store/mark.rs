@@ -14,6 +14,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use super::db::{self, Fault};
+
 /// Returns the name of a file that accompanies the database, such as its `-wal`.
 pub fn companion(database: &Path, suffix: &str) -> PathBuf {
     let mut name = database.as_os_str().to_owned();
@@ -50,6 +52,17 @@ impl Mark {
             return Ok(0);
         }
         Ok(commits)
+    }
+
+    /// Fails if a database with this many commits has lost some that were synced.
+    pub fn check(&self, commits: u64) -> db::Result<()> {
+        let synced = self.read()?;
+        if commits < synced {
+            return Err(Fault::Damaged(format!(
+                "{synced} commits were synced, and it has {commits}"
+            )));
+        }
+        Ok(())
     }
 
     pub fn write(&self, commits: u64) -> io::Result<()> {

@@ -17,6 +17,7 @@ mod answers;
 mod backup;
 mod batch;
 mod compact;
+mod convert;
 mod db;
 mod hubs;
 mod mark;
@@ -47,7 +48,7 @@ use parking_lot::{Condvar, Mutex};
 use rusqlite::{Connection, config::DbConfig};
 use tokio::sync::{oneshot, watch};
 
-pub(crate) use self::hubs::HubView;
+pub(crate) use self::{convert::Merger, hubs::HubView};
 use self::{
     db::{Fault, Head, Owner, Singleton},
     mark::Mark,
@@ -388,16 +389,10 @@ fn open_checked(
         witness_for(new_owner);
         db::create(&mut db, new_owner)?;
     }
-    let commits = if db::is_empty(&db)? { 0 } else { db::verify(&db)?.commits };
-    if commits < synced {
-        return Err(Fault::Damaged(format!("{synced} commits were synced, and it has {commits}")));
-    }
-    let owner = Owner::load(&db)?;
-    if (owner.ledger, owner.provider) != (new_owner.ledger, new_owner.provider) {
-        let Owner { ledger, provider, .. } = owner;
-        let why = format!("it belongs to provider {provider} of ledger {ledger}: use another file");
-        return Err(Fault::Other(why));
-    }
+    let ours = (new_owner.ledger, new_owner.provider);
+    convert::upgrade(&mut db, file, &mark, ours)?;
+    mark.check(if db::is_empty(&db)? { 0 } else { db::verify(&db)?.commits })?;
+    Owner::load(&db)?.check(ours)?;
     if backup::is_backup(&db)? {
         witness_for(new_owner);
         backup::restore(&mut db, new_owner)?;
@@ -422,3 +417,6 @@ fn explain(file: &Path, fault: Fault) -> Error {
         Fault::Other(why) => Error::Store { file, why },
     }
 }
+
+/// The format of the stores that this program writes.
+pub const FORMAT: u32 = db::FORMAT;

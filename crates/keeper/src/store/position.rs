@@ -19,19 +19,12 @@ impl Store {
     /// How far the log has come. It may not be synced yet.
     pub(crate) async fn position(&self) -> Result<StorePosition, Error> {
         let head = self.blocking(|shared| Head::load(&shared.writer.lock())).await?;
-        let (store, generation) = (self.instance(), self.restored());
-        Ok(StorePosition { store, generation, records: head.log_end })
+        Ok(self.shared.owner.position(head.log_end))
     }
 
     /// Fails if some copy of this store has come further than this one.
     pub(crate) async fn check_position(&self, last: Option<StorePosition>) -> Result<(), Error> {
-        match last {
-            Some(last) if last.store == self.instance() && self.position().await? < last => {
-                let why = "the ledger shows that another copy has come further, or was adopted";
-                Err(explain(self.file(), old_copy(why)))
-            }
-            _ => Ok(()),
-        }
+        check(self.position().await?, last).map_err(|fault| explain(self.file(), fault))
     }
 
     /// Gives a store from another machine a new generation, and a witness here. It must then be
@@ -53,5 +46,15 @@ impl Store {
         })
         .await?;
         self.synced().await
+    }
+}
+
+/// Fails if the ledger's `last` position is of the same store, and is beyond `ours`.
+pub fn check(ours: StorePosition, last: Option<StorePosition>) -> db::Result<()> {
+    match last {
+        Some(last) if last.store == ours.store && ours < last => {
+            Err(old_copy("the ledger shows that another copy has come further, or was adopted"))
+        }
+        _ => Ok(()),
     }
 }

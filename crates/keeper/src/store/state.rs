@@ -36,7 +36,7 @@ pub struct Kept {
     pub voucher: Voucher,
     pub receipt: Receipt,
     /// The record of the log that brought it.
-    log_id: u64,
+    pub log_id: u64,
 }
 
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -225,7 +225,7 @@ impl Replay {
     }
 }
 
-fn keep_higher<K>(entry: Entry<K, Kept>, kept: Kept) {
+pub fn keep_higher<K>(entry: Entry<K, Kept>, kept: Kept) {
     match entry {
         Entry::Occupied(older) if older.get().voucher.total > kept.voucher.total => {}
         entry => drop(entry.insert_entry(kept)),

@@ -16,7 +16,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{Epoch, Hash, Root, encode, validator::Leaves};
 
-const MAGIC: [u8; 8] = *b"MLleaf01";
+pub const MAGIC: [u8; 8] = *b"MLleaf01";
 
 /// Identifies a record. Records sort by the epoch that they lead to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -5,7 +5,7 @@
 //! A record for the epoch after the ledger's newest is also the note that its root has been signed.
 
 mod catalog;
-mod format;
+pub mod format;
 mod load;
 mod maintain;
 
