@@ -29,7 +29,7 @@ def test_a_payment_succeeds_once(fleet, trigger):
         first = settling.result()
         disk.crash(trigger)
         facilitator.start()
-        answers = [told(first), told(facilitator.settle(payment))]
+        answers = [told(first), *(told(facilitator.settle(it)) for it in (payment, signer.payment(2 * PRICE)))]
         assert answers.count("success") == 1, f"one payment got {answers}, and was charged {fleet.spent() - PRICE}"
 
 
@@ -41,10 +41,11 @@ def test_credit_is_spent_once(fleet, trigger):
         signer = Signer(fleet, facilitator.terms, ORIGIN)
         require(told(facilitator.settle(signer.payment(2 * PRICE, 2 * PRICE))) == "success")
         time.sleep(1)
-        first = facilitator.settle(signer.payment(2 * PRICE + 1, 1))
+        first = facilitator.settle(signer.payment(2 * PRICE + 1))
+        require(told(first) == "success")
         disk.crash(trigger)
         facilitator.start()
-        answers = ["success", told(first), told(facilitator.settle(signer.payment(2 * PRICE + 2, 1)))]
+        answers = ["success", told(first), told(facilitator.settle(signer.payment(2 * PRICE + 2)))]
         assert answers.count("success") * PRICE <= fleet.spent(), f"{answers} at {PRICE} each, for {fleet.spent()}"
 
 
@@ -78,12 +79,13 @@ def test_a_payment_buys_one_answer(fleet, trigger):
         signer = signer_for(fleet, gate)
         fleet.sell(gate, signer.header(PRICE))
         fleet.kill("hub0-0", how=signal.SIGSTOP)
-        buying = threads.submit(fleet.buy, gate, signer.header(2 * PRICE))
+        payment = signer.header(2 * PRICE)
+        buying = threads.submit(fleet.buy, gate, payment)
         time.sleep(0.5)
         fleet.kill("hub0-0", how=signal.SIGCONT)
         first = buying.result()
         time.sleep(0.01)
         disk.crash(trigger)
         fleet.gate()
-        answers = [first[0], fleet.buy(gate, signer.header(2 * PRICE))[0]]
+        answers = [first[0], *(fleet.buy(gate, it)[0] for it in (payment, signer.header(2 * PRICE)))]
         assert answers.count(200) == 1, f"one payment got {answers}, and was charged {fleet.spent() - PRICE}"

@@ -1,4 +1,4 @@
-"""Restarts, members, backups and `forget-store` lose no receipt and no credit, and hold up no payment."""
+"""Restarts, backups and `forget-store` lose no receipt and no credit, and hold up no payment."""
 
 import shutil
 import signal
@@ -9,15 +9,7 @@ from contextlib import closing, suppress
 import pytest
 
 from disks import slow_syncs
-from fleet import PRICE, SHORT_WINDOW, VALIDATORS, until, within
-
-
-def instances(fleet, holder=""):
-    count = f'"{fleet.host}:8404"'
-    return (
-        lambda: fleet.gate("holder", 8402, f"count_listen = {count}\n{holder}"),
-        lambda: fleet.gate("member", 8403, f"count_address = {count}"),
-    )
+from fleet import PRICE, SHORT_WINDOW, VALIDATORS, until
 
 
 def back_up(fleet, name):
@@ -41,63 +33,6 @@ def lose_an_answer_and_freeze(fleet, proxy, gate):
     fleet.freeze()
     time.sleep(1)
     proxy.mutes_after = None
-
-
-def test_a_member_proves_a_short_root_while_the_holder_is_away(fleet, trigger):
-    """Trigger: the holder is away when a restored hub posts a root without the member's receipt."""
-    fleet.launch(SHORT_WINDOW)
-    start_holder, start_member = instances(fleet)
-    start_holder()
-    member = start_member()
-    fleet.sell(member)
-    fleet.claim()
-    fleet.kill(*VALIDATORS)
-    time.sleep(3)
-    data, copy = fleet.folder / "out/hub0-0/data", fleet.folder / "hub-copy"
-    fleet.kill("hub0-0", how=signal.SIGTERM)
-    shutil.copytree(data, copy)
-    fleet.start("hub0-0")
-    until("the hub", lambda: fleet.is_ready("hub0-0"))
-    fleet.sell(member)
-    time.sleep(1.5)
-    fleet.kill("hub0-0", *["holder"] * trigger)
-    shutil.rmtree(data)
-    shutil.copytree(copy, data)
-    fleet.start(*VALIDATORS)
-    options = f"--unsafe-skip-restart-barrier --http {fleet.monitor('hub0-0')}"
-    fleet.spawn("hub0-0", f"hub run out/hub0-0/node.toml {options}")
-    within(60, lambda: fleet.balance("payee") == 2 * PRICE)
-    seen = fleet.run(f"statement --key shop.key --receipts {fleet.store('member')}")
-    left = fleet.run("withdraw --key payer.key")
-    if trigger:
-        start_holder()
-        within(30, lambda: fleet.balance("payee") == 2 * PRICE)
-    paid = fleet.balance("payee")
-    assert paid == 2 * PRICE, f"paid {paid} of {2 * PRICE}; the member's statement: {seen}; the payer: {left}"
-
-
-@pytest.mark.parametrize("forget", [False, True])
-def test_a_members_backup_does_not_cost_a_later_lost_answer_its_credit(fleet, trigger, forget):
-    """Trigger: a stopped member is started on its backup, which is complete. Else on its own files."""
-    fleet.launch()
-    proxy = fleet.proxy_hub()
-    start_holder, start_member = instances(fleet)
-    holder, member = start_holder(), start_member()
-    for gate in holder, member, member:
-        fleet.sell(gate)
-    fleet.claim()
-    fleet.kill("member", how=signal.SIGTERM)
-    back_up(fleet, "member")
-    if trigger:
-        restore(fleet, "member")
-        if forget:
-            fleet.do("forget-store --key shop.key")
-    start_member()
-    fleet.sell(member)
-    lose_an_answer_and_freeze(fleet, proxy, holder)
-    until("the decision", lambda: fleet.metrics("holder")["till_undecided"] == 0)
-    paid, received = fleet.balance("payee"), fleet.received("holder") + fleet.received("member")
-    assert paid == received, f"the payer paid {paid}, and has work or credit for {received}; nothing is undecided"
 
 
 def test_a_backup_that_was_looked_at_is_still_a_backup(fleet, trigger):
@@ -160,21 +95,6 @@ def test_forget_store_just_before_a_freeze_does_not_hide_a_receipt(fleet, trigge
     assert paid == PRICE, f"paid {paid} of {PRICE}; " + "; ".join(f"{k}: {v}" for k, v in said.items())
 
 
-def test_forget_store_does_not_take_a_members_store_for_the_holders(fleet, trigger):
-    """Trigger: `forget-store` is given the member's store, while the holder's has a receipt to present."""
-    fleet.launch(SHORT_WINDOW)
-    start_holder, start_member = instances(fleet)
-    holder, member = start_holder(), start_member()
-    fleet.sell(member)
-    fleet.claim()
-    fleet.lose_the_hub(lambda: fleet.sell(holder))
-    fleet.kill("member", "holder", how=signal.SIGTERM)
-    fleet.freeze()
-    said = fleet.run(f"forget-store --key shop.key --receipts {fleet.store('member' if trigger else 'holder')}")
-    left = fleet.run("exit --hub 0 --key shop.key")
-    assert said.code != 0, f"paid {fleet.balance('payee')} of {2 * PRICE}; forget-store: {said}; exit: {left}"
-
-
 def test_a_gateway_that_outlives_forget_store_is_not_left_unnamed(fleet, trigger):
     """Trigger: `forget-store` is run while the gateway runs."""
     fleet.launch(SHORT_WINDOW)
@@ -191,43 +111,6 @@ def test_a_gateway_that_outlives_forget_store_is_not_left_unnamed(fleet, trigger
     said = fleet.run("exit --hub 0 --key shop.key")
     paid = fleet.balance("payee")
     assert said.code != 0 or paid == 2 * PRICE, f"paid {paid} of {2 * PRICE}; {said}"
-
-
-@pytest.mark.xfail(reason="known bug: journal/bug-new-member-stopped-after-its-holder.md")
-def test_nothing_waits_for_a_member_that_was_stopped_while_the_holder_was_away(fleet, trigger):
-    """Trigger: the holder is stopped before the member, and not after it. Only the holder comes back."""
-    fleet.launch()
-    proxy = fleet.proxy_hub()
-    start_holder, start_member = instances(fleet)
-    holder, member = start_holder(), start_member()
-    for gate in holder, member:
-        fleet.sell(gate)
-    fleet.claim()
-    fleet.kill(*(("holder", "member") if trigger else ("member", "holder")), how=signal.SIGTERM)
-    start_holder()
-    fleet.sell(holder)
-    lose_an_answer_and_freeze(fleet, proxy, holder)
-    within(70, lambda: fleet.received("holder") == 3 * PRICE)
-    paid, received = fleet.balance("payee"), fleet.received("holder") + fleet.received("member")
-    assert paid == received, f"paid {paid}, with work or credit for {received}"
-
-
-def test_a_member_that_nobody_can_pay_is_not_ready(fleet, trigger):
-    """Trigger: the fleet has a second hub, through which nobody has paid. The holder is dead."""
-    fleet.launch(hubs=1 + trigger)
-    fleet.do(f"deposit 5000 --hub {int(trigger)} --key other.key")
-    start_holder, start_member = instances(fleet)
-    start_holder()
-    member = start_member()
-    fleet.sell(member)
-    time.sleep(15)
-    fleet.kill("holder")
-    until("a refusal", lambda: fleet.buy(member)[0] != 200)
-    time.sleep(20)
-    ready = fleet.look("member", "/readyz")
-    answers = [fleet.buy(member, fleet.payment(member, payer=it))[0] for it in ("payer", "other")]
-    spent = fleet.json("status --key other.key")["account"]["spent"]
-    assert ready[0] != 200 or 200 in answers, f"{ready}; the two hubs' payers got {answers}; the second paid {spent}"
 
 
 def test_a_restarted_gateway_that_is_ready_serves_without_the_ledger(fleet, trigger):
@@ -291,20 +174,3 @@ def test_a_service_whose_ledger_goes_away_in_the_middle_of_its_start_waits_for_i
     until("the service", lambda: has_said("waiting for the ledger", "listening on", "Watching"))
     fleet.start(*["ledger-0"] * trigger)
     until("its start", lambda: has_said("listening on", "Watching"))
-
-
-def test_a_member_that_restarts_before_its_holder_needs_no_validator(fleet, trigger):
-    """Trigger: all validators are paused."""
-    fleet.launch()
-    start_holder, start_member = instances(fleet)
-    holder, member = start_holder(), start_member()
-    for gate in [holder, member] * 3:
-        fleet.sell(gate)
-    time.sleep(6)
-    fleet.kill(*VALIDATORS * trigger, how=signal.SIGSTOP)
-    fleet.kill("holder", "member")
-    start_member()
-    time.sleep(1)
-    start_holder()
-    fleet.sell(holder)
-    assert within(10, lambda: fleet.buy(member)[0] == 200), fleet.buy(member)

@@ -90,22 +90,6 @@ def test_exit_does_not_pay_again_for_rows_that_are_paid(fleet, trigger):
         assert paid == 7000, f"paid {paid} of 7000; {left} of 4000 is left for fees; (exit code, paid): {codes}"
 
 
-def test_a_member_that_restarts_without_the_holder_guards_its_receipts(fleet, trigger):
-    """Trigger: the holder is away when a member restarts. A dead hub owes that member a root."""
-    fleet.launch("lease_s = 20\nsilence = 14\npresentation = 12\nbacklog = 2")
-    count = f"{fleet.host}:8404"
-    fleet.gate("holder", 8402, f'count_listen = "{count}"')
-    member = fleet.gate("member", 8403, f'count_address = "{count}"')
-    fleet.lose_the_hub(lambda: fleet.sell(member))
-    fleet.kill("member", *["holder"] * trigger)
-    fleet.gate("member", 8403, f'count_address = "{count}"')
-    deadline = time.monotonic() + 70
-    while fleet.balance("payee") == 0 and time.monotonic() < deadline:
-        time.sleep(1)
-    paid = fleet.balance("payee")
-    assert paid == PRICE, f"paid {paid} of {PRICE}, after up to 70 s with a silence of 28 s"
-
-
 def test_a_gateway_whose_key_was_replaced_stops_and_presents_with_the_new_one(fleet, trigger):
     """Trigger: the hot key is replaced while the hub is dead. The operator does as the gateway says."""
     fleet.launch(SHORT_WINDOW)
