@@ -1,7 +1,7 @@
 # If two wallets pay from one account at once, a call can reach its limits and pay for no answer
 
 State: fixed
-Cost: A hostile site can take up to the ceiling on a call from two wallets that share an account, and not only five times what is due. After a collision a wallet pauses for up to 1.25 s and makes one more request. After repeated replays it pays a few units too much, which are credit.
+Cost: A call with no room under its ceiling takes one more request for each payment.
 Found by: a tester of the gateway
 
 This is what [a fix](bug-new-two-wallets-outbid-a-due.md) has left. Each voucher that the other wallet overtakes counts towards the call's ceiling and the budgets. If one of those runs out, or the collisions outlast the time to pay, the call is charged its first payment and gets no answer. [The documents](../docs/agents.md) say to give each process its own account, which avoids it.

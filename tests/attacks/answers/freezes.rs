@@ -5,7 +5,7 @@ use meterline_protocol::ledger::Terms;
 use serde_json::json;
 
 use crate::{
-    HUB, start,
+    BEYOND_DEPOSIT, HUB, start,
     world::{ORIGIN, PRICE},
 };
 

@@ -329,3 +329,16 @@ def test_a_call_can_be_paid_at_the_bound_on_undecided_payments(start_gateway, st
 
     haul = payer.call(ask("reasoning=1900 batch=100 tokens=10", stream=stream), on_need=pay_behind_the_others)
     assert haul.text == numbered(10)
+
+
+def test_an_answer_that_becomes_due_at_a_stopping_gateway_can_be_paid(start_gateway, stand_in, account):
+    gateway = start_gateway(stand_in)
+    payer = Payer(gateway, account)
+
+    def pay_after_the_signal(due):
+        gateway.process.child.terminate()
+        time.sleep(0.2)
+        return payer.top_up(due)
+
+    assert payer.call(ask("tokens=900"), on_need=pay_after_the_signal).text == numbered(900)
+    assert gateway.process.child.wait(PATIENCE_S) == 0

@@ -11,8 +11,8 @@ use crate::{
     world::{ORIGIN, PRICE, Server, Shop},
 };
 
-fn start(shop: &Shop) -> Server {
-    let files = "--network network.toml --key provider.key --folder data";
+fn start(shop: &Shop, store: &str) -> Server {
+    let files = format!("--network network.toml --key provider.key {store}");
     shop.server(&format!(
         "facilitator {files} --origin {ORIGIN} --listen 127.0.0.1:0 --claim-every-s 1"
     ))
@@ -28,7 +28,7 @@ async fn post(shop: &Shop, url: &str, payment: &Payment, terms: &Requirements) -
 #[tokio::test]
 async fn a_payment_succeeds_once() {
     let shop = shop(1).await;
-    let (server, agent, terms) = (start(&shop), shop.agent(0), shop.terms(PRICE));
+    let (server, agent, terms) = (start(&shop, "--folder data"), shop.agent(0), shop.terms(PRICE));
     let [supported, verify, settle] =
         ["supported", "verify", "settle"].map(|call| format!("{}/{call}", server.url));
     let kinds = agent.call(&format!("GET {supported}"), None, &Value::Null).await.json().await;
@@ -69,7 +69,7 @@ async fn a_payment_succeeds_once() {
 #[tokio::test]
 async fn the_retry_of_an_unknown_outcome_succeeds_once() {
     let shop = shop(1).await;
-    let (server, agent, terms) = (start(&shop), shop.agent(0), shop.terms(PRICE));
+    let (server, agent, terms) = (start(&shop, "--folder data"), shop.agent(0), shop.terms(PRICE));
     let settle = format!("{}/settle", server.url);
     let [first, second] = [1, 2].map(|n| agent.payment(&terms, n * PRICE, PRICE));
     assert_eq!(post(&shop, &settle, &first, &terms).await["success"], true);
@@ -84,4 +84,36 @@ async fn the_retry_of_an_unknown_outcome_succeeds_once() {
     let retries = join_all((0..5).map(|_| post(&shop, &settle, &second, &terms))).await;
     assert_eq!(retries.iter().filter(|answer| answer["success"] == true).count(), 1, "{retries:?}");
     shop.assert_earned(2 * PRICE).await;
+}
+
+#[tokio::test]
+async fn any_instance_repeats_or_cancels_a_settlement_under_its_key_and_under_no_other() {
+    let shop = shop(1).await;
+    let servers = [(); 2].map(|()| start(&shop, &format!("--store {}", shop.database())));
+    let (agent, terms) = (shop.agent(0), shop.terms(PRICE));
+    let settle = async |server: &Server, payment: &Payment, key: &str, cancel: bool| {
+        let mut call = json!({"paymentPayload": payment, "paymentRequirements": terms});
+        let extra = &mut call["paymentRequirements"]["extra"];
+        (extra["settlementKey"], extra["cancel"]) = (json!(key.repeat(32)), json!(cancel));
+        let line = format!("POST {}/settle", server.url);
+        let answer = agent.call(&line, None, &call).await.json().await;
+        answer["errorReason"].as_str().unwrap_or("success").replace("meterline_", "")
+    };
+    let [first, second] = [(); 2].map(|()| agent.payment(&terms, PRICE, PRICE));
+    let story = [
+        (0, &first, "a", false, "success"),
+        (1, &first, "a", false, "success"),
+        (1, &first, "b", false, "replay"),
+        (1, &agent.retry(&first), "c", false, "closed"),
+        (1, &first, "b", true, "cancelled"),
+        (1, &second, "d", false, "short"),
+        (1, &first, "a", true, "cancelled"),
+        (0, &first, "a", false, "replay"),
+        (0, &agent.retry(&second), "e", false, "success"),
+    ];
+    for (step, (server, payment, key, cancel, expected)) in story.into_iter().enumerate() {
+        assert_eq!(settle(&servers[server], payment, key, cancel).await, expected, "step {step}");
+    }
+    assert!(!shop.has_folder("facilitator-data"));
+    shop.assert_earned(PRICE).await;
 }
