@@ -118,7 +118,7 @@ async fn what_may_be_left(keeper: &Keeper, hub: &HubInfo) -> Result<Option<Strin
         checked => checked?,
     }
     let left = keeper.unpaid(hub).await?;
-    let left = left.filter(|it| it.deadline.is_some() || it.unreported > Amount::ZERO);
+    let left = left.filter(|it| it.deadline.is_some());
     Ok(left.map(|it| it.to_string()))
 }
 
