@@ -7,6 +7,7 @@ import pytest
 
 from fleet import Fleet
 from old_fleet import OldFleet
+from shop import Shop
 
 
 def pytest_configure():
@@ -41,3 +42,10 @@ def fleet(tmp_path):
     print(f"The logs are in {tmp_path}")
     yield fleet
     fleet.close()
+
+
+@pytest.fixture
+def shop(fleet):
+    shop = Shop(fleet)
+    yield shop
+    shop.close()

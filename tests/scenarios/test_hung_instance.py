@@ -5,15 +5,13 @@ import random
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from http.server import BaseHTTPRequestHandler
 
 import httpx2
-import pytest
 
 from callers import ORIGIN
 from fleet import require
 from meterline import PayingTransport, Wallet
-from proxies import in_background
 
 MODEL = 'model = [{ name = "tiny", input = "$2 / 1M", output = "$10 / 1M", max_output = 2000 }]'
 
@@ -41,23 +39,19 @@ class Balancer(httpx2.HTTPTransport):
         self.host = host
 
     def handle_request(self, request):
-        port = 8403 if request.url.query == b"bad" or "/bad/" in request.url.path else 8402
+        port = 8403 if request.url.query == b"bad" else 8402
         url = request.url.copy_with(scheme="http", host=self.host, port=port)
         return super().handle_request(
             httpx2.Request(request.method, url, headers=request.headers, content=request.read())
         )
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-hung-instance-behind-one-origin.md")
-def test_calls_at_a_healthy_instance_are_served_within_10_s(fleet, trigger):
+def test_calls_at_a_healthy_instance_are_served_within_10_s(fleet, shop, trigger):
     """Trigger: its sibling is paused, while one wallet makes two model calls a second to each."""
     fleet.launch()
-    fleet.api = ThreadingHTTPServer((fleet.host, 8000), Model)
-    fleet.api.socket.listen(512)
-    in_background(fleet.api.serve_forever)
-    for name, port, count in [("good", 8402, "count_listen"), ("bad", 8403, "count_address")]:
-        place = f'origins = ["{ORIGIN}"]\ninstance = "{name}"\n{count} = "{fleet.host}:8404"'
-        fleet.gate(name, port, f'server = "generic"\n{MODEL}\n{place}')
+    shop.serve(Model)
+    for n in range(2):
+        shop.start(n, f'server = "generic"\n{MODEL}\norigins = ["{ORIGIN}"]')
     wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**7)
     transport = PayingTransport(wallet, Balancer(fleet.host))
     with httpx2.Client(transport=transport) as client, ThreadPoolExecutor(100) as pool:
@@ -69,7 +63,7 @@ def test_calls_at_a_healthy_instance_are_served_within_10_s(fleet, trigger):
 
         require(buy("good")[0] == buy("bad")[0] == 200)
         if trigger:
-            fleet.kill("bad", how=signal.SIGSTOP)
+            shop.kill(1, how=signal.SIGSTOP)
         try:
             # At even intervals some runs did not show the bug.
             calls, chance = [], random.Random(0)
@@ -78,6 +72,6 @@ def test_calls_at_a_healthy_instance_are_served_within_10_s(fleet, trigger):
                 time.sleep(chance.uniform(0, 0.5))
             results = [call.result() for call in calls[::2]]
         finally:
-            fleet.kill("bad", how=signal.SIGCONT)
+            shop.kill(1, how=signal.SIGCONT)
     failed = [(status, round(seconds)) for status, seconds in results if status != 200 or seconds > 10]
     assert not failed, f"{len(failed)} of {len(results)} calls failed or took over 10 s: {failed}"

@@ -10,7 +10,9 @@ use meterline_client::Provider;
 use meterline_protocol::ledger::ProviderInfo;
 use tokio::time::sleep;
 
-use crate::{Error, Keeper, Policy, naming, open_store, store::Store, watch::outlast};
+use crate::{
+    Error, Keeper, Location, Storage, naming, postgres::Access, store::Store, watch::outlast,
+};
 
 /// The watcher records no position with the hot key's last fees, which it needs for presenting.
 const KEPT_FEES: u64 = 100;
@@ -21,19 +23,26 @@ impl Keeper {
     ///
     /// A store that the ledger has replaced is adopted too, and that ends in [`Error::Adopted`].
     /// It can be repeated, and must be if it fails for want of the ledger.
-    pub async fn adopt(provider: &Provider, file: &Path) -> Result<(), Error> {
-        if matches!(file.try_exists(), Ok(false)) {
-            return Err(Error::Store { file: file.into(), why: "it does not exist".into() });
-        }
-        if Store::is_backup(file) {
-            return Err(naming::refuse_backup(file));
+    pub async fn adopt(provider: &Provider, location: impl Into<Location>) -> Result<(), Error> {
+        let (location, ledger) = (location.into(), provider.client().ledger().id());
+        if let Location::File(file) = &location {
+            if matches!(file.try_exists(), Ok(false)) {
+                return Err(Error::Store { file: file.into(), why: "it does not exist".into() });
+            }
+            if Store::is_backup(file) {
+                return Err(naming::refuse_backup(file));
+            }
         }
         let us = provider.info().await?;
-        let store =
-            Store::open_any_copy(file, provider.client().ledger().id(), provider.id(), true)?;
+        let any_copy = |file: &Path, _: &_| Store::open_any_copy(file, ledger, provider.id(), true);
+        let open = || naming::open_unless_missing(provider, &us, &location, Access::Read, any_copy);
+        let store = open().await?;
         store.check_position(us.last_store).await?;
-        store.adopt().await?;
-        let store = open_store(provider, file, Policy::default())?;
+        match store {
+            Storage::File(store) => store.adopt().await?,
+            Storage::Postgres(database) => database.adopt().await?,
+        }
+        let store = open().await?;
         record_position(provider, &store, &us).await?;
         // A replaced store must be adopted before it can start a new count, so this comes last.
         naming::check_name(&store, &us).map_err(|why| Error::Adopted(why.into()))
@@ -42,23 +51,24 @@ impl Keeper {
     pub(crate) async fn keep_recording_position(&self) -> Result<Infallible, Error> {
         loop {
             sleep(self.policy.position_interval).await;
-            let record = async {
-                let us = self.provider().info().await?;
-                let fee = self.client().terms().await?.fee;
-                if self.client().ledger().balance(us.key).await?.0 / KEPT_FEES < fee.0 {
-                    return Ok(());
-                }
-                record_position(self.provider(), self.store(), &us).await
-            };
-            outlast("record the store's position", record.await).await?;
+            outlast("record the store's position", self.record_position_if_funded().await).await?;
         }
+    }
+
+    pub(crate) async fn record_position_if_funded(&self) -> Result<(), Error> {
+        let us = self.provider().info().await?;
+        let fee = self.client().terms().await?.fee;
+        if self.client().ledger().balance(us.key).await?.0 / KEPT_FEES < fee.0 {
+            return Ok(());
+        }
+        record_position(self.provider(), self.store(), &us).await
     }
 }
 
 /// Tells the ledger how far the named store has come, if that is news.
 pub async fn record_position(
     provider: &Provider,
-    store: &Store,
+    store: &Storage,
     us: &ProviderInfo,
 ) -> Result<(), Error> {
     store.check_newest()?;

@@ -15,13 +15,14 @@ use parking_lot::{Mutex, RwLock};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Error,
+    Error, Storage,
     exposure::{Checked, Earnings, RootCheck},
     line::Lines,
     recovery::Recovery,
     standing::Standing,
-    store::{HubView, Store},
+    store::HubView,
     tasks::HubTasks,
+    watch::outlast,
 };
 
 /// The longest that a payment waits for our leaf, or for a lookup that it can do without.
@@ -46,7 +47,7 @@ impl Hub {
 
 pub struct Hubs {
     pub provider: Provider,
-    pub store: Store,
+    pub store: Storage,
     pub cap: Option<Amount>,
     pub recovery: Recovery,
     pub lines: Lines,
@@ -58,7 +59,7 @@ pub struct Hubs {
 }
 
 impl Hubs {
-    pub fn new(provider: Provider, store: Store, cap: Option<Amount>) -> Self {
+    pub fn new(provider: Provider, store: Storage, cap: Option<Amount>) -> Self {
         Self {
             provider,
             store,
@@ -161,7 +162,13 @@ impl Hubs {
     pub async fn follow(self: Arc<Self>) -> Result<(), Error> {
         let mut tasks = HubTasks::new("follow a hub");
         loop {
-            let stored = self.store.takings().await?;
+            let stored = match self.store.takings().await {
+                Ok(stored) => stored,
+                Err(error) => {
+                    outlast("read the store", Err(error)).await?;
+                    continue;
+                }
+            };
             let mut due = Vec::new();
             for hub in self.all() {
                 let standing = hub.standing.lock();

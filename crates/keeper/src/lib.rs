@@ -30,12 +30,14 @@ mod location;
 mod migration;
 mod naming;
 mod outage;
+pub mod postgres;
 mod predecessor;
 mod recovery;
 pub mod sales;
 mod selling;
 mod standing;
 pub mod statement;
+mod storage;
 pub mod store;
 mod take;
 mod tasks;
@@ -48,11 +50,19 @@ use std::{
 };
 
 use meterline_client::{Client, Error as ClientError, Provider};
-use meterline_protocol::{Amount, HubId, Submission, ledger::BLOCK_INTERVAL};
-use tokio::{task::JoinSet, time::sleep};
+use meterline_protocol::{
+    Amount, HubId, Submission,
+    ledger::{BLOCK_INTERVAL, ProviderInfo},
+};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 
-pub use crate::{exposure::MIN_DEFAULT_CAP, location::Location, outage::despite_outages};
-use crate::{hubs::Hubs, store::Store};
+pub use crate::{
+    exposure::MIN_DEFAULT_CAP, location::Location, outage::despite_outages, storage::Storage,
+};
+use crate::{hubs::Hubs, postgres::Access, store::Store};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Policy {
@@ -94,6 +104,11 @@ pub enum Error {
         .file.display()
     )]
     Damaged { file: PathBuf, why: String },
+    #[error("cannot use the store {url}: {why}")]
+    Database { url: postgres::Url, why: String },
+    /// It may pass, and the keeper then goes on by itself.
+    #[error("the store {url} is unavailable: {why}")]
+    Unavailable { url: postgres::Url, why: String },
     /// The store failed after the hub had answered. Give the submission to [`Keeper::submit`] once
     /// the store works again.
     #[error("the payer may have been charged, but {why}")]
@@ -104,10 +119,10 @@ pub enum Error {
          file that it was given, and commands take it as `--receipts`. Several instances must all \
          have the same PostgreSQL URL as their `store`. If it is lost, or will \
          take no more payments, run `meterline forget-store`",
-        file.display(),
+        location,
         found.map_or("does not exist".into(), |it| format!("is store {it:016x}"))
     )]
-    OtherStore { file: PathBuf, named: u64, found: Option<u64> },
+    OtherStore { location: Location, named: u64, found: Option<u64> },
     #[error(
         "it is not known whether all is paid: store {0:016x} was forgotten, and may \
          have receipts that need presenting. Run `exit` with it as `--receipts`, unless it is lost"
@@ -126,7 +141,13 @@ pub enum Error {
 impl Error {
     /// Whether the store has failed, so that no payment can be taken any more.
     pub fn is_fatal(&self) -> bool {
-        matches!(self, Self::Store { .. } | Self::Damaged { .. } | Self::Unsaved { .. })
+        matches!(
+            self,
+            Self::Store { .. }
+                | Self::Damaged { .. }
+                | Self::Database { .. }
+                | Self::Unsaved { .. }
+        )
     }
 }
 
@@ -166,49 +187,59 @@ impl Keeper {
     /// a fee. If another store is named, every payment fails with [`Error::OtherStore`], and so do
     /// the watcher and a statement.
     pub fn open(provider: Provider, file: &Path, policy: Policy) -> Result<Self, Error> {
-        let store = open_store(&provider, file, policy)?;
+        let store = Storage::File(open_store(&provider, file, policy)?);
         let (hubs, tasks) = start(provider, store, policy);
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
     }
 
     /// As [`Self::open`], but it asks the ledger first. If that names another store, it creates no
-    /// file, and opens only a store that is a member of the count or has taken payments before.
+    /// file, and opens only a store that has taken payments before.
     ///
     /// It opens an old copy too, which takes no payment, so that [`Self::exit`] can present from it.
-    pub async fn resume(provider: Provider, file: &Path, policy: Policy) -> Result<Self, Error> {
+    pub async fn resume(
+        provider: Provider,
+        location: impl Into<Location>,
+        policy: Policy,
+    ) -> Result<Self, Error> {
         let ledger = provider.client().ledger().id();
         // Such a backup can only present, and must stay a backup.
-        let is_spare = Store::is_backup(file) && provider.info().await?.store.is_some();
-        let open = || match is_spare {
-            true => Store::open_to_read(file, ledger, provider.id()),
-            false => Store::open_any_copy(file, ledger, provider.id(), policy.sync),
-        };
-        let store = naming::open_known_store(&provider, file, open).await?;
+        let open =
+            |file: &Path, us: &ProviderInfo| match Store::is_backup(file) && us.store.is_some() {
+                true => Store::open_to_read(file, ledger, provider.id()),
+                false => Store::open_any_copy(file, ledger, provider.id(), policy.sync),
+            };
+        let store =
+            naming::open_known_store(&provider, &location.into(), Access::Write, open).await?;
         let (hubs, tasks) = start(provider, store, policy);
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
     }
 
     /// As [`Self::resume`], only for reading: a statement, or the sales. It follows no hub, and so
     /// never holds up another process that writes to the store.
-    pub async fn inspect(provider: Provider, file: &Path) -> Result<Self, Error> {
+    pub async fn inspect(provider: Provider, location: impl Into<Location>) -> Result<Self, Error> {
         let policy = Policy::default();
-        let open = || Store::open_to_read(file, provider.client().ledger().id(), provider.id());
-        let store = naming::open_known_store(&provider, file, open).await?;
+        let open = |file: &Path, _: &ProviderInfo| {
+            Store::open_to_read(file, provider.client().ledger().id(), provider.id())
+        };
+        let store =
+            naming::open_known_store(&provider, &location.into(), Access::Read, open).await?;
         let hubs = Hubs::new(provider, store, policy.cap).into();
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: Arc::default() })
     }
 
     /// As [`Self::open`], for a process that sells by [orders](Self::orders). Only one at a time can
     /// do that from a file. The store is named on the ledger at once, and this waits for as long as
-    /// the ledger is away.
+    /// the ledger or the database is away.
     pub async fn open_to_sell(
         provider: Provider,
         location: &Location,
         policy: Policy,
     ) -> Result<Self, Error> {
-        let Location::File(file) = location;
-        let store = despite_outages(|| naming::open_named_store(&provider, file, policy)).await?;
-        store.start_selling().await?;
+        let store =
+            despite_outages(|| naming::open_named_store(&provider, location, policy)).await?;
+        if let Storage::File(store) = &store {
+            store.start_selling().await?;
+        }
         let (hubs, tasks) = start(provider, store, policy);
         despite_outages(|| hubs.become_named()).await?;
         despite_outages(|| hubs.find_those_in_use()).await?;
@@ -219,7 +250,7 @@ impl Keeper {
         &self.hubs.provider
     }
 
-    pub fn store(&self) -> &Store {
+    pub fn store(&self) -> &Storage {
         &self.hubs.store
     }
 
@@ -245,7 +276,13 @@ impl Keeper {
     /// before stopping.
     pub async fn leave(&self) -> Result<(), Error> {
         self.store().synced().await?;
-        self.hubs.leave_named().await
+        self.hubs.leave_named().await?;
+        if let Storage::Postgres(database) = self.store() {
+            database.leave().await?;
+            // No machine witnesses a database, so only the ledger can once all instances have stopped.
+            let _ = timeout(2 * BLOCK_INTERVAL, self.record_position_if_funded()).await;
+        }
+        Ok(())
     }
 
     fn client(&self) -> &Client {
@@ -259,7 +296,7 @@ fn open_store(provider: &Provider, file: &Path, policy: Policy) -> Result<Store,
 
 /// Starts the tasks that every keeper needs. They end if the store fails, which the next payment
 /// and the watcher report.
-fn start(provider: Provider, store: Store, policy: Policy) -> (Arc<Hubs>, JoinSet<()>) {
+fn start(provider: Provider, store: Storage, policy: Policy) -> (Arc<Hubs>, JoinSet<()>) {
     let hubs = Arc::new(Hubs::new(provider, store.clone(), policy.cap));
     let mut tasks = JoinSet::new();
     let following = hubs.clone().follow();

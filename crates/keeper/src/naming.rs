@@ -17,11 +17,12 @@ use meterline_protocol::{
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    Error, Keeper, Policy,
+    Error, Keeper, Location, Policy, Storage,
     copies::record_position,
     exposure::Takings,
     hubs::Hubs,
     open_store,
+    postgres::{Access, Database},
     predecessor::{Predecessor, TERM, seen},
     store::{HubView, Store},
 };
@@ -29,14 +30,16 @@ use crate::{
 /// Opens the store that the ledger names, or any store if it names none.
 pub async fn open_named_store(
     provider: &Provider,
-    file: &Path,
+    location: &Location,
     policy: Policy,
-) -> Result<Store, Error> {
+) -> Result<Storage, Error> {
     let us = provider.info().await?;
-    if us.store.is_some() && Store::is_backup(file) {
-        return Err(refuse_backup(file));
-    }
-    let store = open_unless_missing(&us, file, || open_store(provider, file, policy))?;
+    let open = |file: &Path, us: &ProviderInfo| match us.store.is_some() && Store::is_backup(file) {
+        true => Err(refuse_backup(file)),
+        false => open_store(provider, file, policy),
+    };
+    let store = open_unless_missing(provider, &us, location, Access::Write, open).await?;
+    store.check_newest()?;
     check_name(&store, &us)?;
     Ok(store)
 }
@@ -51,36 +54,43 @@ pub fn refuse_backup(file: &Path) -> Error {
 /// As [`open_named_store`], but it also opens a store that has been replaced.
 pub async fn open_known_store(
     provider: &Provider,
-    file: &Path,
-    open: impl FnOnce() -> Result<Store, Error>,
-) -> Result<Store, Error> {
+    location: &Location,
+    access: Access,
+    open_file: impl FnOnce(&Path, &ProviderInfo) -> Result<Store, Error>,
+) -> Result<Storage, Error> {
     let us = provider.info().await?;
-    let store = open_unless_missing(&us, file, open)?;
+    let store = open_unless_missing(provider, &us, location, access, open_file).await?;
     if store.takings().await?.values().all(|takings| takings.total == Amount::ZERO) {
         check_name(&store, &us)?;
     }
     Ok(store)
 }
 
-fn open_unless_missing(
+pub async fn open_unless_missing(
+    provider: &Provider,
     us: &ProviderInfo,
-    file: &Path,
-    open: impl FnOnce() -> Result<Store, Error>,
-) -> Result<Store, Error> {
-    match us.store {
-        Some(named) if matches!(file.try_exists(), Ok(false)) => {
-            Err(Error::OtherStore { file: file.into(), named, found: None })
+    location: &Location,
+    access: Access,
+    open_file: impl FnOnce(&Path, &ProviderInfo) -> Result<Store, Error>,
+) -> Result<Storage, Error> {
+    match (location, us.store) {
+        (Location::File(file), Some(named)) if matches!(file.try_exists(), Ok(false)) => {
+            Err(Error::OtherStore { location: location.clone(), named, found: None })
         }
-        _ => open(),
+        (Location::File(file), _) => open_file(file, us).map(Storage::File),
+        (Location::Postgres(url), named) => {
+            let owner = (provider.client().ledger().id(), provider.id());
+            Database::open(url, owner, (named, us.last_store), access).await.map(Storage::Postgres)
+        }
     }
 }
 
 /// Fails if the ledger names another store.
-pub fn check_name(store: &Store, us: &ProviderInfo) -> Result<(), Error> {
+pub fn check_name(store: &Storage, us: &ProviderInfo) -> Result<(), Error> {
     match us.store {
         Some(named) if named != store.instance() => {
-            let (file, found) = (store.file().into(), Some(store.instance()));
-            Err(Error::OtherStore { file, named, found })
+            let (location, found) = (store.location(), Some(store.instance()));
+            Err(Error::OtherStore { location, named, found })
         }
         _ => Ok(()),
     }

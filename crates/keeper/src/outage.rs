@@ -6,7 +6,7 @@ use tokio::time::sleep;
 
 use crate::Error;
 
-/// Repeats a step of a service's start for as long as it fails for want of the ledger.
+/// Repeats a step of a service's start for as long as it fails for want of the ledger or the store.
 pub async fn despite_outages<T, E: Into<Error>, F: Future<Output = Result<T, E>>>(
     mut step: impl FnMut() -> F,
 ) -> Result<T, Error> {
@@ -14,6 +14,9 @@ pub async fn despite_outages<T, E: Into<Error>, F: Future<Output = Result<T, E>>
         match step().await.map_err(Into::into) {
             Err(Error::Client(ClientError::Ledger(error))) if is_outage(&error) => {
                 tracing::warn!(%error, "waiting for the ledger");
+            }
+            Err(error @ Error::Unavailable { .. }) => {
+                tracing::warn!(%error, "waiting for the store")
             }
             ended => return ended,
         }

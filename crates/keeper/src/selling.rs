@@ -14,7 +14,7 @@ use crate::{Error, Keeper};
 impl Keeper {
     /// The balances and calls. It is unavailable unless the keeper was [opened to sell](Self::open_to_sell).
     pub fn orders(&self) -> Arc<dyn Store> {
-        Arc::new(self.store().clone())
+        self.store().orders()
     }
 }
 

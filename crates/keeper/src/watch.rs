@@ -73,7 +73,10 @@ impl Keeper {
                 if was_named && us.store.is_none() {
                     outlast("name the store again", self.hubs.ask_to_be_named().await).await?;
                 }
-                self.hubs.check_store(&us).await?;
+                match self.hubs.check_store(&us).await {
+                    Err(Error::Unavailable { .. }) => {}
+                    checked => checked?,
+                }
                 if was_named && us.store == Some(self.store().instance()) {
                     self.hubs.note_named(asked);
                 }

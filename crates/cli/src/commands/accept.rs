@@ -38,7 +38,11 @@ pub struct Args {
 impl Args {
     pub async fn run(self, client: &Client) -> Result<Report> {
         let Self { voucher, price, attempt, cap, files } = self;
-        let store = files.receipts.iter().map(|file| format!(" --receipts '{}'", file.display()));
+        let store = files
+            .receipts
+            .iter()
+            .flat_map(|_| files.store())
+            .map(|it| format!(" --receipts '{it}'"));
         let options = &String::from_iter(store.chain(cap.map(|cap| format!(" --cap {cap}"))));
         let keeper = files.open(client, Policy { cap, ..Policy::default() }).await;
         if let Some(attempt) = attempt {

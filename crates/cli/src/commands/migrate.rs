@@ -27,7 +27,9 @@ pub struct Args {
 impl Args {
     pub async fn run(self, client: &Client) -> Result<Report> {
         let provider = Provider::resume(client, self.files.key.read()?).await?;
-        let file = self.files.store();
+        let meterline_keeper::Location::File(file) = self.files.store()? else {
+            anyhow::bail!("--receipts must be the file that is to be migrated")
+        };
         Keeper::merge_stores(&provider, &file, self.members, self.lost).await?;
         let store = file.display().to_string();
         Ok(Report::new(

@@ -19,7 +19,7 @@ use std::{fmt::Display, path::PathBuf};
 use anyhow::Result;
 use meterline_client::{Client, Outcome, Provider, Reason};
 use meterline_host::keyfile;
-use meterline_keeper::{Keeper, Policy};
+use meterline_keeper::{Keeper, Location, Policy};
 use meterline_protocol::{Amount, SecretKey, Statement, Submission, Voucher};
 use serde_json::json;
 
@@ -42,26 +42,32 @@ impl KeyFile {
 pub struct ProviderFiles {
     #[command(flatten)]
     key: KeyFile,
-    /// The provider's store. A gateway's is in its folder, as */provider.receipts [default: the
-    /// key's file, ending in .receipts]
-    #[arg(long, value_name = "FILE", env = "METERLINE_RECEIPTS")]
+    /// The provider's store: a file or a postgres:// URL. A gateway's file is in its folder, as
+    /// */provider.receipts [default: the key's file, ending in .receipts]
+    // It is parsed later, since clap would quote a wrong value with its password.
+    #[arg(long, value_name = "STORE", env = "METERLINE_RECEIPTS", hide_env_values = true)]
     receipts: Option<PathBuf>,
 }
 
 impl ProviderFiles {
     async fn open(&self, client: &Client, policy: Policy) -> Result<Keeper> {
         let provider = Provider::resume(client, self.key.read()?).await?;
-        Ok(Keeper::resume(provider, &self.store(), policy).await?)
+        Ok(Keeper::resume(provider, self.store()?, policy).await?)
     }
 
     /// Opens the store only to read it.
     async fn inspect(&self, client: &Client) -> Result<Keeper> {
         let provider = Provider::resume(client, self.key.read()?).await?;
-        Ok(Keeper::inspect(provider, &self.store()).await?)
+        Ok(Keeper::inspect(provider, self.store()?).await?)
     }
 
-    fn store(&self) -> PathBuf {
-        self.receipts.clone().unwrap_or_else(|| self.key.key.with_extension("receipts"))
+    fn store(&self) -> Result<Location> {
+        let given =
+            self.receipts.clone().unwrap_or_else(|| self.key.key.with_extension("receipts"));
+        match given.to_str() {
+            Some(text) => text.parse().map_err(anyhow::Error::msg),
+            None => Ok(Location::File(given)),
+        }
     }
 }
 

@@ -87,7 +87,7 @@ pub struct AdoptStore {
 impl AdoptStore {
     pub async fn run(self, client: &Client) -> Result<Report> {
         let provider = Provider::resume(client, self.files.key.read()?).await?;
-        Keeper::adopt(&provider, &self.files.store()).await?;
+        Keeper::adopt(&provider, self.files.store()?).await?;
         Ok(Report::new(
             "This copy of the store takes payments on this machine. Do not start any other.",
             json!({ "provider": provider.id() }),
@@ -233,9 +233,10 @@ impl Claim {
     async fn keep_claiming(self, client: &Client) -> Result<Report> {
         let (threshold, age) = (self.threshold, Duration::from_secs(self.age_s));
         let policy = Policy { threshold, age, ..Policy::default() };
-        let (key, store) = (self.files.key.read()?, self.files.store());
+        let (key, store) = (self.files.key.read()?, self.files.store()?);
         let provider = despite_outages(|| Provider::resume(client, key.clone())).await?;
-        let keeper = despite_outages(|| Keeper::resume(provider.clone(), &store, policy)).await?;
+        let keeper =
+            despite_outages(|| Keeper::resume(provider.clone(), store.clone(), policy)).await?;
         despite_outages(|| keeper.check_store()).await?;
         let interrupted = process::interrupted()?;
         eprintln!("Watching every hub for provider {}. Ctrl-C stops.", keeper.provider().id());

@@ -45,7 +45,10 @@ impl Keeper {
         }
         let owed = self.recover(&Submission { price: most, ..*submission }).await?;
         if owed >= price.unwrap_or(Amount(1)) {
-            self.store().remember_step(attempt, voucher, owed).await?;
+            let Voucher { account, total, .. } = voucher;
+            self.store()
+                .remember_step((attempt, account, total.saturating_sub(owed), total))
+                .await?;
         }
         Ok(owed)
     }

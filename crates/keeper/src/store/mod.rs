@@ -48,7 +48,9 @@ use parking_lot::{Condvar, Mutex};
 use rusqlite::{Connection, config::DbConfig};
 use tokio::sync::{oneshot, watch};
 
-pub(crate) use self::{convert::Merger, hubs::HubView};
+pub(crate) use self::{
+    convert::Merger, hubs::HubView, orders::is_step_taken, retries::Step, state::Kept,
+};
 use self::{
     db::{Fault, Head, Owner, Singleton},
     mark::Mark,

@@ -16,11 +16,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use meterline_host::{Os, System};
 use meterline_orders::{
-    CallId, Command, Context, Effects, InstanceId, RETENTION_MS, Reply, Survey, Table, Totals,
-    Verdict,
+    CallId, Command, Context, Effects, InstanceId, RETENTION_MS, Reply, Revenue, Survey, Table,
+    Totals, Verdict,
 };
 use meterline_payments::Unavailable;
-use meterline_protocol::{Amount, HubId, ProviderId, PublicKey};
+use meterline_protocol::{Amount, HubId, ProviderId, PublicKey, Statement};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -104,9 +104,8 @@ fn log(commit: &mut Commit, signer: PublicKey, effects: Effects, newest: Amount)
     }
     for (voucher, receipt) in receipts {
         let said = &receipt.statement;
-        let step = said.total.saturating_sub(said.previous);
-        let is_step_taken = revenue.len() == 1 && revenue.pop_if(|it| it.amount == step).is_some();
-        commit.receipts.push((Payment::new(voucher, said, is_step_taken), receipt));
+        let payment = Payment::new(voucher, said, is_step_taken(said, &mut revenue));
+        commit.receipts.push((payment, receipt));
     }
     let other = revenue.iter().map(|it| (it.account, PairTakings::up_to(it.amount, newest)));
     batch.other_takings.extend(other);
@@ -114,6 +113,12 @@ fn log(commit: &mut Commit, signer: PublicKey, effects: Effects, newest: Amount)
         let sold = (sale.account, (&sale).into());
         batch.sales.entry((Day::of(sale.unix_ms), sale.item)).or_default().push(sold);
     }
+}
+
+/// Whether a command's revenue is just the step of this receipt. If so, it is removed.
+pub fn is_step_taken(said: &Statement, revenue: &mut Vec<Revenue>) -> bool {
+    let step = said.total.saturating_sub(said.previous);
+    revenue.len() == 1 && revenue.pop_if(|it| it.amount == step).is_some()
 }
 
 impl Store {

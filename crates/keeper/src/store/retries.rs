@@ -1,13 +1,11 @@
 //! The steps that were taken for [`super::Purpose::RetriedWork`], each with its attempt, and the
 //! attempts that were sent and not refused. Both are remembered for at least a day.
 
-use std::collections::BTreeSet;
-
-use meterline_protocol::{AccountId, Amount, AttemptId, HubId, Submission, Voucher};
+use meterline_protocol::{AccountId, Amount, AttemptId, HubId, Submission};
 use rusqlite::{Connection, OptionalExtension};
 
 use super::{Store, db};
-use crate::{Error, exposure::sum, sales::Day};
+use crate::{Error, sales::Day};
 
 /// An attempt, its account, and the pair's totals before and after it.
 pub type Step = (AttemptId, AccountId, Amount, Amount);
@@ -57,16 +55,12 @@ impl Store {
         self.read(move |db| attempts(db, |account| account == pair)).await
     }
 
-    /// The most that the attempts at `hub` which took no step can have been charged.
-    pub(crate) async fn unanswered_at(&self, hub: HubId) -> Result<Amount, Error> {
-        self.read(move |db| {
-            let is_there = |account: AccountId| account.hub == hub;
-            let taken = BTreeSet::from_iter(steps(db, is_there)?.iter().map(|(step, _)| step.0.0));
-            let open =
-                attempts(db, is_there)?.into_iter().filter(|it| !taken.contains(&it.attempt.0));
-            Ok(sum(open.map(|it| it.price.unwrap_or(it.voucher.total))))
-        })
-        .await
+    pub(crate) async fn steps_at(&self, hub: HubId) -> Result<Vec<(Step, bool)>, Error> {
+        self.read(move |db| steps(db, |account| account.hub == hub)).await
+    }
+
+    pub(crate) async fn attempts_at(&self, hub: HubId) -> Result<Vec<Submission>, Error> {
+        self.read(move |db| attempts(db, |account| account.hub == hub)).await
     }
 
     pub(crate) async fn remember_attempt(&self, submission: Submission) -> Result<(), Error> {
@@ -88,13 +82,7 @@ impl Store {
     }
 
     /// Remembers a step that was recovered.
-    pub(crate) async fn remember_step(
-        &self,
-        attempt: AttemptId,
-        Voucher { account, total, .. }: Voucher,
-        amount: Amount,
-    ) -> Result<(), Error> {
-        let step = (attempt, account, total.saturating_sub(amount), total);
+    pub(crate) async fn remember_step(&self, step: Step) -> Result<(), Error> {
         self.blocking(move |shared| insert(&shared.writer.lock(), step, Day::today(), true))
             .await?;
         self.synced().await

@@ -28,7 +28,7 @@ use super::{
     retries,
     run::{Payment, Run},
 };
-use crate::sales::Day;
+use crate::{exposure::Takings, sales::Day};
 
 /// The least time from one commit to the next. A commit writes a few pages besides its changes,
 /// so under load it pays to let changes gather. A change that finds the writer idle never waits.
@@ -235,45 +235,50 @@ impl Commit<'_> {
     }
 }
 
-struct Decision {
-    verdict: Verdict,
-    /// Whether the receipt goes into the log. A second copy would be open until the next root.
-    is_kept: bool,
+pub struct Decision {
+    pub verdict: Verdict,
+    /// Whether the receipt is saved. A second copy would be open until the next root.
+    pub is_kept: bool,
     /// Whether its step was added to the takings just now.
-    is_step_taken: bool,
+    pub is_step_taken: bool,
+}
+
+impl Deposit {
+    pub(crate) fn step(&self) -> retries::Step {
+        let said = &self.receipt.statement;
+        (said.attempt, said.account, said.previous, said.total)
+    }
+
+    /// If the step was taken before, `was_recovered` says whether that was without a receipt.
+    pub(crate) fn decide(&self, takings: &mut Takings, was_recovered: Option<bool>) -> Decision {
+        let said = &self.receipt.statement;
+        let step = said.total.saturating_sub(said.previous);
+        let total_before = takings.total;
+        let is_fenced = Some(said.epoch) <= takings.fence;
+        let is_evidence = self.purpose == Purpose::Evidence;
+        let mut take =
+            || !is_fenced && takings.try_add(said.epoch.max(self.rooted), step, self.limit);
+        let is_taken = !is_evidence && (was_recovered.is_some() || take());
+        if self.purpose != Purpose::Work && Some(said.epoch) <= takings.began {
+            takings.late += takings.total - total_before;
+        }
+        let verdict = Verdict { is_taken, is_fenced: is_fenced && !is_taken, used: takings.total };
+        let is_kept = (is_taken && was_recovered != Some(false)) || is_evidence;
+        Decision { verdict, is_kept, is_step_taken: takings.total > total_before }
+    }
 }
 
 fn decide(db: &Connection, head: &mut Head, deposit: &Deposit, today: Day) -> Result<Decision> {
-    let said = &deposit.receipt.statement;
-    let takings = takings_of(db, head, said.account.hub)?;
-    let step = said.total.saturating_sub(said.previous);
-    let total_before = takings.total;
-    let is_fenced = Some(said.epoch) <= takings.fence;
-    let epoch = said.epoch.max(deposit.rooted);
-    let mut take = || !is_fenced && takings.try_add(epoch, step, deposit.limit);
-    let mut is_logged = false;
-    let is_taken = match deposit.purpose {
-        Purpose::Evidence => false,
-        Purpose::Work => take(),
-        Purpose::RetriedWork => {
-            let step = (said.attempt, said.account, said.previous, said.total);
-            if let Some(is_recovered) = retries::find(db, step)? {
-                is_logged = !is_recovered;
-                true
-            } else if take() {
-                retries::insert(db, step, today, false)?;
-                true
-            } else {
-                false
-            }
-        }
-    };
-    if deposit.purpose != Purpose::Work && Some(said.epoch) <= takings.began {
-        takings.late += takings.total - total_before;
+    let takings = takings_of(db, head, deposit.receipt.statement.account.hub)?;
+    if deposit.purpose != Purpose::RetriedWork {
+        return Ok(deposit.decide(takings, None));
     }
-    let verdict = Verdict { is_taken, is_fenced: is_fenced && !is_taken, used: takings.total };
-    let is_kept = (is_taken && !is_logged) || deposit.purpose == Purpose::Evidence;
-    Ok(Decision { verdict, is_kept, is_step_taken: takings.total > total_before })
+    let was_recovered = retries::find(db, deposit.step())?;
+    let decision = deposit.decide(takings, was_recovered);
+    if decision.verdict.is_taken && was_recovered.is_none() {
+        retries::insert(db, deposit.step(), today, false)?;
+    }
+    Ok(decision)
 }
 
 /// Syncs SQLite's write-ahead log, which is all that its `synchronous = FULL` would add to a

@@ -1,0 +1,246 @@
+//! Runs a batch of requests on a snapshot, and gathers what they write. This module does no I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use meterline_orders::{
+    CallId, Change, Command, Context, Effects, InstanceId, RETENTION_MS, Reply, Revenue,
+};
+use meterline_protocol::{
+    Amount, Epoch, HubId, ProviderId, PublicKey, Receipt, Statement, Voucher,
+};
+use tokio::sync::oneshot;
+
+use super::{
+    signer::Signer,
+    snapshot::{Snapshot, Wanted},
+    writes::{
+        AnswerWrite, HubBound, PairWrite, ReceiptWrite, ReceivedWrite, RevenueWrite, SaleWrite,
+        StepWrite, Writes,
+    },
+};
+use crate::{
+    Error,
+    exposure::Takings,
+    recovery::PairTakings,
+    sales::{Day, Totals},
+    store::{Deposit, Purpose, Verdict, is_step_taken},
+};
+
+const HOUR_MS: u64 = 3600 * 1000;
+/// Deposits belong to no signer, and are never lost by themselves.
+const DEPOSITS: i32 = 0;
+
+pub enum Work {
+    Command { signer: PublicKey, command: Command, answer: Option<Bytes> },
+    Deposit(Box<Deposit>),
+}
+
+pub enum Outcome {
+    Reply(Reply),
+    Verdict(Verdict),
+}
+
+pub struct Request {
+    pub work: Work,
+    /// How often another instance has changed its rows first.
+    pub losses: i32,
+    pub caller: oneshot::Sender<Result<Outcome, Error>>,
+}
+
+impl Request {
+    pub fn reply(self, outcome: Result<Outcome, Error>) {
+        let _ = self.caller.send(outcome);
+    }
+
+    pub fn answer_len(&self) -> usize {
+        match &self.work {
+            Work::Command { answer: Some(answer), .. } => answer.len(),
+            _ => 0,
+        }
+    }
+}
+
+pub fn wanted(requests: &[Request]) -> Wanted {
+    let mut wanted = Wanted::default();
+    for request in requests {
+        match &request.work {
+            Work::Command { signer, command, .. } => {
+                wanted.signers.insert(*signer);
+                wanted.calls.extend(command.calls().into_iter().map(|call| (*signer, call)));
+                wanted.hubs.extend(command.hub().map(|(hub, _)| hub));
+            }
+            Work::Deposit(deposit) => {
+                wanted.hubs.insert(deposit.voucher.account.hub);
+                wanted.steps.push(deposit.step());
+            }
+        }
+    }
+    wanted
+}
+
+pub struct Batch {
+    snapshot: Snapshot,
+    provider: ProviderId,
+    instance: InstanceId,
+    attempts: BTreeMap<HubId, usize>,
+    writes: Writes,
+    /// How much others may have taken at each hub since the snapshot, with all of ours still fitting.
+    slack: BTreeMap<HubId, Amount>,
+}
+
+/// One signer's part of a batch.
+struct Unit {
+    number: i32,
+    signer: Signer,
+    /// How many of its calls were read.
+    calls_read: usize,
+    changed_calls: BTreeSet<CallId>,
+    has_effects: bool,
+    losses: i32,
+}
+
+impl Batch {
+    pub fn new(
+        snapshot: Snapshot,
+        provider: ProviderId,
+        instance: InstanceId,
+        attempts: BTreeMap<HubId, usize>,
+    ) -> Self {
+        let (writes, slack) = Default::default();
+        Self { snapshot, provider, instance, attempts, writes, slack }
+    }
+
+    /// Each request's outcome holds once the unit beside it has been saved.
+    pub fn run(mut self, requests: &[Request]) -> (Writes, Vec<(i32, Outcome)>) {
+        let totals =
+            BTreeMap::from_iter(self.snapshot.takings.iter().map(|it| (*it.0, it.1.total)));
+        let signers = (DEPOSITS + 1..).zip(std::mem::take(&mut self.snapshot.signers));
+        let mut units = BTreeMap::from_iter(signers.map(|(number, (key, signer))| {
+            let (calls_read, changed_calls) = (signer.rows.calls.len(), BTreeSet::new());
+            (key, Unit { number, signer, calls_read, changed_calls, has_effects: false, losses: 0 })
+        }));
+        let outcomes = Vec::from_iter(requests.iter().map(|request| match &request.work {
+            Work::Command { signer, command, answer } => {
+                let unit = units.get_mut(signer).expect("it was wanted");
+                unit.losses = unit.losses.max(request.losses);
+                (unit.number, Outcome::Reply(self.command(unit, command, answer.as_deref())))
+            }
+            Work::Deposit(deposit) => (DEPOSITS, Outcome::Verdict(self.deposit(deposit))),
+        }));
+
+        let mut writes = self.writes;
+        for unit in units.into_values().filter(|unit| unit.has_effects) {
+            let Unit { number, mut signer, calls_read, changed_calls, losses, .. } = unit;
+            writes.calls.extend(changed_calls.into_iter().map(|id| signer.write_call(number, id)));
+            signer.calls += signer.rows.calls.len() as i64 - calls_read as i64;
+            writes.signers.push(signer.write(number, losses + 1));
+        }
+        for (hub, slack) in self.slack {
+            let fence = self.snapshot.takings[&hub].fence;
+            writes.bounds.push(HubBound::new(hub, totals[&hub].saturating_add(slack), fence));
+        }
+        (writes, outcomes)
+    }
+
+    fn command(&mut self, unit: &mut Unit, command: &Command, answer: Option<&[u8]>) -> Reply {
+        let (hub, allowance) = command.hub().unwrap_or_default();
+        let Snapshot { now_ms, ref alive, ref takings, .. } = self.snapshot;
+        let context = Context {
+            now_ms,
+            instance: self.instance,
+            is_alive: &|instance| alive.contains(&instance),
+            taken: takings.get(&hub).map_or(Amount::ZERO, |it| it.total),
+            hub_attempts: self.attempts.get(&hub).copied().unwrap_or_default(),
+        };
+        let (reply, effects) = unit.signer.rows.run(self.provider, command, &context);
+        if effects.is_empty() {
+            return reply;
+        }
+        if let (Command::Finish { call, work, .. }, Some(answer)) = (command, answer) {
+            let until_ms = (now_ms + RETENTION_MS).saturating_add(work.time_to_pay_ms);
+            let key = (unit.signer.key, *call);
+            self.writes.answers.push(AnswerWrite::new(unit.number, key, answer, until_ms));
+        }
+        self.save(unit, effects, allowance.limit);
+        reply
+    }
+
+    fn save(&mut self, unit: &mut Unit, effects: Effects, limit: Amount) {
+        let (number, today) = (unit.number, Day::of(self.snapshot.now_ms));
+        unit.has_effects = true;
+        if let Some(first) = effects.revenue.first() {
+            self.take(number, first.account.hub, limit, |takings| takings.add_revenue(&effects));
+        }
+        let Effects { changes, receipts, mut revenue, sales } = effects;
+        for change in changes {
+            if let Change::Call(id, _) = change {
+                unit.changed_calls.insert(id);
+            }
+        }
+        for Revenue { account, amount, .. } in &revenue {
+            self.writes.received.push(ReceivedWrite::new(number, today, account.hub, *amount));
+        }
+        for (voucher, receipt) in &receipts {
+            self.keep(number, voucher, receipt, is_step_taken(&receipt.statement, &mut revenue));
+        }
+        for Revenue { account, amount, .. } in revenue {
+            let takings = PairTakings::up_to(amount, unit.signer.rows.pairs[&account].newest);
+            self.writes.pairs.push(PairWrite::new(number, account, Epoch(0), takings));
+        }
+        for sale in sales {
+            let (day, totals) = (Day::of(sale.unix_ms), Totals::from(&sale));
+            self.writes.sales.push(SaleWrite::new(number, day, &sale.item, sale.account, totals));
+        }
+    }
+
+    fn deposit(&mut self, deposit: &Deposit) -> Verdict {
+        let (hub, step) = (deposit.voucher.account.hub, StepWrite::key(deposit.step()));
+        let known = self.snapshot.steps.get(&step).copied();
+        let known = known.filter(|_| deposit.purpose == Purpose::RetriedWork);
+        let decision = self.take(DEPOSITS, hub, deposit.limit, |it| deposit.decide(it, known));
+        // Any step is remembered for a while, since its caller must repeat it if this commit fails.
+        if decision.is_step_taken && self.snapshot.steps.insert(step, false).is_none() {
+            let hours = if deposit.purpose == Purpose::Work { 1 } else { 25 };
+            let until_ms = self.snapshot.now_ms + hours * HOUR_MS;
+            self.writes.steps.push(StepWrite::new(deposit.step(), false, until_ms));
+        }
+        if decision.is_kept {
+            self.keep(DEPOSITS, &deposit.voucher, &deposit.receipt, decision.is_step_taken);
+        }
+        decision.verdict
+    }
+
+    fn keep(&mut self, unit: i32, voucher: &Voucher, receipt: &Receipt, is_step_taken: bool) {
+        let Statement { account, previous, total, epoch, .. } = receipt.statement;
+        let step = if is_step_taken { total.saturating_sub(previous) } else { Amount::ZERO };
+        self.slack.entry(account.hub).or_insert(Amount::MAX);
+        self.writes.receipts.push(ReceiptWrite::new(unit, voucher, receipt));
+        self.writes.pairs.push(PairWrite::new(
+            unit,
+            account,
+            epoch,
+            PairTakings::of_step(step, total),
+        ));
+    }
+
+    /// Saves what `add` adds to a hub's takings.
+    fn take<T>(
+        &mut self,
+        unit: i32,
+        hub: HubId,
+        limit: Amount,
+        add: impl FnOnce(&mut Takings) -> T,
+    ) -> T {
+        let takings = self.snapshot.takings.get_mut(&hub).expect("it was wanted");
+        (takings.by_epoch, takings.late) = Default::default();
+        let result = add(takings);
+        while let Some((epoch, amount)) = takings.by_epoch.pop_first() {
+            let late = std::mem::take(&mut takings.late);
+            self.writes.revenue.push(RevenueWrite::new(unit, hub, epoch, amount, late));
+            let slack = self.slack.entry(hub).or_insert(Amount::MAX);
+            *slack = limit.saturating_sub(takings.total).min(*slack);
+        }
+        result
+    }
+}

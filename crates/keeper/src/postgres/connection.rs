@@ -1,0 +1,174 @@
+//! A connection to whichever of a URL's servers is the primary.
+
+use std::{collections::BTreeMap, future::poll_fn, time::Duration};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tokio_postgres::{
+    AsyncMessage, Client, Row, Statement,
+    error::{DbError, Severity, SqlState},
+    types::ToSql,
+};
+
+use super::{Fault, Result, Url, describe, url::Server};
+
+pub type Parameters<'a> = &'a [&'a (dyn ToSql + Sync)];
+
+/// It applies unless the URL has a `connect_timeout`.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+/// Once one server says that it is the primary, the others have this long to show a later timeline.
+const RIVAL_TIMEOUT: Duration = Duration::from_millis(250);
+/// While a statement is unanswered, its server is looked at this often.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Commits are durable whatever the server's default. Every lookup goes by its index, since tables
+/// fill and empty faster than their statistics are gathered.
+const SETTINGS: &str = "
+    SET search_path = meterline; SET synchronous_commit = on; SET client_min_messages = warning;
+    SET default_transaction_isolation = 'read committed'; SET lock_timeout = '10s';
+    SET statement_timeout = 0; SET idle_in_transaction_session_timeout = '15s';
+    SET plan_cache_mode = force_generic_plan; SET jit = off; SET enable_seqscan = off;
+    SET enable_bitmapscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off";
+/// A file of the log is named after its timeline, which rises with each promotion.
+const ROLE: &str = "
+    SELECT CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END,
+        current_setting('fsync')::bool";
+
+pub struct Connection {
+    client: Client,
+    server: String,
+    timeline: String,
+    prepared: Mutex<BTreeMap<&'static str, Statement>>,
+    _driver: JoinSet<()>,
+}
+
+/// Why one server cannot be used.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Failure {
+    why: String,
+    may_pass: bool,
+}
+
+impl From<tokio_postgres::Error> for Failure {
+    fn from(error: tokio_postgres::Error) -> Self {
+        let why = describe(&error);
+        // These classes are for a server that is short of resources, starting or stopping.
+        let is_passing = |state: &SqlState| matches!(&state.code()[..2], "08" | "53" | "57");
+        let is_mistake = why.contains("TLS") || why.contains("invalid configuration");
+        Self { may_pass: error.code().map_or(!is_mistake, is_passing), why }
+    }
+}
+
+impl Connection {
+    /// Tries all servers at once, so that a dead one delays nothing. It is [`Fault::Refused`] if
+    /// waiting is unlikely to help.
+    pub async fn to_primary(url: &Url) -> Result<Self> {
+        let mut tries = FuturesUnordered::from_iter(url.servers.iter().map(Self::within_time));
+        let mut failures = Vec::new();
+        while let Some(outcome) = tries.next().await {
+            let mut primary = match outcome {
+                Ok(primary) => primary,
+                Err(why) => {
+                    failures.push(why);
+                    continue;
+                }
+            };
+            while let Ok(Some(rival)) = timeout(RIVAL_TIMEOUT, tries.next()).await {
+                primary = rival.ok().filter(|it| it.timeline > primary.timeline).unwrap_or(primary);
+            }
+            return Ok(primary);
+        }
+        failures.sort();
+        let why = Vec::from_iter(failures.iter().map(|it| &*it.why)).join("; ");
+        Err(match failures.iter().all(|it| it.may_pass) {
+            true => Fault::Unavailable(why),
+            false => Fault::Refused(why),
+        })
+    }
+
+    async fn within_time(server: &Server) -> Result<Self, Failure> {
+        let limit = *server.config.get_connect_timeout().unwrap_or(&CONNECT_TIMEOUT);
+        let silence = |_| Failure { why: format!("no answer within {limit:?}"), may_pass: true };
+        timeout(limit, Self::to(server)).await.map_err(silence).flatten().map_err(|failure| {
+            let is_by_default = server.tls.mode.is_none() && failure.why.contains("TLS");
+            let hint =
+                if is_by_default { ". Give the URL an `sslrootcert` or an `sslmode`" } else { "" };
+            Failure { why: format!("{}: {}{hint}", server.name, failure.why), ..failure }
+        })
+    }
+
+    async fn to(server: &Server) -> Result<Self, Failure> {
+        let tls = server.tls.connector().map_err(|why| Failure { why, may_pass: false })?;
+        let (client, mut link) = server.config.connect(tls).await?;
+        let mut driver = JoinSet::new();
+        driver.spawn(async move {
+            while let Some(Ok(message)) = poll_fn(|context| link.poll_message(context)).await {
+                if matches!(message, AsyncMessage::Notice(it) if is_unreplicated(&it)) {
+                    break;
+                }
+            }
+        });
+        let (_, role) =
+            tokio::try_join!(client.batch_execute(SETTINGS), client.query_typed(ROLE, &[]))?;
+        let Some(timeline) = role[0].get(0) else {
+            return Err(Failure { why: "it is a standby".into(), may_pass: true });
+        };
+        if !role[0].get::<_, bool>(1) {
+            let why = "it has `fsync = off`, so a power cut would lose payments".into();
+            return Err(Failure { why, may_pass: false });
+        }
+        let server = server.name.clone();
+        Ok(Self { client, server, timeline, prepared: Mutex::default(), _driver: driver })
+    }
+
+    pub async fn query(&self, sql: &'static str, parameters: Parameters<'_>) -> Result<Vec<Row>> {
+        let known = self.prepared.lock().get(sql).cloned();
+        let statement = match known {
+            Some(statement) => statement,
+            None => {
+                let statement = self.client.prepare(sql).await?;
+                self.prepared.lock().entry(sql).or_insert(statement).clone()
+            }
+        };
+        Ok(self.client.query(&statement, parameters).await?)
+    }
+
+    pub async fn script(&self, sql: &str) -> Result<()> {
+        Ok(self.client.batch_execute(sql).await?)
+    }
+
+    /// Gives the work up once the server is found silent, or another has been promoted. A machine
+    /// that dies closes no connection, and a time limit alone could not tell that from a slow disk.
+    pub async fn unless_lost<T>(
+        &self,
+        url: &Url,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            fault = self.lost(url) => Err(fault),
+        }
+    }
+
+    async fn lost(&self, url: &Url) -> Fault {
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            match Box::pin(Self::to_primary(url)).await {
+                Ok(it) if (&it.server, &it.timeline) == (&self.server, &self.timeline) => {}
+                Ok(it) => return Fault::Unavailable(format!("{} has been promoted", it.server)),
+                Err(fault) => return fault.into_outage(),
+            }
+        }
+    }
+}
+
+/// If its wait for the standby is cancelled, a commit succeeds with only a warning. Closing the
+/// connection makes its outcome unknown, so that it is repeated, and waits again.
+fn is_unreplicated(notice: &DbError) -> bool {
+    notice.parsed_severity() == Some(Severity::Warning) && notice.file() == Some("syncrep.c")
+}

@@ -1,0 +1,58 @@
+//! An instance's lease, and how it judges those of the others. This module does no I/O.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// An instance that has not renewed its lease for this long is dead, and its calls are closed.
+pub const LEASE: Duration = Duration::from_secs(6);
+pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Lease {
+    renewed: Option<Instant>,
+    /// The longest recent delay of a renewal, and when it ended.
+    delay: Option<(Duration, Instant)>,
+}
+
+impl Lease {
+    pub fn is_due(&self, now: Instant) -> bool {
+        self.renewed.is_none_or(|renewed| now - renewed >= RENEWAL_INTERVAL)
+    }
+
+    pub fn note_renewal(&mut self, now: Instant) {
+        if self.lateness(now) >= self.grace(now) {
+            self.delay = Some((self.lateness(now), now));
+        }
+        self.renewed = Some(now);
+    }
+
+    /// What is added to the others' leases. Whatever kept us from renewing may have kept them too,
+    /// and the first instance to come back after an outage must not close all the others' calls.
+    pub fn grace(&self, now: Instant) -> Duration {
+        let recent = self.delay.filter(|(_, ended)| now - *ended < LEASE);
+        self.lateness(now).max(recent.map_or(Duration::ZERO, |(delay, _)| delay))
+    }
+
+    fn lateness(&self, now: Instant) -> Duration {
+        self.renewed.map_or(Duration::ZERO, |it| (now - it).saturating_sub(RENEWAL_INTERVAL))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outage_extends_the_leases_of_others_until_they_have_had_time_to_renew() {
+        let (mut lease, start) = (Lease::default(), Instant::now());
+        let mut renew_at = |seconds| {
+            let now = start + Duration::from_secs(seconds);
+            let grace = lease.grace(now).as_secs();
+            lease.note_renewal(now);
+            grace
+        };
+        let graces = [0, 1, 32, 33, 34, 35, 36, 37, 38].map(&mut renew_at);
+        assert_eq!(graces, [0, 0, 30, 30, 30, 30, 30, 30, 0]);
+    }
+}

@@ -1,0 +1,172 @@
+//! A provider's store in PostgreSQL, which any number of instances share.
+//!
+//! ```text
+//! orders, receipts --> writer: read a snapshot --> run the rules --> write what is unchanged
+//!                         ^-------------------- what another instance changed first --'
+//! ```
+//!
+//! An instance remembers nothing between batches, and holds no lock between statements. So it can
+//! be killed or paused at any time, and holds up no other. `tables.sql` has the schema.
+
+mod batch;
+mod checksum;
+mod connection;
+mod database;
+mod expiry;
+mod head;
+mod hubs;
+mod lease;
+mod orders;
+mod records;
+mod recovery;
+mod session;
+mod signer;
+mod snapshot;
+mod tls;
+mod url;
+mod writer;
+mod writes;
+
+use std::{
+    error::Error as _,
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::{sync::SetOnce, time::timeout};
+use tokio_postgres::error::SqlState;
+
+use self::{
+    connection::Connection,
+    head::Head,
+    lease::Lease,
+    orders::Figures,
+    session::{PATIENCE, Session},
+};
+pub use self::{
+    database::{Access, Database},
+    url::Url,
+};
+use crate::Error;
+
+const SCAN_PATIENCE: Duration = Duration::from_secs(600);
+
+type Result<T, E = Fault> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug)]
+enum Fault {
+    /// What a commit was decided on has changed. Nothing was saved.
+    Conflict,
+    /// It may pass.
+    Unavailable(String),
+    Refused(String),
+    Damaged(String),
+    /// The ledger shows that it is an old copy.
+    Behind,
+}
+
+struct Shared {
+    url: Url,
+    head: Arc<Head>,
+    /// The writer's. Its id is also this instance's.
+    orders: Session,
+    records: Session,
+    /// For statements that can take long.
+    scans: Session,
+    /// Whether this process keeps a lease.
+    is_selling: AtomicBool,
+    lease: Mutex<Lease>,
+    figures: Mutex<Figures>,
+    /// Why it was last unavailable, until a commit succeeds. A full disk can still be read.
+    outage: Mutex<Option<Error>>,
+    /// The first error that cannot pass. Nothing is read or saved after it.
+    failure: SetOnce<Error>,
+}
+
+impl Shared {
+    fn new(url: Url, head: Head) -> Self {
+        let head = Arc::new(head);
+        let [orders, records, scans] = [PATIENCE, PATIENCE, SCAN_PATIENCE]
+            .map(|patience| Session::new(url.clone(), head.clone(), patience));
+        let (is_selling, lease, figures, outage, failure) = Default::default();
+        Self { url, head, orders, records, scans, is_selling, lease, figures, outage, failure }
+    }
+
+    fn check(&self) -> Result<(), Error> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    async fn checked<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T, Error> {
+        self.check()?;
+        match Box::pin(work).await {
+            Ok(value) => Ok(value),
+            Err(fault) => Err(Box::pin(self.report(fault)).await),
+        }
+    }
+
+    /// What is wrong with the data is written into the database, so that no instance sells on it.
+    async fn report(&self, fault: Fault) -> Error {
+        let error = fault.clone().explain(&self.url);
+        if let (Fault::Damaged(_) | Fault::Behind, Error::Database { why, .. }) = (fault, &error) {
+            let mark = async { head::refuse(&Connection::to_primary(&self.url).await?, why).await };
+            let _ = timeout(PATIENCE, mark).await;
+        }
+        if error.is_fatal() {
+            let _ = self.failure.set(error.clone());
+        } else {
+            *self.outage.lock() = Some(error.clone());
+        }
+        error
+    }
+}
+
+impl Fault {
+    /// An instance that is running outlasts even a wrong password, which may be put right.
+    fn into_outage(self) -> Self {
+        match self {
+            Self::Refused(why) => Self::Unavailable(why),
+            other => other,
+        }
+    }
+
+    fn explain(self, url: &Url) -> Error {
+        let url = url.clone();
+        match self {
+            Self::Conflict => Error::Unavailable { url, why: "another process was first".into() },
+            Self::Unavailable(why) => Error::Unavailable { url, why },
+            Self::Refused(why) => Error::Database { url, why },
+            Self::Damaged(why) => Error::Database { url, why: head::damage(&why) },
+            Self::Behind => Error::Database { url, why: head::old_copy(head::BEHIND_LEDGER) },
+        }
+    }
+}
+
+impl From<tokio_postgres::Error> for Fault {
+    fn from(error: tokio_postgres::Error) -> Self {
+        match error.code() {
+            Some(
+                &SqlState::T_R_SERIALIZATION_FAILURE
+                | &SqlState::T_R_DEADLOCK_DETECTED
+                | &SqlState::UNIQUE_VIOLATION,
+            ) => Self::Conflict,
+            Some(&SqlState::DATA_CORRUPTED | &SqlState::INDEX_CORRUPTED) => {
+                Self::Damaged(describe(&error))
+            }
+            Some(&SqlState::INSUFFICIENT_PRIVILEGE) => Self::Refused(describe(&error)),
+            _ => Self::Unavailable(describe(&error)),
+        }
+    }
+}
+
+fn describe(error: &tokio_postgres::Error) -> String {
+    match (error.as_db_error(), error.source()) {
+        (Some(said), _) => said.message().into(),
+        (None, Some(cause)) => format!("{error}: {cause}"),
+        (None, None) => error.to_string(),
+    }
+}
+
+fn saturating_int8(number: u64) -> i64 {
+    number.try_into().unwrap_or(i64::MAX)
+}

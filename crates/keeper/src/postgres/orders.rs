@@ -1,0 +1,111 @@
+//! The database as a processor's store: commands, stored answers, and the survey for sweeps.
+
+use std::{collections::BTreeMap, sync::atomic::Ordering::SeqCst, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use meterline_orders::{CallId, Command, Reply, Survey};
+use meterline_payments::Unavailable;
+use meterline_protocol::{Amount, HubId, PublicKey};
+use tokio::time::Instant;
+
+use super::{
+    Database, Result, Shared,
+    batch::{Outcome, Work},
+    checksum::{decode, encode, unseal},
+    signer::Signer,
+};
+
+/// The sums over all signers are paced to read this many rows a second.
+const SIGNERS_PER_SECOND: u64 = 20_000;
+
+const SURVEY: &str = "
+    SELECT NULL::bytea, NULL::bytea, NULL::bytea, checked_now_ms()
+    UNION ALL SELECT key, NULL, body, now_ms() FROM signer WHERE is_undecided
+    UNION ALL (SELECT signer, id, NULL, 0 FROM call WHERE deadline_ms <= (SELECT now_ms())
+        ORDER BY deadline_ms LIMIT $1)
+    UNION ALL (SELECT signer, id, NULL, 0 FROM call WHERE instance <> $2
+        AND instance <> ALL (ARRAY(SELECT instance FROM lease WHERE until_ms + $3 > now_ms())) LIMIT $1)";
+const SUMS: &str =
+    "SELECT coalesce(sum(unspent), 0)::int8, coalesce(sum(calls), 0)::int8, count(*) FROM signer";
+
+/// What the last survey and the last batch found.
+#[derive(Default)]
+pub struct Figures {
+    pub attempts: BTreeMap<HubId, usize>,
+    pub taken: BTreeMap<HubId, Amount>,
+    unspent: Amount,
+    call_rows: usize,
+    next_sums: Option<Instant>,
+}
+
+#[async_trait]
+impl meterline_payments::Store for Database {
+    fn is_shared(&self) -> bool {
+        true
+    }
+
+    async fn run(
+        &self,
+        signer: PublicKey,
+        command: Command,
+        answer: Option<Bytes>,
+    ) -> Result<Reply, Unavailable> {
+        self.shared.is_selling.store(true, SeqCst);
+        match self.request(Work::Command { signer, command, answer }).await? {
+            Outcome::Reply(reply) => Ok(reply),
+            Outcome::Verdict(_) => unreachable!("only a deposit has a verdict"),
+        }
+    }
+
+    async fn answer(&self, signer: PublicKey, call: CallId) -> Result<Option<Bytes>, Unavailable> {
+        let read = async {
+            let sql = "SELECT body FROM answer WHERE (call, signer) = ($1, $2)";
+            let rows = self.shared.records.query(sql, &[&encode(&call), &encode(&signer)]).await?;
+            let Some(row) = rows.first() else { return Ok(None) };
+            Ok(Some(unseal::<Vec<u8>>("answer", (signer, call), row.try_get(0)?)?.into()))
+        };
+        Ok(self.shared.checked(read).await?)
+    }
+
+    async fn survey(&self) -> Result<Survey, Unavailable> {
+        self.shared.is_selling.store(true, SeqCst);
+        self.check()?;
+        Ok(self.shared.checked(self.shared.survey()).await?)
+    }
+}
+
+impl Shared {
+    async fn survey(&self) -> Result<Survey> {
+        let mut survey = Survey::default();
+        let grace_ms = self.lease.lock().grace(Instant::now()).as_millis() as i64;
+        let (most, us) = (Survey::MAX_CALLS as i64, self.orders.id());
+        for row in self.records.query(SURVEY, &[&most, &us, &grace_ms]).await? {
+            let Some(signer) = row.try_get(0)? else { continue };
+            let signer = decode("signer", signer)?;
+            if let Some(call) = row.try_get(1)? {
+                survey.calls.push((signer, decode("call", call)?));
+            } else {
+                let rows = Signer::read(signer, 0, row.try_get(2)?)?.rows;
+                survey.add_pairs(signer, &rows, row.try_get::<_, i64>(3)?.cast_unsigned());
+            }
+        }
+        self.update_sums().await?;
+        let mut figures = self.figures.lock();
+        figures.attempts.clone_from(&survey.attempts);
+        Ok(Survey { unspent: figures.unspent, call_rows: figures.call_rows, ..survey })
+    }
+
+    async fn update_sums(&self) -> Result<()> {
+        if self.figures.lock().next_sums.is_some_and(|next| Instant::now() < next) {
+            return Ok(());
+        }
+        let row = self.records.query(SUMS, &[]).await?.remove(0);
+        let sum = |column| row.try_get::<usize, i64>(column).map(i64::cast_unsigned);
+        let mut figures = self.figures.lock();
+        (figures.unspent, figures.call_rows) = (Amount(sum(0)?), sum(1)? as usize);
+        figures.next_sums =
+            Some(Instant::now() + Duration::from_secs(sum(2)? / SIGNERS_PER_SECOND));
+        Ok(())
+    }
+}

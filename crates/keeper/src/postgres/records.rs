@@ -1,0 +1,77 @@
+//! The keeper's small records, and the sales.
+
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_protocol::{AccountId, AccountIndex, Amount};
+
+use super::{
+    Fault, Result, Shared,
+    checksum::{check_sums, seal, unseal},
+    hubs,
+};
+use crate::sales::{Day, Item, Sales, Totals};
+
+const SALES: &str = "
+    SELECT day, hub, checksum, charged, calls, written_off, route, model, account FROM sale
+    WHERE day BETWEEN $1::int8 AND $2::int8
+    UNION ALL SELECT day, hub, checksum, amount, NULL, NULL, NULL, NULL, NULL FROM received
+    WHERE day BETWEEN $1 AND $2";
+
+impl Shared {
+    /// Changes a record atomically. It writes only if something changed.
+    pub async fn update_record<R: BorshSerialize + BorshDeserialize + Default, T>(
+        &self,
+        name: &str,
+        change: impl Fn(&mut R) -> T,
+    ) -> Result<T> {
+        let mut turn = self.records.turn().await?;
+        loop {
+            let rows =
+                turn.query("SELECT body, version FROM record WHERE name = $1", &[&name]).await?;
+            let (mut record, version): (R, i64) = match rows.first() {
+                Some(row) => (unseal("record", name, row.try_get(0)?)?, row.try_get(1)?),
+                None => Default::default(),
+            };
+            let before = seal(name, &record);
+            let value = change(&mut record);
+            let body = seal(name, &record);
+            if body == before {
+                return Ok(value);
+            }
+            let sql = "SELECT write_record($1, $2, $3, $4, $5, $6), now_ms()";
+            match turn.commit(sql, &[&name, &version, &body]).await {
+                Err(Fault::Conflict) => {}
+                outcome => return outcome.map(|_| value),
+            }
+        }
+    }
+
+    pub async fn sales(&self, days: RangeInclusive<Day>) -> Result<BTreeMap<Day, Sales>> {
+        let mut all = BTreeMap::<Day, Sales>::new();
+        let [first, last] = [days.start(), days.end()].map(|day| i64::from(day.0));
+        for row in self.scans.query(SALES, &[&first, &last]).await? {
+            let (day, hub): (i32, i32) = (row.try_get(0)?, row.try_get(1)?);
+            let (checksum, amount): (i64, i64) = (row.try_get(2)?, row.try_get(3)?);
+            let sales = all.entry(Day(day.cast_unsigned())).or_default();
+            let Some(calls) = row.try_get::<_, Option<i64>>(4)? else {
+                check_sums("received", (day, hub), &[amount], checksum)?;
+                sales.receive(hubs::id(hub)?, Amount(amount.cast_unsigned()));
+                continue;
+            };
+            let (route, model): (&str, &str) = (row.try_get(6)?, row.try_get(7)?);
+            let (written_off, account): (i64, i64) = (row.try_get(5)?, row.try_get(8)?);
+            let key = (day, route, model, hub, account);
+            check_sums("sale", key, &[calls, amount, written_off], checksum)?;
+            let calls = calls.try_into().unwrap_or(u32::MAX);
+            let totals =
+                Totals { charged: amount, calls, written_off: written_off.cast_unsigned() };
+            let account = AccountId { hub: hubs::id(hub)?, index: AccountIndex(account as u32) };
+            sales.sell(
+                Item::new(route, Some(model).filter(|it| !it.is_empty())),
+                [(account, totals)],
+            );
+        }
+        Ok(all)
+    }
+}

@@ -1,0 +1,161 @@
+//! libpq's options for TLS, on rustls.
+
+use std::sync::Arc;
+
+use rustls::{
+    ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
+    client::{
+        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+        verify_server_cert_signed_by_trust_anchor, verify_server_name,
+    },
+    crypto::{self, WebPkiSupportedAlgorithms},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
+    server::ParsedCertificate,
+};
+use tokio_postgres::config::SslMode;
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Mode {
+    Disable,
+    Prefer,
+    Require,
+    VerifyCa,
+    VerifyFull,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct TlsOptions {
+    /// If none is given it is `verify-full`, since whoever can pose as the database can make credit.
+    pub mode: Option<Mode>,
+    /// A file, or `system`.
+    pub roots: Option<String>,
+    /// The files of the client's own certificate and key.
+    identity: Option<(String, String)>,
+}
+
+impl TlsOptions {
+    pub fn read(mut option: impl FnMut(&str) -> Option<String>) -> Result<Self, String> {
+        let mode = option("sslmode").map(|mode| match &*mode {
+            "disable" => Ok(Mode::Disable),
+            "allow" | "prefer" => Ok(Mode::Prefer),
+            "require" => Ok(Mode::Require),
+            "verify-ca" => Ok(Mode::VerifyCa),
+            "verify-full" => Ok(Mode::VerifyFull),
+            _ => Err("`sslmode` must be disable, allow, prefer, require, verify-ca or verify-full"),
+        });
+        let (certificate, key) = (option("sslcert"), option("sslkey"));
+        if certificate.is_some() != key.is_some() {
+            return Err("`sslcert` and `sslkey` go together".into());
+        }
+        let (mode, identity) = (mode.transpose()?, certificate.zip(key));
+        Ok(Self { mode, roots: option("sslrootcert"), identity })
+    }
+
+    pub fn negotiation(&self) -> SslMode {
+        match self.mode {
+            Some(Mode::Disable) => SslMode::Disable,
+            Some(Mode::Prefer) => SslMode::Prefer,
+            _ => SslMode::Require,
+        }
+    }
+
+    /// It reads the files anew, so a renewed certificate needs no restart.
+    pub fn connector(&self) -> Result<MakeRustlsConnect, String> {
+        let mode = self.mode.unwrap_or(Mode::VerifyFull);
+        let file = self.roots.as_deref().filter(|it| *it != "system");
+        let trusted = match (mode, file) {
+            (Mode::Disable, _) => None,
+            (Mode::Prefer | Mode::Require, _) if self.roots.is_none() => None,
+            (_, Some(file)) => Some(certificates(file)?),
+            (_, None) => Some(rustls_native_certs::load_native_certs().certs),
+        };
+        let provider = Arc::new(crypto::aws_lc_rs::default_provider());
+        let verifier = Verifier {
+            trusted,
+            // Anybody can have a public authority sign for some name.
+            checks_name: mode == Mode::VerifyFull || file.is_none(),
+            algorithms: provider.signature_verification_algorithms,
+        };
+        let builder = ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .map_err(|why| why.to_string())?
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(verifier));
+        let mut config = match &self.identity {
+            Some((certificate, file)) => {
+                let key =
+                    PrivateKeyDer::from_pem_file(file).map_err(|why| unreadable(file, why))?;
+                let config = builder.with_client_auth_cert(certificates(certificate)?, key);
+                config.map_err(|why| unreadable(file, why))?
+            }
+            None => builder.with_no_client_auth(),
+        };
+        config.alpn_protocols = vec![b"postgresql".into()];
+        Ok(MakeRustlsConnect::new(config))
+    }
+}
+
+fn certificates(file: &str) -> Result<Vec<CertificateDer<'static>>, String> {
+    match CertificateDer::pem_file_iter(file).and_then(Result::<Vec<_>, _>::from_iter) {
+        Ok(all) if all.is_empty() => Err(unreadable(file, "it holds no certificate in PEM")),
+        all => all.map_err(|why| unreadable(file, why)),
+    }
+}
+
+fn unreadable(file: &str, why: impl std::fmt::Display) -> String {
+    format!("cannot use {file}: {why}")
+}
+
+#[derive(Debug)]
+struct Verifier {
+    /// `None` accepts any certificate.
+    trusted: Option<Vec<CertificateDer<'static>>>,
+    checks_name: bool,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl ServerCertVerifier for Verifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        chain: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        _ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        // PostgreSQL's manual makes a certificate that is its own root, which rustls would refuse.
+        if let Some(trusted) = self.trusted.as_ref().filter(|it| !it.contains(certificate)) {
+            let (parsed, all) = (ParsedCertificate::try_from(certificate)?, self.algorithms.all);
+            let mut roots = RootCertStore::empty();
+            roots.add_parsable_certificates(trusted.iter().cloned());
+            verify_server_cert_signed_by_trust_anchor(&parsed, &roots, chain, now, all)?;
+            if self.checks_name {
+                verify_server_name(&parsed, name)?;
+            }
+        }
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        crypto::verify_tls12_signature(message, certificate, signature, &self.algorithms)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        crypto::verify_tls13_signature(message, certificate, signature, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.algorithms.supported_schemes()
+    }
+}

@@ -1,0 +1,154 @@
+//! A database's address, as libpq spells it. Nothing here ever shows its password.
+
+use std::{fmt, net::IpAddr, str::FromStr, sync::Arc};
+
+use percent_encoding::percent_decode_str;
+use tokio_postgres::{Config, config::Host};
+
+use super::{
+    describe,
+    tls::{Mode, TlsOptions},
+};
+
+const SCHEMES: [&str; 2] = ["postgres://", "postgresql://"];
+
+/// `postgres://user:password@host:port,host:port/database?sslmode=...`. What it leaves out is taken
+/// from `PGPASSWORD`, `PGSSLMODE`, `PGSSLROOTCERT`, `PGSSLCERT` and `PGSSLKEY`.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Url {
+    shown: Arc<str>,
+    pub(super) servers: Arc<[Server]>,
+}
+
+/// One of a URL's hosts.
+#[derive(PartialEq, Eq)]
+pub(super) struct Server {
+    pub name: String,
+    pub config: Config,
+    pub tls: TlsOptions,
+}
+
+impl Url {
+    fn parse(text: &str, environment: impl Fn(&str) -> Option<String>) -> Result<Self, String> {
+        let rest = SCHEMES.iter().find_map(|scheme| text.trim().strip_prefix(scheme));
+        let rest = rest.ok_or("it must begin with postgres://")?;
+        let (login, rest) = rest.rsplit_once('@').unwrap_or(("", rest));
+        if login.contains('?') {
+            return Err("write a `?` in the password as %3F, and an `@` in an option as %40".into());
+        }
+        let (rest, query) = rest.split_once('?').unwrap_or((rest, ""));
+        let (hosts, database) = rest.split_once('/').unwrap_or((rest, ""));
+        let mut options = Vec::from_iter(query.split('&').filter(|it| !it.is_empty()));
+        let tls = TlsOptions::read(|name| {
+            let prefix = format!("{name}=");
+            let given = options.extract_if(.., |it| it.starts_with(&prefix)).last();
+            let decode = |it: &str| percent_decode_str(it).decode_utf8_lossy().into_owned();
+            let given = given.map(|it| decode(&it[prefix.len()..]));
+            given.or_else(|| environment(&format!("PG{}", name.to_uppercase())))
+        })?;
+        let at = if login.is_empty() { "" } else { "@" };
+        let (login, query) = (login.replace('@', "%40"), options.join("&"));
+        let server = |host| {
+            let parsed = format!("postgres://{login}{at}{host}/{database}?{query}").parse();
+            let mut config: Config = parsed.map_err(|error| match query.contains("password=") {
+                true => "a port or an option is wrong. Write an `&` in the password as %26".into(),
+                false => describe(&error),
+            })?;
+            if let (None, Some(password)) = (config.get_password(), environment("PGPASSWORD")) {
+                config.password(password);
+            }
+            Server::new(config, tls.clone())
+        };
+        let servers = hosts.split(',').map(server).collect::<Result<_, _>>()?;
+        let user = login.split(':').next().unwrap_or_default();
+        Ok(Self { shown: format!("postgres://{user}{at}{hosts}/{database}").into(), servers })
+    }
+}
+
+impl Server {
+    fn new(mut config: Config, mut tls: TlsOptions) -> Result<Self, String> {
+        let port = config.get_ports().first().unwrap_or(&5432);
+        let (name, is_local) = match config.get_hosts() {
+            [Host::Unix(folder)] => (folder.display().to_string(), true),
+            [Host::Tcp(host)] => {
+                let address = config.get_hostaddrs().first().copied().or(host.parse().ok());
+                let is_local = address.map_or(host == "localhost", |it: IpAddr| it.is_loopback());
+                (format!("{host}:{port}"), is_local)
+            }
+            _ => return Err("name its hosts as in postgres://user@one,two:5433/database".into()),
+        };
+        if is_local && tls.roots.is_none() {
+            tls.mode.get_or_insert(Mode::Prefer);
+        }
+        config.ssl_mode(tls.negotiation());
+        if config.get_application_name().is_none() {
+            config.application_name("meterline");
+        }
+        Ok(Self { name, config, tls })
+    }
+}
+
+impl FromStr for Url {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let environment = |name: &str| std::env::var(name).ok().filter(|it| !it.is_empty());
+        Self::parse(text, environment).map_err(|why| format!("the store's URL is not valid: {why}"))
+    }
+}
+
+impl fmt::Display for Url {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.shown)
+    }
+}
+
+impl fmt::Debug for Url {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio_postgres::config::SslMode;
+
+    use super::*;
+
+    fn parse(text: &str) -> Result<Url, String> {
+        Url::parse(text, |name| (name == "PGPASSWORD").then(|| "from-outside".into()))
+    }
+
+    #[test]
+    fn a_password_is_read_as_it_was_typed_and_is_never_shown() {
+        for (text, password) in [
+            ("postgres://shop:se%2Fcret@a,b:5433/db", "se/cret"),
+            (" postgresql://shop:se@cr/et:1@a,b:5433/db\n", "se@cr/et:1"),
+            ("postgres://shop@a,b:5433/db?password=secret&sslmode=require", "secret"),
+            ("postgres://shop@a,b:5433/db", "from-outside"),
+        ] {
+            let url = parse(text).unwrap();
+            assert_eq!(format!("{url:?}"), "postgres://shop@a,b:5433/db");
+            assert_eq!([&url.servers[0].name, &url.servers[1].name], ["a:5432", "b:5433"]);
+            assert_eq!(url.servers[1].config.get_password(), Some(password.as_bytes()));
+        }
+        for text in ["a/db?password=se@cret", "a/db?password=se&cret=1", "shop:secret/db"] {
+            let why = parse(&format!("postgres://{text}")).unwrap_err();
+            assert!(!why.contains("cret"), "{why}");
+        }
+    }
+
+    #[test]
+    fn only_this_machine_is_reached_without_tls_unless_the_url_says_so() {
+        for (place, mode) in [
+            ("db.example/shop", SslMode::Require),
+            ("localhost/shop?hostaddr=192.0.2.1", SslMode::Require),
+            ("db.example/shop?sslmode=disable", SslMode::Disable),
+            ("[::1]:5433/shop", SslMode::Prefer),
+            ("/shop?host=/run/postgresql", SslMode::Prefer),
+        ] {
+            let url = parse(&format!("postgres://{place}")).unwrap();
+            assert_eq!(url.servers[0].config.get_ssl_mode(), mode, "{place}");
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Group commit. One task reads the rows of all that is waiting, runs the rules, and saves the
+//! outcome in one statement. Whatever another instance changed meanwhile is run again.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
+
+use meterline_host::{Os, System};
+use meterline_orders::InstanceId;
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout},
+};
+use tokio_postgres::types::ToSql;
+
+use super::{
+    Fault, Result, Shared,
+    batch::{self, Batch, Request},
+    lease::{LEASE, RENEWAL_INTERVAL},
+    session::Turn,
+    snapshot::Snapshot,
+    writes::Writes,
+};
+
+const MAX_REQUESTS: usize = 512;
+const MAX_ANSWER_BYTES: usize = 4 << 20;
+/// An instance that has lost a signer to another may write it next, for about as long as it needs to
+/// try again. If it is paused just then, that signer's calls wait so long.
+const TURN: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(2)];
+
+const WRITE: &str = "
+    SELECT write_batch($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16),
+        now_ms()";
+
+struct Writer {
+    shared: Arc<Shared>,
+    /// Those that must be run again come first.
+    waiting: VecDeque<Request>,
+    last_commit_took: Duration,
+}
+
+pub async fn run(shared: Arc<Shared>, mut queue: mpsc::Receiver<Request>) {
+    let mut writer = Writer { shared, waiting: VecDeque::new(), last_commit_took: Duration::ZERO };
+    loop {
+        if writer.waiting.is_empty() {
+            match timeout(RENEWAL_INTERVAL / 4, queue.recv()).await {
+                Ok(None) => return,
+                request => writer.waiting.extend(request.ok().flatten()),
+            }
+        }
+        let room = MAX_REQUESTS - writer.waiting.len();
+        writer.waiting.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(room));
+        match writer.commit().await {
+            Ok(()) | Err(Fault::Conflict) => {}
+            Err(fault) => {
+                let error = writer.shared.report(fault).await;
+                let queued = Vec::from_iter((0..queue.len()).map_while(|_| queue.try_recv().ok()));
+                writer.waiting.drain(..).chain(queued).for_each(|it| it.reply(Err(error.clone())));
+            }
+        }
+    }
+}
+
+impl Writer {
+    async fn commit(&mut self) -> Result<()> {
+        let (shared, began) = (self.shared.clone(), Instant::now());
+        let renews = || shared.is_selling.load(SeqCst) && shared.lease.lock().is_due(began);
+        let is_probe = shared.outage.lock().is_some();
+        if self.waiting.is_empty() && !renews() && !is_probe {
+            return Ok(());
+        }
+        shared.check().map_err(|error| Fault::Refused(error.to_string()))?;
+        let mut turn = shared.orders.turn().await?;
+        let (count, renews) = (self.batch_size(), renews());
+        let requests = &self.waiting.make_contiguous()[..count];
+        let grace = shared.lease.lock().grace(began);
+        let snapshot = Snapshot::read(&mut turn, batch::wanted(requests), grace).await?;
+        let instance = InstanceId(shared.orders.id().cast_unsigned());
+        let attempts = {
+            let mut figures = shared.figures.lock();
+            figures.taken.extend(snapshot.takings.iter().map(|(hub, it)| (*hub, it.total)));
+            figures.attempts.clone()
+        };
+        let batch = Batch::new(snapshot, shared.head.owner.provider, instance, attempts);
+        let (writes, outcomes) = batch.run(requests);
+
+        let mut lost = Vec::new();
+        if renews || is_probe || !writes.is_empty() {
+            lost = self.write(&mut turn, &writes, renews).await?;
+            self.last_commit_took = began.elapsed();
+            *shared.outage.lock() = None;
+        }
+        if renews {
+            shared.lease.lock().note_renewal(Instant::now());
+        }
+        for (mut request, (unit, outcome)) in
+            Vec::from_iter(self.waiting.drain(..count)).into_iter().zip(outcomes)
+        {
+            if lost.contains(&unit) {
+                request.losses += 1;
+                self.waiting.insert(self.waiting.partition_point(|it| it.losses > 0), request);
+            } else {
+                request.reply(Ok(outcome));
+            }
+        }
+        Ok(())
+    }
+
+    fn batch_size(&self) -> usize {
+        let mut bytes = 0;
+        let fits = |request: &&Request| {
+            let has_room = bytes < MAX_ANSWER_BYTES;
+            bytes += request.answer_len();
+            has_room
+        };
+        self.waiting.iter().take_while(fits).count()
+    }
+
+    /// Returns the units that were not saved.
+    async fn write(&self, turn: &mut Turn<'_>, writes: &Writes, renews: bool) -> Result<Vec<i32>> {
+        let version = Os.random().cast_signed() | 1 << 62;
+        let lease_ms = renews.then_some(LEASE.as_millis() as i64);
+        let turn_ms = (TURN[0] + 3 * self.last_commit_took).min(TURN[1]).as_millis() as i64;
+        let Writes {
+            signers,
+            calls,
+            answers,
+            sales,
+            bounds,
+            revenue,
+            received,
+            receipts,
+            pairs,
+            steps,
+        } = writes;
+        let rows: [&(dyn ToSql + Sync); _] =
+            [signers, calls, answers, sales, bounds, revenue, received, receipts, pairs, steps];
+        turn.commit(WRITE, &[&[&version as _, &lease_ms as _, &turn_ms as _][..], &rows].concat())
+            .await
+    }
+}

@@ -1,0 +1,136 @@
+//! A keeper's store, whichever back end holds it. [`Store`] says what each method does.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeBounds,
+    sync::Arc,
+    time::Duration,
+};
+
+use meterline_client::ExitProof;
+use meterline_protocol::{
+    AccountId, AccountIndex, Amount, HubId, Receipt, Submission, Voucher, ledger::StorePosition,
+};
+
+use crate::{
+    Error, Location,
+    exposure::{Takings, sum},
+    postgres::Database,
+    predecessor::Predecessor,
+    recovery::{Recoveries, Tally},
+    sales::{Day, Sales},
+    store::{Accounts, Deposit, HubView, Step, Store, Verdict},
+};
+
+/// Clones share everything.
+#[derive(Clone)]
+pub enum Storage {
+    File(Store),
+    Postgres(Database),
+}
+
+type Result<T> = std::result::Result<T, Error>;
+
+impl Storage {
+    delegate::delegate! {
+        to match self {
+            Self::File(store) => store,
+            Self::Postgres(database) => database,
+        } {
+            pub fn instance(&self) -> u64;
+            pub fn restored(&self) -> u64;
+            pub fn check(&self) -> Result<()>;
+            pub async fn failed(&self) -> Error;
+            pub fn sync_delay(&self) -> Duration;
+            pub async fn deposit(&self, deposit: Deposit) -> Result<Verdict>;
+            pub async fn accounts(&self) -> Result<Accounts>;
+            pub async fn receipts(&self, hub: HubId) -> Result<Vec<(Voucher, Receipt)>>;
+            pub async fn sales(
+                &self,
+                days: impl RangeBounds<Day> + Send + 'static,
+            ) -> Result<BTreeMap<Day, Sales>>;
+
+            pub(crate) fn check_newest(&self) -> Result<()>;
+            pub(crate) async fn position(&self) -> Result<StorePosition>;
+            pub(crate) async fn check_position(&self, last: Option<StorePosition>) -> Result<()>;
+            pub(crate) async fn predecessor(&self) -> Result<Option<Predecessor>>;
+            pub(crate) async fn note_predecessor(&self, predecessor: Predecessor) -> Result<()>;
+
+            pub(crate) fn taken(&self, hub: HubId) -> Amount;
+            pub(crate) async fn takings(&self) -> Result<BTreeMap<HubId, Takings>>;
+            pub(crate) async fn view(&self, hub: HubId) -> Result<Option<HubView>>;
+            pub(crate) async fn update_hub<T: Send + 'static>(
+                &self,
+                hub: HubId,
+                change: impl Fn(&mut HubView) -> T + Send + 'static,
+            ) -> Result<T>;
+
+            pub(crate) async fn note_due(&self, is_due: bool, now_ms: u64) -> Result<u64>;
+            pub(crate) async fn covered_receipts(&self, hub: HubId) -> Result<Vec<(Voucher, Receipt)>>;
+            pub(crate) async fn uncompared_receipts(
+                &self,
+                hub: HubId,
+            ) -> Result<Vec<(Voucher, Receipt)>>;
+            pub(crate) async fn exit_proofs(&self, hub: HubId) -> Result<Vec<ExitProof>>;
+            pub(crate) async fn save_exit_proofs(&self, hub: HubId, proofs: Vec<ExitProof>) -> Result<()>;
+
+            pub(crate) async fn steps_of(&self, pair: AccountId) -> Result<Vec<(Step, bool)>>;
+            pub(crate) async fn attempts_of(&self, pair: AccountId) -> Result<Vec<Submission>>;
+            async fn steps_at(&self, hub: HubId) -> Result<Vec<(Step, bool)>>;
+            async fn attempts_at(&self, hub: HubId) -> Result<Vec<Submission>>;
+            pub(crate) async fn remember_step(&self, step: Step) -> Result<()>;
+            pub(crate) async fn remember_attempt(&self, submission: Submission) -> Result<()>;
+            pub(crate) async fn forget_attempt(&self, submission: Submission) -> Result<()>;
+            pub(crate) async fn tally(
+                &self,
+                hub: HubId,
+                ceilings: BTreeMap<AccountIndex, Amount>,
+            ) -> Result<Tally>;
+            pub(crate) async fn update_recoveries<T: Send + 'static>(
+                &self,
+                hub: HubId,
+                change: impl Fn(&mut HubView, &mut Recoveries) -> T + Send + 'static,
+            ) -> Result<T>;
+        }
+    }
+
+    pub fn location(&self) -> Location {
+        match self {
+            Self::File(store) => store.file().into(),
+            Self::Postgres(database) => Location::Postgres(database.url().clone()),
+        }
+    }
+
+    pub(crate) fn orders(&self) -> Arc<dyn meterline_payments::Store> {
+        match self.clone() {
+            Self::File(store) => Arc::new(store),
+            Self::Postgres(database) => Arc::new(database),
+        }
+    }
+
+    /// The most that the attempts at `hub` which took no step can have been charged.
+    pub(crate) async fn unanswered_at(&self, hub: HubId) -> Result<Amount> {
+        let attempts = self.attempts_at(hub).await?;
+        let taken = BTreeSet::from_iter(self.steps_at(hub).await?.iter().map(|(step, _)| step.0.0));
+        let open = attempts.into_iter().filter(|it| !taken.contains(&it.attempt.0));
+        Ok(sum(open.map(|it| it.price.unwrap_or(it.voucher.total))))
+    }
+
+    // A database syncs every commit, and has no log of ours to compact.
+
+    pub async fn synced(&self) -> Result<()> {
+        if let Self::File(store) = self { store.synced().await } else { Ok(()) }
+    }
+
+    pub(crate) async fn witnessed(&self) -> Result<()> {
+        if let Self::File(store) = self { store.witnessed().await } else { Ok(()) }
+    }
+
+    pub async fn compact_if_due(&self) -> Result<()> {
+        if let Self::File(store) = self { store.compact_if_due().await } else { Ok(()) }
+    }
+
+    pub(crate) async fn postpone_compaction(&self) -> Result<()> {
+        if let Self::File(store) = self { store.postpone_compaction().await } else { Ok(()) }
+    }
+}

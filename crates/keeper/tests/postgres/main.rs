@@ -1,0 +1,241 @@
+//! The store in PostgreSQL, on a real server. tests/scenarios has it under real gateways.
+
+mod server;
+mod traffic;
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use meterline_keeper::{
+    postgres::Database,
+    store::{Deposit, Purpose},
+};
+use meterline_orders::{Closed, Ending, Verdict};
+use meterline_payments::Store;
+use meterline_protocol::{AccountId, AccountIndex, Amount, Epoch, HubId};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    server::{Link, Server, proxy},
+    traffic::{PRICE, finish, open, receipt, signer, start, voucher},
+};
+
+fn account(index: u32) -> AccountId {
+    AccountId { hub: HubId(0), index: AccountIndex(index) }
+}
+
+fn times(count: u64) -> Amount {
+    Amount(count * PRICE.0)
+}
+
+async fn sell(store: &Database, index: u32, payments: u64, limit: Amount) -> bool {
+    let (call, verdict) = start(store, account(index), payments, limit).await.unwrap();
+    if !matches!(verdict, Verdict::Started(_)) {
+        return false;
+    }
+    let verdict = finish(store, account(index), call, Some("answer".into())).await.unwrap();
+    matches!(verdict, Verdict::Closed { closed: Closed { ending: Ending::Finished, .. }, .. })
+}
+
+async fn accept(store: &Database, index: u32, payments: u64, limit: Amount) -> bool {
+    let voucher = voucher(account(index), payments);
+    let (receipt, purpose) = (receipt(voucher, payments.into(), Epoch(1)), Purpose::Work);
+    let deposit = Deposit { voucher, receipt, purpose, rooted: Epoch(0), limit };
+    store.deposit(deposit).await.unwrap().is_taken
+}
+
+/// What the count has taken, what became credit, and what was charged, each in calls.
+async fn books(server: &mut Server, store: &Database) -> [u64; 3] {
+    let days = Vec::from_iter(store.sales(..).await.unwrap().into_values());
+    let received = days.iter().flat_map(|day| day.received.values()).map(|it| it.0).sum();
+    let sold = days.iter().flat_map(|day| day.sold.values()).flat_map(|it| it.values());
+    let taken = server.sql("SELECT total FROM hub").parse().unwrap();
+    [taken, received, sold.map(|it| it.charged as u64).sum()].map(|it: u64| it / PRICE.0)
+}
+
+async fn instances(server: &Server, count: usize) -> Vec<Database> {
+    join_all((0..count).map(async |_| open(&server.url).await.unwrap())).await
+}
+
+#[tokio::test]
+async fn instances_that_race_for_one_balance_spend_it_once() {
+    let mut server = Server::start();
+    let stores = instances(&server, 4).await;
+    assert!(stores.iter().all(|store| store.instance() == stores[0].instance()));
+    for payments in 1..=200 {
+        let (call, _) = start(&stores[0], account(0), payments, Amount::MAX).await.unwrap();
+        let free =
+            meterline_orders::Command::Finish { call, work: <_>::default(), has_answer: false };
+        stores[0].run(signer(account(0)), free, None).await.unwrap();
+    }
+    let sell_out = async |store| {
+        let mut sold = 0;
+        while sell(store, 0, 0, Amount::MAX).await {
+            sold += 1;
+        }
+        sold
+    };
+    let sold = join_all(stores.iter().chain([&stores[0]; 3]).map(sell_out)).await;
+    assert_eq!(sold.iter().sum::<u64>(), 200);
+    assert_eq!(books(&mut server, &stores[0]).await, [200; 3]);
+}
+
+#[tokio::test]
+async fn a_distant_instance_gets_its_turn_at_a_signer_that_a_near_one_keeps_changing() {
+    let server = Server::start();
+    let (url, link) = proxy(&server).await;
+    let (near, far) = (open(&server.url).await.unwrap(), open(&url).await.unwrap());
+    *link.lock() = Link::Slow;
+    let (call, _) = start(&far, account(0), 1, Amount::MAX).await.unwrap();
+    let keep_selling = async {
+        for payments in 2..1000 {
+            assert!(sell(&near, 0, payments, Amount::MAX).await);
+        }
+    };
+    tokio::select! {
+        () = keep_selling => panic!("the distant instance never committed"),
+        finished = finish(&far, account(0), call, None) => assert!(finished.is_ok()),
+    }
+}
+
+#[tokio::test]
+async fn orders_and_bare_vouchers_at_several_instances_fill_the_cap_exactly() {
+    let mut server = Server::start();
+    let stores = instances(&server, 4).await;
+    for round in 1..=10 {
+        let offer = async |index: u32| match (&stores[index as usize % 4], index % 3) {
+            (store, 0) => accept(store, index, 1, times(round * 7)).await,
+            (store, _) => sell(store, index, 1, times(round * 7)).await,
+        };
+        let outcomes = join_all((0..40).map(|it| offer(round as u32 * 40 + it))).await;
+        assert_eq!(outcomes.iter().filter(|is_sold| **is_sold).count(), 7);
+    }
+    assert_eq!(books(&mut server, &stores[0]).await[0], 70);
+}
+
+#[tokio::test]
+async fn a_commit_whose_answer_is_lost_happens_once_and_its_caller_never_knows() {
+    let mut server = Server::start();
+    let (url, link) = proxy(&server).await;
+    let store = open(&url).await.unwrap();
+    for commit in 0..5 {
+        *link.lock() = Link::BreaksAfter(commit as usize);
+        assert!(sell(&store, 0, commit + 1, Amount::MAX).await);
+        assert!(accept(&store, 1, commit + 1, Amount::MAX).await);
+        assert!(matches!(*link.lock(), Link::Sound), "no answer was lost");
+    }
+    assert_eq!(books(&mut server, &store).await, [10, 5, 5]);
+}
+
+#[tokio::test]
+async fn an_instance_that_hangs_after_any_statement_holds_up_no_other() {
+    let server = Server::start();
+    let sound = open(&server.url).await.unwrap();
+    for answers in 0..8 {
+        let (url, link) = proxy(&server).await;
+        let hung = open(&url).await.unwrap();
+        assert!(sell(&hung, answers, 1, Amount::MAX).await);
+        *link.lock() = Link::HangsAfter(answers as usize);
+        let _ = timeout(Duration::from_millis(100), sell(&hung, answers, 2, Amount::MAX)).await;
+        let sale = timeout(Duration::from_secs(5), sell(&sound, answers, 3, Amount::MAX));
+        assert_eq!(sale.await, Ok(true));
+    }
+}
+
+#[tokio::test]
+async fn only_a_dead_instance_loses_its_calls_even_after_a_long_outage() {
+    let mut server = Server::start();
+    let mut stores = instances(&server, 3).await;
+    let mut calls = Vec::new();
+    for (index, store) in (0..).zip(&stores) {
+        calls.push(start(store, account(index), 1, Amount::MAX).await.unwrap().0);
+    }
+    server.call(&["kill"]);
+    let why = stores[0].survey().await.unwrap_err().0;
+    assert!(why.contains(server.address()) && !why.contains("password"), "{why}");
+    stores.pop();
+    sleep(Duration::from_secs(7)).await;
+    server.call(&["start"]);
+    let orphans = timeout(Duration::from_secs(30), async {
+        loop {
+            match stores[0].survey().await.unwrap_or_default().calls {
+                none if none.is_empty() => sleep(Duration::from_millis(10)).await,
+                some => break some,
+            }
+        }
+    });
+    assert_eq!(orphans.await, Ok(vec![(signer(account(2)), calls[2])]));
+}
+
+#[tokio::test]
+async fn a_commit_survives_a_crash_whatever_the_servers_default() {
+    let mut server = Server::start();
+    let restart = |server: &mut Server, settings| {
+        server.call(&["configure", settings]);
+        server.call(&["kill"]);
+        server.call(&["start"]);
+    };
+    restart(&mut server, "synchronous_commit = off\nwal_writer_delay = 10s");
+    let store = open(&server.url).await.unwrap();
+    assert!(sell(&store, 0, 1, Amount::MAX).await);
+    restart(&mut server, "");
+    assert_eq!(books(&mut server, &store).await, [1; 3]);
+    restart(&mut server, "fsync = off");
+    let why = open(&server.url).await.err().unwrap();
+    assert!(why.is_fatal() && why.to_string().contains("fsync"), "{why}");
+}
+
+#[tokio::test]
+async fn old_rows_are_deleted_and_an_instance_that_was_idle_for_days_goes_on() {
+    let mut server = Server::start();
+    let stores = instances(&server, 2).await;
+    assert!(accept(&stores[1], 1, 1, Amount::MAX).await);
+    let (call, _) = start(&stores[0], account(0), 1, Amount::MAX).await.unwrap();
+    finish(&stores[0], account(0), call, Some("answer".into())).await.unwrap();
+    stores[0].leave().await.unwrap();
+    let answer = async || stores[0].answer(signer(account(0)), call).await.unwrap();
+    stores[0].delete_old_rows().await.unwrap();
+    assert_eq!(answer().await, Some("answer".into()));
+
+    let position = stores[0].position().await.unwrap();
+    server.sql(
+        "CREATE OR REPLACE FUNCTION now_ms() RETURNS int8 LANGUAGE sql AS
+        $$ SELECT (extract(epoch FROM clock_timestamp() + '2 days') * 1000)::int8 $$",
+    );
+    stores[0].delete_old_rows().await.unwrap();
+    assert_eq!((answer().await, stores[0].position().await.unwrap()), (None, position));
+    assert_eq!(server.sql("SELECT 1 FROM session UNION SELECT 1 FROM step"), "");
+    assert_eq!(server.sql("SELECT count(*) FROM receipt"), "2", "no root holds them");
+    assert!(accept(&stores[1], 1, 2, Amount::MAX).await);
+}
+
+#[tokio::test]
+async fn tls_checks_what_libpq_would() {
+    let mut server = Server::start();
+    let url = server.url.clone();
+    let opens = async |options: &str| open(&format!("{url}?{options}")).await.is_ok();
+    assert!(!opens("sslmode=require").await);
+
+    let folder = tempfile::tempdir().unwrap();
+    let [(ours, our_file), (_, other_file)] = ["ours", "other"].map(|name| {
+        let mut params = CertificateParams::default();
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        params.distinguished_name.push(rcgen::DnType::CommonName, name);
+        let authority = CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap();
+        std::fs::write(folder.path().join(name), authority.pem()).unwrap();
+        (authority, format!("sslrootcert={}/{name}", folder.path().display()))
+    });
+    let host = server.address().split(':').next().unwrap().to_owned();
+    for name in [&*host, "elsewhere.example"] {
+        let key = KeyPair::generate().unwrap();
+        let certificate = CertificateParams::new([name.into()]).unwrap().signed_by(&key, &ours);
+        server.call(&["use_tls", &certificate.unwrap().pem(), &key.serialize_pem()]);
+        assert!(opens("sslmode=require").await && !opens("sslmode=verify-full").await);
+        assert!(opens(&format!("sslmode=verify-ca&{our_file}")).await);
+        assert!(!opens(&format!("sslmode=require&{other_file}")).await);
+        assert_eq!(opens(&our_file).await, name == host);
+    }
+    server.call(&["use_tls", &ours.pem(), &ours.key().serialize_pem()]);
+    assert!(opens(&our_file).await && !opens(&other_file).await);
+}
