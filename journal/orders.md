@@ -42,7 +42,7 @@ The first draft let any request presume. A payer could then pay 1,000 at another
 | **Make it free, and pledge its funds** | Chosen. |
 
 The first payment of a withheld answer stays the payer's credit. It buys any work that is paid in full, but it cannot be the first payment of another such call, so each withheld answer needs fresh money.
-Due calls hold nothing, so their funds pool: of 40 calls on money for ten, ten are answered and thirty cost nothing.
+Once the deposit is spent, or their wallet gives them up [one at a time](wallet-orders.md), the funds of due calls pool: of 40 calls on money for ten, ten are answered and thirty cost nothing.
 The rules that judged whether a payer had had a fair chance to pay are deleted, since nobody is charged for what was withheld.
 
 It has two costs. Unpaid work is bounded by ten times what the payer has paid, where it was nine, and a payer that also buys real work gets its first payments back as that work. And a payer with an empty deposit can spend pledged credit only on calls that it funds in full.

@@ -26,7 +26,7 @@ pub struct Balance {
     pub unspent: Amount,
     /// The funds of its running calls.
     pub held: Amount,
-    /// What its due calls were funded with. Any of them may be paid out of all of it.
+    /// What its due calls were funded with. Once the deposit is spent, any may use all of it.
     pub due: Amount,
     /// Credit that has funded work which was then withheld for want of payment. It buys any work
     /// that is paid in full, but cannot make the provider work ahead of its money a second time.

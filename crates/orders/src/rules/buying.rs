@@ -100,7 +100,7 @@ impl Transaction<'_> {
         match (&take.purpose, self.call(id).state) {
             (Purpose::Start { item, funds, is_whole }, State::Unfunded { .. }) => {
                 let Balance { due, pledged, .. } = self.rows.balance;
-                let barred = if *is_whole { Amount::ZERO } else { due + pledged };
+                let barred = if *is_whole { self.kept_for_due(payment) } else { due + pledged };
                 self.require(take, payment, *funds, barred)?;
                 self.rows.balance.held += *funds;
                 let (job, instance) = (job(item, *funds), self.context.instance);
@@ -110,7 +110,7 @@ impl Transaction<'_> {
                 );
             }
             (Purpose::Settle { item, price, keep_ms }, State::Unfunded { .. }) => {
-                self.require(take, payment, *price, Amount::ZERO)?;
+                self.require(take, payment, *price, self.kept_for_due(payment))?;
                 self.settle(id, job(item, *price), *keep_ms);
             }
             (Purpose::Decline, _) => self.decline(id, order.seq),
@@ -131,13 +131,14 @@ impl Transaction<'_> {
         match self.call(id).state {
             State::Running { instance, .. } if !self.is_alive(instance) => self.interrupt(id),
             State::Running { job, instance, declined, is_abandoned } if limit > job.funded => {
-                self.require(take, payment, limit - job.funded, Amount::ZERO)?;
+                self.require(take, payment, limit - job.funded, self.kept_for_due(payment))?;
                 self.rows.balance.held += limit - job.funded;
                 let job = Job { funded: limit, ..job };
                 self.set_state(id, State::Running { job, instance, declined, is_abandoned });
             }
             State::Due { job, cost, .. } if limit >= cost => {
-                self.require(take, payment, cost, Amount::ZERO)?;
+                let kept = self.kept_for_due(payment);
+                self.require(take, payment, cost - job.funded.min(kept), kept)?;
                 self.rows.balance.due -= job.funded;
                 self.charge(id, job, cost, true, take.token);
             }
@@ -145,6 +146,12 @@ impl Transaction<'_> {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Due calls keep their funds, which may be other wallets' payments, until the deposit is spent.
+    /// They then pool them, to finish as many as they can.
+    fn kept_for_due(&self, payment: Payment) -> Amount {
+        if payment == Payment::Refused { Amount::ZERO } else { self.rows.balance.due }
     }
 
     /// Succeeds if the call may have `amount` of the credit, leaving `barred` untouched.
@@ -158,7 +165,7 @@ impl Transaction<'_> {
         let (id, voucher) = (take.target(), &take.order.voucher);
         let has_started = self.job(id).is_some();
         let Balance { unspent, held, .. } = self.rows.balance;
-        let ahead = self.amount_ahead(id, has_started);
+        let ahead = self.amount_ahead(id, has_started && payment == Payment::Refused);
         let free = wide(unspent - held) - wide(barred) - ahead;
         if wide(amount) <= free {
             self.leave_queue(id);

@@ -2,7 +2,8 @@
 //!
 //! Wallets on one account sign the same totals, so one's payment can fund another's call. Money
 //! therefore goes to the calls that were short in the order in which they came, and the total that
-//! each was told stays enough for it. Calls that are under way go ahead of those that are not.
+//! each was told stays enough for it. Only once the deposit is spent does a call that is under way
+//! go ahead of those that are not.
 
 use meterline_protocol::Amount;
 
@@ -15,11 +16,11 @@ const MAX_WAITERS: usize = 256;
 
 impl Transaction<'_> {
     /// What must be left for the calls that are ahead of this one.
-    pub(super) fn amount_ahead(&self, call: CallId, has_started: bool) -> i128 {
+    pub(super) fn amount_ahead(&self, call: CallId, may_overtake: bool) -> i128 {
         let queue = &self.rows.queue;
         let place = queue.iter().position(|it| it.call == call).unwrap_or(queue.len());
         let ahead = queue.iter().enumerate().filter(|(other, it)| {
-            it.until_ms > self.context.now_ms && (!it.has_started, *other) < (!has_started, place)
+            it.until_ms > self.context.now_ms && *other < place && (it.has_started || !may_overtake)
         });
         ahead.map(|(_, it)| wide(it.amount)).sum()
     }

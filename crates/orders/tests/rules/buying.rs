@@ -35,13 +35,37 @@ fn a_backup_keeps_its_credit_and_takes_no_earlier_order() {
 
 #[test]
 fn parallel_calls_on_money_for_ten_get_ten_answers_and_the_rest_are_free() {
-    let mut store = Store::with_credit(62_000);
-    let calls = Vec::from_iter((0..40).map(|_| store.start(1500).unwrap()));
-    calls.iter().for_each(|&call| drop(store.finish(call, 6057, true)));
-    let mut pay = |call| charge(store.buy(call, 1, 6057, Purpose::Resume)).is_some();
-    assert_eq!(calls.iter().filter(|&&call| pay(call)).count(), 10);
-    store.wait(60_000);
-    assert_eq!((store.credit(), store.rows.balance.due), (62_000 - 60_570, Amount::ZERO));
+    for payment in [Payment::Refused, Payment::Reached] {
+        let mut store = Store::with_credit(62_000);
+        let calls = Vec::from_iter((0..40).map(|_| store.start(1500).unwrap()));
+        calls.iter().for_each(|&call| drop(store.finish(call, 6057, true)));
+        let mut pay = |call| {
+            let take = Take { payment, ..store.order(call, 1, 6057, Purpose::Resume) };
+            let is_paid = charge(store.take(&take)).is_some();
+            // The server sees a spent deposit, but not a spent budget.
+            if !is_paid && payment == Payment::Reached {
+                store.give_up(call);
+            }
+            is_paid
+        };
+        assert_eq!(calls.iter().filter(|&&call| pay(call)).count(), 10);
+        store.wait(60_000);
+        assert_eq!((store.credit(), store.rows.balance.due), (62_000 - 60_570, Amount::ZERO));
+    }
+}
+
+#[test]
+fn a_due_call_takes_no_other_calls_money_while_the_deposit_lasts() {
+    let mut store = Store::with_credit(25);
+    let [call, other] = [(); 2].map(|()| store.start(10).unwrap());
+    store.finish(call, 20, true);
+    store.finish(other, 20, true);
+    let waiting = store.new_call();
+    store.buy(waiting, 1, 10, partly(10));
+    let short = Verdict::Short { need: Amount(15), ahead: Amount(10) };
+    assert_eq!(store.buy(call, 1, 20, Purpose::Resume), short);
+    let take = Take { payment: Payment::Refused, ..store.order(call, 2, 20, Purpose::Resume) };
+    assert_eq!(charge(store.take(&take)), Some((Ending::Finished, 20)));
 }
 
 #[test]
