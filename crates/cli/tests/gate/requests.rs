@@ -238,12 +238,9 @@ async fn a_payment_whose_gate_died_before_the_hub_answered_becomes_credit() {
 
     let gate = shop.gate("a", "");
     let work = format!("{}/work", gate.url);
-    let credited = async {
-        while shop.credit(&gate, 0).await != PRICE {
-            sleep(Duration::from_millis(200)).await;
-        }
-    };
-    timeout(EVER, credited).await.unwrap();
+    // The hub may have dropped it with its connection. The new gate then voids it.
+    shop.await_metric(&gate, "till_undecided", 0).await;
+    shop.assert_earned(PRICE + shop.credit(&gate, 0).await).await;
     assert_eq!(agent.send(&work, &second, &Null).await.status(), 200);
     assert_eq!(agent.send(&work, &second, &Null).await.reason(), "meterline_replay");
     assert_eq!(shop.api.calls(), 2);
