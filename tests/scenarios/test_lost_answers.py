@@ -182,7 +182,9 @@ def test_late_copies_of_many_refused_payments_cost_their_payers_nothing(fleet, t
         facilitator, accounts = Facilitator(fleet), range(1, 1 + count)
         for index in accounts:
             seed = os.urandom(32)
-            (fleet.folder / f"signer{index}.key").write_text(seed.hex())
+            key = fleet.folder / f"signer{index}.key"
+            key.touch(0o600)
+            key.write_text(seed.hex())
             ledger.execute([a("OpenAccount", hub=0, signer=Key(seed).public, deposit=1)])
         require(told(facilitator.settle(Signer(fleet, facilitator.terms, ORIGIN).payment(PRICE))) == "success")
         signers = [Signer(fleet, facilitator.terms, ORIGIN, f"signer{it}", it) for it in accounts]

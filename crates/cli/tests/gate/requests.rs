@@ -1,13 +1,13 @@
 //! Routes that are priced by the request.
 
-use std::{cell::Cell, time::Duration};
+use std::cell::Cell;
 
 use futures_util::future::{join_all, select_all};
 use meterline_cluster::Group;
 use meterline_gate::x402::{self, Payment};
 use meterline_protocol::{HubId, ProviderId, Receipt};
 use serde_json::{Value::Null, json};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::{
     PROGRAM, shop,

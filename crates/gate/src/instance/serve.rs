@@ -76,7 +76,9 @@ impl Instance {
         self.unsent.close();
         self.is_cut_off.send_replace(true);
         ended.context("no payment is safe any more")?.shutdown().await;
-        let closed = timeout(http::DRAIN, self.close()).await;
+        // A disk answers or fails in the end, but a database can stay away.
+        let limit = if self.keeper.orders().is_shared() { http::DRAIN } else { Duration::MAX };
+        let closed = timeout(limit, self.close()).await;
         let closed = closed.context("the store did not answer").flatten();
         closed.context("the calls that were cut off are left for the next instance to close")?;
         key_replaced.get().map_or(Ok(()), |error| Err(error.clone().into()))
