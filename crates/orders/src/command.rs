@@ -93,8 +93,17 @@ pub enum Payment {
     Reached,
     /// It will not be paid, and the payer will be told so.
     Refused,
+    /// As [`Self::Refused`], but the hub's last root may yet show that an open attempt has paid it.
+    Frozen,
     /// It may yet be paid. If the order is short it stays unused, and can be sent again.
     Delayed,
+}
+
+impl Payment {
+    /// Whether the payer can add no money.
+    pub(crate) fn is_refused(self) -> bool {
+        matches!(self, Self::Refused | Self::Frozen)
+    }
 }
 
 /// What the server makes of an order. An inquiry ignores it.

@@ -112,6 +112,11 @@ impl Request {
             match self.commit(limits).await? {
                 Verdict::Send(key) => self.send(key).await,
                 Verdict::AskNewest => self.ask_newest().await?,
+                // The sweep decides them, by the last root.
+                Verdict::Fetch(_) if limits.is_frozen => {
+                    self.take_place()?;
+                    self.pause().await?;
+                }
                 Verdict::Fetch(attempts) => {
                     self.wait_in_line()?;
                     self.take.findings = self.shared.fetch(&attempts).await;
@@ -175,6 +180,9 @@ impl Request {
             }
             Sent::Reached => (Payment::Reached, None),
             Sent::Voided => (Payment::Unsent(self.shared.system.random().to_le_bytes()), None),
+            Sent::Refused(reason) if *reason == Reason::Hub(Refusal::Frozen) => {
+                (Payment::Frozen, Some((*reason).into()))
+            }
             Sent::Refused(reason) => (Payment::Refused, Some((*reason).into())),
             Sent::Delayed(why) => (Payment::Delayed, Some(why)),
         };

@@ -151,7 +151,7 @@ impl Transaction<'_> {
     /// Due calls keep their funds, which may be other wallets' payments, until the deposit is spent.
     /// They then pool them, to finish as many as they can.
     fn kept_for_due(&self, payment: Payment) -> Amount {
-        if payment == Payment::Refused { Amount::ZERO } else { self.rows.balance.due }
+        if payment.is_refused() { Amount::ZERO } else { self.rows.balance.due }
     }
 
     /// Succeeds if the call may have `amount` of the credit, leaving `barred` untouched.
@@ -165,7 +165,7 @@ impl Transaction<'_> {
         let (id, voucher) = (take.target(), &take.order.voucher);
         let has_started = self.job(id).is_some();
         let Balance { unspent, held, .. } = self.rows.balance;
-        let ahead = self.amount_ahead(id, has_started && payment == Payment::Refused);
+        let ahead = self.amount_ahead(id, has_started && payment.is_refused());
         let free = wide(unspent - held) - wide(barred) - ahead;
         if wide(amount) <= free {
             self.leave_queue(id);
@@ -178,6 +178,7 @@ impl Transaction<'_> {
         }
         let reached = match payment {
             Payment::Reached => pair.newest.max(voucher.total),
+            Payment::Frozen => Amount::MAX,
             _ => pair.newest,
         };
         let overtaken = self.rows.attempts_within(voucher.account, Amount::ZERO, reached);

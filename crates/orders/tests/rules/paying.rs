@@ -52,6 +52,17 @@ fn a_frozen_root_decides_the_attempts_and_later_receipts_are_not_kept() {
 }
 
 #[test]
+fn a_frozen_hub_is_no_refusal_while_an_attempt_may_have_paid() {
+    let mut store = Store::with_credit(0);
+    store.attempt(10);
+    let call = store.new_call();
+    let repeat = Take { payment: Payment::Frozen, ..store.order(call, 1, 10, wholly(10)) };
+    assert!(matches!(store.take(&repeat), Verdict::Fetch(_)));
+    store.learn([Finding::Frozen(Amount(10))]);
+    assert!(matches!(store.take(&repeat), Verdict::Started(_)));
+}
+
+#[test]
 fn one_account_cannot_fill_its_hub() {
     let mut store = Store::with_credit(0);
     let sent = (1..3000).take_while(|&total| store.offer(total) != Verdict::TooManyAttempts);
