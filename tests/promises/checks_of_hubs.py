@@ -5,7 +5,7 @@ from itertools import pairwise
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from history import MAY_BE_CHARGED, OUTAGE_S, Rising, by, is_ledger_away, promise, rises
+from history import OUTAGE_S, Rising, by, is_ledger_away, may_be_paid, promise, rises
 
 
 @promise("B1 B11", "a returned receipt is saved, and ends in a root or is paid by presenting")
@@ -45,25 +45,24 @@ def no_overdraft(h):
 
 @promise("B4", "nobody is charged for a voucher that it was told was refused")
 def refused_is_not_charged(h):
-    accepted = h.accepted()
     for voucher, payments in h.by_voucher.items():
-        if all(it.outcome not in MAY_BE_CHARGED for it in payments):
+        if not any(map(may_be_paid, payments)):
             outcomes, first = sorted({it.outcome for it in payments}), payments[0]
             yield (
-                voucher not in accepted
+                voucher not in h.accepted
                 or f"{voucher} was answered only {outcomes} {h.when(first.began, first.at)}, and was charged"
             )
 
 
-@promise("B5 H4", "a pair's receipts form one rising chain of exact steps that its payer signed")
+@promise("B5 H4", "a pair's receipts form one rising chain of totals that its payer signed, and a priced step is exact")
 def totals_rise(h):
-    for pair, chain in h.chains.items():
+    for chain in h.chains.values():
         for lower, higher in pairwise(sorted(chain, key=lambda it: it.total)):
             yield (lower.total <= higher.previous and lower.epoch <= higher.epoch) or f"{lower} and {higher} disagree"
     for it in h.receipted:
-        is_exact = it.outcome not in MAY_BE_CHARGED or it.statement.previous == it.total - it.step
-        yield (it.statement.total == it.total and is_exact) or f"a step of {it.step} to {it.total} got {it.statement}"
-    for voucher, payments in h.accepted().items():
+        is_exact = (it.gateway, it.outcome) != ("cli", "paid") or it.statement.previous == it.total - it.limit
+        yield (it.statement.total == it.total and is_exact) or f"a voucher for {it.total} got {it.statement}"
+    for voucher, payments in h.accepted.items():
         yield bool(payments) or f"{voucher} was charged, and no payer sent it"
 
 
@@ -91,7 +90,7 @@ def refusals_are_true(h):
                 funds = deposited.by(it.began) - asked.by(it.at)
                 yield (
                     signed.by(it.at) > funds
-                    or f"{account} had {funds}, had signed {signed.by(it.at)}, and was refused {h.when(it.began, it.at)}"
+                    or f"{account} signed {signed.by(it.at)} of {funds}, and was refused {h.when(it.began, it.at)}"
                 )
 
 
@@ -99,7 +98,7 @@ def known_from(h, deposit):
     """When the hub must know of a deposit that ended with 0.
 
     That is when the command ended, unless it said that the hub had not confirmed it and a fault kept that hub from
-    the ledger. The hub then has 10 s after the fault, or until it shows that it has read the deposit, if that is sooner.
+    the ledger. The hub then has 10 s after the fault, or until it shows that it has read the deposit, if sooner.
     """
     if is_confirmed(deposit):
         return deposit.at
@@ -137,5 +136,5 @@ def reads_are_fresh(h):
             least = spent[it.account].by(it.began)
             yield (
                 it.spent >= least
-                or f"{it.account} was said to have spent {it.spent}, after receipts for {least}, {h.when(it.began, it.at)}"
+                or f"{it.account} showed {it.spent} spent, after receipts for {least}, {h.when(it.began, it.at)}"
             )

@@ -2,22 +2,31 @@
 
 from itertools import pairwise
 
+from excuses import Excuses, is_cut_from_ledger
 from history import OUTAGE_S, by, promise
 
 
-@promise("B9 G8 H9 L5", "no fault of a minority, a relay, a validator or the ledger costs over 10 s")
+@promise("B9 G8 G26 H9 L5", "no fault of a minority, an instance, a relay, a validator or the ledger costs over 10 s")
 def outages_are_short(h):
-    """Measures each payment's wait, and the time between two that were taken. `h.longest` is printed."""
-    calls, h.longest = {it.call for it in h.steady_calls()}, 0
-    steady = (it for it in h.of["payment"] if it.call in calls)
-    for (account, gateway), payments in by(steady, lambda it: (it.account, it.gateway)).items():
-        excuses = sorted(h.excuses(account, gateway))
-        taken = [h.run.at, *(it.at for it in payments if it.outcome == "paid"), h.run.until]
-        for wait in [*pairwise(taken), *((it.began, it.at) for it in payments)]:
-            for began, ended in parts_outside(excuses, *wait):
-                seconds = ended - began
-                h.longest = max(h.longest, seconds)
-                yield seconds <= OUTAGE_S or f"{account} waited {seconds:.1f} s at {gateway}, {h.when(began, ended)}"
+    """Times each call from one sign of progress to the next, and each wallet between its sales at a gateway."""
+    excuses, h.longest = Excuses(h), 0
+    sales = by((it for it in h.payments if it.outcome == "paid"), lambda it: (it.wallet, it.gateway))
+    for (wallet, gateway), calls in by(excuses.steady_calls(), lambda it: (it.wallet, it.gateway)).items():
+        pauses, waits = excuses.pauses(calls[0].account, gateway), []
+        for call in calls:
+            progress = [it.at for it in h.by_call[call.call] if it.outcome == "paid"]
+            waits.append((call.call, [call.began, *progress, call.at], list(excuses.strandings(call))))
+        if gateway != "cli":  # where the time between two sales also has the payer's own command
+            times = [h.run.at, *(it.at for it in sales[wallet, gateway]), h.run.until]
+            waits.append((wallet, times, [span for *_, spans in waits for span in spans]))
+        for name, times, spans in waits:
+            spans = sorted(pauses + spans)
+            for began, ended in (part for wait in pairwise(sorted(times)) for part in parts_outside(spans, *wait)):
+                h.longest = max(h.longest, ended - began)
+                yield (
+                    ended - began <= OUTAGE_S
+                    or f"{name} of {calls[0].account} waited {ended - began:.1f} s at {gateway}, {h.when(began, ended)}"
+                )
 
 
 def parts_outside(spans, began, ended):
@@ -37,20 +46,16 @@ def nodes_recover(h):
 
 @promise("G7", "payments go on while a gateway cannot reach the ledger")
 def no_ledger_is_needed(h):
-    for fault in h.without_ledger():
-        calls = [it for it in h.steady_calls() if it.gateway in fault.nodes and fault.began < it.began < fault.undone]
-        for it in calls:
-            if not h.is_excused(it):
-                began = f"{it.call} began {it.began - fault.began:.0f} s after {it.gateway} lost the ledger"
-                yield not it.error or f"{began}, and ended with {it.error}: {it.message}"
+    excuses = Excuses(h)
+    for call in excuses.steady_calls():
+        if any(is_cut_from_ledger(it, call.gateway) and it.began < call.began < it.undone for it in h.faults):
+            if not excuses.may_fail(call):
+                yield not call.error or h.describe(call)
 
 
-@promise("G9 A4 A5 R9", "a failover is only a pause: a payer with money gets no error from a gateway that is up")
+@promise("G9 A4 A5 A11 R9", "a failover is only a pause: a wallet with money gets no error, on a shared account too")
 def failover_is_a_pause(h):
-    for it in h.steady_calls():
-        if not h.is_excused(it):
-            is_right = not it.error and it.status == (500 if it.kind == "fail" else 200)
-            yield (
-                is_right
-                or f"{it.call} of {it.account} at {it.gateway} ended with {it.status} {it.error}, {h.when(it.began, it.at)}"
-            )
+    excuses = Excuses(h)
+    for it in excuses.steady_calls():
+        if not excuses.may_fail(it):
+            yield (not it.error and it.status == (500 if it.kind == "fail" else 200)) or h.describe(it)

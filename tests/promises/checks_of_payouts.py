@@ -11,13 +11,11 @@ def providers_are_paid(h):
         yield it.claims[-1] == 0 or f"a second claim paid {provider} {it.claims[-1]}"
 
 
-@promise("B8", "payouts never exceed deposits: payers lose exactly what providers gain, and the pools end empty")
+@promise("B8", "payouts never exceed deposits: but for fees, payers lose what providers gain, and the pools end empty")
 def money_is_conserved(h):
     for it in h.of["ended"]:
-        lost, gained = (
-            sum(h.run.balance - payer.balance for payer in h.of["payer"]),
-            sum(books.paid for books in h.books.values()),
-        )
+        lost = sum(h.run.balance - payer.balance - h.fees_of(payer.payer) for payer in h.of["payer"])
+        gained = sum(books.paid for books in h.books.values())
         yield lost == gained or f"payers lost {lost}, and providers gained {gained}"
         yield not any(it.pools) or f"the pools still hold {it.pools}"
 
@@ -26,7 +24,7 @@ def money_is_conserved(h):
 def claims_are_automatic(h):
     """A step that no store has heard of may wait ten minutes for its claim, as docs/claiming.md says."""
     for provider, it in h.books.items():
-        taken = sum(line["receipted"] for lines in it.statements for line in lines)
+        taken = sum(line["receipted"] for line in it.lines)
         yield it.paid_unasked >= taken or f"{provider} had {it.paid_unasked} of {taken} before anyone claimed by hand"
 
 
@@ -37,7 +35,7 @@ def freeze_costs_only_time(h):
     if h.frozen_at is None:
         return
     for provider, books in h.books.items():
-        lines = [line for lines in books.statements for line in lines if line["hub"] == 1]
+        lines = [line for line in books.lines if line["hub"] == 1]
         taken, paid = sum(line["receipted"] for line in lines), max((line["paid"] for line in lines), default=0)
         spent = sum(total for (account, name), total in h.final.items() if name == provider and h.is_frozen(account))
         yield (
@@ -51,24 +49,18 @@ def freeze_costs_only_time(h):
 @promise("K3", "at rest, a provider's statement has receipted = sealed = paid")
 def statements_agree(h):
     for provider, books in h.books.items():
-        yield all(books.statements) or f"a store of {provider} gave no statement"
-        for hub, lines in by((line for lines in books.statements for line in lines), lambda line: line["hub"]).items():
-            if h.run.providers[provider] and provider not in h.wiped:
-                receipted, line = sum(it["receipted"] for it in lines), lines[0]
-                is_right = receipted == line["paid"] and (line["sealed"] == receipted or h.is_frozen(f"{hub}/"))
-                yield (
-                    is_right and not any(it["trouble"] for it in lines)
-                ) or f"{provider} took {receipted} in all, and has {line}"
+        yield bool(books.lines) or f"the store of {provider} gave no statement"
+        for line in books.lines if provider not in h.wiped else []:
+            is_sealed = line["sealed"] == line["receipted"] or h.is_frozen(f"{line['hub']}/")
+            yield (line["receipted"] == line["paid"] and is_sealed and not line["trouble"]) or f"{provider} has {line}"
 
 
-@promise("K4", "a payer gets back exactly what it has not spent, once")
+@promise("K4", "a payer gets back exactly what it has not spent, once, and pays one fee for each transaction")
 def withdrawals_are_exact(h):
-    for it in h.of["payer"]:
-        spent = sum(total for (account, _), total in h.final.items() if h.accounts[account].payer == it.payer)
-        yield (
-            h.run.balance - it.balance == spent
-            or f"{it.payer} is down by {h.run.balance - it.balance}, and spent {spent}"
-        )
+    for payer in h.of["payer"]:
+        spent = sum(total for (account, _), total in h.final.items() if h.payer_of(account) == payer.payer)
+        lost, fees = h.run.balance - payer.balance, h.fees_of(payer.payer)
+        yield lost == spent + fees or f"{payer.payer} is down by {lost}, and spent {spent} and {fees} in fees"
     for account, withdrawals in by(h.of["withdraw"], lambda it: it.account).items():
         asked = Rising((it.began, it.amount or h.run.balance) for it in withdrawals)
         paid = Rising((it.at, it.said["paid"]) for it in withdrawals if it.code == 0)
@@ -100,8 +92,8 @@ def transfers_are_true(h):
         is_right = held[it.receiver] in {0: [it.amount], 1: [0], 3: [0, it.amount]}.get(it.code, [])
         words = f"a transfer of {it.amount} ended with {it.code} and moved {held[it.receiver]}"
         yield is_right or f"{words}, {h.when(it.began, it.at)}: {it.said}"
-    total = sum(held.values())
-    yield total == h.run.balance or f"the sender and the receivers hold {total} of {h.run.balance}"
+    total = sum(held.values()) + h.fees_of("sender")
+    yield total == h.run.balance or f"the sender, the receivers and the fees have {total} of {h.run.balance}"
 
 
 @promise("K10 K4", "a withdrawal that ends with 1 has moved no money, and one that ends with 0 says what it moved")

@@ -1,106 +1,107 @@
-"""What a payment must buy at a gateway, and what a wallet must say of it."""
+"""What a payment must buy, and what a provider's books must say."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 
-from history import MAY_BE_CHARGED, by, is_served, promise
+from history import MAY_HAVE_BEGUN, Rising, by, is_served, may_be_paid, promise, rises
 
-
-@promise("B6 G11", "one payment buys work once, and a copy of its header buys nothing")
-def paid_once(h):
-    for voucher, payments in h.by_voucher.items():
-        taken = [it for it in payments if it.outcome in ("paid", "meterline_short")]
-        if taken and len(payments) > 1:
-            yield len(taken) == 1 or f"{voucher} was taken {len(taken)} times, {h.when(taken[0].began, taken[-1].at)}"
-    for call, works in by(h.of["work"], lambda it: it.call).items():
-        yield len(works) == 1 or f"the API did the work of {call} {len(works)} times"
+# How long a payment whose answer was lost is taken to stay undecided, for the check of the cap.
+UNDECIDED_S = 40
 
 
-@promise("B6 G3", "a challenge draws on credit once, and a copy of its header buys nothing")
-def challenges_are_used_once(h):
-    answers = (it for it in h.of["payment"] if not it.step and it.challenge)
-    for (account, challenge), payments in by(answers, lambda it: (it.account, it.challenge)).items():
-        taken = [it for it in payments if it.outcome in ("paid", "meterline_short")]
-        if taken and len(payments) > 1:
-            words = f"{account} used the challenge {challenge} {len(taken)} times"
-            yield len(taken) == 1 or f"{words}, {h.when(taken[0].began, taken[-1].at)}"
+@promise("B6 G11", "a copy of a used header or voucher buys nothing, and fetches no answer")
+def copies_are_worthless(h):
+    for it in h.calls:
+        if it.role == "thief":
+            is_taken = h.work[it.call] or any(payment.outcome == "paid" for payment in h.by_call[it.call])
+            yield not is_taken or f"a copy was served: {h.describe(it)}"
 
 
-@promise("B13 G12", "no work is done without a payment that was taken, nor for more than was paid")
+@promise("B6 G22", "a call runs once, however often it is sent")
+def calls_run_once(h):
+    for call in h.calls:
+        lost_at = h.wiped[call.provider].undone if call.provider in h.wiped else 0
+        for runs in by(h.work[call.call], lambda it, lost_at=lost_at: it.at > lost_at).values():  # in each store
+            yield len(runs) == 1 or f"the API worked {len(runs)} times: {h.describe(call)}"
+
+
+@promise("B13", "no work is done without an order that was taken, and no answer leaves before it is paid for")
 def work_is_paid_first(h):
     for it in h.of["work"]:
-        is_paid = any(
-            payment.outcome in ("paid", "unknown") and payment.account == it.account
-            for payment in h.by_call[it.call] + [other for other in h.stepless[it.call] if other.challenge]
-        )
-        yield (
-            is_paid
-            or f"the API worked for {it.account} on {it.call}, whose payments were refused, {h.when(it.at, it.at)}"
-        )
-    paid = Counter()
+        is_taken = any(order.outcome in MAY_HAVE_BEGUN and order.account == it.account for order in h.by_call[it.call])
+        yield is_taken or f"the API worked on {it.call}, whose orders were refused, {h.when(it.at, it.at)}"
+    vouchers = ((min(it.began for it in payments), *voucher) for voucher, payments in h.accepted.items() if payments)
+    vouchers = by(vouchers, lambda it: (h.payer_of(it[1][0]), it[1][1]))
+    for key, calls in by(filter(is_served, h.calls), lambda it: (h.payer_of(it.account), it.provider)).items():
+        paid, got = Rising(rises(vouchers[key])), Rising((it.at, it.cost) for it in calls)
+        early = next((it for it in calls if got.by(it.at) > paid.by(it.at)), None)
+        yield not early or f"{key} had answers worth {got.by(early.at)} for {paid.by(early.at)}: {h.describe(early)}"
+
+
+def pairs_by_payer(h):
+    return by(h.final, lambda pair: (h.payer_of(pair[0]), pair[1])).items()
+
+
+def charged_in_store(h, payer, provider):
+    sales = next(it for it in h.of["sales"] if it.provider == provider and not it.is_lost)
+    return sum(int(it["charged"]) for it in sales.sold if h.payer_of(it["payer"]) == payer)
+
+
+@promise("G1 G3 B12", "all that a payer has paid a provider is work or credit, to the unit, after every fault")
+def payments_are_work_or_credit(h):
+    yield from (f"{it.gateway} had {it.count} undecided payments, long after the faults" for it in h.of["undecided"])
+    for (payer, provider), pairs in pairs_by_payer(h):
+        if provider != "cli" and provider not in h.wiped:
+            paid, credit = sum(h.final[pair] for pair in pairs), h.credit[payer, provider]
+            rest = paid - charged_in_store(h, payer, provider) - credit
+            yield not rest or f"{pairs} paid {paid}, and has {credit} of credit: {rest:+} is neither that nor work"
+
+
+@promise("G1 G17", "after a folder is lost, so is all that was paid since")
+def a_new_store_is_exact(h):
+    """A voucher that was on its way when the folder was lost may count for either store."""
+    for (payer, provider), pairs in pairs_by_payer(h):
+        if loss := h.wiped.get(provider):
+            earlier = by((it for it in h.payments if it.pair in pairs and it.began < loss.undone), lambda it: it.pair)
+            least = most = sum(h.final[pair] for pair in pairs)
+            for payments in earlier.values():
+                least -= max((it.total for it in payments if may_be_paid(it)), default=0)
+                most -= max((it.total for it in payments if it.statement and it.at < loss.undone), default=0)
+            has = charged_in_store(h, payer, provider) + h.credit[payer, provider]
+            yield least <= has <= most or f"{pairs} paid the new store {least} to {most}, and got {has}"
+
+
+@promise("G1 K13", "all that `accept` has taken, it has reported as paid, once, even if it was interrupted")
+def accept_loses_nothing(h):
+    told = Counter()
+    for it in h.calls:
+        if it.gateway == "cli":
+            told[it.account] += it.cost if is_served(it) else it.owed
     for (account, provider), total in h.final.items():
-        paid[h.accounts[account].payer, provider] += total
-    for key, calls in by(
-        filter(is_served, h.calls), lambda it: (h.accounts[it.account].payer, h.provider_of[it.gateway])
-    ).items():
-        yield (
-            sum(it.cost for it in calls) <= paid[key]
-            or f"{key} had work worth {sum(it.cost for it in calls)} for {paid[key]}"
-        )
+        if provider == "cli":
+            yield total == told[account] or f"{account} paid {total}, and `accept` reported {told[account]}"
 
 
-@promise("G1 G3 B12", "all that a payer has paid a provider is work or credit, to the unit, after every restart")
-def steps_are_work_or_credit(h):
-    yield from (
-        f"{it.gateway} still had {it.count} undecided payments, long after the faults" for it in h.of["undecided"]
-    )
-    for (payer, provider), pairs in by(h.final, lambda pair: (h.accounts[pair[0]].payer, pair[1])).items():
-        gateways, accounts = h.run.providers[provider], [account for account, _ in pairs]
-        if gateways and provider not in h.wiped and all((payer, it) in h.credit for it in gateways):
-            paid, credit = sum(h.final[pair] for pair in pairs), sum(h.credit[payer, it] for it in gateways)
-            charged = sum(
-                amount
-                for (account, gateway, _), amount in h.charged.items()
-                if account in accounts and gateway in gateways
-            )
-            yield (
-                paid == charged + credit
-                or f"{accounts} paid {provider} {paid}, for work of {charged} and credit of {credit}: {paid - charged - credit:+} apart"
-            )
+@promise("K13", "`accept` gives a repeat under the same request id its first verdict")
+def verdicts_are_repeated(h):
+    for call in h.calls:
+        if call.gateway == "cli" and is_served(call) and len(payments := h.by_call[call.call]) > 1:
+            outcomes = [it.outcome for it in payments if it.outcome != "unknown" and "outcome" in it.said]
+            yield set(outcomes) == {"paid"} or h.describe(call)
 
 
-@promise(
-    "G2 G5",
-    "nobody is charged more than the price of the work that was done for it, or of a broken stream's released part",
-)
-def no_overcharge(h, is_lost_answer_charged=False):
-    _, most = h.bounds(is_lost_answer_charged)
-    for key, charged in h.charged.items():
-        yield charged <= most[key] or f"{key} was charged {charged}, for work worth at most {most[key]}"
-
-
-@promise("G2", "the same, but for the price of a finished answer whose gateway was killed before it could pass it on")
-def no_charge_beyond_the_work(h):
-    """It stays in force while the line above is expected to break."""
-    return no_overcharge(h, is_lost_answer_charged=True)
-
-
-@promise("G4", "a gateway that is killed loses no sale that it has served")
-def no_sale_is_lost(h):
-    least, _ = h.bounds()
-    for key, due in least.items():
-        if key[1] not in h.wiped:
-            yield h.charged[key] >= due or f"{key} was charged {h.charged[key]}, for whole answers worth {due}"
-
-
-@promise("G6", "what a gateway has received, less what it has charged, is its payers' credit")
+@promise("G6 G26", "what a store has received, less what it has charged, is the credit that every instance tells of")
 def books_balance(h):
     for it in h.of["sales"]:
         left = sum(int(row["amount"]) for row in it.received) - sum(int(row["charged"]) for row in it.sold)
-        credit = sum(amount for (_, gateway), amount in h.credit.items() if gateway == it.gateway)
-        yield (
-            left == credit == it.owed
-            or f"{it.gateway} has {left} left by its sales, owes {it.owed} by its metric, and told payers of {credit}"
-        )
+        credit = sum(amount for (_, provider), amount in h.credit.items() if provider == it.provider)
+        if it.is_lost:
+            yield left >= 0 or f"the lost store of {it.provider} had charged {-left} more than it had received"
+        else:
+            words = f"{it.provider} has {left} left by its sales, {it.owed} by its metrics, and {credit} by its word"
+            yield {left} == {credit, *it.owed} or words
+    for it in h.of["credit"]:
+        other = h.credit[it.payer, h.provider_of[it.gateway]]
+        yield it.credit == other or f"{it.payer} has {it.credit} at {it.gateway}, and {other} at another instance"
 
 
 @promise("K1", "two gateways together take no more than their cap on receipts that no root pays")
@@ -108,65 +109,22 @@ def cap_holds(h):
     """By docs/claiming.md, the cap bounds all that was taken, less what the newest root pays.
 
     So a step that is in a root before it is taken makes that much more room. If it was taken later, its receipt shows
-    whether it is in the root. If its answer was lost, it may be.
+    whether it is in the root. If nobody saw its receipt, it may be.
     """
-    ours = [it for it in h.payments if it.pair[1] == "capped"]
-    for hub, payments in by(ours, lambda it: int(it.account[0])).items():
-        taken = [it for it in payments if it.outcome in ("paid", "meterline_short")]
-        seen = {(it.pair, it.total) for it in taken}
-        lost = [it for it in payments if it.outcome in MAY_BE_CHARGED and (it.pair, it.total) not in seen]
-        waits = [
-            (step, min(it.began for it in h.by_voucher[answers[0].pair, step.total]), min(it.at for it in answers))
-            for step, answers in by(taken, lambda it: it.statement).items()
-        ]
-        has_met_cap = any(it.outcome in ("meterline_refused", "meterline_busy") for it in payments)
-        for roots in h.of["roots"] if has_met_cap else []:
-            exposed = sum(it.step for it in taken if it.at < roots.began and it.statement.epoch > roots.epochs[hub])
-            exposed -= sum(
-                step.total - step.previous
-                for step, offered_at, taken_at in waits
-                if offered_at < roots.began <= taken_at and step.epoch <= roots.epochs[hub]
-            )
-            slack = sum(it.step for it in lost if roots.began - 40 < it.began < roots.began)
-            yield (
-                exposed <= h.run.cap + slack
-                or f"{exposed} was at risk at hub {hub}, with a cap of {h.run.cap}, {h.when(roots.began, roots.at)}"
-            )
-
-
-@promise("A1", "a wallet keeps to its budget, and `spent` is never below what was charged")
-def wallets_count(h):
-    for account, wallets in by(h.of["wallet"], lambda it: it.account).items():
-        charged = sum(total for (payer, provider), total in h.final.items() if payer == account and provider != "cli")
-        yield (
-            sum(it.spent for it in wallets) >= charged
-            or f"{account} was charged {charged}, and its wallets say {[it.spent for it in wallets]}"
-        )
-        yield from (it.spent <= it.budget or f"{account} spent {it.spent} of {it.budget}" for it in wallets)
-
-
-@promise("A2 G13", "an answer that ends with no error is whole")
-def answers_are_whole(h):
-    for it in h.calls:
-        if it.status == 200 and not it.error:
-            yield (
-                it.is_whole or f"{it.call} had {it.seen} of {it.tokens} tokens and no error, {h.when(it.began, it.at)}"
-            )
-
-
-@promise(
-    "A3", "the wallet's owner is told `refused` only of a voucher that was not charged, and `paid` only with a receipt"
-)
-def wallets_tell_the_truth(h):
-    """Vouchers that the gateway itself only ever refused are left to B4."""
-    told = defaultdict(list)
-    for it in h.of["told"]:
-        yield it.status != "paid" or it.has_receipt or f"{it.call} was told `paid` with no receipt"
-        if earlier := [payment for payment in h.by_call[it.call] if payment.at <= it.at]:
-            told[earlier[-1].pair, earlier[-1].total].append(it)
-    for voucher, payments in h.accepted().items():
-        if told[voucher] and any(it.outcome in MAY_BE_CHARGED for it in payments):
-            words = f"{voucher} was charged. Its answers were {[it.outcome for it in payments]}, {h.when(payments[0].began, payments[-1].at)}"
-            yield (
-                any(it.status != "refused" for it in told[voucher]) or f"{words}, and `on_payment` said only `refused`"
-            )
+    for hub, payments in by((it for it in h.payments if it.pair[1] == "capped"), lambda it: int(it.account[0])).items():
+        if not any(it.outcome == "meterline_busy" for it in payments):
+            continue
+        steps, unseen = [], []
+        taken = (it for it in payments if it.statement and it.outcome != "settlement_pending")
+        for step, answers in by(taken, lambda it: it.statement).items():
+            offered_at = min(it.began for it in h.by_voucher[answers[0].pair, step.total] if may_be_paid(it))
+            steps.append((step.total - step.previous, step.epoch, offered_at, min(it.at for it in answers)))
+        for pair, offers in by(filter(may_be_paid, payments), lambda it: it.pair).items():
+            unseen += [(low, [it for it in offers if low < it.total <= high]) for low, high in h.gaps(pair)]
+        for roots in h.of["roots"]:
+            now, rooted = roots.began, roots.epochs[hub]
+            exposed = sum(rise for rise, epoch, _, taken_at in steps if taken_at < now and epoch > rooted)
+            exposed -= sum(rise for rise, epoch, offered, taken in steps if offered < now <= taken and epoch <= rooted)
+            for low, offers in unseen:
+                exposed -= max((it.total - low for it in offers if now - UNDECIDED_S < it.began < now), default=0)
+            yield exposed <= h.run.cap or f"{exposed} was at risk at hub {hub}, {h.when(roots.began, roots.at)}"

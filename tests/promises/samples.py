@@ -6,24 +6,35 @@ import unittest
 from verdict import CHECKS, History
 
 LEDGER, HUB = ([f"{group}-{n}" for n in range(3)] for group in ("ledger", "hub0"))
+B9 = "B9 G8 G26 H9 L5"
+PROVIDERS = {"single": ["single"], "capped": [], "shared": ["shared-a", "shared-b"]}
 
 
 def holds(name, *events):
-    began = dict(event="began", at=0, providers={"single": ["single"], "capped": []}, cap=1000, until=100)
+    began = dict(event="began", at=0, providers=PROVIDERS, cap=1000, until=100)
     findings = list(CHECKS[name][1](History(sorted([began, *events], key=lambda it: it["at"]))))
     assert findings, "the sample does not exercise the check"
     return all(it is True for it in findings)
 
 
-def fault(name, nodes, began, undone, struck_follower=False):
-    about = dict(fault=name, nodes=nodes, excuses=[], struck_follower=struck_follower)
+def fault(name, nodes, began, undone, struck_follower=False, excuses=()):
+    about = dict(fault=name, nodes=nodes, excuses=excuses, struck_follower=struck_follower, silent_until=None)
     return dict(event="fault", at=undone, began=began, undone=undone, **about)
 
 
 def payment(at, outcome, **fields):
-    about = dict(call="a", gateway="single", account="0/0", provider=0, total=250, step=250, challenge=None)
+    about = dict(call="a", gateway="single", account="0/0", provider=0, total=250, wallet="w")
     answer = dict(success=outcome == "paid", errorReason=outcome)
     return dict(event="payment", began=at, at=at + 0.1, answer=answer) | about | fields
+
+
+def call(began, at, **fields):
+    about = dict(call="a", gateway="single", account="0/0", kind="work", cost=250, role="steady", wallet="w")
+    return dict(event="call", began=began, at=at, status=200, error=None, is_whole=True, hung_up=False) | about | fields
+
+
+def work(at, instance="single"):
+    return dict(event="work", at=at, call="a", instance=instance)
 
 
 def deposit(began, at, amount, available):
@@ -67,18 +78,43 @@ class RefusalsAreTrue(unittest.TestCase):
 class RefusedIsNotCharged(unittest.TestCase):
     leaf = dict(event="leaf", at=9, account="0/0", provider="single", total=250)
 
-    def superseded(self, **extra):
-        return payment(1, None, answer=dict(success=False, errorReason="meterline_superseded", extra=extra))
-
-    def test_an_inconclusive_answer_is_no_refusal(self):
+    def test_a_pending_settlement_is_no_refusal_and_a_busy_one_is(self):
         refused = payment(2, "insufficient_funds", call="b", total=500)
-        self.assertFalse(holds("B4", self.superseded(), refused, self.leaf))
-        self.assertTrue(holds("B4", self.superseded(inconclusive=True), refused, self.leaf))
+        self.assertFalse(holds("B4", payment(1, "meterline_busy"), refused, self.leaf))
+        self.assertTrue(holds("B4", payment(1, "settlement_pending"), refused, self.leaf))
 
     def test_and_a_wallet_may_not_call_it_one(self):
         for status in "refused", "unknown":
             told = dict(event="told", at=2, call="a", status=status, has_receipt=False)
-            self.assertEqual(holds("A3", self.superseded(inconclusive=True), told, self.leaf), status == "unknown")
+            self.assertEqual(holds("A3", payment(1, "settlement_pending"), told, self.leaf), status == "unknown")
+
+
+class ChargesAreRight(unittest.TestCase):
+    killed = fault("kill", ["single"], 3, 5, excuses=["single"])
+
+    def charges(self, *events):
+        """The least and the most that the checks let the call be charged."""
+
+        def is_allowed(charged):
+            asked = dict(event="asked", at=99, call="a", charged=charged)
+            return all(holds(name, *events, asked) for name in ("G2 G5 G24 G25", "G4 G5"))
+
+        allowed = list(filter(is_allowed, range(0, 1100, 10)))
+        return allowed[0], allowed[-1]
+
+    def test_a_payer_that_hangs_up_pays_only_if_the_api_worked(self):
+        hung_up = call(1, 2, hung_up=True, error="hung_up")
+        self.assertEqual(self.charges(hung_up), (0, 0))
+        self.assertEqual(self.charges(hung_up, work(1.5)), (250, 250))
+        self.assertEqual(self.charges(hung_up, work(1.5), self.killed), (0, 250))
+
+    def test_an_answer_that_never_came_is_free_even_if_its_gateway_was_killed(self):
+        self.assertEqual(self.charges(call(1, 4, error="network"), work(2), self.killed), (0, 0))
+
+    def test_a_broken_stream_costs_what_was_released_less_the_stated_bound(self):
+        about = dict(kind="stream", cost=1010, tokens=1000, seen=600, progress=[(2.7, 500), (2.9, 600)])
+        self.assertEqual(self.charges(call(1, 3, error="stream_broken", **about), work(1), self.killed), (400, 610))
+        self.assertEqual(self.charges(call(1, 3, error="budget_spent", **about), work(1)), (610, 610))
 
 
 class CapHolds(unittest.TestCase):
@@ -90,7 +126,7 @@ class CapHolds(unittest.TestCase):
     def paid(self, at, previous, total, epoch):
         receipt = struct.pack("<8sHIIQQI8sHHI64x", b"", 0, 0, 1, previous, total, epoch, b"", 1, 0, 0)
         answer = dict(success=True, extra=dict(receipt=receipt.hex()))
-        return payment(at, "paid", provider=1, total=total, step=total - previous, answer=answer)
+        return payment(at, "paid", provider=1, total=total, answer=answer)
 
     def leaves_room_for(self, room, *events):
         events = self.root, payment(15, "meterline_busy", provider=1, total=9000), *events
@@ -117,13 +153,11 @@ class OutagesAreShort(unittest.TestCase):
 
     def allows(self, ended, *events):
         """Whether a payment may wait from just before the ledger goes until then, in a run that has only that wait."""
-        account = dict(event="account", at=0, account="0/0", role="steady")
-        call = dict(event="call", at=ended, call="a", account="0/0", gateway="single", kind="work")
-        others = (payment(at, "paid") for at in [*range(0, 19, 6), *range(ended, 100, 5)])
-        return holds("B9 G8 H9 L5", account, call, *others, payment(19, "paid") | dict(at=ended), *events)
+        others = (payment(at, "paid", call="b") for at in [*range(0, 19, 6), *range(ended, 100, 5)])
+        return holds(B9, call(19, ended), *others, payment(19, "paid") | dict(at=ended), *events)
 
     def receipt(self, at):
-        return payment(at, "paid", answer=dict(success=True, extra=dict(receipt="00" * 118)))
+        return payment(at, "paid", call="b", answer=dict(success=True, extra=dict(receipt="00" * 118)))
 
     def test_a_store_that_has_been_paid_at_the_hub_has_no_need_of_the_ledger(self):
         for events in [self.receipt(1)], [self.receipt(1), self.wiped, self.receipt(16)]:
@@ -132,11 +166,30 @@ class OutagesAreShort(unittest.TestCase):
 
     def test_a_new_store_has_ten_seconds_from_the_ledgers_return(self):
         for events in [], [self.receipt(1), self.wiped]:
-            self.assertTrue(self.allows(42, self.away, *events))
-            self.assertFalse(self.allows(44, self.away, *events))
+            self.assertTrue(self.allows(41, self.away, *events))
+            self.assertFalse(self.allows(43, self.away, *events))
 
     def test_but_no_excuse_in_the_loss_of_one_replica_of_the_ledger(self):
         self.assertFalse(self.allows(30, fault("pause", LEDGER[:1], 20, 32)))
+
+    def test_a_hub_that_was_down_has_ten_seconds_from_its_start_and_not_from_its_recovery(self):
+        down = fault("kill_all", HUB, 20, 22, excuses=["hub0"]) | dict(at=40)
+        self.assertTrue(self.allows(31, self.receipt(1), down))
+        self.assertFalse(self.allows(33, self.receipt(1), down))
+
+    def test_an_instance_without_its_store_excuses_only_the_calls_that_it_has_worked_for(self):
+        cut = fault("cut_from_store", ["shared-a"], 20, 32, excuses=["shared-a"])
+        others = [payment(at, "paid", call="b", gateway="shared") for at in range(0, 100, 5)]
+        for instance in "shared-a", "shared-b":
+            is_allowed = holds(B9, cut, *others, call(19, 32, gateway="shared"), work(19.5, instance))
+            self.assertEqual(is_allowed, instance == "shared-a")
+
+    def test_a_silent_instance_excuses_only_the_requests_that_end_with_its_silence(self):
+        paused = fault("pause", ["shared-a"], 20, 40, excuses=["shared-a"]) | dict(silent_until=38)
+        others = [payment(at, "paid", call="b", gateway="shared") for at in range(0, 100, 5)]
+        for ended in 37, 39:
+            waited = call(21, ended, gateway="shared"), payment(21, "paid", gateway="shared") | dict(at=ended)
+            self.assertEqual(holds(B9, paused, *others, *waited, work(ended, "shared-b")), ended == 39)
 
 
 if __name__ == "__main__":

@@ -23,7 +23,7 @@ PRICES = {"/work": "$0.00025", "/probe": "$0.000001"}
 
 async def work(request: Request, id: str):
     payment = json.loads(b64decode(request.headers["payment-signature"]))
-    note("work", call=id, account=payment["payload"]["voucher"]["account"])
+    note("work", call=id, account=payment["payload"]["voucher"]["account"], instance="facilitator")
     return PlainTextResponse(id)
 
 

@@ -1,0 +1,175 @@
+"""The end of a run. It lets payments be decided, reads everyone's books, and takes all money out of the hubs."""
+
+import asyncio
+import os
+import random
+from collections import Counter
+from functools import partial
+
+import httpx2
+from meterline import Signer
+from meterline.messages import encode_header
+
+import ledger
+from agents import PATIENCE, decode, tokens_in
+from cluster import BALANCE, HEALING_S, PAYMENT_TIMEOUT_S, PROVIDERS, until
+from history import History, by, is_served, read
+from record import note
+
+LAST_SEQ, REPEATS, LISTED = 2**31, 200, 64
+
+
+class Audit:
+    def __init__(self, cluster, payers, receivers, has_frozen):
+        self.cluster, self.payers, self.receivers, self.has_frozen = cluster, payers, receivers, has_frozen
+        self.http, self.turns, self.terms = httpx2.AsyncClient(timeout=PATIENCE, verify=False), asyncio.Semaphore(8), {}
+
+    async def run(self):
+        # A deposit whose outcome was unknown may have opened an account since.
+        await asyncio.gather(*(payer.find_account() for payer in self.payers if not payer.account))
+        payers = [payer for payer in self.payers if payer.account]
+        self.accounts = {payer: [payer.account] for payer in payers}
+        await asyncio.gather(
+            *(self.await_decisions(self.cluster.nodes[name]) for names in PROVIDERS.values() for name in names),
+            *map(self.pay_once_more, payers),
+            asyncio.sleep(PAYMENT_TIMEOUT_S + 2),  # calls that still wait for money hold their funds until then
+        )
+        async with self.http:
+            await self.ask_about_calls(History(read(os.environ["RECORD"])))
+            await asyncio.gather(*(self.read_credit(payer, at) for payer in payers for at in payer.gateways))
+        await asyncio.gather(*map(self.read_books, PROVIDERS))
+        await asyncio.gather(*map(self.take_out, payers))
+        status = await self.cluster.must("status")
+        await self.read_ledger(max(it["status"]["newest"]["height"] for it in status["ledger"]["replicas"]))
+        note("ended", pools=[hub["pool"] for hub in status["hubs"]])
+
+    def is_frozen(self, account):
+        return account.startswith("1/") and self.has_frozen
+
+    async def await_decisions(self, gateway):
+        async def has_decided():
+            return await gateway.metric("till_undecided") == 0
+
+        if not await until(has_decided, HEALING_S):
+            note("undecided", gateway=gateway.name, count=await gateway.metric("till_undecided"))
+
+    async def pay_once_more(self, payer):
+        """Every gateway must serve each of its payers, from a new account at hub 0 if the old one is frozen."""
+
+        async def is_answered(client, gateway):
+            return (await payer.call(client, gateway, "probe"))["status"] == 200
+
+        payer.role = "probe"
+        if self.is_frozen(payer.account):
+            payer.hub = 0
+            assert await payer.open(1_000), "an account could not be opened"
+            self.accounts[payer].append(payer.account)
+        else:
+            await payer.money("deposit", 1_000)
+        async with payer.new_wallet() as client:
+            for gateway in payer.gateways:
+                if not await until(partial(is_answered, client, gateway), HEALING_S):
+                    note("stuck", what=f"{gateway} did not serve {payer.account} after the faults")
+
+    async def order(self, key, account, gateway, path="/work", method="GET", limit=0, **fields):
+        """Sends an order that pays nothing, by default an inquiry. Returns its settlement and the body."""
+        url = self.cluster.urls[gateway]
+        async with self.turns:
+            if gateway not in self.terms:
+                self.terms[gateway] = decode((await self.http.get(f"{url}/work")).headers["payment-required"])
+            terms = self.terms[gateway]["accepts"][0]
+            network, provider = bytes.fromhex(terms["network"].split(":")[1]), int(terms["payTo"])
+            payload = Signer.from_file(self.cluster.key(key), account).order(network, provider, 0, url, limit, **fields)
+            header = encode_header(dict(x402Version=2, accepted=terms, payload=payload))
+            response = await self.http.request(method, url + path, headers={"payment-signature": header})
+        return decode(response.headers["payment-response"]), response.text
+
+    async def inquire(self, *about, **fields):
+        settlement, _ = await self.order(*about, **fields)
+        assert settlement["errorReason"] == "meterline_inquiry", f"with no fault, {about} was told {settlement}"
+        return settlement["extra"]
+
+    async def ask_about_calls(self, h):
+        """Learns the charge of each call that was worked for and not answered, and repeats some that were."""
+        calls = [it for it in h.calls if h.work[it.call] and it.kind != "fail" and not h.is_in_lost_store(it)]
+        unserved = [it for it in calls if not is_served(it)]
+        # A wallet that ended could not say that it had no answer. The check of A10 holds the others to that.
+        ended = {id for it in h.payments for id in it.extra.get("ended", [])}
+        unlisted = (it for it in unserved if h.by_call[it.call][-1].id not in ended)
+        for (account, gateway), lost in by(unlisted, lambda it: (it.account, it.gateway)).items():
+            for first in range(0, len(lost), LISTED):
+                ids = [h.by_call[it.call][-1].id for it in lost[first : first + LISTED]]
+                await self.inquire(h.accounts[account].payer, account, gateway, unanswered=ids)
+        kept = [it for it in calls if is_served(it) and it.kind != "stream"]
+        chosen = unserved + random.Random(h.run.seed).sample(kept, min(REPEATS, len(kept)))
+        await asyncio.gather(*(self.ask_about(h, it) for it in chosen if it.gateway != "facilitator"))
+
+    async def ask_about(self, h, call):
+        last = h.by_call[call.call][-1]
+        about = h.accounts[call.account].payer, call.account, call.gateway, f"{call.route}?meterline-call={last.id}"
+        answer, text = await self.order(*about, "POST", last.limit, call=last.id, seq=LAST_SEQ)
+        charged = answer["amount"] if answer["success"] else answer.get("extra", {}).get("bill", {}).get("charged")
+        is_whole = text == call.call or tokens_in(text) == call.tokens
+        note(
+            "asked", call=call.call, charged=charged and int(charged), is_whole=is_whole, code=answer.get("errorReason")
+        )
+
+    async def read_credit(self, payer, gateway):
+        extra = await self.inquire(payer.key, payer.account, gateway)
+        note("credit", payer=payer.key, gateway=gateway, credit=int(extra["credit"]))
+
+    async def balance(self, key):
+        return (await self.cluster.must("status", "--key", self.cluster.key(key)))["balance"]
+
+    async def are_windows_closed(self):
+        return all(hub["window_closed"] for hub in (await self.cluster.must("status"))["hubs"] if hub["frozen"])
+
+    async def claim(self, provider, *flags):
+        """While a lost store could present receipts, `claim` must pay all the same, and may name that store."""
+        may_doubt = provider in self.cluster.lost_folders and not await self.are_windows_closed()
+        code, said = await self.cluster.cli("claim", *flags, *self.cluster.as_provider(provider))
+        missed = [(it["hub"], "was forgotten" in it["error"]) for it in said.get("missed", [])]
+        doubts = may_doubt and code == 1 and missed == [(1, True)]
+        assert code == 0 or doubts, f"with no fault, `claim` of {provider} ended with {code}: {said}"
+        return said["paid"]
+
+    async def read_books(self, provider):
+        cluster, own, lines = self.cluster, self.cluster.as_provider(provider), []
+
+        async def is_at_rest():
+            lines[:] = (await cluster.cli("statement", *own))[1].get("lines", [])
+            return lines and all(line["claimable"] == 0 and line["receipted"] <= line["paid"] for line in lines)
+
+        await until(is_at_rest, HEALING_S if cluster.balances[provider] == BALANCE else 0)
+        unasked = await self.balance(f"{provider}-payee")
+        claims = [await self.claim(provider, "--wait"), await self.claim(provider)]
+        await until(is_at_rest, 10)
+        paid = await self.balance(f"{provider}-payee")
+        note("provider", provider=provider, paid_unasked=unasked, claims=claims, paid=paid, lines=lines)
+        if gateways := PROVIDERS[provider]:
+            owed = [await cluster.nodes[name].metric("till_owed") for name in gateways]
+            note("sales", provider=provider, **await cluster.must("sales", *own), owed=owed, is_lost=False)
+
+    async def take_out(self, payer):
+        for account in self.accounts[payer]:
+            payer.account, command = account, "exit" if self.is_frozen(account) else "withdraw"
+            for provider in payer.providers:
+                proof = await self.cluster.must("proof", account, "--key", self.cluster.key(provider))
+                note("leaf", account=account, provider=provider, total=proof["total"])
+            for _ in range(2):  # the second must pay nothing
+                await payer.money(command, "--account", account, patience=2 * HEALING_S)
+        said = await self.cluster.must("status", "--key", self.cluster.key(payer.key))
+        note("payer", payer=payer.key, balance=said["balance"], accounts=said["accounts"])
+
+    async def read_ledger(self, height):
+        network, keys = self.cluster.folder / "network.toml", self.cluster.public_keys
+        effects = by(await ledger.transactions(network, height), lambda it: it[0])
+        for name, key in keys.items():
+            note("sent", key=name, effects=Counter(effect for _, effect in effects[key]))
+        names = ["sender", *self.receivers]
+        for name, balance in zip(names, await ledger.balances(network, height, map(keys.get, names)), strict=True):
+            note("holding", key=name, balance=balance)
+        for payer, (account, *_) in self.accounts.items():
+            for provider in payer.providers * self.is_frozen(account):
+                total = await ledger.presented(network, height, account, list(PROVIDERS).index(provider))
+                note("presented", account=account, provider=provider, total=total)

@@ -1,0 +1,50 @@
+"""What a wallet must count, hand over and say."""
+
+from collections import defaultdict
+
+from history import by, may_be_paid, promise
+
+
+@promise("A1", "a wallet keeps to its budget, and an account's wallets count no less than it has paid")
+def wallets_count(h):
+    for account, wallets in by(h.of["wallet"], lambda it: it.account).items():
+        paid = sum(total for (payer, provider), total in h.final.items() if payer == account and provider != "cli")
+        counts = [it.spent for it in wallets]
+        yield sum(counts) >= paid or f"{account} paid {paid}, and its wallets say {counts}"
+        yield from (it.spent <= it.budget or f"{account} spent {it.spent} of {it.budget}" for it in wallets)
+
+
+@promise("A2 G13", "an answer that ends with no error is whole")
+def answers_are_whole(h):
+    for it in h.calls:
+        if it.status == 200 and not it.error:
+            yield it.is_whole or f"only {it.seen} of {it.tokens} tokens came: {h.describe(it)}"
+
+
+@promise("A3", "a wallet says `refused` only of a voucher that was not paid, and `paid` only with a receipt")
+def wallets_tell_the_truth(h):
+    """Vouchers that the gateway itself only ever refused are left to B4."""
+    told = defaultdict(list)
+    for it in h.of["told"]:
+        yield it.status != "paid" or it.has_receipt or f"{it.call} was told `paid` with no receipt"
+        if earlier := [payment for payment in h.by_call[it.call] if payment.at <= it.at]:
+            told[earlier[-1].pair, earlier[-1].total].append(it.status)
+    for voucher, payments in h.accepted.items():
+        if told[voucher] and any(map(may_be_paid, payments)):
+            yield set(told[voucher]) != {"refused"} or (
+                f"{voucher} was paid, with the answers {[(it.call, it.outcome) for it in payments]}, "
+                f"and `on_payment` said only `refused`, {h.when(payments[0].began, payments[-1].at)}"
+            )
+
+
+@promise("A10", "a wallet lists a call that it has given up in its later orders at that origin")
+def unanswered_calls_are_listed(h):
+    orders = by((it for it in h.payments if it.gateway != "cli"), lambda it: (it.wallet, it.gateway))
+    listed = {key: {id for it in payments for id in it.unanswered} for key, payments in orders.items()}
+    for call in h.calls:
+        if call.wallet and h.work[call.call] and call.error in ("network", "hung_up", "stream_broken"):
+            # One that was given up after its answer had begun is not unanswered.
+            if call.status is None or call.error == "stream_broken":
+                if orders[call.wallet, call.gateway][-1].began > call.at + 1:
+                    is_listed = h.by_call[call.call][-1].id in listed[call.wallet, call.gateway]
+                    yield is_listed or f"it was never listed: {h.describe(call)}"
