@@ -108,7 +108,8 @@ class Shop:
         self.fleet.sell(gate, self.signer(gate, payer).header(total * PRICE))
 
     def buy(self, gate, total, payer="payer"):
-        return self.fleet.buy(gate, self.signer(gate, payer).header(total * PRICE))
+        """It will not retry, and so keeps no place in the queue if it is short."""
+        return self.fleet.buy(gate, self.signer(gate, payer).header(total * PRICE, seq=0))
 
     def spend_credit(self, gate, payer="payer"):
         """Returns how many calls the payer gets without paying more."""

@@ -4,6 +4,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from http.client import HTTPException
 from threading import Event
 
 import pytest
@@ -116,7 +117,7 @@ def test_a_charge_whose_instance_died_before_answering_buys_the_answer_or_is_cre
     fleet.api.on_work = has_worked.set
 
     def buy(payment):
-        with suppress(OSError):
+        with suppress(OSError, HTTPException):
             fleet.buy(dying, payment)
 
     in_background(buy, shop.signer(dying).header(2 * PRICE, call=call))
@@ -167,6 +168,7 @@ def test_a_lost_answer_gets_its_credit_after_the_window_and_forget_store(fleet, 
     shop.kill(1, how=signal.SIGSTOP)
     shop.lose_an_answer(proxy, gates[0], 2)
     shop.kill(0, 1)
+    proxy.muted = ()
     shop.require_rooted(3)
     fleet.lose_the_hub(lambda: trigger and shop.do(f"accept {fleet.voucher(PRICE, 'other')}"))
     fleet.reach(fleet.freeze() + 4)
@@ -282,6 +284,7 @@ def test_a_lost_answer_does_not_hide_a_receipt_from_exit(fleet, shop, trigger):
     proxy.muted = [fleet.processes[shop.names[1]]] * trigger
     shop.lose_an_answer(proxy, gates[1], 2)
     shop.stop(1)
+    proxy.muted = ()
     shop.sell(gates[0], 3)
     shop.kill(0)
     fleet.kill("hub0-0")

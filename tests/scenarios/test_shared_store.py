@@ -8,6 +8,7 @@ import pytest
 from servers import PASSWORD
 
 from fleet import PRICE, SHORT_WINDOW, VALIDATORS, require, until, within
+from meterline import new_call_id
 
 #: PostgreSQL raises this error in the middle of a write when its disk is full.
 FULL = """
@@ -49,7 +50,7 @@ def test_a_store_that_is_down_takes_no_payment_and_loses_none(fleet, shop, fault
     assert int(fleet.spent()) == 3 * PRICE
     end()
     until("the instances", lambda: shop.readiness(0)[0] == shop.readiness(1)[0] == 200)
-    assert within(30, lambda: fleet.buy(gates[0], shop.signer(gates[0]).header(0, seq=0))[0] == 200)
+    assert within(30, lambda: shop.buy(gates[0], 0)[0] == 200)
     shop.sell(gates[1], 4)
     assert shop.books() == (4 * PRICE, 4 * PRICE)
 
@@ -65,7 +66,8 @@ def test_a_damaged_row_stops_every_instance_until_a_backup_is_restored(fleet, sh
     shop.database.sql(f"UPDATE meterline.{table} SET {change}")
     if table == "signer":
         assert status_of(shop, gates[0], 0) != 200
-    assert ("damaged" in shop.run("sales").err) == (table == "sale")
+    else:
+        assert "damaged" in shop.run("sales").err
     for n in 0, 1:
         assert within(30, lambda: f"`{table}`" in shop.log(n)), shop.log(n)  # noqa: B023
         assert status_of(shop, gates[n], 4) != 200
@@ -107,7 +109,7 @@ def test_a_store_that_has_gone_back_sells_nothing_until_it_is_forgotten(fleet, s
     assert shop.has_started(0) and shop.has_started(1)
     assert fleet.buy(gates[0], used)[0] == 402
     assert shop.spend_credit(gates[1]) == 1, "the backup's credit"
-    assert fleet.buy(gates[0], shop.signer(gates[0]).header(9 * PRICE, seq=0))[0] == 402, "a replay of a lost step"
+    assert shop.buy(gates[0], 9)[0] == 402, "a replay of a lost step"
     assert (said := shop.run("statement")).code == 0, said
     fleet.kill(*VALIDATORS)
     assert [shop.buy(gates[total % 2], total)[0] for total in range(10, 15)] == [200] * 4 + [503]
@@ -117,6 +119,27 @@ def test_a_store_that_has_gone_back_sells_nothing_until_it_is_forgotten(fleet, s
     shop.require_rooted(15)
     fleet.freeze()
     assert within(70, lambda: shop.books()[0] == 9 * PRICE), shop.books()
+
+
+@pytest.mark.parametrize("old_primary", ["runs on", "comes back"])
+def test_nothing_is_read_from_a_former_primary(fleet, shop, old_primary):
+    fleet.launch(SHORT_WINDOW)
+    standby, call = shop.database.standby(fleet.address()), new_call_id()
+    shop.sell(gate := shop.start(0), 1)
+    fleet.claim()
+    if old_primary == "comes back":
+        shop.database.kill(), standby.promote(), shop.database.start()
+    else:
+        standby.promote()
+
+    def sell():
+        for seq in 1, 2:
+            payment = shop.signer(gate).header(2 * PRICE, call=call, seq=seq)
+            assert within(10, lambda: fleet.buy(gate, payment) == (200, "work"))  # noqa: B023
+
+    fleet.lose_the_hub(sell)
+    fleet.freeze()
+    assert within(30, lambda: fleet.balance("payee") == 2 * PRICE)
 
 
 def test_a_trial_of_a_backup_is_refused_and_does_no_harm(fleet, shop):

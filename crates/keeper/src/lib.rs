@@ -141,13 +141,10 @@ pub enum Error {
 impl Error {
     /// Whether the store has failed, so that no payment can be taken any more.
     pub fn is_fatal(&self) -> bool {
-        matches!(
-            self,
-            Self::Store { .. }
-                | Self::Damaged { .. }
-                | Self::Database { .. }
-                | Self::Unsaved { .. }
-        )
+        match self {
+            Self::Unsaved { why, .. } => why.is_fatal(),
+            _ => matches!(self, Self::Store { .. } | Self::Damaged { .. } | Self::Database { .. }),
+        }
     }
 }
 

@@ -41,7 +41,7 @@ const ROLE: &str = "
 pub struct Connection {
     client: Client,
     server: String,
-    timeline: String,
+    pub timeline: String,
     prepared: Mutex<BTreeMap<&'static str, Statement>>,
     _driver: JoinSet<()>,
 }

@@ -75,7 +75,7 @@ impl Database {
         let shared = Arc::new(Shared::new(url.clone(), head));
         let (queue, requests) = mpsc::channel(MAX_QUEUED);
         let mut tasks = JoinSet::new();
-        tasks.spawn(writer::run(shared.clone(), requests));
+        tasks.spawn(writer::run(shared.clone(), requests, access));
         if access == Access::Write {
             let expiring = expiry::run(shared.clone());
             tasks.spawn(async { match expiring.await {} });
@@ -84,17 +84,17 @@ impl Database {
     }
 
     pub fn url(&self) -> &Url {
-        &self.shared.url
+        &self.shared.target.url
     }
 
     /// The random number that names this store.
     pub fn instance(&self) -> u64 {
-        self.shared.head.owner.name
+        self.shared.target.head.owner.name
     }
 
     /// How often it has been adopted.
     pub fn restored(&self) -> u64 {
-        self.shared.head.owner.generation
+        self.shared.target.head.owner.generation
     }
 
     /// Fails if the store has failed, or has had no commit since it was last unavailable.
@@ -234,8 +234,7 @@ impl Database {
     }
 
     pub(crate) async fn exit_proofs(&self, hub: HubId) -> Result<Vec<ExitProof>, Error> {
-        let name = format!("proofs {hub}");
-        self.shared.checked(self.shared.update_record(&name, |it: &mut Vec<_>| it.clone())).await
+        self.shared.checked(self.shared.exit_proofs(hub)).await
     }
 
     pub(crate) async fn save_exit_proofs(
@@ -243,26 +242,26 @@ impl Database {
         hub: HubId,
         proofs: Vec<ExitProof>,
     ) -> Result<(), Error> {
-        let name = format!("proofs {hub}");
-        self.shared.checked(self.shared.update_record(&name, |it| *it = proofs.clone())).await
+        self.shared.checked(self.shared.save_exit_proofs(hub, &proofs)).await
     }
 
     /// Fails if this was an old copy when it was opened.
     pub(crate) fn check_newest(&self) -> Result<(), Error> {
         let refusal = |why: &str| Fault::Refused(why.into()).explain(self.url());
-        self.shared.head.objection().map(refusal).map_or(Ok(()), Err)
+        self.shared.target.head.objection().map(refusal).map_or(Ok(()), Err)
     }
 
     pub(crate) async fn adopt(self) -> Result<(), Error> {
-        let adopt =
-            async { self.shared.head.adopt(&Connection::to_primary(self.url()).await?).await };
+        let adopt = async {
+            self.shared.target.head.adopt(&Connection::to_primary(self.url()).await?).await
+        };
         self.shared.checked(adopt).await
     }
 
     pub async fn position(&self) -> Result<StorePosition, Error> {
-        let Shared { records, head, .. } = &*self.shared;
+        let Shared { records, target, .. } = &*self.shared;
         let read = async { Ok(records.query(head::RECORDS, &[]).await?[0].try_get(0)?) };
-        Ok(head.position(self.shared.checked(read).await?))
+        Ok(target.head.position(self.shared.checked(read).await?))
     }
 
     /// Fails if some copy of this store has come further than this one.
@@ -270,6 +269,12 @@ impl Database {
         if !head::is_behind(self.position().await?, last) {
             return Ok(());
         }
-        Err(self.shared.report(Fault::Behind).await)
+        // That may have been a former primary's position.
+        let target = &self.shared.target;
+        let confirm = async {
+            let refusal = target.head.refuse_if_behind(&target.connect().await?, last).await?;
+            refusal.map(Fault::Refused).map_or(Ok(()), Err)
+        };
+        self.shared.checked(confirm).await
     }
 }

@@ -24,7 +24,6 @@ const PLACE: &str = "
 pub const RECORDS: &str =
     "SELECT records + (SELECT coalesce(sum(records), 0) FROM session)::int8 FROM store";
 
-pub const BEHIND_LEDGER: &str = "the ledger shows that another copy has come further";
 const MOVED: &str = "it was restored from a dump, or upgraded, so it may be an old copy. If it has \
                      every commit of the store, run `meterline adopt-store`. If not, run `meterline \
                      forget-store` to go on from it as from a backup";
@@ -78,9 +77,8 @@ impl Head {
                     "it belongs to provider {provider} of ledger {ledger}: use another database"
                 )));
             }
-            let position = head.position(db.query(RECORDS, &[]).await?[0].try_get(0)?);
-            if head.refusal.is_none() && is_behind(position, last) {
-                refuse(db, head.refusal.insert(old_copy(BEHIND_LEDGER))).await?;
+            if head.refusal.is_none() {
+                head.refusal = head.refuse_if_behind(db, last).await?;
             }
         }
         if !may_make || found.as_ref().is_some_and(|head| head.objection().is_none()) {
@@ -135,6 +133,19 @@ impl Head {
     pub fn position(&self, records: i64) -> StorePosition {
         let Owner { name: store, generation, .. } = self.owner;
         StorePosition { store, generation, records: records.cast_unsigned() }
+    }
+
+    /// Returns the refusal, if the database is behind the position `last` on the ledger.
+    pub async fn refuse_if_behind(
+        &self,
+        db: &Connection,
+        last: Option<StorePosition>,
+    ) -> Result<Option<String>> {
+        if !is_behind(self.position(db.query(RECORDS, &[]).await?[0].try_get(0)?), last) {
+            return Ok(None);
+        }
+        let why = old_copy("the ledger shows that another copy has come further");
+        refuse(db, &why).await.map(|()| Some(why))
     }
 
     /// Takes its provider's word that a store which has moved is the newest copy.

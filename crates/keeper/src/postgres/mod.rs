@@ -37,16 +37,15 @@ use parking_lot::Mutex;
 use tokio::{sync::SetOnce, time::timeout};
 use tokio_postgres::error::SqlState;
 
-use self::{
-    connection::Connection,
-    head::Head,
-    lease::Lease,
-    orders::Figures,
-    session::{PATIENCE, Session},
-};
 pub use self::{
     database::{Access, Database},
     url::Url,
+};
+use self::{
+    head::Head,
+    lease::Lease,
+    orders::Figures,
+    session::{PATIENCE, Session, Target},
 };
 use crate::Error;
 
@@ -62,13 +61,10 @@ enum Fault {
     Unavailable(String),
     Refused(String),
     Damaged(String),
-    /// The ledger shows that it is an old copy.
-    Behind,
 }
 
 struct Shared {
-    url: Url,
-    head: Arc<Head>,
+    target: Arc<Target>,
     /// The writer's. Its id is also this instance's.
     orders: Session,
     records: Session,
@@ -86,11 +82,11 @@ struct Shared {
 
 impl Shared {
     fn new(url: Url, head: Head) -> Self {
-        let head = Arc::new(head);
+        let target = Arc::new(Target { url, head, timeline: Mutex::default() });
         let [orders, records, scans] = [PATIENCE, PATIENCE, SCAN_PATIENCE]
-            .map(|patience| Session::new(url.clone(), head.clone(), patience));
+            .map(|patience| Session::new(target.clone(), patience));
         let (is_selling, lease, figures, outage, failure) = Default::default();
-        Self { url, head, orders, records, scans, is_selling, lease, figures, outage, failure }
+        Self { target, orders, records, scans, is_selling, lease, figures, outage, failure }
     }
 
     fn check(&self) -> Result<(), Error> {
@@ -105,11 +101,11 @@ impl Shared {
         }
     }
 
-    /// What is wrong with the data is written into the database, so that no instance sells on it.
+    /// Damage is written into the database, so that no instance sells on it.
     async fn report(&self, fault: Fault) -> Error {
-        let error = fault.clone().explain(&self.url);
-        if let (Fault::Damaged(_) | Fault::Behind, Error::Database { why, .. }) = (fault, &error) {
-            let mark = async { head::refuse(&Connection::to_primary(&self.url).await?, why).await };
+        let error = fault.clone().explain(&self.target.url);
+        if let (Fault::Damaged(_), Error::Database { why, .. }) = (fault, &error) {
+            let mark = async { head::refuse(&self.target.connect().await?, why).await };
             let _ = timeout(PATIENCE, mark).await;
         }
         if error.is_fatal() {
@@ -137,7 +133,6 @@ impl Fault {
             Self::Unavailable(why) => Error::Unavailable { url, why },
             Self::Refused(why) => Error::Database { url, why },
             Self::Damaged(why) => Error::Database { url, why: head::damage(&why) },
-            Self::Behind => Error::Database { url, why: head::old_copy(head::BEHIND_LEDGER) },
         }
     }
 }

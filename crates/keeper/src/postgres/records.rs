@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterline_protocol::{AccountId, AccountIndex, Amount};
+use meterline_client::ExitProof;
+use meterline_protocol::{AccountId, AccountIndex, Amount, HubId};
 
 use super::{
     Fault, Result, Shared,
@@ -45,6 +46,23 @@ impl Shared {
                 outcome => return outcome.map(|_| value),
             }
         }
+    }
+
+    pub async fn exit_proofs(&self, hub: HubId) -> Result<Vec<ExitProof>> {
+        let name = format!("proofs {hub}");
+        let rows = self.scans.query("SELECT body FROM record WHERE name = $1", &[&name]).await?;
+        let Some(row) = rows.first() else { return Ok(Vec::new()) };
+        Ok(unseal("record", name, row.try_get(0)?).unwrap_or_else(|_| {
+            tracing::warn!(%hub, "saved proofs are damaged, and will be fetched again");
+            Vec::new()
+        }))
+    }
+
+    pub async fn save_exit_proofs(&self, hub: HubId, proofs: &[ExitProof]) -> Result<()> {
+        let name = format!("proofs {hub}");
+        let sql =
+            "INSERT INTO record VALUES ($1, 1, $2) ON CONFLICT (name) DO UPDATE SET body = $2";
+        self.scans.query(sql, &[&name, &seal(&name, proofs)]).await.map(drop)
     }
 
     pub async fn sales(&self, days: RangeInclusive<Day>) -> Result<BTreeMap<Day, Sales>> {

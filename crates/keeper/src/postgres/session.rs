@@ -24,10 +24,17 @@ pub const PATIENCE: Duration = Duration::from_secs(15);
 
 const LOST_COMMITS: &str = "it has lost commits that it had confirmed to an instance";
 
-pub struct Session {
-    url: Url,
+/// What all of a process's sessions connect to.
+pub struct Target {
+    pub url: Url,
     /// As it was when the store was opened.
-    head: Arc<Head>,
+    pub head: Head,
+    /// The latest that any has seen. A former primary may go on answering, with old rows.
+    pub timeline: parking_lot::Mutex<String>,
+}
+
+pub struct Session {
+    target: Arc<Target>,
     id: i64,
     patience: Duration,
     state: Mutex<State>,
@@ -51,10 +58,23 @@ pub struct Turn<'a> {
     state: MutexGuard<'a, State>,
 }
 
+impl Target {
+    pub async fn connect(&self) -> Result<Connection> {
+        let connection = Connection::to_primary(&self.url).await.map_err(Fault::into_outage)?;
+        connection.unless_lost(&self.url, self.head.check_unchanged(&connection)).await?;
+        let mut timeline = self.timeline.lock();
+        if connection.timeline < *timeline {
+            return Err(Fault::Unavailable(head::old_copy("its standby has been promoted")));
+        }
+        timeline.clone_from(&connection.timeline);
+        Ok(connection)
+    }
+}
+
 impl Session {
-    pub fn new(url: Url, head: Arc<Head>, patience: Duration) -> Self {
+    pub fn new(target: Arc<Target>, patience: Duration) -> Self {
         let (state, busy_since) = Default::default();
-        Self { url, head, id: Os.random().cast_signed(), patience, state, busy_since }
+        Self { target, id: Os.random().cast_signed(), patience, state, busy_since }
     }
 
     pub fn id(&self) -> i64 {
@@ -128,11 +148,11 @@ impl Turn<'_> {
         parameters: Parameters<'_>,
     ) -> Result<Vec<Row>> {
         let connection = match self.state.connection.take() {
-            Some(connection) => connection,
-            None => self.connect().await?,
+            Some(it) if it.timeline >= *self.session.target.timeline.lock() => it,
+            _ => self.connect().await?,
         };
         let query = connection.query(sql, parameters);
-        let outcome = connection.unless_lost(&self.session.url, query).await;
+        let outcome = connection.unless_lost(&self.session.target.url, query).await;
         if matches!(outcome, Ok(_) | Err(Fault::Conflict)) {
             self.state.connection = Some(connection);
         }
@@ -140,11 +160,10 @@ impl Turn<'_> {
     }
 
     async fn connect(&mut self) -> Result<Connection> {
-        let Session { url, head, id, .. } = self.session;
+        let Session { target, id, .. } = self.session;
         let State { confirmed, confirmed_ms, .. } = *self.state;
-        let connection = Connection::to_primary(url).await.map_err(Fault::into_outage)?;
+        let connection = target.connect().await?;
         let resume = async {
-            head.check_unchanged(&connection).await?;
             if confirmed > 0 {
                 let sql = "SELECT resume_session($1, $2, $3)";
                 if !connection.query(sql, &[id, &confirmed, &confirmed_ms]).await?[0].try_get(0)? {
@@ -156,7 +175,7 @@ impl Turn<'_> {
             }
             Ok(())
         };
-        connection.unless_lost(url, resume).await?;
+        connection.unless_lost(&target.url, resume).await?;
         Ok(connection)
     }
 }

@@ -16,7 +16,7 @@ use tokio::{
 use tokio_postgres::types::ToSql;
 
 use super::{
-    Fault, Result, Shared,
+    Access, Fault, Result, Shared,
     batch::{self, Batch, Request},
     lease::{LEASE, RENEWAL_INTERVAL},
     session::Turn,
@@ -38,11 +38,19 @@ struct Writer {
     shared: Arc<Shared>,
     /// Those that must be run again come first.
     waiting: VecDeque<Request>,
+    access: Access,
+    last_commit: Instant,
     last_commit_took: Duration,
 }
 
-pub async fn run(shared: Arc<Shared>, mut queue: mpsc::Receiver<Request>) {
-    let mut writer = Writer { shared, waiting: VecDeque::new(), last_commit_took: Duration::ZERO };
+pub async fn run(shared: Arc<Shared>, mut queue: mpsc::Receiver<Request>, access: Access) {
+    let mut writer = Writer {
+        shared,
+        waiting: VecDeque::new(),
+        access,
+        last_commit: Instant::now(),
+        last_commit_took: Duration::ZERO,
+    };
     loop {
         if writer.waiting.is_empty() {
             match timeout(RENEWAL_INTERVAL / 4, queue.recv()).await {
@@ -67,7 +75,9 @@ impl Writer {
     async fn commit(&mut self) -> Result<()> {
         let (shared, began) = (self.shared.clone(), Instant::now());
         let renews = || shared.is_selling.load(SeqCst) && shared.lease.lock().is_due(began);
-        let is_probe = shared.outage.lock().is_some();
+        // Only a commit shows that an outage has ended, or that a standby has been promoted.
+        let is_idle = self.access == Access::Write && began - self.last_commit >= RENEWAL_INTERVAL;
+        let is_probe = is_idle || shared.outage.lock().is_some();
         if self.waiting.is_empty() && !renews() && !is_probe {
             return Ok(());
         }
@@ -83,13 +93,13 @@ impl Writer {
             figures.taken.extend(snapshot.takings.iter().map(|(hub, it)| (*hub, it.total)));
             figures.attempts.clone()
         };
-        let batch = Batch::new(snapshot, shared.head.owner.provider, instance, attempts);
+        let batch = Batch::new(snapshot, shared.target.head.owner.provider, instance, attempts);
         let (writes, outcomes) = batch.run(requests);
 
         let mut lost = Vec::new();
         if renews || is_probe || !writes.is_empty() {
             lost = self.write(&mut turn, &writes, renews).await?;
-            self.last_commit_took = began.elapsed();
+            (self.last_commit, self.last_commit_took) = (Instant::now(), began.elapsed());
             *shared.outage.lock() = None;
         }
         if renews {

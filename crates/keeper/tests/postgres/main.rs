@@ -205,7 +205,10 @@ async fn old_rows_are_deleted_and_an_instance_that_was_idle_for_days_goes_on() {
     );
     stores[0].delete_old_rows().await.unwrap();
     assert_eq!((answer().await, stores[0].position().await.unwrap()), (None, position));
-    assert_eq!(server.sql("SELECT 1 FROM session UNION SELECT 1 FROM step"), "");
+    assert_eq!(
+        server.sql("SELECT 1 FROM session WHERE used_ms < now_ms() - 1e7 UNION SELECT 1 FROM step"),
+        ""
+    );
     assert_eq!(server.sql("SELECT count(*) FROM receipt"), "2", "no root holds them");
     assert!(accept(&stores[1], 1, 2, Amount::MAX).await);
 }
