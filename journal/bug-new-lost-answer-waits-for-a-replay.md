@@ -1,7 +1,8 @@
 # A lost answer gets no credit for as long as a member has an open attempt for another payer's replay
 
-State: open
+State: fixed
 Found by: a tester of the fixes
+Cost: Several instances need PostgreSQL, and none sells while it is down.
 
 This is a delay, and nothing is lost. [The fix for an unaccepted step](bug-new-credit-for-an-unaccepted-step.md) caused it, and was kept because that bug gave wrong answers.
 
@@ -10,6 +11,8 @@ The credit used to come in 4 to 7 s. It now had not come after 75 s, and came in
 
 **The cause, by reading.** An open attempt holds a payment up unless its pair has nothing left to take. `Round::pending` judges that by the members' saved tallies, and the holder's own steps are in none of them.
 
-No fix was built, for lack of time. A fix that is left to try has the holder tally its own steps for the pairs that have open attempts.
+A narrower fix that was not tried has the holder tally its own steps for the pairs that have open attempts.
 
-Test, expected to fail: the scenario `test_a_lost_answer_does_not_wait_for_another_payers_replay_at_a_member`.
+**The fix.** The instances now share [one store](shared-store.md), which knows the pair's total. So a replay opens no attempt, and any instance decides the lost answer.
+
+Test: the scenario `test_a_lost_answer_does_not_wait_for_another_payers_replay`.

@@ -1,4 +1,4 @@
-# If a store is lost, a replay of a step that only it knew of can get credit
+# If a store is lost, a replay of a bare voucher that only it knew of can be recovered
 
 State: open
 Found by: the repair of the replay after a member's backup
@@ -11,5 +11,8 @@ By the code, a store that [has yet to join a new count](bug-new-tallies-not-hand
 
 For the rest, the facts are lost with the files. Exchange the two payers: the lost store served the second, and the first one's payment is new. The root, the backup, the holder's count and the two open attempts are then all the same, and the credit is due to the other payer. So no rule is right in both cases.
 Only a second copy of every sale, written before its work is released, would tell them apart. A member could then sell nothing while the holder is away, which it must.
+
+**Narrowed.** The instances now share [one store](shared-store.md), so the loss of an instance loses no step, and a synchronous standby is that second copy. An order cannot meet the bug either: a restored store asks the hub for each pair's total before it sends a voucher.
+What is left needs `Keeper::recover` or `meterline accept`, after the whole store was lost or restored from a backup.
 
 Test, expected to fail: `a_replay_of_a_step_that_only_a_lost_store_knew_of_gets_no_credit`.

@@ -3,6 +3,7 @@
 mod cap;
 mod commands;
 mod copies;
+mod instances;
 mod lost_answers;
 mod order;
 mod outages;

@@ -1,5 +1,6 @@
 //! The store in PostgreSQL, on a real server. tests/scenarios has it under real gateways.
 
+mod proxy;
 mod server;
 mod traffic;
 
@@ -17,9 +18,20 @@ use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair}
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    server::{Link, Server, proxy},
+    proxy::{Link, proxy},
+    server::Server,
     traffic::{PRICE, finish, open, receipt, signer, start, voucher},
 };
+
+impl Server {
+    fn sql(&mut self, text: &str) -> String {
+        self.call(&["sql", &format!("SET search_path = meterline; {text}")])
+    }
+
+    fn address(&self) -> &str {
+        self.url.split(['@', '/']).nth(3).unwrap()
+    }
+}
 
 fn account(index: u32) -> AccountId {
     AccountId { hub: HubId(0), index: AccountIndex(index) }

@@ -1,0 +1,184 @@
+//! Keepers that take bare vouchers on one store in PostgreSQL.
+
+#[path = "../../../keeper/tests/postgres/server.rs"]
+mod server;
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use meterline_client::Outcome;
+use meterline_keeper::{Error, Keeper, Policy, Storage, store::Purpose};
+use meterline_liar::Thief;
+use meterline_protocol::{Amount, Epoch, Submission, ledger::Terms};
+use tokio::time::{sleep, timeout};
+
+use self::server::Server;
+use crate::shop::{HUB, PAYERS, Shop, until};
+
+const CAP: u64 = 100;
+
+async fn open(shop: &Shop, server: &Server) -> Keeper {
+    let policy = Policy { cap: Some(Amount(CAP)), ..Policy::default() };
+    Keeper::open_to_sell(shop.provider(), &server.url.parse().unwrap(), policy).await.unwrap()
+}
+
+/// Offers a receipt for 1 that no root will pay, and returns how much was served on it.
+async fn serve(shop: &Shop, thief: &Thief, keeper: &Keeper) -> u64 {
+    let voucher = shop.sign(0, 1);
+    let receipt = thief.false_receipt(voucher, Epoch(1));
+    keeper.keep(voucher, &receipt, Purpose::Work).await.is_ok().into()
+}
+
+/// An attempt at a payer's first step, of 1.
+async fn begin(shop: &Shop, keeper: &Keeper, payer: u32) -> Submission {
+    let submission = keeper.provider().attempt(shop.sign(payer, 1), Some(Amount(1)));
+    assert_eq!(keeper.objection(&submission).await.unwrap(), None);
+    keeper.note_attempt(&submission).await.unwrap();
+    submission
+}
+
+/// The hub accepts that step, and `keeper` never hears of it.
+async fn lose_an_answer(shop: &Shop, keeper: &Keeper, payer: u32) -> Submission {
+    let submission = begin(shop, keeper, payer).await;
+    assert!(matches!(keeper.provider().submit(submission).await, Outcome::Paid(_)));
+    submission
+}
+
+async fn recover(keeper: &Keeper, submission: Submission) -> u64 {
+    let decision = timeout(Duration::from_secs(100), keeper.recover_work(&submission));
+    decision.await.expect("no decision").unwrap().0
+}
+
+#[tokio::test]
+async fn a_thief_takes_one_cap_from_all_instances_however_often_they_are_replaced() {
+    let ((shop, thief), server) = (Shop::with_a_thief(Terms::default()).await, Server::start());
+    let mut served = 0;
+    for _ in 0..4 {
+        let keepers = join_all((0..3).map(|_| open(&shop, &server))).await;
+        let offers = keepers.iter().cycle().take(45).map(|it| serve(&shop, &thief, it));
+        served += join_all(offers).await.into_iter().sum::<u64>();
+    }
+    assert_eq!(served, CAP);
+}
+
+#[tokio::test]
+async fn parallel_payments_under_the_cap_are_all_served_and_a_root_makes_room_for_all() {
+    let (shop, server) = (Shop::start(Terms::default()).await, Server::start());
+    let keepers = [open(&shop, &server).await, open(&shop, &server).await];
+    for total in 1..=3 {
+        let pay = |payer| shop.pay(&keepers[payer as usize % 2], payer, total);
+        join_all((0..PAYERS).map(pay)).await;
+        shop.fleet.client().settled(HUB).await.unwrap();
+        let has_room = |it: &Keeper| it.exposure()[0].room == Amount(CAP);
+        until("room", async || keepers.iter().all(has_room)).await;
+    }
+    assert_eq!(keepers[0].statement().await.unwrap()[0].trouble, None);
+}
+
+#[tokio::test]
+async fn a_dead_instances_receipt_is_paid_after_new_counts_and_a_false_one_is_reported() {
+    let ((shop, mut thief), server) = (Shop::with_a_thief(Terms::default()).await, Server::start());
+    let (keeper, voucher) = (open(&shop, &server).await, shop.sign(1, 20));
+    keeper.keep(voucher, &thief.receipt(voucher), Purpose::Work).await.unwrap();
+    for _ in 0..10 {
+        assert_eq!(serve(&shop, &thief, &keeper).await, 1);
+    }
+    drop(keeper);
+    shop.freeze().await;
+    for _ in 0..2 {
+        shop.run("forget-store --lost").await;
+        drop(open(&shop, &server).await);
+    }
+    let (code, said) = shop.try_run(&format!("exit --hub 0 --json --receipts {}", server.url)).await;
+    assert!(code == 1 && said.replace(' ', "").contains(r#""unpaid":"9""#), "{code}: {said}");
+    assert_eq!(shop.earnings().await, Amount(21));
+}
+
+#[tokio::test]
+async fn after_all_instances_are_lost_a_lost_answer_is_owed_its_step_and_a_replay_nothing() {
+    let (shop, server) = (Shop::start(Terms::default()).await, Server::start());
+    let (first, second) = (open(&shop, &server).await, open(&shop, &server).await);
+    shop.pay(&second, 2, 1).await;
+    let lost = [lose_an_answer(&shop, &first, 0).await, lose_an_answer(&shop, &second, 1).await];
+    let replay = begin(&shop, &first, 2).await;
+    drop((first, second));
+    shop.run("forget-store").await;
+
+    let (first, second) = (open(&shop, &server).await, open(&shop, &server).await);
+    assert_eq!(first.recover(&replay).await.unwrap(), Amount::ZERO);
+    for _ in 0..2 {
+        assert_eq!(tokio::join!(recover(&first, lost[1]), recover(&second, lost[0])), (1, 1));
+    }
+    assert_eq!(first.statement().await.unwrap()[0].trouble, None);
+}
+
+#[tokio::test]
+async fn a_step_that_two_instances_tried_is_given_once_while_its_payer_pays_on() {
+    let (shop, server) = (Shop::start(Terms::default()).await, Server::start());
+    let (first, second) = (open(&shop, &server).await, open(&shop, &server).await);
+    let (original, copy) = (lose_an_answer(&shop, &second, 0).await, begin(&shop, &first, 0).await);
+    let Outcome::Paid(receipt) = second.provider().submit(original).await else { panic!() };
+    let Storage::Postgres(database) = second.store() else { panic!() };
+    let keep_paying = async {
+        for total in 2.. {
+            second.accept(shop.sign(0, total), None).await.unwrap();
+            sleep(Duration::from_millis(200)).await;
+            if total % 25 == 0 {
+                database.delete_old_rows().await.unwrap();
+            }
+        }
+    };
+    let recovered = async {
+        sleep(Duration::from_secs(6)).await;
+        timeout(Duration::from_secs(100), first.recover(&copy)).await.unwrap().unwrap()
+    };
+    tokio::select! {
+        owed = recovered => assert_eq!(owed, Amount(1)),
+        () = keep_paying => unreachable!(),
+    }
+    let kept = second.keep(original.voucher, &receipt, Purpose::Work).await;
+    assert!(matches!(kept, Err(Error::Fenced)), "{kept:?}");
+    assert_eq!(second.recover(&original).await.unwrap(), Amount::ZERO);
+}
+
+#[tokio::test]
+async fn no_voucher_is_sent_while_the_database_is_down_and_the_watcher_outlasts_that() {
+    let (shop, mut server) = (Shop::start(Terms::default()).await, Server::start());
+    let policy = Policy { threshold: Amount(2), ..Policy::default() };
+    let location = server.url.parse().unwrap();
+    let keeper = Keeper::open_to_sell(shop.provider(), &location, policy).await.unwrap();
+    let story = async {
+        shop.pay(&keeper, 0, 1).await;
+        server.call(&["kill"]);
+        until("the outage to show", async || keeper.store().check().is_err()).await;
+        let refused = keeper.accept(shop.sign(0, 2), None).await;
+        assert!(matches!(refused, Err(Error::Unavailable { .. })), "{refused:?}");
+        sleep(Duration::from_secs(3)).await;
+        server.call(&["start"]);
+        until("the store", async || keeper.store().check().is_ok()).await;
+        shop.pay(&keeper, 0, 2).await;
+        shop.await_earnings(2).await;
+    };
+    tokio::select! {
+        error = keeper.watch() => panic!("{error}"),
+        () = story => {}
+    }
+}
+
+#[tokio::test]
+#[ignore = "known bug: journal/bug-new-replay-of-a-step-that-the-holder-never-saw.md"]
+async fn a_replay_of_a_step_that_only_a_lost_store_knew_of_gets_no_credit() {
+    let (shop, mut server) = (Shop::start(Terms::default()).await, Server::start());
+    let keeper = open(&shop, &server).await;
+    server.call(&["dump"]);
+    shop.pay(&keeper, 1, 1).await;
+    drop(keeper);
+    server.call(&["restore"]);
+    shop.run("forget-store").await;
+
+    let keeper = open(&shop, &server).await;
+    let lost = lose_an_answer(&shop, &keeper, 2).await;
+    shop.fleet.client().settled(HUB).await.unwrap();
+    let replay = begin(&shop, &keeper, 1).await;
+    assert_eq!((recover(&keeper, replay).await, recover(&keeper, lost).await), (0, 1));
+}

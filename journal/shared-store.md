@@ -1,0 +1,84 @@
+# One store in PostgreSQL for all of a provider's instances
+
+## The problem
+
+Each instance had a store of its own, and one of them held the count of exposure for the others. About 49 of the journal's bugs came from that, and three losses were easy to meet:
+
+- When the holder's machine died, its members took payments and served none.
+- A rolling deploy onto empty folders erased the payers' credit. In the scenario that now covers it, a payer paid 23,011 for work worth 11,120, where 12,000 was enough.
+- A killed member kept its allowance for good, so kills used the cap up.
+
+With one shared store an instance holds nothing. The price is that nobody sells while that store is down.
+
+## Where the rules run
+
+| Option | Verdict |
+|---|---|
+| In SQL, as stored procedures | Not built. The rules would exist twice, and the simulation would test only one copy. |
+| In the instance, inside a transaction with `SELECT FOR UPDATE` | In a prototype, an instance that was paused for 3 s gave the others a p99 of 2,878 ms. |
+| **In the instance, with a version for each signer, and one statement for each commit** | Chosen. The same prototype had a p99 of 9 to 16 ms. |
+
+Versions are random, so that a signer's row can be deleted and made again without an old version becoming valid.
+
+## Who waits for a signer
+
+Under Zipf's law nearly every batch holds one of the busiest signers. These are single runs of `postgres_speed` with three instances: an unoptimised build and the server together on three cores of a busy machine. Each cell has calls a second, and p99.
+
+| A batch that finds a signer locked | 24 calls at once | 1,536 at once | 24 at once, one payer |
+|---|---|---|---|
+| always waits, and reserves the next write if it loses | 1,369; 41 ms | 5,249; 571 ms | 687; 66 ms |
+| always skips it, and tries again | 1,722; 27 ms | 7,518; 521 ms | 760; 113 ms |
+| **skips it three times, and then waits and reserves** | 1,939; 21 ms | 6,443; 512 ms | 692; 54 ms |
+
+The first was our first guess. With it, 10.4 s of the 18.4 s in `write_batch` went to waiting for signers, so the batches ran one at a time.
+The second is the fastest in a flood, but an instance that is 10 ms further away loses every race for a busy signer. Among equal instances that does not show: our first test of fairness passed without any reservation, and was replaced by one with a distant instance.
+A reservation lasts 50 ms and three of that instance's commits, and 2 s at most. That is the longest that a paused instance can delay one signer.
+
+## The cap
+
+A hub's count is one row that every payment changes. With a version on it, all instances' batches would conflict. Allowances for each instance were what lost room at every kill.
+So a batch works out how much more the others may have taken with all of its own decisions still holding, and the commit checks only that bound. Payments then conflict only near the cap, and the cap is exact.
+The count's body is rewritten about once an epoch. Until then the additions are rows of their own, and their sum must equal the row's total.
+
+Sums that the database adds to, such as sales, cannot have a CRC. They have a checksum that is linear modulo a prime, so the database adds that up too.
+
+## Commits whose answer is lost
+
+Running the command again is safe for orders, but not for a bare voucher's receipt or a change to the count. So each connection numbers its commits, and a commit leaves its number and its outcome in a row. A repeat returns that outcome.
+Three things about a synchronous standby were easy to miss:
+
+- A repeat must write something. Otherwise it confirms a commit that the standby may lack.
+- A primary that restarts shows commits that were still waiting for the standby, so each new connection writes first.
+- A cancelled wait for the standby is a success with a warning. The instance treats that warning as a broken connection.
+
+## Failover
+
+A machine that dies closes no connection. A time limit short enough for that would also end every commit on a slow disk. So a statement that is 2 s late makes the instance try new connections to all hosts, and it waits on only if its server still answers and is still the latest primary.
+
+A mistake, found by reading: a former primary goes on answering reads. The connection that commits found the new one, but the two that mostly read stayed behind. A retry then found no stored answer, and the watcher would have missed receipts. Now all three follow the highest timeline that any has seen, and every process that writes commits once a second.
+
+## Leases
+
+A lease of 10 s would miss the promise of service within 10 s, so it is 6 s. An advisory lock would show a death at once, but would take a broken connection for one.
+After an outage of the database every lease has ended, and the first instance back would close all the others' calls. So an instance adds its own delay in renewing to the others' leases.
+
+## Old copies
+
+A file has a witness on its machine. A database has these instead:
+
+| Evidence | It catches |
+|---|---|
+| The server's identifier and the tables' object ids | any restored dump |
+| Each connection's last commit | any step back while an instance runs |
+| The position on the ledger, which an instance also records when it stops | any step back past that |
+
+An instance that only refused the database would be restarted by its supervisor, and would then have forgotten why. So it writes the refusal into the database. The same goes for damage.
+We rejected refusing every new timeline until an operator vouches for it. That would catch a restore to a point in time, but a promotion during a deploy would then stop all sales.
+What is left is a copy of the server's files that is newer than the last position, with all instances killed. That is [the case of a restored machine](bug-new-machine-restored-with-its-store.md).
+
+Unlike a file, a database is not checked whole at each start, since instances start often. A row that is deleted by hand is noticed only in the count, or if a call has lost its signer.
+
+## TLS
+
+libpq's default is `prefer`, which trusts anybody who can answer on the address. Whoever poses as this database can give out credit, so our default is `verify-full`, except on the same machine.
+PostgreSQL's manual makes a certificate that is its own authority, which rustls refuses. We accept a certificate that is itself in `sslrootcert`.
