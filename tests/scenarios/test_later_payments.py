@@ -130,7 +130,7 @@ def test_a_stream_that_its_gateways_stop_cuts_off_is_charged_for_what_it_release
 
 
 def test_other_calls_that_sign_its_totals_do_not_use_up_a_ceiling(fleet, trigger):
-    """Trigger: a proxy turns away the payment below a due, and a call that counts on credit takes some of its totals."""
+    """Trigger: a proxy turns away the payment below a due, and a call that uses credit takes some of its totals."""
     fleet.launch()
     gate, is_signed, is_refused, dues = model_gate(fleet), Event(), Event(), []
 
@@ -280,11 +280,11 @@ def test_an_order_that_lands_late_does_not_use_up_a_ceiling(fleet, trigger, lose
     """Trigger: the payment below a due is late, and lands just before the due's voucher. Else just after."""
     fleet.launch()
     gate, dues, others = model_gate(fleet), [], []
-    is_signed, may_land, has_landed, may_answer = Event(), Event(), Event(), Event()
+    is_signed, may_land, may_answer = Event(), Event(), Event()
     wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, per_call=4500)
 
     def begin_another_call():
-        fleet.api.on_work = lambda: (has_landed.set(), may_answer.wait(60))
+        fleet.api.on_work = lambda: may_answer.wait(60)
         others.append(threads.submit(ask, gate, wallet, 10, Late(), max_tokens=2000))
         require(is_signed.wait(60))
 
@@ -295,7 +295,7 @@ def test_an_order_that_lands_late_does_not_use_up_a_ceiling(fleet, trigger, lose
                 may_land.wait(60)
                 if loses_reply:
                     threads.submit(super().handle_request, request)
-                    require(has_landed.wait(60))
+                    until("the late voucher", lambda: fleet.spent() > FIRST)
                     return httpx2.Response(502)
             return super().handle_request(request)
 
@@ -305,7 +305,7 @@ def test_an_order_that_lands_late_does_not_use_up_a_ceiling(fleet, trigger, lose
                 dues.append(request)
                 if len(dues) == 2 and trigger:
                     may_land.set()
-                    require(has_landed.wait(60))
+                    until("the late voucher", lambda: fleet.spent() > FIRST)
             return super().handle_request(request)
 
     with ThreadPoolExecutor() as threads:

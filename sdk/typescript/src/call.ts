@@ -108,7 +108,7 @@ export class Call {
     const fault = this.#quote
       ? faultInBill(this.#quote, bill)
       : charged > most && `it charges ${charged} for a request that costs ${most} at most`;
-    this.#end(charged);
+    this.#payer!.end(charged);
     if (!fault) return;
     this.#wallet.block(this.#url.origin, fault);
     throw new PaymentError("false_bill", `${this.#url.origin} sent a false bill: ${fault}`);
@@ -130,12 +130,7 @@ export class Call {
     if (!payer || payer.isClosed) return;
     const mayBeCharged = payer.hasBegun || payer.isInDoubt;
     if (mayBeCharged || payer.hasPlace) payer.purchase.giveUp();
-    this.#end(mayBeCharged ? undefined : 0n, mayBeCharged);
-  }
-
-  #end(charge: bigint | undefined, hadFunds = true): void {
-    this.#payer!.isClosed = true;
-    this.#payer!.purchase.end(charge, hadFunds);
+    payer.end(mayBeCharged ? undefined : 0n, mayBeCharged);
   }
 
   async *#start(): Flow<void> {
@@ -159,7 +154,7 @@ export class Call {
     } else if (settlement.bill || (this.#quote && reply.status < 400)) {
       this.checkBill(settlement.bill ?? {});
     } else if (!this.#quote) {
-      this.#end(settlement.amount ?? this.#payer.purchase.limit);
+      this.#payer.end(settlement.amount ?? this.#payer.purchase.limit);
     }
     this.isPaidAnswer = this.#payer.isClosed;
   }

@@ -64,9 +64,10 @@ export class Pair {
   room = 0n;
   /** The sum of the ended calls' charges. */
   billed = 0n;
-  /** The highest total that this wallet has sent, and the highest that a server says has been paid. */
-  sent = 0n;
+  /** The highest total that a server says has been paid. */
   settled = 0n;
+  /** How much of `spent` `onPayment` has not been told of, as paid or unknown. */
+  untold = 0n;
   /** For how many more calls it takes the account to be shared with another wallet. */
   sharedFor = 0;
   /** How often a call has stopped holding funds, which may let a short one go on. */

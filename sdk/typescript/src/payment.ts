@@ -120,6 +120,12 @@ export class Payer {
     }
   }
 
+  end(charge: bigint | undefined, hadFunds = true): void {
+    this.isClosed = true;
+    this.purchase.end(charge, hadFunds);
+    this.#tell(this.purchase.takeUntold(), "unknown");
+  }
+
   /** If this is lost, the gateway ends the call at its timeout. */
   async *decline(path: string): Flow<void> {
     yield { path, method: "DELETE", payment: this.#header(this.purchase.sign(false)) };
@@ -242,15 +248,13 @@ export class Payer {
     return encodeHeader({ x402Version: 2, accepted: this.purchase.terms.accepted, payload });
   }
 
-  /** A voucher that a higher or an equal one has overtaken is no payment. That one's receipt covers it. */
+  /** It tells nothing yet of a voucher that the total has reached, since another's receipt may cover that. */
   #tellOutcome(order: Order, { receipt }: Settlement, code?: string): void {
     if (receipt) {
       this.#untold = undefined;
       this.#tell(paidBy(receipt), "paid", code, receipt);
     } else if (!this.#untold && this.purchase.settled < order.total) {
       this.#tell(order.amount, code ? "refused" : "unknown", code);
-    } else if (!this.#untold && this.purchase.settled === order.total && order.isHighest) {
-      this.#tell(order.amount, "unknown", code);
     }
   }
 
@@ -262,6 +266,7 @@ export class Payer {
 
   #tell(amount: bigint, status: Payment["status"], reason?: string, receipt?: string): void {
     const { provider } = this.purchase.terms;
+    if (status !== "refused") this.purchase.noteTold(amount);
     if (amount) this.wallet.tell({ url: this.url, provider, amount, status, reason, receipt });
   }
 }

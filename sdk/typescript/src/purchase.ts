@@ -36,8 +36,6 @@ export interface Order {
   readonly total: bigint;
   /** The most that its voucher can pay. */
   readonly amount: bigint;
-  /** Whether no earlier order had so high a total. */
-  readonly isHighest: boolean;
   readonly billed: bigint;
   readonly version: number;
 }
@@ -150,12 +148,10 @@ export class Purchase {
 
   sign(pays = true): Order {
     const [pair, total] = [this.#pair, pays ? this.#total : 0n];
-    const [amount, isHighest] = [max(0n, total - pair.settled), total > pair.sent];
-    pair.sent = max(total, pair.sent);
     this.#releasesSeen = pair.releases;
     const call = { call: this.id, seq: ++this.#seq, unanswered: this.#site.listUnanswered() };
     const payload = this.#signer.order(this.terms.ledger, this.terms.provider, total, this.#origin, this.limit, call);
-    return { payload, total, amount, isHighest, billed: pair.billed, version: this.#site.version };
+    return { payload, total, amount: max(0n, total - pair.settled), billed: pair.billed, version: this.#site.version };
   }
 
   /** Takes in the reply to an order. It adopts a higher total only under the wallet's own signature. */
@@ -176,6 +172,19 @@ export class Purchase {
 
   get settled(): bigint {
     return this.#pair.settled;
+  }
+
+  noteTold(amount: bigint): void {
+    this.#pair.untold -= amount;
+  }
+
+  /** Once no call is open: what the wallet may have paid, although no receipt has covered it. */
+  takeUntold(): bigint {
+    const pair = this.#pair;
+    if (pair.limits) return 0n;
+    const amount = max(0n, pair.untold - (pair.allowed - pair.settled));
+    pair.untold = max(0n, pair.untold - amount);
+    return amount;
   }
 
   noteDue(): void {
@@ -254,6 +263,7 @@ export class Purchase {
     this.#pair.allowed += rise;
     this.#pair.room -= rise;
     this.#pair.spent += rise;
+    this.#pair.untold += rise;
     this.#limits.spent += rise;
   }
 

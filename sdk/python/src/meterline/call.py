@@ -107,7 +107,7 @@ class Call:
             fault = self._quote.fault_in(bill)
         else:
             fault = f"it charges {charged} for a request that costs {most} at most" if charged > most else None
-        self._end(charged)
+        self._payer.end(charged)
         if fault:
             self._wallet.block(self._origin, fault)
             raise PaymentError("false_bill", f"{self._origin} sent a false bill: {fault}")
@@ -129,12 +129,7 @@ class Call:
         may_be_charged = payer.has_begun or payer.is_in_doubt
         if may_be_charged or payer.has_place:
             payer.purchase.give_up()
-        self._end(None if may_be_charged else 0, had_funds=may_be_charged)
-
-    def _end(self, charge: int | None, had_funds: bool = True) -> None:
-        assert self._payer
-        self._payer.is_closed = True
-        self._payer.purchase.end(charge, had_funds)
+        payer.end(None if may_be_charged else 0, had_funds=may_be_charged)
 
     def _start(self) -> Flow[None]:
         reply = yield from self._pay_first()
@@ -156,7 +151,7 @@ class Call:
         elif settlement.bill or (self._quote and reply.status < 400):
             self.check_bill(settlement.bill)
         elif not self._quote:
-            self._end(self._payer.purchase.limit if settlement.amount is None else settlement.amount)
+            self._payer.end(self._payer.purchase.limit if settlement.amount is None else settlement.amount)
         self.is_paid_answer = self._payer.is_closed
 
     def _pay_first(self) -> Flow[Reply]:

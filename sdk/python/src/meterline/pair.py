@@ -65,9 +65,10 @@ class Pair:
     room: int = 0
     #: The sum of the ended calls' charges.
     billed: int = 0
-    #: The highest total that this wallet has sent, and the highest that a server says has been paid.
-    sent: int = 0
+    #: The highest total that a server says has been paid.
     settled: int = 0
+    #: How much of `spent` `on_payment` has not been told of, as paid or unknown.
+    untold: int = 0
     #: For how many more calls it takes the account to be shared with another wallet.
     shared_for: int = 0
     #: How often a call has stopped holding funds, which may let a short one go on.

@@ -113,6 +113,11 @@ class Payer:
         finally:
             purchase.leave_queue()
 
+    def end(self, charge: int | None, had_funds: bool = True) -> None:
+        self.is_closed = True
+        self.purchase.end(charge, had_funds)
+        self._tell(self.purchase.take_untold(), "unknown")
+
     def decline(self, path: str) -> Flow[None]:
         """If this is lost, the gateway ends the call at its timeout."""
         yield Send(path, "DELETE", self._header(self.purchase.sign(pays=False)))
@@ -229,14 +234,12 @@ class Payer:
         return encode_header({"x402Version": 2, "accepted": self.purchase.terms.accepted, "payload": order.payload})
 
     def _tell_outcome(self, order: Order, settlement: Settlement, code: str | None) -> None:
-        """A voucher that a higher or an equal one has overtaken is no payment. That one's receipt covers it."""
+        """It tells nothing yet of a voucher that the total has reached, since another's receipt may cover that."""
         if settlement.receipt:
             self._untold = None
             self._tell(settlement.paid, "paid", code, settlement.receipt)
         elif not self._untold and self.purchase.settled < order.total:
             self._tell(order.amount, "refused" if code else "unknown", code)
-        elif not self._untold and self.purchase.settled == order.total and order.is_highest:
-            self._tell(order.amount, "unknown", code)
 
     def _tell_unknown(self) -> None:
         order, self._untold = self._untold, None
@@ -244,6 +247,7 @@ class Payer:
 
     def _tell(self, amount: int, status: str, reason: str | None = None, receipt: str | None = None) -> None:
         if amount:
+            self.purchase.note_told(0 if status == "refused" else amount)
             self._wallet.tell(Payment(self._url, self.purchase.terms.provider, amount, status, reason, receipt))
 
 

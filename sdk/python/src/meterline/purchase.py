@@ -52,8 +52,6 @@ class Order:
     total: int
     #: The most that its voucher can pay.
     amount: int
-    #: Whether no earlier order had so high a total.
-    is_highest: bool
     billed: int
     version: int
 
@@ -154,12 +152,11 @@ class Purchase:
     def sign(self, pays: bool = True) -> Order:
         with self._limits.lock:
             pair, total = self._pair, self._total if pays else 0
-            is_highest, pair.sent = total > pair.sent, max(total, pair.sent)
             self._seq += 1
             self._releases_seen = pair.releases
             order = (self._origin, self.limit, self.id, self._seq, self._site.list_unanswered())
             payload = self._signer.order(self.terms.ledger, self.terms.provider, total, *order)
-            return Order(payload, total, max(0, total - pair.settled), is_highest, pair.billed, self._site.version)
+            return Order(payload, total, max(0, total - pair.settled), pair.billed, self._site.version)
 
     def hear(self, order: Order, settlement: Settlement) -> None:
         """Takes in the reply to an order. It adopts a higher total only under the wallet's own signature."""
@@ -182,6 +179,20 @@ class Purchase:
     @property
     def settled(self) -> int:
         return self._pair.settled
+
+    def note_told(self, amount: int) -> None:
+        with self._limits.lock:
+            self._pair.untold -= amount
+
+    def take_untold(self) -> int:
+        """Once no call is open: what the wallet may have paid, although no receipt has covered it."""
+        with self._limits.lock:
+            pair = self._pair
+            if pair.limits:
+                return 0
+            amount = max(0, pair.untold - (pair.allowed - pair.settled))
+            pair.untold = max(0, pair.untold - amount)
+            return amount
 
     def note_due(self) -> None:
         with self._limits.lock:
@@ -255,6 +266,7 @@ class Purchase:
         self._pair.allowed += rise
         self._pair.room -= rise
         self._pair.spent += rise
+        self._pair.untold += rise
         self._limits.spent += rise
 
     def _over_budget(self, rise: int) -> PaymentError | None:
