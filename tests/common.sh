@@ -23,9 +23,9 @@ run_rust() {
     cargo nextest run "${built[@]}" --filterset "binary(=$1)" "${@:2}"
 }
 
-# run_in_shards MOST FOLDER [PYTEST'S ARGUMENTS]: one shard for each two cores, up to MOST, or as many as SHARDS says.
+# run_in_shards MOST FOLDER [PYTEST'S ARGUMENTS]: three shards for four cores, up to MOST, or as many as SHARDS says.
 run_in_shards() {
-    local fit=$((($(nproc) + 1) / 2))
+    local fit=$(((3 * $(nproc) + 1) / 4))
     "${pytest[@]}" -o pythonpath=tests/interop -o testpaths="$2" -o console_output_style=classic -p shards \
         --dist=each --numprocesses="${SHARDS:-$((fit < $1 ? fit : $1))}" "${@:3}"
 }
