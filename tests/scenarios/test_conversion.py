@@ -3,28 +3,48 @@
 import fcntl
 import os
 import shutil
+import signal
 import sqlite3
 import struct
 import subprocess
 import zlib
 from contextlib import closing
+from datetime import date
 from itertools import count
 from pathlib import Path
 
 import pytest
 
-from fleet import require
+from callers import signer_for
+from disks import records_of
+from fleet import FEE, PRICE, VALIDATORS, require, until
+from test_backups import starts
 from servers import Postgres
 
 stopped = pytest.mark.parametrize("old", ["2e0b9e42-stopped"], indirect=True)
 killed = pytest.mark.parametrize("old", ["2e0b9e42-killed"], indirect=True)
-#: Where a store's first record has the number of its format.
-FORMAT = slice(20, 24)
 
 
 def files(store):
-    """SQLite rebuilds `-shm` from the others, so that one holds no data."""
-    return {it.name: it.read_bytes() for it in store.parent.glob(f"{store.name}*") if not it.name.endswith("-shm")}
+    """Those that hold data. SQLite rebuilds `-shm` from the others, and makes an empty `-wal` to read."""
+    all_files = store.parent.glob(f"{store.name}*")
+    return {it.name: it.read_bytes() for it in all_files if it.stat().st_size and not it.name.endswith("-shm")}
+
+
+def change_record(store, table, number, change):
+    with closing(sqlite3.connect(store)) as database, database:
+        row = database.execute(f"SELECT body FROM {table} WHERE id = ?", [number]).fetchone()
+        body = change(row and row[0][:-4])
+        checksum = struct.pack("<I", zlib.crc32(table.encode() + struct.pack("<Q", number) + body))
+        database.execute(f"REPLACE INTO {table} VALUES (?, ?)", [number, body + checksum])
+    return body
+
+
+def owed(old, *gates):
+    """The credit that these gateways' stores had given, by their own sales."""
+    reports = [old.facts["sales"][gate] for gate in gates]
+    received = sum(int(row["amount"]) for it in reports for row in it["received"])
+    return received - sum(int(row["charged"]) for it in reports for row in it["sold"])
 
 
 def contents(store):
@@ -42,7 +62,10 @@ def refusal(old, line, store):
 @pytest.mark.parametrize("fault", [{"KILL": "1"}, {}], ids=["kill", "full-disk"])
 def test_a_merge_that_ends_at_any_write_leaves_the_old_store_or_the_whole_new_one(old, fault):
     old.restore_records()
-    old.start("ledger-0")
+    old.start("ledger-0", *VALIDATORS)
+    old.resume_hubs()
+    # The ledger then records no position, by which it would refuse to go back to the old files.
+    old.do("forget-store --lost --key shop.key")
     library, store = old.folder / "failing_writes.so", old.store("holder")
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("failing_writes.c")], check=True)
     pristine, member = shutil.copytree(store.parent, old.folder / "pristine"), files(old.store("member"))
@@ -71,11 +94,7 @@ def test_a_store_of_a_later_format_is_refused_unchanged(old):
     old.restore_records()
     old.start("ledger-0")
     store = old.store("lone")
-    with closing(sqlite3.connect(store)) as database, database:
-        owner = bytearray(database.execute("SELECT body FROM meta WHERE id = 0").fetchone()[0][:-4] + b"new fields")
-        owner[FORMAT] = struct.pack("<I", 99)
-        checksum = struct.pack("<I", zlib.crc32(b"meta" + bytes(8) + owner))
-        database.execute("UPDATE meta SET body = ? WHERE id = 0", [bytes(owner) + checksum])
+    change_record(store, "meta", 0, lambda owner: owner[:20] + struct.pack("<I", 99) + b"new fields")
     present = old.do("--version").rpartition("provider_store: ")[2]
     for line in "gate lone.toml", *(f"{it} --key solo.key --receipts {store}" for it in ("sales", "migrate-store")):
         said = refusal(old, line, store)
@@ -94,7 +113,7 @@ def test_nothing_is_converted_until_every_member_is_stopped_and_given_or_lost(ol
     assert "twice" in refusal(old, old.migration(members=["member", "member"]), holder)
     assert "belongs to provider 1" in refusal(old, old.migration(members=["member", "lone"]), holder)
     swapped = f"migrate-store --key shop.key --receipts {member} --member {holder}"
-    assert "a member's" in refusal(old, swapped, member)
+    assert "the holder's" in refusal(old, swapped, member)
     for store in holder, member:
         # A process of the earlier release holds this lock for as long as it has the store open.
         with open(f"{store}-wal", "a") as log:
@@ -139,9 +158,9 @@ def test_an_old_store_is_adopted_on_another_machine(old):
 
 @stopped
 def test_an_old_backup_is_restored_without_its_undecided_payments(old):
-    old.start("ledger-0", "validator-0", "validator-1", "validator-2")
+    old.start("ledger-0", *VALIDATORS)
     old.resume_hubs()
-    store, sales = old.store("lone"), old.facts["sales"]["lone"]
+    store = old.store("lone")
     with closing(sqlite3.connect(store)) as database:
         database.execute("VACUUM INTO ?", [str(old.folder / "backup")])
     for file in store.parent.iterdir():
@@ -151,5 +170,59 @@ def test_an_old_backup_is_restored_without_its_undecided_payments(old):
     assert "forget-store" in refusal(old, "gate lone.toml", store)
     old.do("forget-store --lost --key solo.key")
     old.start_gate("lone")
-    credit = sum(int(it["amount"]) for it in sales["received"]) - sum(int(it["charged"]) for it in sales["sold"])
-    assert [old.metrics("lone")[it] for it in ("till_owed", "till_undecided")] == [credit, 0]
+    assert [old.metrics("lone")[it] for it in ("till_owed", "till_undecided")] == [owed(old, "lone"), 0]
+
+
+@killed
+def test_an_answer_that_a_killed_gateway_had_not_sent_becomes_credit(old):
+    old.restore_records()
+    old.start("ledger-0")
+    store, unsent, in_doubt = old.store("lone"), b"u" * 16, b"d" * 16
+    day = (date.fromisoformat(old.facts["sales"]["lone"]["sold"][0]["day"]) - date(1970, 1, 1)).days
+    # One more record of the log gives keys to two sales of /work to account 0/0, as a gateway does before it answers.
+    sale = struct.pack("<BBII5sBHIQ", 1, 0, day, 5, b"/work", 0, 0, 0, PRICE)
+    batch = struct.pack("<8I", day, 0, 0, 0, 0, 0, 0, 2) + unsent + sale + in_doubt + sale
+    log_end = struct.unpack_from("<Q", change_record(store, "meta", 1, bytes), 8)[0]
+    change_record(store, "log", log_end, lambda _: batch)
+    change_record(store, "meta", 1, lambda head: head[:8] + struct.pack("<Q", log_end + 1) + head[16:])
+    next(it for it in records_of(store.parent, "/dev/shm") if "unsent" in it.name).write_bytes(bytes(16) + unsent)
+    old.start_gate("lone")
+    assert old.metrics("lone")["till_owed"] == owed(old, "lone") + PRICE
+
+
+@stopped
+def test_a_member_whose_holder_is_lost_keeps_its_credit(old):
+    old.restore_records()
+    old.start("ledger-0", *VALIDATORS)
+    old.resume_hubs()
+    old.replace_count_settings()
+    old.do("forget-store --lost --key shop.key")
+    old.do(f"migrate-store --lost --key shop.key --receipts {old.store('member')}")
+    old.start_gate("member")
+    assert old.has_its_sales("shop", old.store("member"), ["member"])
+    until("the decisions", lambda: old.metrics("member")["till_undecided"] == 0)
+    # Those are the two payments whose answers it had lost.
+    assert old.metrics("member")["till_owed"] == owed(old, "member") + 633 + 634
+
+
+def test_a_store_that_moves_into_postgres_never_sells_in_two_places(fleet, shop, trigger):
+    """Trigger: the first try fills the database, and then has no fee for the ledger."""
+    fleet.launch()
+    gate = fleet.gate()
+    signer = signer_for(fleet, gate)
+    used = signer.header(3 * PRICE)
+    fleet.sell(gate, used)
+    move = f"migrate-store --key shop.key --receipts {fleet.store()} --to {shop.database.url()}"
+    assert "another process" in fleet.run(move).err
+    fleet.kill("gate", how=signal.SIGTERM)
+    if trigger:
+        fleet.do(f"transfer {fleet.balance('shop') - FEE} --to {fleet.keys['other']} --key shop.key")
+        assert fleet.run(move).code == 1
+        assert "not finished" in shop.refusal()
+        fleet.do(f"transfer {1000 * FEE} --to {fleet.keys['shop']} --key other.key")
+    fleet.do(move)
+    assert not starts(fleet, "gate") and "old copy" in fleet.log("gate")
+    assert "old copy" in fleet.run(f"{move.rpartition(' ')[0]} {shop.another_database().url()}").err
+    gate = shop.start(0)
+    assert "meterline_replay" in fleet.buy(gate, used)[1]
+    assert [fleet.buy(gate, signer.header(0))[0] for _ in range(3)] == [200, 200, 402]

@@ -172,6 +172,7 @@ def test_a_killed_gateways_store_keeps_its_lost_answer_when_it_is_adopted(fleet,
     fleet.claim()
     fleet.freeze()
     fleet.kill("gate", **TERM)
-    said = fleet.run(f"exit --hub 0 --key shop.key --receipts {fleet.store()}")
+    with other_machine(fleet) if trigger else nullcontext():
+        said = fleet.run(f"exit --hub 0 --key shop.key --receipts {fleet.store()}")
     require(fleet.balance("payee") >= 3 * PRICE)
     assert said.code == 0, said

@@ -60,7 +60,8 @@ use tokio::{
 };
 
 pub use crate::{
-    exposure::MIN_DEFAULT_CAP, location::Location, outage::despite_outages, storage::Storage,
+    exposure::MIN_DEFAULT_CAP, location::Location, migration::Migration, outage::despite_outages,
+    storage::Storage,
 };
 use crate::{hubs::Hubs, postgres::Access, store::Store};
 

@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Error, Result, bail};
 use meterline_client::{Client, Provider};
-use meterline_keeper::Keeper;
+use meterline_keeper::{Keeper, Location, Migration};
 use serde_json::json;
 
 use super::ProviderFiles;
@@ -22,16 +22,22 @@ pub struct Args {
     /// Go on without the stores that are not given, and so without their credit and receipts
     #[arg(long)]
     lost: bool,
+    /// Then move the store into this empty database, such as postgres://user@host/database
+    // It is parsed later, since clap would quote a wrong value with its password.
+    #[arg(long, value_name = "URL")]
+    to: Option<String>,
 }
 
 impl Args {
     pub async fn run(self, client: &Client) -> Result<Report> {
-        let provider = Provider::resume(client, self.files.key.read()?).await?;
-        let meterline_keeper::Location::File(file) = self.files.store()? else {
-            anyhow::bail!("--receipts must be the file that is to be migrated")
+        let Self { files, members, lost: others_are_lost, to } = self;
+        let Location::File(file) = files.store()? else {
+            bail!("--receipts must be the file that is to be migrated")
         };
-        Keeper::merge_stores(&provider, &file, self.members, self.lost).await?;
-        let store = file.display().to_string();
+        let database = to.map(|url| url.parse()).transpose().map_err(Error::msg)?;
+        let store = database.clone().map_or((&file).into(), Location::Postgres).to_string();
+        let provider = Provider::resume(client, files.key.read()?).await?;
+        Keeper::migrate(&provider, Migration { file, members, others_are_lost, database }).await?;
         Ok(Report::new(
             format!("The store of provider {} is now {store}. Use no other.", provider.id()),
             json!({ "provider": provider.id(), "store": store }),

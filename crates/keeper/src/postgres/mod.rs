@@ -15,6 +15,7 @@ mod database;
 mod expiry;
 mod head;
 mod hubs;
+mod import;
 mod lease;
 mod orders;
 mod records;
@@ -37,6 +38,7 @@ use parking_lot::Mutex;
 use tokio::{sync::SetOnce, time::timeout};
 use tokio_postgres::error::SqlState;
 
+pub(crate) use self::import::Import;
 pub use self::{
     database::{Access, Database},
     url::Url,

@@ -34,7 +34,7 @@ const ATTEMPTS: &str = "SELECT key, body FROM attempt WHERE key BETWEEN $1 AND $
 /// Both are remembered for 25 hours.
 const ADD_STEP: &str =
     "INSERT INTO step VALUES ($1, $2, now_ms() + 90000000) ON CONFLICT DO NOTHING";
-const ADD_ATTEMPT: &str = "
+pub const ADD_ATTEMPT: &str = "
     INSERT INTO attempt VALUES ($1, $2, now_ms() + 90000000)
     ON CONFLICT (key) DO UPDATE SET until_ms = excluded.until_ms";
 
@@ -126,7 +126,7 @@ impl Database {
     }
 }
 
-fn attempt_key(submission: Submission) -> Vec<u8> {
+pub fn attempt_key(submission: Submission) -> Vec<u8> {
     encode(&(submission.voucher.account, submission))
 }
 

@@ -19,6 +19,7 @@ mod batch;
 mod compact;
 mod convert;
 mod db;
+mod export;
 mod hubs;
 mod mark;
 mod orders;
@@ -49,7 +50,8 @@ use rusqlite::{Connection, config::DbConfig};
 use tokio::sync::{oneshot, watch};
 
 pub(crate) use self::{
-    convert::Merger, hubs::HubView, orders::is_step_taken, retries::Step, state::Kept,
+    convert::Merger, export::Export, hubs::HubView, orders::is_step_taken, retries::Step,
+    state::Kept,
 };
 use self::{
     db::{Fault, Head, Owner, Singleton},

@@ -5,14 +5,14 @@ use std::fs::TryLockError;
 use meterline_protocol::ledger::StorePosition;
 
 use super::{
-    Store,
+    Shared, Store,
     db::{self, Fault, Head, Singleton},
     explain,
     witness::{Witness, old_copy},
 };
 use crate::Error;
 
-const IN_USE: &str = "another process has it open, so it was not adopted. Run commands as its \
+const IN_USE: &str = "another process has it open, so nothing was changed. Stop that, or run commands as its \
                       gateway's user, and in that gateway's container";
 
 impl Store {
@@ -27,6 +27,16 @@ impl Store {
         check(self.position().await?, last).map_err(|fault| explain(self.file(), fault))
     }
 
+    /// Keeps other processes out for as long as the store is open. It refuses a copy that this machine
+    /// knows to be old.
+    pub(crate) async fn prepare_to_move(&self) -> Result<(), Error> {
+        if !self.shared.witness.is_missing() {
+            self.check_newest()?;
+        }
+        self.blocking(Shared::exclude_others).await?;
+        self.synced().await
+    }
+
     /// Gives a store from another machine a new generation, and a witness here. It must then be
     /// opened again. Any other store is left as it is.
     pub(crate) async fn adopt(self) -> Result<(), Error> {
@@ -35,10 +45,7 @@ impl Store {
         }
         self.blocking(|shared| {
             // The new generation would make an old copy of the store for whoever is using it.
-            shared.presence.try_lock().map_err(|error| match error {
-                TryLockError::WouldBlock => Fault::Other(IN_USE.into()),
-                TryLockError::Error(error) => error.into(),
-            })?;
+            shared.exclude_others()?;
             shared.presence.lock_shared()?;
             let owner = shared.owner.next_generation();
             Witness::create(&shared.file, owner);
@@ -46,6 +53,15 @@ impl Store {
         })
         .await?;
         self.synced().await
+    }
+}
+
+impl Shared {
+    fn exclude_others(&self) -> db::Result<()> {
+        self.presence.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => Fault::Other(IN_USE.into()),
+            TryLockError::Error(error) => error.into(),
+        })
     }
 }
 

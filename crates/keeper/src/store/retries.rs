@@ -22,7 +22,7 @@ pub fn insert(db: &Connection, step: Step, today: Day, is_recovered: bool) -> db
     Ok(())
 }
 
-fn steps(db: &Connection, wanted: impl Fn(AccountId) -> bool) -> db::Result<Vec<(Step, bool)>> {
+pub fn steps(db: &Connection, wanted: impl Fn(AccountId) -> bool) -> db::Result<Vec<(Step, bool)>> {
     let mut select = db.prepare("SELECT payment, is_recovered FROM retries")?;
     let mut steps = Vec::new();
     for row in select.query_map([], |row| Ok((row.get::<_, Vec<u8>>(0)?, row.get(1)?)))? {
@@ -33,7 +33,10 @@ fn steps(db: &Connection, wanted: impl Fn(AccountId) -> bool) -> db::Result<Vec<
     Ok(steps)
 }
 
-fn attempts(db: &Connection, wanted: impl Fn(AccountId) -> bool) -> db::Result<Vec<Submission>> {
+pub fn attempts(
+    db: &Connection,
+    wanted: impl Fn(AccountId) -> bool,
+) -> db::Result<Vec<Submission>> {
     let mut select = db.prepare("SELECT submission FROM attempts")?;
     let mut attempts = Vec::new();
     for row in select.query_map([], |row| row.get::<_, Vec<u8>>(0))? {

@@ -1,6 +1,7 @@
 //! The store's contents as a value: a snapshot with the log's batches applied to it.
 
 use std::{
+    cmp::max_by_key,
     collections::{BTreeMap, hash_map::Entry},
     ops::Range,
 };
@@ -37,6 +38,18 @@ pub struct Kept {
     pub receipt: Receipt,
     /// The record of the log that brought it.
     pub log_id: u64,
+}
+
+impl Kept {
+    /// Keeps each pair's highest receipt of each epoch. It stays open for as long as a lower one would.
+    pub fn add_to(mut self, receipts: &mut HashMap<(AccountId, Epoch), Self>) {
+        let key = (self.voucher.account, self.receipt.statement.epoch);
+        if let Some(other) = receipts.remove(&key) {
+            let log_id = self.log_id.max(other.log_id);
+            self = Self { log_id, ..max_by_key(self, other, |it| it.voucher.total) };
+        }
+        receipts.insert(key, self);
+    }
 }
 
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]

@@ -101,7 +101,7 @@ fn add_member(all: &mut Contents, Contents { owner, names, hubs, state, .. }: Co
         let Some(record) = records.get(&id) else { continue };
         if record.needs_receipt(epoch, kept.log_id) || record.is_covered(epoch, kept.log_id) {
             // The holder's checks of roots have not seen it, so it is open until the next one.
-            all.state.keep(Kept { log_id: all.log_end, ..kept });
+            Kept { log_id: all.log_end, ..kept }.add_to(&mut all.state.receipts);
             hubs_with_receipts.insert(id);
         }
     }

@@ -80,7 +80,9 @@ fn read_state(db: &Connection, owner: Owner, log_end: u64, unsent: &[SaleKey]) -
     let mut state =
         if snapshot.is_empty() { Snapshot::default() } else { read_segments(db, snapshot)? };
     if !covered.is_empty() {
-        read_segments::<Vec<Kept>>(db, covered)?.into_iter().for_each(|kept| state.keep(kept));
+        for kept in read_segments::<Vec<Kept>>(db, covered)? {
+            kept.add_to(&mut state.receipts);
+        }
     }
     for (day, segments) in days {
         state.days.entry(day).or_default().merge(read_segments(db, segments)?);

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::BorshDeserialize;
+use foldhash::HashMap;
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, AttemptId, Epoch, GroupProof, Height, HubId, PublicKey,
     Submission, Voucher,
@@ -41,7 +42,7 @@ pub struct Snapshot {
     pub attempts: BTreeMap<[u8; 8], Attempt>,
     pub keyed_sales: BTreeMap<SaleKey, (u64, KeyedSale)>,
     pub keys_by_age: BTreeMap<u64, SaleKey>,
-    pub receipts: BTreeMap<(AccountId, Epoch), Kept>,
+    pub receipts: HashMap<(AccountId, Epoch), Kept>,
     pub pairs: BTreeMap<AccountId, PairTakings>,
     pub days: BTreeMap<Day, Sales>,
 }

@@ -1,6 +1,6 @@
 //! Applies a log of format 10 to its snapshot. `None` means that the records contradict each other.
 
-use std::{cmp::max_by_key, collections::BTreeMap};
+use std::collections::BTreeMap;
 
 use meterline_protocol::{
     AccountId, Amount, AttemptId, LedgerId, PublicKey, Statement, Submission,
@@ -121,20 +121,8 @@ impl Replay {
         }
         let run = store::run::Run { epoch: run.epoch, proof: run.proof, payments: Vec::new() };
         for (voucher, receipt) in vouchers.into_iter().zip(run.receipts(&statements)?) {
-            self.state.keep(Kept { voucher, receipt, log_id });
+            Kept { voucher, receipt, log_id }.add_to(&mut self.state.receipts);
         }
         Some(())
-    }
-}
-
-impl Snapshot {
-    /// Keeps each pair's highest receipt of each epoch. It stays open for as long as a lower one would.
-    pub fn keep(&mut self, mut kept: Kept) {
-        let key = (kept.voucher.account, kept.receipt.statement.epoch);
-        if let Some(other) = self.receipts.remove(&key) {
-            let log_id = kept.log_id.max(other.log_id);
-            kept = Kept { log_id, ..max_by_key(kept, other, |it| it.voucher.total) };
-        }
-        self.receipts.insert(key, kept);
     }
 }
