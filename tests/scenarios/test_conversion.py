@@ -18,8 +18,8 @@ import pytest
 from callers import signer_for
 from disks import records_of
 from fleet import FEE, PRICE, VALIDATORS, require, until
-from test_backups import starts
 from servers import Postgres
+from test_backups import starts
 
 stopped = pytest.mark.parametrize("old", ["2e0b9e42-stopped"], indirect=True)
 killed = pytest.mark.parametrize("old", ["2e0b9e42-killed"], indirect=True)
@@ -69,6 +69,7 @@ def test_a_merge_that_ends_at_any_write_leaves_the_old_store_or_the_whole_new_on
     library, store = old.folder / "failing_writes.so", old.store("holder")
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("failing_writes.c")], check=True)
     pristine, member = shutil.copytree(store.parent, old.folder / "pristine"), files(old.store("member"))
+    records = {it: it.read_bytes() for place in ("/dev/shm", "/var/tmp") for it in records_of(store.parent, place)}
     before = contents(store)
     old.do(old.migration())
     after, outcomes = contents(store), set()
@@ -78,8 +79,8 @@ def test_a_merge_that_ends_at_any_write_leaves_the_old_store_or_the_whole_new_on
     for good_writes in count(0, 3):
         shutil.rmtree(store.parent)
         shutil.copytree(pristine, store.parent)
-        old.forget_records()
-        old.restore_records()
+        for record, content in records.items():
+            record.write_bytes(content)
         settings = os.environ | fault | {"LD_PRELOAD": str(library), "GOOD_WRITES": str(good_writes)}
         if old.spawn("migration", old.migration(), env=settings).wait() == 0:
             break
@@ -119,6 +120,9 @@ def test_nothing_is_converted_until_every_member_is_stopped_and_given_or_lost(ol
         with open(f"{store}-wal", "a") as log:
             fcntl.flock(log, fcntl.LOCK_SH)
             assert "stop" in refusal(old, old.migration(), holder)
+    # The member's takings at hub 0 become less than it has reported, as in an old copy of its files.
+    change_record(member, "meta", 1, lambda head: head[:30] + struct.pack("<Q", PRICE) + head[38:])
+    assert "old copy" in refusal(old, old.migration(), holder)
 
     old.do(old.migration("--lost", members=[]))
     assert old.has_its_sales("shop", gates=["holder"])
