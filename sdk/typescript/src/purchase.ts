@@ -6,8 +6,11 @@ import { type Json, max, min, PaymentError, type Settlement, type Terms, whole }
 import { Pair, Site } from "./pair.js";
 import { newCallId, type Signer } from "./voucher.js";
 
-/** A site could keep each voucher and call the order short. So beyond its limit, a call signs only this many more. */
-const MAX_EXTRA_LIMITS = 4n;
+/**
+ * A site could keep each voucher and call the order short. So beyond its limit, a call signs only this many times
+ * the most that it can cost.
+ */
+const MAX_EXTRA_COSTS = 4n;
 /** After a sign of another wallet, this many calls ask what is needed before they raise the total. */
 const SHARED_FOR_CALLS = 16;
 /** No call waits for a stream that its program has not read for this long. */
@@ -120,7 +123,7 @@ export class Purchase {
   obstacleTo(total: bigint): PaymentError | undefined {
     const extra = this.extraFor(total);
     const error = this.#overBudget(total - this.#pair.allowed) ?? this.#overCeiling(this.limit + extra);
-    if (error || !extra || this.#extra + extra <= MAX_EXTRA_LIMITS * this.limit) return error;
+    if (error || !extra || this.#extra + extra <= MAX_EXTRA_COSTS * this.most) return error;
     const message = `the provider asks for ${this.#extra + extra} more than the call's limit of ${this.limit}`;
     return new PaymentError("meterline_short", message);
   }

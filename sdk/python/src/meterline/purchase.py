@@ -13,8 +13,9 @@ from .messages import Json, PaymentError, Settlement, Terms
 from .pair import Pair, Site
 from .voucher import Signer, new_call_id, unix_ms
 
-#: A site could keep each voucher and call the order short. So beyond its limit, a call signs only this many more.
-MAX_EXTRA_LIMITS = 4
+#: A site could keep each voucher and call the order short. So beyond its limit, a call signs only this many times
+#: the most that it can cost.
+MAX_EXTRA_COSTS = 4
 #: After a sign of another wallet, this many calls ask what is needed before they raise the total.
 SHARED_FOR_CALLS = 16
 #: No call waits for a stream that its program has not read for this long.
@@ -125,7 +126,7 @@ class Purchase:
             extra = self.extra_for(total)
             if error := self._over_budget(total - self._pair.allowed) or self._over_ceiling(self.limit + extra):
                 return error
-            if extra and self._extra + extra > MAX_EXTRA_LIMITS * self.limit:
+            if extra and self._extra + extra > MAX_EXTRA_COSTS * self.most:
                 message = f"the provider asks for {self._extra + extra} more than the call's limit of {self.limit}"
                 return PaymentError("meterline_short", message)
             return None
