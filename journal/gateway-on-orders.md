@@ -9,6 +9,7 @@
 | Where do later payments go? | The call's own path, with a query | A path of the gateway's own is dropped by a proxy that passes only `/v1/`. |
 | When is a stream's rest withheld, and so free? | If it stops while its next event waits for money | By the reason for the stop. A payer that stops *reading* a stream that is paid in full would then get the work free, and could start another with the same pledged credit. A payer that hangs up while the stream waits could as well have said nothing, so to charge it would hurt only honest ones. |
 | A payer hangs up just after it pays for a due answer | The charge is confirmed, and a retry fetches the answer | To leave it in doubt lets the payer disown it. That refund is not pledged, so the same money would buy unpaid work for ever. |
+| A request ends between the commit that starts its call and the work | The call is unfunded again, and a retry runs it | To close it is right for the money, but then a connection that breaks during a payment, or a store's failover, fails the call. |
 | A priced route's answer is passed on in pieces | A copy of up to 1 MiB is kept beside it, and is stored before the last piece leaves | To buffer the whole answer first would hold up feeds, and change when a break is the payer's fault. |
 | Who hears of a stream's orders? | A task beside the connection, which also makes the charge | The connection is not polled while its payer does not read, and an order can come through another instance. |
 | The note in `/dev/shm` | It also lists answers that have left, until the store has that | With only the unsent ones, a payer could disown every answer of the last commit after a mere kill. |

@@ -66,6 +66,12 @@ pub enum Command {
         call: CallId,
         token: Token,
     },
+    /// As [`Self::Cancel`], for a request that has done none of its call's work. A call that it has
+    /// started is unfunded again, so that a retry can run it.
+    Unstart {
+        call: CallId,
+        token: Token,
+    },
     /// Closes or drops those of these calls whose time or instance has ended.
     Sweep {
         calls: Vec<CallId>,
@@ -173,6 +179,7 @@ impl Command {
             | Self::Finish { call, .. }
             | Self::Confirm { call }
             | Self::TakeBack { call }
+            | Self::Unstart { call, .. }
             | Self::Cancel { call, .. } => vec![*call],
             Self::Sweep { calls } => calls.clone(),
         }

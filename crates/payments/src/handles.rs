@@ -26,18 +26,25 @@ pub(crate) struct CancelGuard {
     pub call: CallId,
     pub token: Token,
     pub is_armed: bool,
+    pub has_worked: bool,
 }
 
 impl Drop for CancelGuard {
     fn drop(&mut self) {
         if self.is_armed {
-            let command = Command::Cancel { call: self.call, token: self.token };
+            let Self { call, token, has_worked, .. } = *self;
+            let command = if has_worked {
+                Command::Cancel { call, token }
+            } else {
+                Command::Unstart { call, token }
+            };
             self.shared.run_in_background(self.signer, command, || ());
         }
     }
 }
 
-/// A call whose work this request does. If it is dropped, the call is charged its checkpoint.
+/// A call whose work this request does. If it is dropped, the call is charged its checkpoint, or is
+/// left for a retry to run if its work had not [begun](Self::begin).
 pub struct RunningCall {
     guard: CancelGuard,
     progress: Progress,
@@ -81,6 +88,11 @@ impl RunningCall {
         shared.running.lock().insert(key, sender);
         let news = Subscription { shared, key, verdicts, polling: tokio::task::JoinSet::new() };
         Self { guard, progress, is_closed: false, news }
+    }
+
+    /// Call it before any of the work is done. The call then never runs again.
+    pub fn begin(&mut self) {
+        self.guard.has_worked = true;
     }
 
     pub fn id(&self) -> CallId {

@@ -54,7 +54,7 @@ impl Processor {
     /// a settlement's key.
     ///
     /// It goes on if the future is dropped, so that a payer who hangs up leaves nothing undecided.
-    /// The call is then closed with no charge, but a settlement stands until it is cancelled.
+    /// The call is then left unfunded, but a settlement stands until it is cancelled.
     pub async fn take(&self, order: Order, purpose: Purpose, token: Token) -> Outcome {
         let payment = Payment::Unsent(self.0.system.random().to_le_bytes());
         let (findings, allowance) = Default::default();
@@ -318,6 +318,7 @@ impl Request {
             call: self.take.target(),
             token: *token,
             is_armed,
+            has_worked: false,
         }
     }
 

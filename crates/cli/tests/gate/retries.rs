@@ -2,11 +2,16 @@
 
 use std::time::Duration;
 
+use meterline_cluster::Group;
 use meterline_gate::x402::Payment;
 use meterline_host::{Os, System};
 use meterline_orders::{CallId, RETENTION_MS};
+use meterline_protocol::HubId;
 use serde_json::{Value, Value::Null, json};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    time::{sleep, timeout},
+};
 
 use crate::{
     shop,
@@ -96,6 +101,26 @@ async fn a_payer_whose_connection_breaks_while_the_server_works_gets_its_answer_
     let answer = timeout(EVER, retry_until_ended(&agent, &chat, &payment, &body)).await.unwrap();
     assert_eq!((answer.status(), answer.credit(), shop.api.calls()), (200, UNIT_PRICE - 30, 1));
     assert!(answer.text().await.contains("the answer"));
+}
+
+#[tokio::test]
+async fn a_call_whose_connection_breaks_during_its_payment_is_run_by_its_retry() {
+    let shop = shop(1).await;
+    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE));
+    let work = format!("{}/work", gate.url);
+    assert_eq!(agent.buy(&work, &terms, PRICE, &Null).await.status(), 200);
+    let hub = shop.fleet.members(Group::Hub(HubId(0))).next().unwrap();
+    hub.pause().unwrap();
+    let payment = agent.payment(&terms, 2 * PRICE, PRICE);
+    let mut connection = gate.begin("/work", &payment, "\r\n").await;
+    shop.await_metric(&gate, "till_undecided", 1).await;
+    // The gate closes its side once it has seen the hang-up.
+    connection.shutdown().await.unwrap();
+    assert!(connection.read_u8().await.is_err());
+    hub.resume().unwrap();
+    shop.await_metric(&gate, "till_undecided", 0).await;
+    let answer = timeout(EVER, retry_until_ended(&agent, &work, &payment, &Null)).await.unwrap();
+    assert_eq!((answer.status(), answer.credit(), shop.api.calls()), (200, 0, 2));
 }
 
 #[tokio::test]

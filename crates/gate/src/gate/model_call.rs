@@ -110,9 +110,10 @@ impl Gate {
 
 impl ModelCall {
     /// Sends the call to the model server, and makes the payer's response from its answer.
-    async fn run(self, request: hyper::Request<http::Body>, place: Place) -> Served {
+    async fn run(mut self, request: hyper::Request<http::Body>, place: Place) -> Served {
         let gate = self.gate.clone();
         let began = Instant::now();
+        self.funds.running.begin();
         let (mut head, body) = match gate.upstream.call(request, Some(self.funds.payer)).await {
             Ok(answer) => answer.into_parts(),
             Err(silence) => return self.give_for_free(silence.into()).await,

@@ -78,15 +78,17 @@ impl Gate {
 
 impl PricedRequest {
     /// Passes the request on, with both bodies streamed, and settles what it costs.
-    async fn run(self, request: hyper::Request<Upload>, place: Option<Place>) -> Served {
+    async fn run(mut self, request: hyper::Request<Upload>, place: Option<Place>) -> Served {
         let upload = request.body().progress.clone();
         if upload.end.get() == Some(&End::Broken) {
-            return self.fail(broken_upload("the payment is now credit"), Amount::ZERO).await;
+            // The call is dropped, so that a retry with the whole body can run it.
+            return Served::new(broken_upload("the payment is now credit"), Amount::ZERO);
         }
         let Some(place) = place else {
             let error = busy("too many requests are under way, and the payment is now credit");
             return self.fail(error, Amount::ZERO).await;
         };
+        self.funds.running.begin();
         let gate = self.gate.clone();
         let (method, target) = (request.method().clone(), request.uri().clone());
         let holds_no_request = request.body().holds_no_request();

@@ -154,6 +154,16 @@ impl Transaction<'_> {
         }
     }
 
+    pub(super) fn unstart(&mut self, id: CallId, token: Token) {
+        if let State::Running { job, is_abandoned: false, .. } = self.call(id).state
+            && job.owner == token
+        {
+            self.rows.balance.held -= job.funded;
+            self.set_state(id, State::Unfunded { until_ms: self.retention_end() });
+        }
+        self.cancel(id, token);
+    }
+
     pub(super) fn cancel(&mut self, id: CallId, token: Token) {
         match self.call(id).state {
             State::Running { job, .. } if job.owner == token => return self.interrupt(id),

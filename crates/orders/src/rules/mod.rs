@@ -79,6 +79,7 @@ impl Transaction<'_> {
             Command::Confirm { call } => self.confirm(call),
             Command::TakeBack { call } => self.take_back(call),
             Command::Cancel { call, token } => self.cancel(call, token),
+            Command::Unstart { call, token } => self.unstart(call, token),
             Command::Sweep { ref calls } => calls.iter().for_each(|&call| self.sweep(call)),
         }
         Verdict::Done

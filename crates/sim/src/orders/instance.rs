@@ -135,6 +135,7 @@ impl Server {
     }
 
     async fn work(&self, mut call: RunningCall, request: &Request) -> Said {
+        call.begin();
         self.seller.note_work(self.store, call.id(), |work| work.runs += 1);
         sleep(Duration::from_millis(10 * request.cost.0)).await;
         let (cost, answer) = match request.kind {
