@@ -24,7 +24,7 @@ def struck_at(h, call):
 
 
 def lost_answers(h, call):
-    return [it for it in h.by_call[call.call] if it.outcome == "paid" and getattr(it, "is_lost", False)]
+    return [it for it in h.by_call[call.call] if it.outcome == "paid" and it.is_lost]
 
 
 def bounds(h, call):

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from history import MAY_HAVE_BEGUN, Rising, by, is_served, may_be_paid, promise, rises
+from history import Rising, by, is_served, may_be_paid, may_have_begun, promise, rises
 
 # How long a payment whose answer was lost is taken to stay undecided, for the check of the cap.
 UNDECIDED_S = 40
@@ -27,7 +27,7 @@ def calls_run_once(h):
 @promise("B13", "no work is done without an order that was taken, and no answer leaves before it is paid for")
 def work_is_paid_first(h):
     for it in h.of["work"]:
-        is_taken = any(order.outcome in MAY_HAVE_BEGUN and order.account == it.account for order in h.by_call[it.call])
+        is_taken = any(may_have_begun(order) and order.account == it.account for order in h.by_call[it.call])
         yield is_taken or f"the API worked on {it.call}, whose orders were refused, {h.when(it.at, it.at)}"
     vouchers = ((min(it.began for it in payments), *voucher) for voucher, payments in h.accepted.items() if payments)
     vouchers = by(vouchers, lambda it: (h.payer_of(it[1][0]), it[1][1]))

@@ -42,9 +42,9 @@ def unanswered_calls_are_listed(h):
     orders = by((it for it in h.payments if it.gateway != "cli"), lambda it: (it.wallet, it.gateway))
     listed = {key: {id for it in payments for id in it.unanswered} for key, payments in orders.items()}
     for call in h.calls:
-        if call.wallet and h.work[call.call] and call.error in ("network", "hung_up", "stream_broken"):
-            # One that was given up after its answer had begun is not unanswered.
-            if call.status is None or call.error == "stream_broken":
-                if orders[call.wallet, call.gateway][-1].began > call.at + 1:
-                    is_listed = h.by_call[call.call][-1].id in listed[call.wallet, call.gateway]
-                    yield is_listed or f"it was never listed: {h.describe(call)}"
+        if call.error and h.work[call.call] and orders[call.wallet, call.gateway][-1].began > call.at + 1:
+            last = h.by_call[call.call][-1]
+            if call.error == "stream_broken" or not any(
+                it.outcome in ("paid", "meterline_closed") for it in h.by_call[call.call]
+            ):
+                yield last.id in listed[call.wallet, call.gateway] or f"it was never listed: {h.describe(call)}"

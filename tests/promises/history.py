@@ -12,10 +12,8 @@ from types import SimpleNamespace
 
 OUTAGE_S, CHECKS = 10, {}
 Statement = namedtuple("Statement", "account provider previous total epoch attempt")
-# The answers that show that a request, or a copy that a proxy made of it, may have begun its call.
-MAY_HAVE_BEGUN = {"paid", "unknown", "meterline_replay"}
 # The answers that do not say that the voucher was left unpaid.
-NO_REFUSAL = {*MAY_HAVE_BEGUN, "meterline_short", "settlement_pending", "meterline_running", "meterline_closed"}
+NO_REFUSAL = {"paid", "unknown", "settlement_pending", "meterline_short", "meterline_running", "meterline_closed"}
 # How the answers of docs/x402.md begin.
 OUR_ANSWERS = ("paid", "meterline_", "invalid_", "insufficient_funds", "settlement_pending", "not_sent")
 
@@ -121,6 +119,7 @@ class History:
             it.sale = (it.account, it.provider, "facilitator" if it.provider == "facilitator" else it.route)
 
     def interpret(self, it):
+        vars(it).update(dict(is_lost=False, is_repeated=False) | vars(it))
         it.pair, it.extra = (it.account, self.providers[it.provider]), (it.answer or {}).get("extra") or {}
         it.outcome = "unknown" if not it.answer else "paid" if it.answer["success"] else it.answer["errorReason"]
         if it.gateway == "facilitator" and not it.outcome.startswith(OUR_ANSWERS):
@@ -174,8 +173,15 @@ class History:
         return [(low, high) for low, high in zip(lows, highs, strict=True) if low < high]
 
 
+def may_have_begun(payment):
+    """Whether the request may have begun its call. A load balancer, and a middleware, may have sent it twice."""
+    is_repeated = payment.is_repeated or (payment.gateway, payment.outcome) == ("facilitator", "meterline_replay")
+    return is_repeated or payment.outcome in ("paid", "unknown")
+
+
 def may_be_paid(payment):
-    return bool(payment.statement) and payment.gateway != "cli" or payment.outcome in NO_REFUSAL
+    has_own_receipt = bool(payment.statement) and payment.gateway != "cli"  # `accept` shows a replay its original
+    return has_own_receipt or payment.outcome in NO_REFUSAL or may_have_begun(payment)
 
 
 def is_ledger_away(fault):

@@ -245,7 +245,7 @@ class Postgres(Server):
 
 
 class Nginx(Server):
-    """A load balancer, set as in docs/postgres.md. It starts at once."""
+    """A load balancer, set as in docs/postgres.md. It starts at once. `X-Tried` lists where a request went."""
 
     def __init__(self, address, instances):
         super().__init__(address)
@@ -270,6 +270,7 @@ class Nginx(Server):
                         proxy_buffering off;
                         proxy_buffer_size 8k;
                         proxy_connect_timeout 2s;
+                        add_header X-Tried $upstream_addr always;
                     }}
                 }}
             }}""")
