@@ -12,6 +12,7 @@
 use std::{
     fs,
     path::PathBuf,
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
@@ -21,13 +22,12 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use hdrhistogram::Histogram;
 use meterline_client::{Client, Outcome, Provider, keyfile};
 use meterline_cluster::{Fleet, Launch, Plan};
-use meterline_keeper::{
-    Keeper, Policy, Sharing,
-    sales::{Day, Item, Totals},
-    store::{Attempt, Change, Purpose},
-};
+use meterline_host::{Os, System};
+use meterline_keeper::{Keeper, Location, Policy};
+use meterline_orders::{CallId, Item, Order, Purpose, RETENTION_MS};
+use meterline_payments::{Accepted, Processor};
 use meterline_protocol::{
-    AccountId, AccountIndex, Amount, HubId, LedgerId, ProviderId, SecretKey, Voucher,
+    AccountId, AccountIndex, Amount, HubId, LedgerId, ProviderId, PublicKey, SecretKey, Voucher,
     ledger::{GenesisAccount, GenesisProvider},
 };
 use rand::RngExt;
@@ -61,12 +61,13 @@ struct Options {
     /// How many cores the provider may use
     #[arg(long, default_value_t = 8)]
     cores: usize,
-    /// Also keep what a gateway keeps: each attempt before it is sent, its credit, and a sale
+    /// Sell by orders: keep each attempt before it is sent, and then its credit, its call and its sale
     #[arg(long)]
     as_gateway: bool,
 }
 
 struct Payment {
+    signer: PublicKey,
     voucher: Voucher,
     price: Amount,
     /// When it arrives, from the start.
@@ -106,8 +107,8 @@ fn main() {
         let file = options.directory.join("provider.receipts");
         // The default cap would have to grow first, as at any hub that is new to a large provider.
         let policy = Policy { cap: Some(Amount::MAX), ..Policy::default() };
-        let keeper = Keeper::open_shared(provider, &file, policy, &Sharing::Alone, &key).await;
-        measure(keeper.unwrap(), &options, &signers, lanes).await;
+        let keeper = Keeper::open_to_sell(provider, &Location::File(file), policy).await;
+        measure(keeper.unwrap(), &options, key, lanes).await;
     });
     fleet.crashed().unwrap();
 }
@@ -161,31 +162,27 @@ fn sign_lane(
         let index = payer * LANES + lane;
         let account = AccountId { hub: HubId(hub), index: AccountIndex(index) };
         let voucher = Voucher::sign(&signers[index as usize], ledger, account, PROVIDER, *total);
-        Payment { voucher, price, due: Duration::from_micros(due_us) }
+        Payment {
+            signer: signers[index as usize].public(),
+            voucher,
+            price,
+            due: Duration::from_micros(due_us),
+        }
     };
     times.into_iter().map(sign).collect()
 }
 
-async fn measure(
-    keeper: Keeper,
-    options: &Options,
-    signers: &[SecretKey],
-    lanes: Vec<Vec<Payment>>,
-) {
+async fn measure(keeper: Keeper, options: &Options, key: SecretKey, lanes: Vec<Vec<Payment>>) {
     let watcher = keeper.clone();
     tokio::spawn(async move { panic!("{}", watcher.watch().await) });
-    for hub in (0..options.hubs).map(HubId) {
-        for (index, signer) in (0..).zip(signers).filter(|_| options.as_gateway) {
-            let account = AccountId { hub, index: AccountIndex(index) };
-            keeper.store().append(Change::Signer(account, signer.public()));
-        }
-    }
-    keeper.store().synced().await.unwrap();
+    let (provider, exposure) = (keeper.provider().clone(), Arc::new(keeper.clone()));
+    let processor = Processor::new(provider, key, Arc::new(Os), keeper.orders(), exposure);
+    let processor = options.as_gateway.then_some(processor);
     let offered: Amount = lanes.iter().flatten().map(|payment| payment.price).sum();
 
     let before = Usage::now();
     let began = Instant::now();
-    let start = |lane| tokio::spawn(run_lane(keeper.clone(), lane, began, options.as_gateway));
+    let start = |lane| tokio::spawn(run_lane(keeper.clone(), lane, began, processor.clone()));
     let mut latencies = Histogram::<u64>::new(3).unwrap();
     for lane in Vec::from_iter(lanes.into_iter().map(start)) {
         latencies += lane.await.unwrap();
@@ -210,12 +207,12 @@ async fn run_lane(
     keeper: Keeper,
     payments: Vec<Payment>,
     began: Instant,
-    as_gateway: bool,
+    processor: Option<Processor>,
 ) -> Histogram<u64> {
     let item = Item::new("/v1/chat/completions", Some("tiny"));
     let pay = async |payment: &Payment| {
-        if as_gateway {
-            sell(&keeper, payment, &item).await;
+        if let Some(processor) = &processor {
+            sell(processor, payment, &item).await;
         } else {
             let outcome = keeper.accept(payment.voucher, Some(payment.price)).await.unwrap();
             assert!(matches!(outcome, Outcome::Paid(_)), "{outcome:?}");
@@ -251,19 +248,17 @@ fn record(latencies: &mut Histogram<u64>, latency: Duration) {
     latencies.record(latency.as_micros() as u64).unwrap();
 }
 
-/// Makes the calls that a gateway makes for one payment, and also waits for the disk.
-async fn sell(keeper: &Keeper, &Payment { voucher, price, .. }: &Payment, item: &Item) {
-    let submission = keeper.provider().attempt(voucher, Some(price));
-    assert_eq!(keeper.objection(&submission).await.unwrap(), None);
-    keeper.store().append(Change::Attempted(Attempt { submission, signer: None }));
-    keeper.store().written().await.unwrap();
-    assert_eq!(keeper.objection(&submission).await.unwrap(), None);
-    let outcome = keeper.provider().submit(submission).await;
-    let Outcome::Paid(receipt) = outcome else { panic!("{outcome:?}") };
-    keeper.keep(voucher, &receipt, Purpose::Credit).await.unwrap();
-    let totals = Totals { charged: price.0 as i64, calls: 1, written_off: 0 };
-    let account = voucher.account;
-    keeper.store().append(Change::Sold { day: Day::today(), item: item.clone(), account, totals });
+/// Takes one payment with its order, and charges it as a facilitator does.
+async fn sell(
+    processor: &Processor,
+    &Payment { signer, voucher, price, .. }: &Payment,
+    item: &Item,
+) {
+    let call = CallId::new(Os.unix_ms(), rand::random());
+    let order = Order { signer, voucher, call, seq: 1, limit: price, unanswered: Vec::new() };
+    let purpose = Purpose::Settle { item: item.clone(), price, keep_ms: RETENTION_MS };
+    let result = processor.take(order, purpose, processor.new_token()).await.result;
+    assert!(matches!(result, Ok(Accepted::Settled { .. })), "{:?}", result.err());
 }
 
 /// What this process has used so far, by the kernel's count.

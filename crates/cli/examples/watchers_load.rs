@@ -20,7 +20,7 @@ use clap::Parser;
 use futures_util::future::join_all;
 use meterline_client::{Client, Network, Outcome, Provider};
 use meterline_cluster::{Fleet, Group, Launch, Plan};
-use meterline_keeper::{Keeper, Policy, Sharing, store::Purpose};
+use meterline_keeper::{Keeper, Location, Policy, store::Purpose};
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, HubId, ProviderId, SecretKey, Voucher,
     ledger::{GenesisAccount, GenesisProvider},
@@ -151,7 +151,7 @@ async fn run_providers(options: Options, folder: PathBuf) {
     let open = async |id: u32| {
         let provider = Provider::new(&Client::connect(&network), ProviderId(id), key(id));
         let file = folder.join(format!("{id}.receipts"));
-        Keeper::open_shared(provider, &file, Policy::default(), &Sharing::Alone, &key(id)).await
+        Keeper::open_to_sell(provider, &Location::File(file), Policy::default()).await
     };
     let keepers = join_all(ids.clone().map(open)).await;
     println!();

@@ -1,8 +1,9 @@
 //! Measures how many payments a second the store keeps, and how many bytes it writes for each.
 //!
-//! `cargo run --release -p meterline-keeper --example store_speed -- DIRECTORY [RATE] [SECONDS] [RUN]`
+//! `cargo run --release -p meterline-keeper --example store_speed -- DIRECTORY [RATE] [SECONDS] [RUN] [bare]`
 //!
-//! Each payment is an attempt, a receipt that is synced, credit and a sale, from one of 400,000
+//! Each payment is a gateway's call: an attempt, a receipt, a charge and a confirmation, each synced.
+//! With `bare` it is the library's, which is one synced receipt. It comes from one of 400,000
 //! payers at 40 hubs. `RUN` payments share a hub's group of receipts. No root ever lands, so every
 //! compaction also rewrites each payer's newest receipt, as it would while validators are away.
 
@@ -16,16 +17,19 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures_util::future::try_join_all;
 use meterline_keeper::{
     sales::Day,
-    store::{Change, Store},
+    store::{Deposit, Purpose, Store},
 };
-use meterline_protocol::{AccountId, AccountIndex, Amount, Epoch, HubId};
+use meterline_orders::{self as orders, Command, Work};
+use meterline_payments::{Store as _, Unavailable};
+use meterline_protocol::{AccountId, AccountIndex, Amount, Epoch, HubId, Receipt, Voucher};
 use tokio::{sync::Semaphore, task::JoinSet, time::sleep};
-use traffic::{LEDGER, PROVIDER, STEP, sell, signer};
+use traffic::{CHARGE, ITEM, LEDGER, PROVIDER, STEP, order, payments};
 
 const HUBS: u64 = 40;
-const PAYERS_PER_HUB: u32 = 10_000;
+const PAYERS_PER_HUB: u64 = 10_000;
 /// The most payments under way. If the store falls this far behind, the rate is not met.
 const MAX_UNDER_WAY: u64 = 65_536;
 
@@ -34,18 +38,13 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let argument = |place| std::env::args().nth(place);
     let number = |place, default| argument(place).map_or(Ok(default), |text| text.parse::<u64>());
     let file = PathBuf::from(argument(1).ok_or("name an empty directory")?).join("store");
-    let rate = number(2, 300_000)?;
+    let is_bare = argument(5).is_some_and(|it| it == "bare");
+    let rate = number(2, 30_000)?;
     let seconds = number(3, 60)?;
     let run = number(4, 8)?;
 
     let store = Store::open(&file, LEDGER, PROVIDER, true)?;
-    for hub in 0..HUBS {
-        for index in 0..PAYERS_PER_HUB {
-            store.append(Change::Signer(account(hub, index), signer(account(hub, index))));
-        }
-    }
-    store.synced().await?;
-    store.compact_if_due().await?;
+    store.start_selling().await?;
     let compactor = store.clone();
     let compacting = tokio::spawn(async move {
         while compactor.compact_if_due().await.is_ok() {
@@ -55,7 +54,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let bytes_before = written_bytes()?;
     let began = Instant::now();
-    let mut latencies = offer(&store, rate, Duration::from_secs(seconds), run).await;
+    let mut latencies = offer(&store, rate, Duration::from_secs(seconds), run, is_bare).await;
     store.synced().await?;
     let elapsed = began.elapsed().as_secs_f64();
     let payments = latencies.len() as u64 * run;
@@ -63,7 +62,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     latencies.sort_unstable();
     let [p50, p99] = [50, 99].map(|part| latencies[latencies.len() * part / 100]);
     println!("{:.0} payments a second, {bytes} bytes written for each", payments as f64 / elapsed);
-    println!("latency to the synced receipt: p50 {p50:.1?}, p99 {p99:.1?}");
+    println!("latency to the synced receipt or charge: p50 {p50:.1?}, p99 {p99:.1?}");
     compacting.abort();
 
     // This waits for a compaction that is under way.
@@ -72,18 +71,28 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let reopened = Store::open(&file, LEDGER, PROVIDER, true)?;
     let checked = began.elapsed();
     let accounts = reopened.accounts().await?;
-    let credit: u64 = accounts.credit.values().map(|credit| credit.0).sum();
-    assert_eq!(credit, payments * (STEP.0 - traffic::CHARGE as u64));
+    let read = began.elapsed() - checked;
+    if is_bare {
+        let kept =
+            reopened.receipts(HubId(0)).await?.into_iter().map(|(voucher, _)| voucher.total.0);
+        assert_eq!(kept.sum::<u64>(), (payments / run).div_ceil(HUBS) * run * STEP.0);
+    } else {
+        let credit: u64 = accounts.signers.values().map(|rows| rows.balance.unspent.0).sum();
+        assert_eq!(credit, payments * (STEP - CHARGE).0);
+    }
     let megabytes = fs::metadata(&file)?.len() >> 20;
-    println!(
-        "{megabytes} MB checked in {checked:.1?}, and read in {:.1?}",
-        began.elapsed() - checked
-    );
+    println!("{megabytes} MB checked in {checked:.1?}, and read in {read:.1?}");
     Ok(())
 }
 
 /// Starts runs of payments on a schedule, and returns how long after it each one ended.
-async fn offer(store: &Store, rate: u64, duration: Duration, run: u64) -> Vec<Duration> {
+async fn offer(
+    store: &Store,
+    rate: u64,
+    duration: Duration,
+    run: u64,
+    is_bare: bool,
+) -> Vec<Duration> {
     let room = Arc::new(Semaphore::new((MAX_UNDER_WAY / run) as usize));
     let began = Instant::now();
     let mut tasks = JoinSet::new();
@@ -94,23 +103,49 @@ async fn offer(store: &Store, rate: u64, duration: Duration, run: u64) -> Vec<Du
         if due > Instant::now() {
             tokio::time::sleep_until(due.into()).await;
         }
-        number += 1;
         let place = room.clone().acquire_owned().await.expect("it is never closed");
         let store = store.clone();
         tasks.spawn(async move {
-            let payer = |_| account(number % HUBS, rand::random_range(0..PAYERS_PER_HUB));
-            let payers = Vec::from_iter((0..run).map(payer));
-            let total = Amount(number * STEP.0);
-            sell(&store, &payers, total, Epoch(1), Day::today()).await.expect("the store works");
+            // Each hub's payers take turns.
+            let (hub, first) = (number % HUBS, number / HUBS * run);
+            let turn = PAYERS_PER_HUB / run * run;
+            let payers =
+                Vec::from_iter((0..run).map(|it| account(hub, (first % turn + it) as u32)));
+            let paid = payments(&payers, Amount((first / turn + 1) * STEP.0), Epoch(1));
+            let served = if is_bare { keep(&store, paid).await } else { sell(&store, paid).await };
             drop(place);
-            due.elapsed()
+            served.expect("the store works") - due
         });
+        number += 1;
         while let Some(ended) = tasks.try_join_next() {
             latencies.push(ended.expect("no task panics"));
         }
     }
     latencies.extend(tasks.join_all().await);
     latencies
+}
+
+/// Returns when the work could begin.
+async fn keep(store: &Store, paid: Vec<(Voucher, Receipt)>) -> Result<Instant, Unavailable> {
+    let (purpose, rooted, limit) = (Purpose::Work, Epoch(0), Amount::MAX);
+    let keep =
+        |(voucher, receipt)| store.deposit(Deposit { voucher, receipt, purpose, rooted, limit });
+    try_join_all(paid.into_iter().map(keep)).await?;
+    Ok(Instant::now())
+}
+
+/// Returns when the answers could leave.
+async fn sell(store: &Store, paid: Vec<(Voucher, Receipt)>) -> Result<Instant, Unavailable> {
+    let start = orders::Purpose::Start { item: ITEM.clone(), funds: STEP, is_whole: true };
+    let calls = order(store, &paid, &start, 0).await?;
+    let work = Work { cost: CHARGE, ..Work::default() };
+    let finish =
+        |(signer, call)| store.run(signer, Command::Finish { call, work, has_answer: false }, None);
+    try_join_all(calls.clone().into_iter().map(finish)).await?;
+    let charged = Instant::now();
+    let confirm = |(signer, call)| store.run(signer, Command::Confirm { call }, None);
+    try_join_all(calls.into_iter().map(confirm)).await?;
+    Ok(charged)
 }
 
 fn account(hub: u64, index: u32) -> AccountId {

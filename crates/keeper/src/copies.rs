@@ -6,16 +6,13 @@
 
 use std::{convert::Infallible, path::Path};
 
-use meterline_client::Provider;
+use meterline_client::{KEPT_FEES, Provider};
 use meterline_protocol::ledger::ProviderInfo;
 use tokio::time::sleep;
 
 use crate::{
     Error, Keeper, Location, Storage, naming, postgres::Access, store::Store, watch::outlast,
 };
-
-/// The watcher records no position with the hot key's last fees, which it needs for presenting.
-const KEPT_FEES: u64 = 100;
 
 impl Keeper {
     /// Lets a store that has come from another machine take payments on this one. The caller
@@ -57,8 +54,8 @@ impl Keeper {
 
     pub(crate) async fn record_position_if_funded(&self) -> Result<(), Error> {
         let us = self.provider().info().await?;
-        let fee = self.client().terms().await?.fee;
-        if self.client().ledger().balance(us.key).await?.0 / KEPT_FEES < fee.0 {
+        // Positions stop before claims do.
+        if !self.has_fees(&us, 2 * KEPT_FEES).await? {
             return Ok(());
         }
         record_position(self.provider(), self.store(), &us).await

@@ -10,9 +10,12 @@ use std::{
     time::Duration,
 };
 
-use meterline_client::{Error as ClientError, STRAGGLERS};
+use meterline_client::{Error as ClientError, KEPT_FEES, STRAGGLERS};
 use meterline_host::{Os, System};
-use meterline_protocol::{Amount, HubId, ledger::BLOCK_INTERVAL};
+use meterline_protocol::{
+    Amount, HubId,
+    ledger::{BLOCK_INTERVAL, ProviderInfo},
+};
 use tokio::{
     sync::Mutex,
     time::{Instant, sleep, timeout},
@@ -37,6 +40,8 @@ struct Claims {
     owed: BTreeMap<HubId, Amount>,
     /// The hubs whose pool has been found to hold less than they owe.
     short: BTreeSet<HubId>,
+    /// Whether a claim is waiting for money on the hot key.
+    lacks_fees: bool,
 }
 
 impl Claims {
@@ -63,6 +68,13 @@ impl Keeper {
     /// What the hot key had on the ledger for fees, when the watcher last looked.
     pub fn fee_balance(&self) -> Option<Amount> {
         *self.fee_balance.lock()
+    }
+
+    /// Whether the hot key can pay this many fees.
+    pub(crate) async fn has_fees(&self, us: &ProviderInfo, count: u64) -> Result<bool, Error> {
+        let balance = self.client().ledger().balance(us.key).await?;
+        *self.fee_balance.lock() = Some(balance);
+        Ok(balance.0 / count >= self.client().terms().await?.fee.0)
     }
 
     async fn keep_reading_our_record(&self) -> Result<Infallible, Error> {
@@ -185,6 +197,19 @@ impl Keeper {
             && claims.owed.values().any(|&owed| owed == Amount::ZERO);
         let is_time = due >= self.policy.threshold || age >= self.policy.age;
         if due == Amount::ZERO || is_gathering || !is_time {
+            return Ok(());
+        }
+
+        // Earnings in a root can wait for ever, and receipts at a frozen hub cannot.
+        let lacks_fees = !self.has_fees(&self.provider().info().await?, KEPT_FEES + 1).await?;
+        if !std::mem::replace(&mut claims.lacks_fees, lacks_fees) && lacks_fees {
+            tracing::warn!(
+                %due,
+                "claims wait for money on the hot key: its last {KEPT_FEES} fees are kept for presenting"
+            );
+        }
+        if lacks_fees {
+            sleep(KEY_INTERVAL).await;
             return Ok(());
         }
 

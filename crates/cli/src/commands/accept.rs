@@ -3,16 +3,25 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use clap::builder::NonEmptyStringValueParser;
 use meterline_client::{Client, Error as ClientError, Outcome, Reason};
 use meterline_keeper::{Error, Keeper, Policy};
-use meterline_protocol::{Amount, AttemptId, Refusal, Submission, Voucher};
+use meterline_protocol::{
+    Amount, AttemptId, Hash, Refusal, SecretKey, Submission, Voucher, encode,
+};
 use serde_json::json;
+use tokio::time::sleep;
 
 use super::{ProviderFiles, positive, report_outcome, report_unknown};
-use crate::report::{Report, units};
+use crate::{
+    process,
+    report::{Report, units},
+};
 
 /// A recovery waits for a root, and then for a round. This is for both, after the hub's epoch ends.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
+/// How long a verdict is still waited for after a signal to stop.
+const SIGNAL_GRACE: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,6 +33,10 @@ pub struct Args {
     /// Take it only as a step of exactly this much
     #[arg(long, value_parser = positive)]
     price: Option<Amount>,
+    /// Your own id for the work that it pays for. For a day, a repeat with the same id, voucher and
+    /// price gets the first verdict, even if that run was killed
+    #[arg(long, value_name = "ID", conflicts_with = "attempt", value_parser = NonEmptyStringValueParser::new())]
+    request: Option<String>,
     /// Repeat the attempt whose outcome was unknown
     #[arg(long)]
     attempt: Option<AttemptId>,
@@ -37,7 +50,7 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, client: &Client) -> Result<Report> {
-        let Self { voucher, price, attempt, cap, files } = self;
+        let Self { voucher, price, request, attempt, cap, files } = self;
         let store = files
             .receipts
             .iter()
@@ -45,25 +58,59 @@ impl Args {
             .map(|it| format!(" --receipts '{it}'"));
         let options = &String::from_iter(store.chain(cap.map(|cap| format!(" --cap {cap}"))));
         let keeper = files.open(client, Policy { cap, ..Policy::default() }).await;
-        if let Some(attempt) = attempt {
-            // The earlier try may have been charged, so no error is a failure.
-            let submission = Submission { voucher, attempt, price };
-            let retry = async {
-                let keeper = keeper?;
-                keeper.note_attempt(&submission).await?;
-                conclude(&keeper, voucher, keeper.submit(submission).await?, options).await
+        let of_request =
+            |request| anyhow::Ok(attempt_for(&files.key.read()?, request, voucher, price));
+        let (keeper, submission) =
+            match attempt.or(request.as_deref().map(of_request).transpose()?) {
+                Some(attempt) => (keeper, Submission { voucher, attempt, price }),
+                None => {
+                    let keeper = keeper?;
+                    let submission = keeper.provider().attempt(voucher, price);
+                    (Ok(keeper), submission)
+                }
             };
-            return Ok(retry.await.unwrap_or_else(|why| report_unknown(submission, why, options)));
-        }
-        let keeper = keeper?;
-        let submission = keeper.provider().attempt(voucher, price);
-        keeper.note_attempt(&submission).await?;
-        let concluded = match keeper.submit_new(submission).await {
-            Err(why @ Error::Unsaved { .. }) => Err(why.into()),
-            outcome => conclude(&keeper, voucher, outcome?, options).await,
+        // Once this try or an earlier one may have been charged, no error is a failure.
+        let mut may_be_charged = attempt.is_some() || request.is_some();
+        let interrupted = process::interrupted()?;
+        let decide = async {
+            let keeper = keeper?;
+            if request.is_some() {
+                may_be_charged = keeper.has_noted(&submission).await?;
+            }
+            keeper.note_attempt(&submission).await?;
+            let outcome = match may_be_charged {
+                true => keeper.submit(submission).await,
+                false => keeper.submit_new(submission).await,
+            };
+            may_be_charged |= matches!(outcome, Ok(_) | Err(Error::Unsaved { .. }));
+            conclude(&keeper, voucher, outcome?, options).await
         };
-        Ok(concluded.unwrap_or_else(|why| report_unknown(submission, why, options)))
+        let give_up = async {
+            interrupted.await;
+            sleep(SIGNAL_GRACE).await;
+        };
+        let decided = tokio::select! {
+            decided = decide => decided,
+            () = give_up => return Ok(report_unknown(submission, "it was interrupted", options)),
+        };
+        match decided {
+            Err(why) if may_be_charged => Ok(report_unknown(submission, why, options)),
+            decided => decided,
+        }
     }
+}
+
+/// Every run for one request makes the same attempt, which the hub and the store each take once.
+/// The key keeps a payer who can choose request ids from finding two that give one attempt.
+fn attempt_for(
+    key: &SecretKey,
+    request: &str,
+    voucher: Voucher,
+    price: Option<Amount>,
+) -> AttemptId {
+    let message = encode(&("accept --request", request, voucher.account, voucher.total, price));
+    let hash = Hash::of(&[key.expose_seed(), &message]);
+    AttemptId(*hash.0.first_chunk().expect("a hash is longer than an id"))
 }
 
 /// Reports an outcome. If the hub can no longer tell, it finds out from the hub's root.
@@ -73,6 +120,12 @@ async fn conclude(
     outcome: Outcome,
     options: &str,
 ) -> Result<Report> {
+    if let Outcome::Unknown { submission, why } = &outcome
+        && !matches!(why, ClientError::Inconclusive { .. })
+        && let Some(step) = keeper.taken_by(submission).await?
+    {
+        return Ok(report_recovery(*submission, step, &[]));
+    }
     let Outcome::Unknown { submission, why: ClientError::Inconclusive { .. } } = outcome else {
         return Ok(report_outcome(voucher, outcome, options));
     };
@@ -95,7 +148,7 @@ async fn conclude(
             return tokio::select! {
                 report = recover => report,
                 () = keeper.provider().overdue(voucher.account.hub, RECOVERY_TIMEOUT) => bail!(
-                    "it waits for the hub's next root, a validator, another instance, or `exit`"
+                    "it waits for the hub's next root, a validator, or `exit`"
                 ),
             };
         }
@@ -125,8 +178,9 @@ fn report_recovery(submission: Submission, owed: Amount, rivals: &[AttemptId]) -
         let text = format!("Account {account} paid only {amount} of the price, and is owed that.");
         Report::new(text + &doubt, json("short")).failed()
     } else {
-        let text =
-            format!("Account {account} paid {amount}. There is no receipt, but a root shows it.");
+        let text = format!(
+            "Account {account} paid {amount}. There is no receipt, but the store or a root shows it."
+        );
         Report::new(text + &doubt, json("recovered"))
     }
 }

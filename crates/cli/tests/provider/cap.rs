@@ -1,21 +1,17 @@
 //! The cap on a provider's exposure at one hub (S5).
 
 use std::{
+    ops::Range,
     path::{Path, PathBuf},
-    time::Duration,
 };
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use meterline_client::{Error as ClientError, Outcome, Provider, Reason};
 use meterline_cluster::Group;
-use meterline_host::keyfile;
-use meterline_keeper::{
-    Error, Keeper, Policy, Sharing,
-    store::{Attempt, Change, Purpose},
-};
-use meterline_protocol::{Amount, Epoch, ProviderId, Statement, Submission, ledger::Terms};
+use meterline_keeper::{Error, Exposure, Keeper, Policy, store::Purpose};
+use meterline_protocol::{Amount, Epoch, ProviderId, Submission, ledger::Terms};
 
-use crate::shop::{HUB, Shop, until, unused_address};
+use crate::shop::{HUB, Shop, until};
 
 const PRICE: u64 = 10;
 
@@ -132,47 +128,6 @@ async fn a_thief_takes_one_cap_from_a_new_store_that_cannot_read_a_root_at_first
 }
 
 #[tokio::test]
-async fn a_receipt_that_arrives_after_the_news_of_a_freeze_is_credit_and_is_paid() {
-    let (shop, mut thief) = Shop::with_a_thief(Terms::default()).await;
-    let keeper = shop.keeper(Policy { age: Duration::ZERO, ..capped(PRICE + 1) });
-    let watcher = keeper.clone();
-    tokio::spawn(async move { watcher.watch().await });
-
-    // The frozen root will hold the first payment, and the second must be presented.
-    let mut in_flight = Vec::new();
-    for payer in 0..3 {
-        let voucher = shop.sign(payer, PRICE);
-        let submission = keeper.provider().attempt(voucher, Some(Amount(PRICE)));
-        let statement = thief.receipt(voucher).statement;
-        let receipt = thief.sign(Statement { attempt: submission.attempt, ..statement });
-        assert_eq!(keeper.objection(&submission).await.unwrap(), None);
-        if payer == 0 {
-            thief.post().await.unwrap();
-        }
-        in_flight.push((submission, receipt));
-    }
-    shop.freeze().await;
-    keeper.expect_news(HUB).await;
-    let has_news = async || {
-        let exposure = keeper.exposure()[0];
-        exposure.is_frozen && exposure.room == Amount(2 * PRICE + 1)
-    };
-    until("the news of the freeze and its root", has_news).await;
-
-    // The third does not fit, because the cap holds after a freeze as it did before.
-    let mut taken = Vec::new();
-    for (payer, (submission, receipt)) in shop.payers.iter().zip(in_flight) {
-        keeper.store().append(Change::Signer(submission.voucher.account, payer.public()));
-        keeper.store().append(Change::Attempted(Attempt { submission, signer: None }));
-        taken.push(keeper.keep(submission.voucher, &receipt, Purpose::Credit).await.is_ok());
-    }
-    assert_eq!(taken, [true, true, false]);
-    let credit = keeper.store().accounts().await.unwrap().credit;
-    assert_eq!(Vec::from_iter(credit.into_values()), [Amount(PRICE); 2]);
-    shop.await_earnings(2 * PRICE).await;
-}
-
-#[tokio::test]
 async fn a_payment_must_fit_to_the_unit_at_a_plausible_epoch_of_a_live_hub() {
     let (shop, thief) = Shop::with_a_thief(Terms::default()).await;
     let keeper = shop.keeper(capped(100));
@@ -202,44 +157,20 @@ async fn a_payment_must_fit_to_the_unit_at_a_plausible_epoch_of_a_live_hub() {
 }
 
 #[tokio::test]
-async fn instances_share_one_cap_across_a_restart_of_the_one_that_holds_the_count() {
+async fn keepers_that_share_a_file_share_one_cap_across_a_restart() {
     let shop = Shop::start(Terms::default()).await;
     shop.kill(Group::Validators);
-    let address = unused_address();
-    let hold =
-        async || shop.instance("a", capped(300), Sharing::Hold(address.clone()), &shop.key).await;
-    let join = async |name, key| {
-        shop.instance(name, Policy::default(), Sharing::Join(address.clone()), key).await
+    let mut keepers = [(); 3].map(|()| shop.keeper(capped(300)));
+    let offer = async |keepers: &[Keeper], payers: Range<u32>| {
+        let price = Some(Amount(PRICE));
+        let accept = |payer| keepers[payer as usize % 3].accept(shop.sign(payer, PRICE), price);
+        try_join_all(payers.map(accept)).await.unwrap()
     };
-    let holder = hold().await;
-    let members = [join("b", &shop.key).await, join("c", &shop.key).await];
-    let offer = async |keeper: &Keeper, payer| {
-        keeper.accept(shop.sign(payer, PRICE), Some(Amount(PRICE))).await.unwrap()
-    };
-
-    let strangers_key = keyfile::generate();
-    let stranger = join("d", &strangers_key).await;
-    assert!(!is_served(&offer(&stranger, 79).await) && stranger.sharing_trouble().is_some());
-
-    let instances = [&holder, &members[0], &members[1]];
-    let mut outcomes =
-        join_all((0..12).map(|payer| offer(instances[payer as usize % 3], payer))).await;
+    let mut outcomes = offer(&keepers, 0..12).await;
     assert!(outcomes.iter().all(is_served));
-
-    // Without the holder, members go on within the allowances that they have.
-    drop(holder);
-    outcomes
-        .extend(join_all((12..40).map(|payer| offer(&members[payer as usize % 2], payer))).await);
-    let holder = hold().await;
-    until("the holder", async || members.iter().all(|it| it.sharing_trouble().is_none())).await;
-    for member in &members {
-        member.leave().await.unwrap();
-    }
-    let instances = [&holder, &members[0], &members[1]];
-    outcomes
-        .extend(join_all((40..79).map(|payer| offer(instances[payer as usize % 3], payer))).await);
-    let served = outcomes.iter().filter(|outcome| is_served(outcome)).count() as u64 * PRICE;
-    assert!((150..=300).contains(&served), "{served}");
+    keepers[0] = shop.keeper(capped(300));
+    outcomes.extend(offer(&keepers, 12..79).await);
+    assert_eq!(outcomes.iter().filter(|outcome| is_served(outcome)).count() as u64 * PRICE, 300);
 
     shop.restart(Group::Validators);
     let unknown = |outcome| match outcome {
@@ -247,35 +178,16 @@ async fn instances_share_one_cap_across_a_restart_of_the_one_that_holds_the_coun
         _ => None,
     };
     for submission in outcomes.into_iter().filter_map(unknown) {
-        until("room", async || is_served(&members[0].submit(submission).await.unwrap())).await;
+        until("room", async || is_served(&keepers[1].submit(submission).await.unwrap())).await;
     }
-    until("no exposure", async || holder.exposure()[0].amount == Amount::ZERO).await;
-    until("idle members to give back", async || holder.exposure()[0].room == Amount(300)).await;
-}
-
-/// Each new member starts with no allowance, so its first payments race for what it is granted.
-#[tokio::test]
-async fn a_members_parallel_payments_are_all_served_far_below_the_cap() {
-    let shop = Shop::start(Terms::default()).await;
-    let (address, policy) = (unused_address(), Policy::default);
-    let _holder = shop.instance("a", policy(), Sharing::Hold(address.clone()), &shop.key).await;
-    for round in 1..=20 {
-        let sharing = Sharing::Join(address.clone());
-        let member = shop.instance(&format!("b{round}"), policy(), sharing, &shop.key).await;
-        let offer = async |payer: u32| {
-            let price = PRICE + u64::from(payer);
-            member.accept(shop.sign(payer, round * price), Some(Amount(price))).await.unwrap()
-        };
-        for outcome in join_all((0..40).map(offer)).await {
-            assert!(is_served(&outcome), "{outcome:?}");
-        }
-    }
+    let is_clear = |it: Exposure| (it.amount, it.room) == (Amount::ZERO, Amount(300));
+    until("no exposure", async || keepers.iter().all(|it| is_clear(it.exposure()[0]))).await;
 }
 
 #[tokio::test]
 async fn a_count_that_is_restarted_does_not_begin_at_the_old_root_in_its_store() {
     let shop = Shop::start(Terms::default()).await;
-    let open = async || shop.instance("a", capped(100), Sharing::Alone, &shop.key).await;
+    let open = async || shop.instance("a", capped(100)).await;
     let keeper = open().await;
     shop.pay(&keeper, 0, 1).await;
     until("a root", async || keeper.exposure()[0].amount == Amount::ZERO).await;
@@ -315,7 +227,7 @@ pub fn copy_store(shop: &Shop, name: &str) -> PathBuf {
 
 pub async fn assert_no_old_books(shop: &Shop, copy: &Path) {
     let policy = Policy::default();
-    match Keeper::open_shared(shop.provider(), copy, policy, &Sharing::Alone, &shop.key).await {
+    match Keeper::open_to_sell(shop.provider(), &copy.into(), policy).await {
         Ok(old) => {
             let receipted = old.statement().await.unwrap()[0].receipted;
             assert_eq!(receipted, Amount(501), "its books are old");

@@ -3,11 +3,11 @@
 use futures_util::future::join_all;
 use meterline_client::Outcome;
 use meterline_cluster::Group;
-use meterline_keeper::{Error, Keeper, MIN_DEFAULT_CAP, Policy, Sharing};
+use meterline_keeper::{Error, Keeper, Policy};
 use meterline_protocol::{Amount, Submission, ledger::Terms};
 use serde_json::json;
 
-use crate::shop::{HUB, Shop, until, unused_address};
+use crate::shop::{HUB, Shop, until};
 
 /// The store takes 90, which no root will hold, and the hub dies.
 async fn lose_the_hub_with_a_receipt_open(shop: &Shop, keeper: Keeper) {
@@ -24,7 +24,7 @@ async fn whatever_is_given_the_wrong_store_names_the_right_one_and_changes_nothi
     let empty = shop.file().with_file_name("empty");
     let early = Keeper::open(shop.provider(), &empty, policy).unwrap();
     // As a gateway does, this keeps its store elsewhere than beside the key.
-    let gateway = shop.instance("gate", policy, Sharing::Alone, &shop.key).await;
+    let gateway = shop.instance("gate", policy).await;
     lose_the_hub_with_a_receipt_open(&shop, gateway).await;
     shop.freeze().await;
 
@@ -38,7 +38,7 @@ async fn whatever_is_given_the_wrong_store_names_the_right_one_and_changes_nothi
         }
     }
     let (provider, file) = (shop.provider(), shop.file());
-    let second = Keeper::open_shared(provider, &file, policy, &Sharing::Alone, &shop.key).await;
+    let second = Keeper::open_to_sell(provider, &(&file).into(), policy).await;
     assert!(matches!(second, Err(Error::OtherStore { found: None, .. })));
     assert!(matches!(early.watch().await, Error::OtherStore { .. }));
     assert!(matches!(early.exit(HUB).await, Err(Error::OtherStore { .. })));
@@ -50,28 +50,26 @@ async fn whatever_is_given_the_wrong_store_names_the_right_one_and_changes_nothi
 }
 
 #[tokio::test]
-async fn a_member_and_a_store_that_was_replaced_can_still_present_their_receipts() {
+async fn a_store_that_was_replaced_can_still_present_its_receipts() {
     let shop = Shop::start(Terms::default()).await;
-    let (policy, address) = (Policy::default(), unused_address());
+    let policy = Policy::default();
     shop.kill(Group::Validators);
-    shop.pay(&shop.instance("old", policy, Sharing::Alone, &shop.key).await, 0, 7).await;
+    shop.pay(&shop.instance("old", policy).await, 0, 7).await;
     shop.provider().name_store(None).await.unwrap();
-    let _holder = shop.instance("holder", policy, Sharing::Hold(address.clone()), &shop.key).await;
-    let member = shop.instance("member", policy, Sharing::Join(address), &shop.key).await;
-    lose_the_hub_with_a_receipt_open(&shop, member).await;
+    lose_the_hub_with_a_receipt_open(&shop, shop.instance("new", policy).await).await;
     shop.freeze().await;
 
     let (code, said) = shop.try_run("exit --hub 0 --receipts old").await;
     assert!(code == 1 && said.contains("the ledger names"), "{code}: {said}");
     assert_eq!(shop.earnings().await, Amount(7));
-    assert!(shop.run("exit --hub 0 --receipts member").await.contains("other instances"));
+    assert!(shop.try_run("exit --hub 0 --receipts new").await.1.contains("was forgotten"));
     assert_eq!(shop.earnings().await, Amount(97));
 }
 
 #[tokio::test]
 async fn no_other_store_vouches_for_a_holder_that_was_killed_just_after_forget_store() {
     let shop = Shop::start(Terms::default()).await;
-    let gateway = shop.instance("gate", Policy::default(), Sharing::Alone, &shop.key).await;
+    let gateway = shop.instance("gate", Policy::default()).await;
     let name = format!("{:016x}", gateway.store().instance());
     shop.run("forget-store").await;
     lose_the_hub_with_a_receipt_open(&shop, gateway).await;
@@ -88,10 +86,10 @@ async fn no_other_store_vouches_for_a_holder_that_was_killed_just_after_forget_s
 #[tokio::test]
 async fn a_new_store_does_not_vouch_for_a_forgotten_one_that_sold_on() {
     let shop = Shop::start(Terms::default()).await;
-    let old = shop.instance("old", Policy::default(), Sharing::Alone, &shop.key).await;
+    let old = shop.instance("old", Policy::default()).await;
     let name = format!("{:016x}", old.store().instance());
     shop.run("forget-store").await;
-    drop(shop.instance("new", Policy::default(), Sharing::Alone, &shop.key).await);
+    drop(shop.instance("new", Policy::default()).await);
     lose_the_hub_with_a_receipt_open(&shop, old).await;
     shop.freeze().await;
 
@@ -108,7 +106,7 @@ async fn a_new_store_does_not_vouch_for_a_forgotten_one_that_sold_on() {
 #[tokio::test]
 async fn claim_and_statement_fail_while_a_frozen_hub_has_receipts_to_be_presented() {
     let shop = Shop::start(Terms::default()).await;
-    let gateway = shop.instance("gate", Policy::default(), Sharing::Alone, &shop.key).await;
+    let gateway = shop.instance("gate", Policy::default()).await;
     // More is earned beside the store than it will lose, so its sums show no loss.
     shop.pay(&gateway, 2, 1).await;
     assert!(matches!(shop.provider().accept(shop.sign(0, 500), None).await, Outcome::Paid(_)));
@@ -186,6 +184,10 @@ async fn a_statement_reports_a_short_root_whatever_was_earned_before_the_store_b
 async fn suggested_retry(shop: &Shop, accept: &str) -> String {
     let (code, said) = shop.try_run(accept).await;
     assert_eq!(code, 3, "{said}");
+    retry_in(&said)
+}
+
+pub fn retry_in(said: &str) -> String {
     said.split_once("find out with: ").unwrap().1.lines().next().unwrap().replace('\'', "")
 }
 
@@ -225,37 +227,6 @@ async fn a_retry_at_a_frozen_hub_is_decided_by_its_root_and_no_error_is_a_refusa
         let (code, said) = retry(&shop, submission, options).await;
         assert!(code == expected && said.contains(words), "{code}: {said}");
     }
-}
-
-#[tokio::test]
-async fn a_holder_does_not_vouch_for_a_member_that_has_not_reported_since_the_freeze() {
-    let shop = Shop::start(Terms::default()).await;
-    let (policy, address) = (Policy::default(), unused_address());
-    let hold = async || shop.instance("a", policy, Sharing::Hold(address.clone()), &shop.key).await;
-    let holder = hold().await;
-    let member = shop.instance("b", policy, Sharing::Join(address.clone()), &shop.key).await;
-    shop.kill(Group::Validators);
-    shop.pay(&member, 0, 90).await;
-    until("an allowance in hand", async || holder.exposure()[0].room.0 <= MIN_DEFAULT_CAP.0 - 180)
-        .await;
-    shop.await_blocks(2).await;
-    drop(holder);
-    shop.pay(&member, 1, 90).await;
-    shop.kill(Group::Hub(HUB));
-    shop.restart(Group::Validators);
-    shop.freeze().await;
-
-    for command in ["exit --hub 0", "claim", "statement"] {
-        let (code, said) = shop.try_run(&format!("{command} --receipts a")).await;
-        assert!(
-            code == 1 && said.contains("members have not reported"),
-            "{command}: {code}: {said}"
-        );
-    }
-    shop.run("exit --hub 0 --receipts b").await;
-    assert_eq!(shop.earnings().await, Amount(180));
-    let _holder = hold().await;
-    until("the member's report", async || shop.try_run("claim --receipts a").await.0 == 0).await;
 }
 
 #[tokio::test]
@@ -322,28 +293,24 @@ async fn accept_pays_the_one_overlapping_step_that_fits_and_says_when_several_do
 }
 
 #[tokio::test]
-async fn a_members_loss_is_reported_after_the_hub_has_paid_out() {
+async fn a_loss_is_reported_after_the_hub_has_paid_out() {
     let terms = Terms { lease_s: 20, presentation: 12, backlog: 2, ..Terms::default() };
     let shop = Shop::start(terms).await;
-    let (policy, address) = (Policy::default(), unused_address());
-    let holder = shop.instance("a", policy, Sharing::Hold(address.clone()), &shop.key).await;
-    let member = shop.instance("b", policy, Sharing::Join(address), &shop.key).await;
-    // The member's sums show no loss, since the holder has earned more than that since it joined.
-    shop.pay(&member, 2, 1).await;
+    let policy = Policy::default();
+    let keeper = shop.keeper(policy);
+    // The store's sums show no loss, since more than that was earned beside it.
+    shop.pay(&keeper, 2, 1).await;
     shop.fleet.client().settled(HUB).await.unwrap();
-    until("a root", async || member.store().receipts(HUB).await.unwrap().is_empty()).await;
-    shop.pay(&holder, 0, 500).await;
+    until("a root", async || keeper.store().receipts(HUB).await.unwrap().is_empty()).await;
+    assert!(matches!(shop.provider().accept(shop.sign(0, 500), None).await, Outcome::Paid(_)));
     shop.fleet.client().settled(HUB).await.unwrap();
-    lose_the_hub_with_a_receipt_open(&shop, member).await;
-    drop(holder);
+    lose_the_hub_with_a_receipt_open(&shop, keeper).await;
     shop.freeze().await;
     shop.fleet.client().wind_up(&shop.key, HUB).await.unwrap();
     assert!(shop.fleet.client().hub(HUB).await.unwrap().has_paid_out());
 
     for command in ["statement", "claim --wait", "exit --hub 0"] {
-        for (store, words) in [("b", "90 is unpaid"), ("a", "is unpaid")] {
-            let (code, said) = shop.try_run(&format!("{command} --receipts {store}")).await;
-            assert!(code == 1 && said.contains(words), "{command} at {store}: {code}: {said}");
-        }
+        let (code, said) = shop.try_run(command).await;
+        assert!(code == 1 && said.contains("90 is unpaid"), "{command}: {code}: {said}");
     }
 }

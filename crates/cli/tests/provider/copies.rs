@@ -3,13 +3,14 @@
 use std::{os::unix::fs::FileExt, time::Duration};
 
 use meterline_host::memory;
-use meterline_keeper::{Keeper, Policy, Sharing};
+use meterline_keeper::{Keeper, Policy};
 use meterline_protocol::{Amount, ledger::Terms};
 
 use crate::{
     cap::{assert_no_old_books, copy_store},
     lost_answers::{lose_an_answer, recover},
-    shop::{HUB, Shop, until, unused_address},
+    selling::open_attempt,
+    shop::{HUB, Shop, until},
 };
 
 /// What a machine's disk says of a store that was made on it.
@@ -44,8 +45,9 @@ fn change_machines(shop: &Shop) {
 #[tokio::test]
 async fn an_adopted_store_keeps_its_books_and_the_one_left_behind_is_refused() {
     let shop = Shop::start(Terms::default()).await;
-    let keeper = shop.keeper(Policy::default());
+    let keeper = shop.instance("shop.receipts", Policy::default()).await;
     shop.pay(&keeper, 0, 1).await;
+    open_attempt(&shop, &keeper, 3, 1).await;
     let lost = lose_an_answer(&shop, &keeper, 1).await;
     let first = Machine::snapshot(&shop, &keeper);
     let moved = copy_store(&shop, "moved");
@@ -58,7 +60,10 @@ async fn an_adopted_store_keeps_its_books_and_the_one_left_behind_is_refused() {
         shop.run("adopt-store --receipts moved").await;
     }
     let keeper = Keeper::open(shop.provider(), &moved, Policy::default()).unwrap();
-    assert_eq!(keeper.store().accounts().await.unwrap().attempts.len(), 1);
+    assert_eq!(
+        keeper.store().accounts().await.unwrap().signers[&shop.payers[3].public()].attempts.len(),
+        1
+    );
     assert_eq!(recover(&keeper, lost).await, 1);
     shop.pay(&keeper, 2, 499).await;
     assert_eq!(keeper.statement().await.unwrap()[0].receipted, Amount(501));
@@ -69,30 +74,6 @@ async fn an_adopted_store_keeps_its_books_and_the_one_left_behind_is_refused() {
     change_machines(&shop);
     let (code, said) = shop.try_run("adopt-store").await;
     assert!(code == 1 && said.contains("it is an old copy"), "{code}: {said}");
-}
-
-#[tokio::test]
-async fn an_adopted_member_sells_and_the_one_left_behind_does_not() {
-    let shop = Shop::start(Terms::default()).await;
-    let (policy, address) = (Policy::default(), unused_address());
-    let _holder = shop.instance("a", policy, Sharing::Hold(address.clone()), &shop.key).await;
-    let join =
-        async |name| shop.instance(name, policy, Sharing::Join(address.clone()), &shop.key).await;
-    let member = join("shop.receipts").await;
-    shop.pay(&member, 0, 1).await;
-    member.leave().await.unwrap();
-    let first = Machine::snapshot(&shop, &member);
-    copy_store(&shop, "moved");
-    drop(member);
-
-    change_machines(&shop);
-    shop.run("adopt-store --receipts moved").await;
-    shop.pay(&join("moved").await, 0, 2).await;
-
-    first.restore(&shop);
-    let left_behind = join("shop.receipts").await;
-    let outcome = left_behind.accept(shop.sign(1, 1), None).await.unwrap();
-    assert!(matches!(outcome, meterline_client::Outcome::Refused(_)), "{outcome:?}");
 }
 
 #[tokio::test]
@@ -138,39 +119,6 @@ async fn restore_a_machine(records_the_sale: bool) {
 #[tokio::test]
 async fn a_machine_that_is_restored_to_before_the_ledgers_position_refuses_its_store() {
     restore_a_machine(true).await;
-}
-
-#[tokio::test]
-async fn a_members_machine_that_is_restored_to_before_its_last_report_refuses_its_store() {
-    let shop = Shop::start(Terms::default()).await;
-    let (policy, address) = (Policy::default(), unused_address());
-    let _holder = shop.instance("a", policy, Sharing::Hold(address.clone()), &shop.key).await;
-    let join =
-        async |name| shop.instance(name, policy, Sharing::Join(address.clone()), &shop.key).await;
-    let member = join("shop.receipts").await;
-    shop.pay(&member, 0, 1).await;
-    member.leave().await.unwrap();
-    let machine = Machine::snapshot(&shop, &member);
-    for name in ["restored", "adopted"] {
-        copy_store(&shop, name);
-    }
-    shop.pay(&member, 1, 500).await;
-    member.leave().await.unwrap();
-    drop(member);
-
-    let assert_refused = async |name| {
-        let outcome = join(name).await.accept(shop.sign(2, 1), None).await;
-        assert!(
-            outcome.as_ref().is_err_and(|it| it.to_string().contains("old copy")),
-            "{outcome:?}"
-        );
-    };
-    machine.restore(&shop);
-    assert_refused("restored").await;
-    assert_refused("restored").await;
-    change_machines(&shop);
-    shop.run("adopt-store --receipts adopted").await;
-    assert_refused("adopted").await;
 }
 
 #[tokio::test]

@@ -89,7 +89,8 @@ async fn a_dead_instances_receipt_is_paid_after_new_counts_and_a_false_one_is_re
         shop.run("forget-store --lost").await;
         drop(open(&shop, &server).await);
     }
-    let (code, said) = shop.try_run(&format!("exit --hub 0 --json --receipts {}", server.url)).await;
+    let (code, said) =
+        shop.try_run(&format!("exit --hub 0 --json --receipts {}", server.url)).await;
     assert!(code == 1 && said.replace(' ', "").contains(r#""unpaid":"9""#), "{code}: {said}");
     assert_eq!(shop.earnings().await, Amount(21));
 }

@@ -3,26 +3,23 @@
 use std::time::Duration;
 
 use meterline_client::Outcome;
-use meterline_keeper::{
-    Error, Keeper, Policy, Sharing,
-    store::{Attempt, Change, Purpose},
-};
+use meterline_keeper::{Error, Keeper, Policy};
 use meterline_protocol::{Amount, Submission, ledger::Terms};
 use tokio::time::{sleep, timeout};
 
-use crate::shop::{HUB, Shop, unused_address};
+use crate::{
+    selling::{open_attempt, sweep},
+    shop::{HUB, Shop, fill_log},
+};
 
 /// Only a hang takes this long. Rounds of recovery are at most 30 s apart.
 const EVER: Duration = Duration::from_secs(100);
 
-/// Writes down an attempt at a payer's first step, of 1, as a gateway does.
-pub async fn begin(shop: &Shop, keeper: &Keeper, payer: u32) -> Submission {
+/// Writes down an attempt at a payer's first step, of 1, as `accept` does.
+async fn begin(shop: &Shop, keeper: &Keeper, payer: u32) -> Submission {
     let submission = keeper.provider().attempt(shop.sign(payer, 1), Some(Amount(1)));
     assert_eq!(keeper.objection(&submission).await.unwrap(), None);
-    let signer = shop.payers[payer as usize].public();
-    keeper.store().append(Change::Signer(submission.voucher.account, signer));
-    keeper.store().append(Change::Attempted(Attempt { submission, signer: None }));
-    keeper.store().synced().await.unwrap();
+    keeper.note_attempt(&submission).await.unwrap();
     submission
 }
 
@@ -33,24 +30,9 @@ pub async fn lose_an_answer(shop: &Shop, keeper: &Keeper, payer: u32) -> Submiss
     submission
 }
 
-/// Returns what a submission is owed, and closes its attempt as a gateway does.
+/// Returns what a submission is owed.
 pub async fn recover(keeper: &Keeper, submission: Submission) -> u64 {
-    let owed = timeout(EVER, keeper.recover(&submission)).await.expect("no decision").unwrap();
-    keeper.store().append(Change::Recovered(submission.attempt, owed));
-    owed.0
-}
-
-/// The instances of one count. Each name is a store.
-struct Instances<'a>(&'a Shop, String);
-
-impl Instances<'_> {
-    async fn hold(&self, name: &str) -> Keeper {
-        self.0.instance(name, Policy::default(), Sharing::Hold(self.1.clone()), &self.0.key).await
-    }
-
-    async fn join(&self, name: &str) -> Keeper {
-        self.0.instance(name, Policy::default(), Sharing::Join(self.1.clone()), &self.0.key).await
-    }
+    timeout(EVER, keeper.recover(&submission)).await.expect("no decision").unwrap().0
 }
 
 #[tokio::test]
@@ -68,44 +50,35 @@ async fn a_step_that_was_under_way_when_the_count_began_is_counted_once() {
 }
 
 #[tokio::test]
-async fn the_loss_of_one_members_store_drops_no_lost_answer_of_another_instance() {
+async fn a_new_count_drops_no_lost_answer_of_the_keepers_that_share_its_store() {
     let shop = Shop::start(Terms::default()).await;
-    let old = Instances(&shop, unused_address());
-    let (holder, member, doomed) = (old.hold("a").await, old.join("b").await, old.join("c").await);
-    shop.pay(&doomed, 2, 1).await;
-    doomed.leave().await.unwrap();
-    let at_holder = lose_an_answer(&shop, &holder, 0).await;
-    let at_member = lose_an_answer(&shop, &member, 1).await;
-    // This one repeats the voucher that the lost store has served.
-    let replay = begin(&shop, &holder, 2).await;
-    drop((holder, member, doomed));
+    let open = || [(); 2].map(|()| shop.keeper(Policy::default()));
+    let [one, other] = open();
+    shop.pay(&other, 2, 1).await;
+    let lost = [lose_an_answer(&shop, &one, 0).await, lose_an_answer(&shop, &other, 1).await];
+    let replay = begin(&shop, &one, 2).await;
+    drop((one, other));
     shop.run("forget-store").await;
 
-    let new = Instances(&shop, unused_address());
-    let (holder, member) = (new.hold("a").await, new.join("b").await);
-    assert_eq!(member.objection(&at_member).await.unwrap(), None);
-    assert_eq!(tokio::join!(recover(&holder, at_holder), recover(&member, at_member)), (1, 1));
-    assert_eq!(recover(&holder, replay).await, 0);
-    assert_eq!(holder.statement().await.unwrap()[0].trouble, None);
+    let [one, other] = open();
+    assert_eq!(tokio::join!(recover(&one, lost[0]), recover(&other, lost[1])), (1, 1));
+    assert_eq!(recover(&one, replay).await, 0);
+    assert_eq!(one.statement().await.unwrap()[0].trouble, None);
 }
 
 #[tokio::test]
-async fn nothing_waits_for_a_stopped_members_attempt_and_its_step_is_still_given_once() {
+async fn nothing_waits_for_a_stopped_keepers_attempt_and_its_step_is_still_given_once() {
     let shop = Shop::start(Terms::default()).await;
-    let instances = Instances(&shop, unused_address());
-    let (holder, member) = (instances.hold("a").await, instances.join("b").await);
-    // The payer tries one voucher at both instances, and neither hears an answer.
-    let original = lose_an_answer(&shop, &member, 0).await;
-    let copy = begin(&shop, &holder, 0).await;
-    member.leave().await.unwrap();
-    drop(member);
-    assert_eq!(recover(&holder, copy).await, 1);
+    let keeper = shop.keeper(Policy::default());
+    // The payer tries one voucher at two processes, and neither hears an answer.
+    let original = lose_an_answer(&shop, &shop.keeper(Policy::default()), 0).await;
+    assert_eq!(recover(&keeper, begin(&shop, &keeper, 0).await).await, 1);
 
-    let member = instances.join("b").await;
-    let Outcome::Paid(receipt) = member.provider().submit(original).await else { panic!() };
-    let kept = member.keep(original.voucher, &receipt, Purpose::Credit).await;
+    let restarted = shop.keeper(Policy::default());
+    let Outcome::Paid(receipt) = restarted.provider().submit(original).await else { panic!() };
+    let kept = restarted.add(original.voucher, &receipt).await;
     assert!(matches!(kept, Err(Error::Fenced)), "{kept:?}");
-    assert_eq!(recover(&member, original).await, 0);
+    assert_eq!(recover(&restarted, original).await, 0);
 }
 
 #[tokio::test]
@@ -114,15 +87,11 @@ async fn a_lost_answer_is_decided_while_its_payer_pays_on_and_the_log_is_compact
     let keeper = shop.keeper(Policy::default());
     let lost = lose_an_answer(&shop, &keeper, 0).await;
     let other = shop.sign(1, 1);
-    // Other payers' attempts fill the log, at up to 50,000 a second.
+    let Ok(Outcome::Paid(receipt)) = keeper.accept(other, None).await else { panic!() };
     let keep_paying = async {
         for total in 2.. {
             shop.pay(&keeper, 0, total).await;
-            for _ in 0..5000 {
-                let submission = keeper.provider().attempt(other, Some(Amount(1)));
-                keeper.store().append(Change::Attempted(Attempt { submission, signer: None }));
-                keeper.store().append(Change::Refused(submission.attempt));
-            }
+            fill_log(&keeper, other, &receipt).await;
             sleep(Duration::from_millis(100)).await;
         }
     };
@@ -139,7 +108,7 @@ async fn a_lost_answer_is_decided_while_its_payer_pays_on_and_the_log_is_compact
 #[tokio::test]
 async fn a_lost_answer_keeps_its_credit_through_two_new_counts() {
     let shop = Shop::start(Terms::default()).await;
-    let open = async || shop.instance("a", Policy::default(), Sharing::Alone, &shop.key).await;
+    let open = async || shop.instance("a", Policy::default()).await;
     let lost = lose_an_answer(&shop, &open().await, 0).await;
     for _ in 0..2 {
         shop.run("forget-store").await;
@@ -228,7 +197,7 @@ async fn of_lost_steps_that_overlap_only_those_that_the_hub_accepted_are_owed() 
 
 /// A store serves payer 0 up to 100 and is lost. Returns the keeper of the store that follows it.
 async fn after_a_lost_store(shop: &Shop) -> Keeper {
-    let open = async |name| shop.instance(name, Policy::default(), Sharing::Alone, &shop.key).await;
+    let open = async |name| shop.instance(name, Policy::default()).await;
     shop.pay(&open("lost").await, 0, 100).await;
     shop.run("forget-store --lost").await;
     open("new").await
@@ -238,14 +207,15 @@ async fn after_a_lost_store(shop: &Shop) -> Keeper {
 async fn after_a_lost_store_a_replay_gets_nothing_of_another_payers_open_attempt() {
     let shop = Shop::start(Terms::default()).await;
     let keeper = after_a_lost_store(&shop).await;
-    let open = lose_an_answer(&shop, &keeper, 1).await;
+    let open = open_attempt(&shop, &keeper, 1, 1).await;
+    assert!(matches!(keeper.provider().submit(open).await, Outcome::Paid(_)));
     shop.fleet.client().settled(HUB).await.unwrap();
     let replay = begin(&shop, &keeper, 0).await;
     let take_late = async {
         // Rounds of recovery pass meanwhile.
         sleep(Duration::from_secs(6)).await;
         let Outcome::Paid(receipt) = keeper.provider().submit(open).await else { panic!() };
-        keeper.keep(open.voucher, &receipt, Purpose::Credit).await.unwrap();
+        assert_eq!(sweep(&shop, &keeper, 1, Some((open.voucher, receipt))).await, 1);
     };
     assert_eq!(tokio::join!(recover(&keeper, replay), take_late).0, 0);
 }
@@ -267,11 +237,11 @@ async fn after_a_lost_store_a_voucher_that_was_never_accepted_gets_nothing_of_a_
 #[tokio::test]
 async fn a_lost_answer_does_not_wait_for_open_attempts_that_can_take_nothing_of_the_root() {
     let shop = Shop::start(Terms::default()).await;
-    let keeper = shop.keeper(Policy::default());
+    let keeper = shop.instance("gate", Policy::default()).await;
     shop.pay(&keeper, 1, 1).await;
     // One is a replay, and the other has not reached the hub. Both stay open.
     for payer in [1, 2] {
-        begin(&shop, &keeper, payer).await;
+        open_attempt(&shop, &keeper, payer, 1).await;
     }
     let lost = lose_an_answer(&shop, &keeper, 0).await;
     assert_eq!(recover(&keeper, lost).await, 1);

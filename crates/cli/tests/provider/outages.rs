@@ -1,4 +1,4 @@
-//! A keeper that cannot look at the ledger, a hub or its count does not conclude that nothing has
+//! A keeper that cannot look at the ledger or a hub does not conclude that nothing has
 //! changed.
 
 use std::{io, sync::Arc, time::Duration};
@@ -7,16 +7,11 @@ use async_trait::async_trait;
 use meterline_client::{Client, Outcome, Provider, ledger::Remote};
 use meterline_cluster::Group;
 use meterline_host::{Listener, Net, Os, Stream, Tls};
-use meterline_keeper::{Keeper, Policy, Sharing};
-use meterline_protocol::{Amount, Epoch, ProviderId, PublicKey, SecretKey, ledger::Terms};
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpStream},
-    sync::watch,
-    time::sleep,
-};
+use meterline_keeper::{Keeper, Policy};
+use meterline_protocol::{Epoch, ProviderId, PublicKey, SecretKey, ledger::Terms};
+use tokio::{sync::watch, time::sleep};
 
-use crate::shop::{HUB, Shop, until, unused_address};
+use crate::shop::{HUB, Shop, until};
 
 /// The real network, until it is cut. Its connections then end, and no new one opens.
 struct Cable(watch::Receiver<bool>);
@@ -80,69 +75,4 @@ async fn a_keeper_with_an_unanswered_payment_learns_that_its_dead_hub_is_frozen(
     assert!(matches!(outcome, Outcome::Unknown { .. }), "{outcome:?}");
     shop.freeze().await;
     until("the news of the freeze", async || keeper.exposure()[0].is_frozen).await;
-}
-
-#[tokio::test]
-async fn a_restarted_member_guards_its_receipts_while_the_holder_is_away() {
-    let terms =
-        Terms { lease_s: 20, silence: 14, presentation: 12, backlog: 2, ..Terms::default() };
-    let shop = Shop::start(terms).await;
-    let (policy, address) = (Policy::default(), unused_address());
-    let holder = shop.instance("a", policy, Sharing::Hold(address.clone()), &shop.key).await;
-    let join = async || shop.instance("b", policy, Sharing::Join(address.clone()), &shop.key).await;
-    // Without validators the hub's lease runs out, so the store is created first.
-    let member = join().await;
-    shop.kill(Group::Validators);
-    shop.pay(&member, 0, 90).await;
-    drop(member);
-    shop.kill(Group::Hub(HUB));
-    shop.restart(Group::Validators);
-    drop(holder);
-
-    let member = join().await;
-    tokio::select! {
-        error = member.watch() => panic!("{error}"),
-        () = shop.await_earnings(90) => {}
-    }
-    assert_eq!(member.exposure()[0].room, Amount::ZERO, "only the holder can grant room");
-}
-
-/// Passes one connection on, and holds each of its answers up for the current delay.
-async fn delay_answers(
-    mut near: TcpStream,
-    to: String,
-    delay: watch::Receiver<Duration>,
-) -> io::Result<()> {
-    let mut far = TcpStream::connect(to).await?;
-    let ((mut requests, mut back), (mut answers, mut forth)) = (near.split(), far.split());
-    let delayed = async {
-        let mut bytes = vec![0; 1 << 16];
-        while let length @ 1.. = answers.read(&mut bytes).await? {
-            let delay = *delay.borrow();
-            sleep(delay).await;
-            back.write_all(&bytes[..length]).await?;
-        }
-        Ok(())
-    };
-    tokio::try_join!(tokio::io::copy(&mut requests, &mut forth), delayed).map(drop)
-}
-
-#[tokio::test]
-async fn a_member_is_granted_room_by_a_holder_that_answers_slowly() {
-    let shop = Shop::start(Terms::default()).await;
-    let (policy, address) = (Policy::default(), unused_address());
-    let _holder = shop.instance("a", policy, Sharing::Hold(address.clone()), &shop.key).await;
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let proxy = listener.local_addr().unwrap().to_string();
-    let (slow_down, delay) = watch::channel(Duration::ZERO);
-    tokio::spawn(async move {
-        while let Ok((near, _)) = listener.accept().await {
-            tokio::spawn(delay_answers(near, address.clone(), delay.clone()));
-        }
-    });
-    let member = shop.instance("b", policy, Sharing::Join(proxy), &shop.key).await;
-    shop.pay(&member, 0, 1).await;
-
-    slow_down.send_replace(Duration::from_secs(4));
-    shop.pay(&member, 1, 500).await;
 }

@@ -7,15 +7,17 @@ use std::{
     time::Duration,
 };
 
+use futures_util::future::try_join_all;
 use meterline_client::{Outcome, Provider};
 use meterline_cluster::{Fleet, Group, Launch, NodeId, Plan};
-use meterline_host::{Os, System, Tls, keyfile};
-use meterline_keeper::{Keeper, Policy, Sharing};
+use meterline_host::{Tls, keyfile};
+use meterline_keeper::{Keeper, Location, Policy, store::Purpose};
 use meterline_liar::Thief;
 use meterline_protocol::{
-    AccountId, AccountIndex, Amount, Height, HubId, ProviderId, SecretKey, Voucher,
+    AccountId, AccountIndex, Amount, Height, HubId, ProviderId, Receipt, SecretKey, Voucher,
     ledger::{Action, GenesisAccount, GenesisProvider, Terms},
 };
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
@@ -49,10 +51,11 @@ pub fn account(index: u32) -> AccountId {
     AccountId { hub: HUB, index: AccountIndex(index) }
 }
 
-/// All of 127/8 is loopback, so no other test has this address.
-pub fn unused_address() -> String {
-    let [a, b, c, ..] = Os.random().to_le_bytes();
-    format!("127.{}.{b}.{}:9403", a.max(1), c.clamp(1, 254))
+/// Adds about 600 KB to the store's log, and nothing to its takings.
+pub async fn fill_log(keeper: &Keeper, voucher: Voucher, receipt: &Receipt) {
+    try_join_all((0..3500).map(|_| keeper.keep(voucher, receipt, Purpose::Evidence)))
+        .await
+        .unwrap();
 }
 
 /// Waits until `condition` holds.
@@ -123,15 +126,9 @@ impl Shop {
     }
 
     /// An instance with a store of its own.
-    pub async fn instance(
-        &self,
-        name: &str,
-        policy: Policy,
-        sharing: Sharing,
-        key: &SecretKey,
-    ) -> Keeper {
+    pub async fn instance(&self, name: &str, policy: Policy) -> Keeper {
         let file = self.folder.path().join(name);
-        Keeper::open_shared(self.provider(), &file, policy, &sharing, key).await.unwrap()
+        Keeper::open_to_sell(self.provider(), &Location::File(file), policy).await.unwrap()
     }
 
     pub fn sign(&self, payer: u32, total: u64) -> Voucher {
@@ -185,22 +182,34 @@ impl Shop {
 
     /// Runs the program as the provider, and returns its standard output.
     pub async fn run(&self, line: &str) -> String {
-        let output = self.output(line).await;
+        let output = self.output(line, async { None }).await;
         assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
         String::from_utf8(output.stdout).unwrap()
     }
 
     /// As [`Self::run`], but returns its exit code, and all that it said.
     pub async fn try_run(&self, line: &str) -> (i32, String) {
-        let Output { status, stdout, stderr } = self.output(line).await;
+        self.try_run_until(line, async { None }).await
+    }
+
+    /// As [`Self::try_run`], and sends it the signal when there is one.
+    pub async fn try_run_until(
+        &self,
+        line: &str,
+        signal: impl Future<Output = Option<Signal>>,
+    ) -> (i32, String) {
+        let Output { status, stdout, stderr } = self.output(line, signal).await;
         (status.code().unwrap(), String::from_utf8([stdout, stderr].concat()).unwrap())
     }
 
-    async fn output(&self, line: &str) -> Output {
+    async fn output(&self, line: &str, signal: impl Future<Output = Option<Signal>>) -> Output {
         let [stdout, stderr] = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
         let mut command = self.command(line);
         command.stdout(stdout.reopen().unwrap()).stderr(stderr.reopen().unwrap());
         let running = Mutex::new(Running(command.spawn().unwrap()));
+        if let Some(signal) = signal.await {
+            kill_process(Pid::from_child(&running.lock().unwrap().0), signal).unwrap();
+        }
         let status = || running.lock().unwrap().0.try_wait().unwrap();
         until(line, async || status().is_some()).await;
         let read = |file| std::fs::read(file).unwrap();

@@ -2,18 +2,15 @@
 
 use std::time::Duration;
 
-use meterline_keeper::{
-    Keeper, Policy, Sharing,
-    store::{Attempt, Change},
-};
+use meterline_keeper::{Keeper, Policy};
 use meterline_liar::Thief;
 use meterline_protocol::{
-    Amount, Receipt,
+    Amount, Epoch, Receipt,
     ledger::{Cause, Terms},
 };
 use tokio::time::timeout;
 
-use crate::shop::{HUB, Shop, until, unused_address};
+use crate::shop::{HUB, Shop, fill_log, until};
 
 const STEP: u64 = 250;
 
@@ -23,7 +20,6 @@ async fn hide_a_receipt(shop: &Shop, thief: &mut Thief, keeper: &Keeper) -> Rece
     let served = shop.sign(0, STEP);
     keeper.add(served, &thief.false_receipt(served, thief.open_epoch())).await.unwrap();
     let lost = thief.receipt(shop.sign(1, STEP));
-    // A shared count goes by the root before the newest that it has read.
     for _ in 0..50 {
         thief.catch_up().await.unwrap();
         thief.post().await.unwrap();
@@ -35,17 +31,12 @@ async fn hide_a_receipt(shop: &Shop, thief: &mut Thief, keeper: &Keeper) -> Rece
 }
 
 /// Fills the log until it has been compacted.
-async fn compact(shop: &Shop, keeper: &Keeper) {
+async fn compact(shop: &Shop, thief: &Thief, keeper: &Keeper) {
     let db = rusqlite::Connection::open(shop.file()).unwrap();
     let first = || db.query_one("SELECT min(id) FROM log", [], |row| row.get(0)).unwrap();
-    let (before, voucher): (Option<i64>, _) = (first(), shop.sign(2, 1));
+    let (before, voucher): (Option<i64>, _) = (first(), shop.sign(2, 0));
     while first() == before {
-        for _ in 0..5000 {
-            let submission = keeper.provider().attempt(voucher, Some(Amount(1)));
-            keeper.store().append(Change::Attempted(Attempt { submission, signer: None }));
-            keeper.store().append(Change::Refused(submission.attempt));
-        }
-        keeper.store().synced().await.unwrap();
+        fill_log(keeper, voucher, &thief.false_receipt(voucher, Epoch(1))).await;
         keeper.store().compact_if_due().await.unwrap();
     }
 }
@@ -71,7 +62,7 @@ async fn a_hidden_receipt_outlasts_compactions_and_is_paid_when_the_lost_step_is
     let keeper = shop.keeper(claiming_all());
     let lost = hide_a_receipt(&shop, &mut thief, &keeper).await;
     for _ in 0..2 {
-        compact(&shop, &keeper).await;
+        compact(&shop, &thief, &keeper).await;
     }
     keeper.add(shop.sign(1, STEP), &lost).await.unwrap();
     watch(&keeper);
@@ -100,37 +91,4 @@ async fn a_hidden_receipt_does_not_cost_the_lost_step_its_credit() {
     let owed = timeout(Duration::from_secs(120), keeper.recover(&lost)).await.expect("no decision");
     assert_eq!(owed.unwrap(), Amount(STEP));
     shop.await_earnings(2 * STEP).await;
-}
-
-#[tokio::test]
-async fn a_hidden_receipt_is_found_while_a_killed_member_stays_away() {
-    let (shop, mut thief) = Shop::with_a_thief(Terms::default()).await;
-    let (policy, address) = (claiming_all(), unused_address());
-    let holder = shop.instance("a", policy, Sharing::Hold(address.clone()), &shop.key).await;
-    let member = shop.instance("b", policy, Sharing::Join(address), &shop.key).await;
-    let lost = member.provider().attempt(shop.sign(1, STEP), Some(Amount(STEP)));
-    assert_eq!(member.objection(&lost).await.unwrap(), None);
-    hide_a_receipt(&shop, &mut thief, &holder).await;
-    drop(member);
-    watch(&holder);
-    await_fraud_proof(&shop).await;
-    shop.await_earnings(2 * STEP).await;
-}
-
-#[tokio::test]
-async fn the_holder_reports_a_stopped_members_hidden_receipt() {
-    let (shop, mut thief) = Shop::with_a_thief(Terms::default()).await;
-    let (policy, address) = (Policy::default(), unused_address());
-    let _holder = shop.instance("a", policy, Sharing::Hold(address.clone()), &shop.key).await;
-    let member = shop.instance("b", policy, Sharing::Join(address), &shop.key).await;
-    hide_a_receipt(&shop, &mut thief, &member).await;
-    member.leave().await.unwrap();
-    drop(member);
-    shop.freeze().await;
-    let (code, said) = shop.try_run("exit --hub 0 --receipts a").await;
-    assert!(code == 1 && said.contains("250 is unpaid"), "{code}: {said}");
-    for store in ["b", "a"] {
-        shop.run(&format!("exit --hub 0 --receipts {store}")).await;
-    }
-    assert_eq!(shop.earnings().await, Amount(2 * STEP));
 }

@@ -207,10 +207,37 @@ async fn reserve_and_leave_fees(
     shop.freeze().await;
     assert!(keeper.exit(HUB).await.is_err(), "it can only reserve");
     shop.restart(Group::Validators);
+    leave_fees(shop, fees).await;
+    keeper
+}
+
+async fn leave_fees(shop: &Shop, fees: u64) {
     let amount = shop.fee_money().await - Amount((fees + 1) * Terms::default().fee.0);
     let transfer = Action::Transfer { to: shop.payers[0].public(), amount };
     shop.fleet.ledger().execute(&shop.key, transfer).await.unwrap();
-    keeper
+}
+
+#[tokio::test]
+async fn routine_claims_leave_the_fees_that_presenting_needs() {
+    let shop = Shop::start(Terms::default()).await;
+    let keeper = shop.keeper(Policy::default());
+    shop.pay(&keeper, 0, 1).await;
+    leave_fees(&shop, 51).await;
+    let (_watcher, log) = shop.spawn_logged("claim --watch --threshold 1");
+    shop.await_earnings(1).await;
+    shop.pay(&keeper, 0, 3).await;
+    until("the claim to wait", async || log().contains("kept for presenting")).await;
+    assert_eq!(shop.fee_money().await.0, 50 * Terms::default().fee.0);
+
+    shop.kill(Group::Validators);
+    shop.pay(&keeper, 1, 90).await;
+    shop.kill(Group::Hub(HUB));
+    shop.restart(Group::Validators);
+    shop.freeze().await;
+    shop.await_earnings(90).await;
+    let top_up = Action::Transfer { to: shop.key.public(), amount: Amount(100_000) };
+    shop.fleet.ledger().execute(&shop.payers[0], top_up).await.unwrap();
+    shop.await_earnings(93).await;
 }
 
 #[tokio::test]

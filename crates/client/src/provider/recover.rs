@@ -21,10 +21,10 @@ use tokio::time::timeout;
 use super::{Provider, settle::transactions};
 use crate::{Error, MAX_PROOFS, Proven, ProvenPair, ledger};
 
-/// Settling costs a fee for each pair, and has no deadline. So it leaves this many fees on the hot
-/// key, for presenting at other hubs and for fraud proofs. The ledger enforces that, since any number
-/// of instances may be settling at once.
-const KEPT_FEES: u64 = 50;
+/// Settling reserved pairs and routine claims have no deadline. So they leave this many fees on the hot
+/// key, for presenting and for fraud proofs. For settling the ledger enforces that, since it costs a
+/// fee for each pair, and any number of instances may be settling at once.
+pub const KEPT_FEES: u64 = 50;
 
 type Kept = (Voucher, Receipt);
 

@@ -15,20 +15,32 @@ impl Keeper {
         self.store().remember_attempt(*submission).await
     }
 
+    /// Whether the attempt was [written down](Self::note_attempt), and has not been refused.
+    pub async fn has_noted(&self, submission: &Submission) -> Result<bool, Error> {
+        Ok(self.store().attempts_of(submission.voucher.account).await?.contains(submission))
+    }
+
+    /// The step that the store has taken for this very attempt, if it remembers one.
+    pub async fn taken_by(&self, submission: &Submission) -> Result<Option<Amount>, Error> {
+        let Submission { voucher, attempt, .. } = *submission;
+        let mut steps = self.store().steps_of(voucher.account).await?.into_iter().map(|it| it.0);
+        let own = steps.find(|&(taker, .., total)| (taker, total) == (attempt, voucher.total));
+        // The process that took it may have been killed before its sync.
+        self.store().synced().await?;
+        Ok(own.map(|(.., previous, total)| total.saturating_sub(previous)))
+    }
+
     /// As [`Self::recover`], for a caller that gives no credit, and takes its payments by
     /// [`Self::submit`]. It matters to such a caller which of a pair's steps is owed, so a step that
     /// the store remembers is owed only to the attempt that took it.
     pub async fn recover_work(&self, submission: &Submission) -> Result<Amount, Error> {
         let Submission { voucher, attempt, price } = *submission;
+        if let Some(step) = self.taken_by(submission).await? {
+            return Ok(step);
+        }
         let steps = self.store().steps_of(voucher.account).await?;
         let start = voucher.total.saturating_sub(price.unwrap_or(Amount(1)));
         let mut most = price;
-        if let Some(((.., previous, _), _)) = steps
-            .iter()
-            .find(|((taker, .., total), _)| (*taker, *total) == (attempt, voucher.total))
-        {
-            return Ok(voucher.total.saturating_sub(*previous));
-        }
         for ((_, _, previous, total), is_recovered) in steps {
             // A pair's receipts do not overlap, so the hub cannot have accepted this voucher too.
             let overlaps = previous < voucher.total && start < total;

@@ -115,3 +115,41 @@ fn delete(writer: &Mutex<Connection>, table: Table, ids: Range<u64>) -> Result<(
     while db::delete(&writer.lock(), table, &ids, RECORDS_PER_DELETE)? > 0 {}
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use meterline_protocol::{AccountId, AccountIndex, HubId, LedgerId, ProviderId};
+
+    use super::*;
+    use crate::{
+        sales::{Item, Totals},
+        store::{Store, batch::Batch, writer},
+    };
+
+    #[tokio::test]
+    async fn past_days_keep_their_sales_and_their_late_corrections() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("store");
+        let store = Store::open(&file, LedgerId::default(), ProviderId(0), true).unwrap();
+        let (shared, item) = (&store.shared, Item::new("/", None));
+        let account = AccountId { hub: HubId(0), index: AccountIndex(0) };
+        for today in 1..=4 {
+            let sale = |day, charged, calls| {
+                (
+                    (Day(day), item.clone()),
+                    vec![(account, Totals { charged, calls, written_off: 0 })],
+                )
+            };
+            let sales = [sale(today, 10, 1), sale(today - 1, -3, 0)].into();
+            let batch = Batch { sales, ..Batch::default() };
+            db::commit(&mut shared.writer.lock(), |db, it| writer::append(db, it, &batch)).unwrap();
+            shared.reader.lock().try_alone(|db| run(db, &shared.writer, Day(today + 1))).unwrap();
+        }
+        let sales = store.sales(Day(2)..).await.unwrap();
+        let totals = sales.values().map(|day| day.sold[&item][&account]);
+        assert_eq!(
+            Vec::from_iter(totals.map(|it| (it.charged, it.calls))),
+            [(7, 1), (7, 1), (10, 1)]
+        );
+    }
+}

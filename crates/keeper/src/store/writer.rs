@@ -76,7 +76,6 @@ pub struct Verdict {
 }
 
 /// Work for the next commit. Its sender is dropped unanswered if the store fails.
-#[expect(clippy::large_enum_variant, reason = "a box would cost an allocation for each payment")]
 pub enum Job {
     Deposit {
         deposit: Deposit,

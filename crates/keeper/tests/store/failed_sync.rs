@@ -12,13 +12,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use meterline_protocol::{Amount, Epoch};
 use parking_lot::Mutex;
 
-use crate::{
-    Day, FILES, contents, lay_out, open, payers, play,
-    traffic::{STEP, sell},
-};
+use crate::{FILES, contents, lay_out, open, open_to_sell, payers, play, try_play};
 
 const PAGE: usize = 4096;
 
@@ -88,17 +84,17 @@ async fn what_is_confirmed_after_a_failed_sync_and_a_restart_is_on_the_disk() {
     let temporary = tempfile::tempdir().unwrap();
     let folder = temporary.path().canonicalize().unwrap();
     *DISK.lock() = Some(Disk { folder: folder.clone(), ..Disk::default() });
-    let first = open(&folder).unwrap();
-    let payers = payers(&first, 400);
+    let first = open_to_sell(&folder).await;
+    let payers = payers(400);
     play(&first, &payers, 1).await;
     first.synced().await.unwrap();
 
     DISK.lock().as_mut().unwrap().fails = true;
-    let sold = sell(&first, &payers, Amount(2 * STEP.0), Epoch(1), Day(0)).await;
-    assert!(sold.is_err() || first.synced().await.is_err());
+    assert!(try_play(&first, &payers, 2).await.is_err());
 
     // The process ends with no tidying up, and a new one confirms the third round as synced.
-    let second = open(&folder).unwrap();
+    fs::remove_file(folder.join("store-lock")).unwrap();
+    let second = open_to_sell(&folder).await;
     let confirmed = play(&second, &payers, 3).await;
     second.synced().await.unwrap();
 

@@ -7,15 +7,18 @@ mod traffic;
 
 use std::{collections::BTreeMap, fs, path::Path, time::Duration};
 
+use bytes::Bytes;
+use futures_util::future::try_join_all;
+use meterline_host::{Os, System};
 use meterline_keeper::{
     Error,
     sales::{Day, Sales},
-    store::{Accounts, Attempt, Change, Deposit, Purpose, Store},
+    store::{Accounts, Deposit, Purpose, Store},
 };
-use meterline_protocol::{
-    AccountId, AccountIndex, Amount, Epoch, HubId, Receipt, Submission, Voucher,
-};
-use traffic::{CHARGE, LEDGER, PROVIDER, STEP, sell, signer};
+use meterline_orders::{self as orders, Allowance, CallId, Command, Order, Payment, Take, Work};
+use meterline_payments::{Store as _, Unavailable};
+use meterline_protocol::{AccountId, AccountIndex, Amount, Epoch, HubId, Receipt, Voucher};
+use traffic::{CHARGE, ITEM, LEDGER, PROVIDER, STEP, order, payments, signer};
 
 const HUB: HubId = HubId(3);
 const FILES: [&str; 3] = ["store", "store-wal", "store-synced"];
@@ -24,20 +27,33 @@ fn open(folder: &Path) -> Result<Store, Error> {
     Store::open(&folder.join("store"), LEDGER, PROVIDER, false)
 }
 
-/// Makes `count` payers known to the store.
-fn payers(store: &Store, count: u32) -> Vec<AccountId> {
-    let payers =
-        Vec::from_iter((0..count).map(|it| AccountId { hub: HUB, index: AccountIndex(it) }));
-    for &account in &payers {
-        store.append(Change::Signer(account, signer(account)));
-    }
-    payers
+async fn open_to_sell(folder: &Path) -> Store {
+    let store = open(folder).unwrap();
+    store.start_selling().await.unwrap();
+    store
 }
 
-/// Round `round` of payments, counted from 1. A day has 50 rounds, and an epoch has 100.
+fn payers(count: u32) -> Vec<AccountId> {
+    Vec::from_iter((0..count).map(|it| AccountId { hub: HUB, index: AccountIndex(it) }))
+}
+
+/// Round `round` of payments, counted from 1. An epoch has 100 rounds. Each payment is charged, and
+/// its call's row is then swept.
+async fn try_play(
+    store: &Store,
+    payers: &[AccountId],
+    round: u32,
+) -> Result<Vec<(Voucher, Receipt)>, Unavailable> {
+    let receipts = payments(payers, Amount(STEP.0 * u64::from(round)), Epoch(round.div_ceil(100)));
+    let settle = orders::Purpose::Settle { item: ITEM.clone(), price: CHARGE, keep_ms: 0 };
+    let calls = order(store, &receipts, &settle, round.into()).await?;
+    let sweep = |(signer, call)| store.run(signer, Command::Sweep { calls: vec![call] }, None);
+    try_join_all(calls.into_iter().map(sweep)).await?;
+    Ok(receipts)
+}
+
 async fn play(store: &Store, payers: &[AccountId], round: u32) -> Vec<(Voucher, Receipt)> {
-    let total = Amount(STEP.0 * u64::from(round));
-    sell(store, payers, total, Epoch(round.div_ceil(100)), Day(round / 50)).await.unwrap()
+    try_play(store, payers, round).await.unwrap()
 }
 
 #[derive(Debug, PartialEq)]
@@ -54,13 +70,17 @@ async fn contents(store: &Store) -> Result<Contents, Error> {
 }
 
 impl Contents {
+    fn attempts(&self) -> usize {
+        self.accounts.signers.values().map(|rows| rows.attempts.len()).sum()
+    }
+
     /// Returns how many payments it holds, after checking that received = charged + credit (B14).
     fn payments(&self) -> u64 {
         let days = || self.sales.values();
         let received: u64 = days().flat_map(|day| day.received.values()).map(|it| it.0).sum();
         let sold = days().flat_map(|day| day.sold.values()).flat_map(|payers| payers.values());
         let charged: i64 = sold.map(|totals| totals.charged).sum();
-        let credit: u64 = self.accounts.credit.values().map(|credit| credit.0).sum();
+        let credit: u64 = self.accounts.signers.values().map(|rows| rows.balance.unspent.0).sum();
         assert_eq!(received, charged as u64 + credit);
         received / STEP.0
     }
@@ -69,11 +89,11 @@ impl Contents {
 #[tokio::test]
 async fn compaction_loses_nothing_and_keeps_the_file_small() {
     let folder = tempfile::tempdir().unwrap();
-    let store = open(folder.path()).unwrap();
-    let payers = payers(&store, 400);
+    let store = open_to_sell(folder.path()).await;
+    let payers = payers(400);
     let mut highest_of_each_epoch = Vec::new();
     for round in 1..=400 {
-        // The log of these rounds comes to 22 MB, and it is compacted while they go on.
+        // The log of these rounds comes to over 100 MB, and it is compacted while they go on.
         let (receipts, compacted) =
             tokio::join!(play(&store, &payers, round), store.compact_if_due());
         compacted.unwrap();
@@ -81,24 +101,23 @@ async fn compaction_loses_nothing_and_keeps_the_file_small() {
             highest_of_each_epoch.extend(receipts);
         }
     }
-    store.written().await.unwrap();
 
     let found = contents(&open(folder.path()).unwrap()).await.unwrap();
     assert_eq!(found.payments(), 400 * 400);
     assert_eq!(found.receipts, highest_of_each_epoch);
-    assert!(found.accounts.attempts.is_empty());
-    assert_eq!(found.accounts.credit[&signer(payers[7])], Amount(400 * (STEP.0 - CHARGE as u64)));
-    let one_day = store.sales(Day(2)..=Day(2)).await.unwrap();
-    let totals = one_day[&Day(2)].sold.values().next().unwrap()[&payers[7]];
-    assert_eq!((one_day.len(), totals.calls, totals.charged), (1, 50, 50 * CHARGE));
+    assert_eq!(found.attempts(), 0);
+    let credit = found.accounts.signers[&signer(payers[7])].balance.unspent;
+    assert_eq!(credit.0, 400 * (STEP - CHARGE).0);
+    let sold = found.sales.values().map(|day| day.sold[&*ITEM][&payers[7]]);
+    assert_eq!(sold.map(|totals| totals.calls).sum::<u32>(), 400);
     assert!(fs::metadata(folder.path().join("store")).unwrap().len() < 12 << 20);
 }
 
 #[tokio::test]
 async fn a_repeated_receipt_counts_again_unless_its_attempt_is_a_retry() {
     let folder = tempfile::tempdir().unwrap();
-    let stores = [open(folder.path()).unwrap(), open(folder.path()).unwrap()];
-    let (voucher, receipt) = play(&stores[0], &payers(&stores[0], 1), 1).await.remove(0);
+    let stores = [open_to_sell(folder.path()).await, open(folder.path()).unwrap()];
+    let (voucher, receipt) = play(&stores[0], &payers(1), 1).await.remove(0);
     let cases = [
         (Purpose::Work, true, 2000),
         (Purpose::Evidence, false, 2000),
@@ -119,17 +138,18 @@ async fn a_repeated_receipt_counts_again_unless_its_attempt_is_a_retry() {
 #[tokio::test]
 async fn the_highest_receipt_is_kept_in_any_order_and_no_step_overflows_the_count() {
     let folder = tempfile::tempdir().unwrap();
-    let store = open(folder.path()).unwrap();
-    let payers = payers(&store, 1);
+    let store = open_to_sell(folder.path()).await;
+    let payers = payers(1);
     let highest = play(&store, &payers, 3).await;
-    play(&store, &payers, 2).await;
+    let (voucher, receipt) = payments(&payers, STEP + STEP, Epoch(1)).remove(0);
+    let (purpose, rooted, limit) = (Purpose::Work, Epoch(0), Amount::MAX);
+    store.deposit(Deposit { voucher, receipt, purpose, rooted, limit }).await.unwrap();
     assert_eq!(contents(&store).await.unwrap().receipts, highest);
 
     let (voucher, mut receipt) = highest[0].clone();
     receipt.statement.previous = Amount::ZERO;
     receipt.statement.total = Amount::MAX;
-    let limit = Amount::MAX;
-    let deposit = Deposit { voucher, receipt, purpose: Purpose::Work, rooted: Epoch(0), limit };
+    let deposit = Deposit { voucher, receipt, purpose, rooted, limit };
     let verdict = store.deposit(deposit).await.unwrap();
     assert_eq!((verdict.is_taken, verdict.used), (false, STEP + STEP));
 }
@@ -150,8 +170,8 @@ fn read_files(folder: &Path) -> [Vec<u8>; 3] {
 /// A small store with records both in the main file and in the write-ahead log.
 async fn small_store() -> ([Vec<u8>; 3], Contents) {
     let folder = tempfile::tempdir().unwrap();
-    let store = open(folder.path()).unwrap();
-    let payers = payers(&store, 5);
+    let store = open_to_sell(folder.path()).await;
+    let payers = payers(5);
     for round in 1..=6 {
         play(&store, &payers, round).await;
         store.synced().await.unwrap();
@@ -220,12 +240,16 @@ async fn a_store_whose_main_file_is_empty_or_missing_keeps_its_write_ahead_log()
 
 #[tokio::test]
 async fn a_backup_of_a_running_store_can_be_opened() {
-    let (files, expected) = small_store().await;
+    let (files, mut expected) = small_store().await;
     let running = lay_out(&files);
     let backup = tempfile::tempdir().unwrap();
     let db = rusqlite::Connection::open(running.path().join("store")).unwrap();
     db.execute("VACUUM INTO ?", [backup.path().join("store").to_str()]).unwrap();
-    assert_eq!(contents(&open(backup.path()).unwrap()).await.unwrap(), expected);
+    let found = contents(&open(backup.path()).unwrap()).await.unwrap();
+    for (signer, rows) in &mut expected.accounts.signers {
+        rows.restore(found.accounts.signers[signer].balance.floor_ms);
+    }
+    assert_eq!(found, expected);
 }
 
 /// A limit on descriptors would hold for the other tests too. A folder that has moved likewise
@@ -235,10 +259,10 @@ async fn a_running_store_opens_no_file_to_read_or_to_compact() {
     let folder = tempfile::tempdir().unwrap();
     let [before, after] = ["before", "after"].map(|name| folder.path().join(name));
     fs::create_dir(&before).unwrap();
-    let store = open(&before).unwrap();
+    let store = open_to_sell(&before).await;
     fs::rename(before, after).unwrap();
 
-    let payers = payers(&store, 400);
+    let payers = payers(400);
     for round in 1..=100 {
         play(&store, &payers, round).await;
         store.compact_if_due().await.unwrap();
@@ -250,27 +274,35 @@ async fn a_running_store_opens_no_file_to_read_or_to_compact() {
 #[tokio::test]
 async fn a_backup_drops_the_attempts_that_its_store_goes_on_to_decide() {
     let [running, backup] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let store = open(running.path()).unwrap();
-    let (voucher, _) = play(&store, &payers(&store, 1), 1).await.remove(0);
-    let submission = Submission { voucher, attempt: 7.into(), price: Some(STEP) };
-    store.append(Change::Attempted(Attempt { submission, signer: None }));
-    store.synced().await.unwrap();
+    let store = open_to_sell(running.path()).await;
+    let (voucher, _) = play(&store, &payers(1), 1).await.remove(0);
+    let (signer, call) = (signer(voucher.account), CallId::new(Os.unix_ms() + 2, 0));
+    let voucher = Voucher { total: STEP + STEP, ..voucher };
+    let take = Take {
+        order: Order { signer, voucher, call, seq: 1, limit: STEP, unanswered: Vec::new() },
+        purpose: start(),
+        token: [0; 16],
+        payment: Payment::Unsent([7; 8]),
+        findings: Vec::new(),
+        allowance: Allowance { limit: Amount::MAX, rooted: Epoch(0) },
+    };
+    store.run(signer, Command::Take(take.into()), None).await.unwrap();
     let db = rusqlite::Connection::open(running.path().join("store")).unwrap();
     db.execute("VACUUM INTO ?", [backup.path().join("store").to_str()]).unwrap();
 
     for (folder, undecided) in [(running, 1), (backup, 0)] {
         let found = contents(&open(folder.path()).unwrap()).await.unwrap();
-        assert_eq!((found.accounts.attempts.len(), found.payments()), (undecided, 1));
+        assert_eq!((found.attempts(), found.payments()), (undecided, 1));
     }
 }
 
 #[tokio::test]
 async fn a_process_that_is_paused_inside_a_commit_only_delays_the_store() {
     let folder = tempfile::tempdir().unwrap();
-    let store = open(folder.path()).unwrap();
+    let store = open_to_sell(folder.path()).await;
     let paused = rusqlite::Connection::open(folder.path().join("store")).unwrap();
     paused.execute_batch("BEGIN IMMEDIATE").unwrap();
-    let payers = payers(&store, 1);
+    let payers = payers(1);
     let resume = async {
         tokio::time::sleep(Duration::from_secs(65)).await;
         assert!(store.sync_delay() > Duration::from_secs(30), "a health check must see the delay");
@@ -285,7 +317,33 @@ async fn a_store_starts_and_syncs_while_a_backup_is_reading_it() {
     let folder = lay_out(&small_store().await.0);
     let backup = rusqlite::Connection::open(folder.path().join("store")).unwrap();
     backup.execute_batch("BEGIN; CREATE TEMP TABLE copy AS SELECT * FROM log").unwrap();
-    let store = open(folder.path()).unwrap();
-    play(&store, &payers(&store, 1), 7).await;
+    let store = open_to_sell(folder.path()).await;
+    play(&store, &payers(1), 7).await;
     tokio::time::timeout(Duration::from_secs(30), store.synced()).await.unwrap().unwrap();
+}
+
+fn start() -> orders::Purpose {
+    orders::Purpose::Start { item: ITEM.clone(), funds: STEP, is_whole: true }
+}
+
+#[tokio::test]
+async fn one_process_sells_at_a_time_and_the_next_has_its_answers_and_ends_its_calls() {
+    let folder = tempfile::tempdir().unwrap();
+    let first = open_to_sell(folder.path()).await;
+    let calls = order(&first, &payments(&payers(2), STEP, Epoch(1)), &start(), 0).await.unwrap();
+    let ((signer, call), answer) = (calls[0], Some(Bytes::from("the answer")));
+    let work = Work { cost: CHARGE, ..Work::default() };
+    first
+        .run(signer, Command::Finish { call, work, has_answer: true }, answer.clone())
+        .await
+        .unwrap();
+    assert_eq!(first.survey().await.unwrap().calls, []);
+    let refusal = open(folder.path()).unwrap().start_selling().await.unwrap_err().to_string();
+    assert!(refusal.contains("another process is selling"), "{refusal}");
+
+    drop(first);
+    let next = open_to_sell(folder.path()).await;
+    assert_eq!(next.answer(signer, call).await.unwrap(), answer);
+    assert_eq!(next.survey().await.unwrap().calls, calls[1..]);
+    assert_eq!(next.totals().unwrap().unspent, STEP + STEP - CHARGE);
 }

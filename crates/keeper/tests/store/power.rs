@@ -12,7 +12,9 @@ use std::{
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use crate::{FILES, contents, failed_sync, lay_out, open, payers, play, read_files, slow_syncs};
+use crate::{
+    FILES, contents, failed_sync, lay_out, open_to_sell, payers, play, read_files, slow_syncs,
+};
 
 const SECTOR: usize = 512;
 
@@ -78,8 +80,8 @@ extern "C" fn fdatasync(descriptor: c_int) -> c_int {
 async fn a_power_cut_loses_nothing_that_was_synced_and_is_not_taken_for_damage() {
     let temporary = tempfile::tempdir().unwrap();
     let folder = temporary.path().canonicalize().unwrap();
-    let store = open(&folder).unwrap();
-    let payers = payers(&store, 400);
+    let store = open_to_sell(&folder).await;
+    let payers = payers(400);
     store.synced().await.unwrap();
     let synced = read_files(&folder);
     *DISK.lock() =
@@ -100,7 +102,7 @@ async fn a_power_cut_loses_nothing_that_was_synced_and_is_not_taken_for_damage()
 
     let cuts = DISK.lock().take().unwrap().cuts;
     for (folder, confirmed) in cuts {
-        let store = open(folder.path()).unwrap();
+        let store = open_to_sell(folder.path()).await;
         let found = contents(&store).await.unwrap().payments();
         assert!(found >= confirmed, "{found} of {confirmed}");
         play(&store, &payers, 301).await;

@@ -3,11 +3,11 @@
 use std::sync::LazyLock;
 
 use futures_util::future::try_join_all;
-use meterline_keeper::{
-    Error,
-    sales::{Day, Item, Totals},
-    store::{Attempt, Change, Deposit, Purpose, Store},
+use meterline_host::{Os, System};
+use meterline_orders::{
+    Allowance, CallId, Command, Finding, Item, Order, Payment, Purpose, Take, Verdict,
 };
+use meterline_payments::{Store, Unavailable};
 use meterline_protocol::{
     AccountId, Amount, Epoch, Group, GroupProof, Hash, LedgerId, ProviderId, PublicKey, Receipt,
     SecretKey, Signature, Statement, Submission, Voucher,
@@ -17,57 +17,54 @@ pub const LEDGER: LedgerId = LedgerId([1; 8]);
 pub const PROVIDER: ProviderId = ProviderId(0);
 /// Each payment is this step, of which `CHARGE` is spent. The rest stays as credit.
 pub const STEP: Amount = Amount(1000);
-pub const CHARGE: i64 = 990;
+pub const CHARGE: Amount = Amount(990);
 
 /// A busy hub's group of receipts, most of which are for other providers.
 static GROUP: LazyLock<Group> =
     LazyLock::new(|| Group::sign(&[Hash::default(); 512], &SecretKey::from_seed([1; 32])));
-static ITEM: LazyLock<Item> = LazyLock::new(|| Item::new("POST /v1/chat", Some("tiny")));
+pub static ITEM: LazyLock<Item> = LazyLock::new(|| Item::new("POST /v1/chat", Some("tiny")));
 
 pub fn signer(account: AccountId) -> PublicKey {
     PublicKey(Hash::of(&[&meterline_protocol::encode(&account)]).0)
 }
 
-/// Takes a payment from each of `payers`, which share a hub and get neighbouring receipts, and
-/// charges it. `total` must rise from one call to the next. Returns the receipts.
-pub async fn sell(
-    store: &Store,
-    payers: &[AccountId],
-    total: Amount,
-    epoch: Epoch,
-    day: Day,
-) -> Result<Vec<(Voucher, Receipt)>, Error> {
-    let mut submissions = Vec::new();
-    for &account in payers {
-        let signature = Signature(rand::random());
-        let voucher = Voucher { account, provider: PROVIDER, total, signature };
-        let submission =
-            Submission { voucher, attempt: rand::random::<u64>().into(), price: Some(STEP) };
-        store.append(Change::Attempted(Attempt { submission, signer: None }));
-        submissions.push(submission);
-    }
-    store.written().await?;
-
-    let receipts = receipt(&submissions, epoch);
-    let deposit = |(voucher, receipt): &(Voucher, Receipt)| {
-        store.deposit(Deposit {
-            voucher: *voucher,
-            receipt: receipt.clone(),
-            purpose: Purpose::Credit,
-            rooted: Epoch(0),
-            limit: Amount::MAX,
-        })
+/// Takes an order for each of these payments, in two commits, and returns their calls. A call's id
+/// is `ahead_ms` after the present.
+pub async fn order(
+    store: &impl Store,
+    payments: &[(Voucher, Receipt)],
+    purpose: &Purpose,
+    ahead_ms: u64,
+) -> Result<Vec<(PublicKey, CallId)>, Unavailable> {
+    let order = async |(voucher, receipt): (Voucher, Receipt)| {
+        let signer = signer(voucher.account);
+        let call = CallId::new(Os.unix_ms() + ahead_ms, rand::random());
+        let first = Take {
+            order: Order { signer, voucher, call, seq: 1, limit: STEP, unanswered: Vec::new() },
+            purpose: purpose.clone(),
+            token: rand::random(),
+            payment: Payment::Unsent(receipt.statement.attempt.0),
+            findings: vec![Finding::NoReceipt],
+            allowance: Allowance { limit: Amount::MAX, rooted: Epoch(0) },
+        };
+        let findings = vec![Finding::Receipt((voucher, receipt).into())];
+        let second = Take { payment: Payment::Reached, findings, ..first.clone() };
+        store.run(signer, Command::Take(first.into()), None).await?;
+        let verdict = store.run(signer, Command::Take(second.into()), None).await?.verdict;
+        assert!(matches!(verdict, Verdict::Started(_) | Verdict::Settled { .. }), "{verdict:?}");
+        Ok((signer, call))
     };
-    try_join_all(receipts.iter().map(deposit)).await?;
-    for &account in payers {
-        let totals = Totals { charged: CHARGE, calls: 1, written_off: 0 };
-        store.append(Change::Sold { day, item: ITEM.clone(), account, totals });
-    }
-    Ok(receipts)
+    try_join_all(Vec::from_iter(payments.iter().cloned().map(order))).await
 }
 
-/// Makes receipts of the right shape and size. The store checks no signature.
-fn receipt(submissions: &[Submission], epoch: Epoch) -> Vec<(Voucher, Receipt)> {
+/// A step up to `total` by each of `payers`, which share a hub and get neighbouring receipts. Those
+/// have the right shape and size. The store checks no signature.
+pub fn payments(payers: &[AccountId], total: Amount, epoch: Epoch) -> Vec<(Voucher, Receipt)> {
+    let submissions = Vec::from_iter(payers.iter().map(|&account| {
+        let signature = Signature(rand::random());
+        let voucher = Voucher { account, provider: PROVIDER, total, signature };
+        Submission { voucher, attempt: rand::random::<u64>().into(), price: None }
+    }));
     let statement = |Submission { voucher, attempt, .. }: &Submission| Statement {
         ledger: LEDGER,
         account: voucher.account,
@@ -87,5 +84,5 @@ fn receipt(submissions: &[Submission], epoch: Epoch) -> Vec<(Voucher, Receipt)> 
         let proof = group.prove(place..place + 1);
         (submission.voucher, Receipt { statement: statement(submission), proof })
     };
-    (first..).zip(submissions).map(receipt).collect()
+    (first..).zip(&submissions).map(receipt).collect()
 }

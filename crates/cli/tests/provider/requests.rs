@@ -1,0 +1,58 @@
+//! An `accept` that is interrupted loses nothing.
+
+use meterline_cluster::Group;
+use meterline_keeper::Policy;
+use meterline_protocol::{Amount, ledger::Terms};
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::{
+    commands::retry_in,
+    shop::{HUB, Shop, until},
+};
+
+#[tokio::test]
+async fn a_repeat_under_the_callers_request_id_gets_the_first_verdict_and_no_other_does() {
+    let shop = Shop::start(Terms::default()).await;
+    // With no root, the first payment leaves no room under the cap of 100.
+    shop.kill(Group::Validators);
+    for (total, options, expected, words) in [
+        (90, "--request a", 0, "paid 90"),
+        (90, "--request a", 0, "paid 90"),
+        (90, "--request a --cap 100", 0, "paid 90"),
+        (90, "--request a --receipts other", 3, "unknown"),
+        (90, "--request b", 1, "Refused"),
+        (90, "--json", 1, "replay"),
+        (180, "--request c --cap 100", 1, "Refused"),
+    ] {
+        let accept = format!("accept {} --price 90 {options}", json!(shop.sign(0, total)));
+        let (code, said) = shop.try_run(&accept).await;
+        assert!(code == expected && said.contains(words), "{options}: {code}: {said}");
+    }
+    assert_eq!(shop.keeper(Policy::default()).statement().await.unwrap()[0].receipted, Amount(90));
+}
+
+#[tokio::test]
+async fn accept_prints_a_verdict_before_it_obeys_a_signal() {
+    let shop = Shop::start(Terms::default()).await;
+    shop.run(&format!("accept {}", json!(shop.sign(0, 1)))).await;
+    let db = rusqlite::Connection::open(shop.file()).unwrap();
+    let noted = || db.query_one("SELECT count(*) FROM attempts", [], |row| row.get::<_, u32>(0));
+    shop.kill(Group::Hub(HUB));
+    let mut retries = Vec::new();
+    for (payer, signal) in [(1, Signal::INT), (2, Signal::TERM)] {
+        let accept = format!("accept {} --price 90", json!(shop.sign(payer, 90)));
+        let when_sent = async {
+            until("the attempt", async || noted().unwrap() > payer).await;
+            Some(signal)
+        };
+        let (code, said) = shop.try_run_until(&accept, when_sent).await;
+        assert_eq!(code, 3, "{said}");
+        retries.push(retry_in(&said));
+    }
+    shop.restart(Group::Hub(HUB));
+    shop.fleet.client().settled(HUB).await.unwrap();
+    for retry in retries {
+        assert!(shop.run(&retry).await.contains("paid 90"));
+    }
+}
