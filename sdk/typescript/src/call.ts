@@ -129,7 +129,7 @@ export class Call {
     const payer = this.#payer;
     if (!payer || payer.isClosed) return;
     const mayBeCharged = payer.hasBegun || payer.isInDoubt;
-    if (mayBeCharged || payer.hasPlace) payer.purchase.giveUp();
+    if (mayBeCharged || payer.mayBeRecorded) payer.purchase.giveUp();
     payer.end(mayBeCharged ? undefined : 0n, mayBeCharged);
   }
 

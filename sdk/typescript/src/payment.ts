@@ -83,8 +83,8 @@ export class Payer {
   hasBegun = false;
   /** Whether an order may have been acted on, although no reply says so. */
   isInDoubt = false;
-  /** Whether the server may keep a place in its queue for the call. */
-  hasPlace = false;
+  /** Whether a refused call may have a place in the server's queue, or a copy that a proxy made may have run. */
+  mayBeRecorded = false;
   /** Whether the call is over, so that a payment under way is not worth another order. */
   isClosed = false;
   readonly #startedAt = Date.now();
@@ -183,6 +183,7 @@ export class Payer {
       this.purchase.hear(order, settlement);
       this.hasBegun ||= !code || code === "meterline_running";
       this.isInDoubt &&= Boolean(code);
+      this.mayBeRecorded ||= code === "meterline_busy";
       this.#tellOutcome(order, settlement, code);
     }
     return reply;
@@ -191,7 +192,7 @@ export class Payer {
   /** Prepares the next order of a call that lacks funds, or throws if none could succeed. */
   async *#makeUp(refusal: PaymentError, report: Report, since: number, shorts: number): Flow<void> {
     const [{ purchase }, { need = 0n, ahead }, waitedMs] = [this, report, performance.now() - since];
-    this.hasPlace = true;
+    this.mayBeRecorded = true;
 
     function obstacleTo(total: bigint): PaymentError | undefined {
       const isOverDeposit = refusal.code === "insufficient_funds" && total > report.total + report.available;

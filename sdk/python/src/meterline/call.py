@@ -127,7 +127,7 @@ class Call:
         if not (payer := self._payer) or payer.is_closed:
             return
         may_be_charged = payer.has_begun or payer.is_in_doubt
-        if may_be_charged or payer.has_place:
+        if may_be_charged or payer.may_be_recorded:
             payer.purchase.give_up()
         payer.end(None if may_be_charged else 0, had_funds=may_be_charged)
 

@@ -81,8 +81,8 @@ class Payer:
         self.has_begun = False
         #: Whether an order may have been acted on, although no reply says so.
         self.is_in_doubt = False
-        #: Whether the server may keep a place in its queue for the call.
-        self.has_place = False
+        #: Whether a refused call may have a place in the server's queue, or a copy that a proxy made may have run.
+        self.may_be_recorded = False
         #: Whether the call is over, so that a payment under way is not worth another order.
         self.is_closed = False
         self._wallet = wallet
@@ -173,6 +173,7 @@ class Payer:
             self.purchase.hear(order, settlement)
             self.has_begun |= code in (None, "meterline_running")
             self.is_in_doubt &= bool(code)
+            self.may_be_recorded |= code == "meterline_busy"
             self._tell_outcome(order, settlement, code)
         return reply
 
@@ -180,7 +181,7 @@ class Payer:
         """Prepares the next order of a call that lacks funds, or raises if none could succeed."""
         assert report.need is not None
         purchase, waited_s = self.purchase, time.monotonic() - since
-        self.has_place = True
+        self.may_be_recorded = True
 
         def obstacle_to(total: int) -> PaymentError | None:
             is_over_deposit = refusal.code == "insufficient_funds" and total > report.total + report.available
