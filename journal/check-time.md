@@ -59,3 +59,31 @@ The simulations and the tests with the tightest limits now have a stage each. Th
 CI shows only the end of the output, so the reasons for each failure are repeated there.
 
 The tests of the benchmark each run a whole fleet. With 15 at once beside other lanes, the host took 19 cores away, and three of them failed for want of time: waits of up to 15 s, and a sender's full queue. None had a wrong answer. They now run five at a time, with the machine to themselves, and with the same workloads and limits.
+
+## Steps in place of lanes
+
+The check had grown to between 37 and 59 minutes, and the aim is 20. Each of five stages lasted as long as its slowest lane, the two longest suites ran one test at a time, and `cargo test` ran one program at a time.
+Now there are three stages, and a step starts as soon as it can have its cores. These are single runs of single steps, on four cores of a machine whose load average was 25 to 270. All passed.
+
+| Step | Time, s | CPU, s | What changed |
+|---|---|---|---|
+| The gateway's attacks | 187 | 563 | Six shards. Earlier, on a busier machine, each sixth took 250 to 325 s |
+| Interoperation | 217 | 669 | Four shards. There each third took 330 to 380 s |
+| Rust tests, four at once | 1,027 | 950 | One queue. They sum to 4,100 s at a quarter of a core each, so three now share two cores |
+| The benchmark's tests, two at once | 383 | 699 | Four at once on 12 cores, beside the next row and the independent check |
+| The listener's first eight attacks | 205 | 448 | |
+| Floods by providers; by others | 382; 244 | 409; 223 | |
+| Planted bugs that tests catch, one at once | 267 | 42 | They left the stage that keeps every core busy, and two now run at once |
+| Attacks on settlement; on answers; open bugs | 107; 49; 75 | 177; 38; 165 | |
+| The verifier's proof; the alert rules | 221; 48 | 200; 50 | They run during the build |
+
+The project's own crates take about 2,300 s of CPU to build, the planted copy 800, and the seeds 3,800 to 4,350. From these we expect the stages to take about 7, 4 and 10 minutes on 32 cores. That is an estimate.
+
+| Option | Outcome |
+|---|---|
+| Plain xdist for the two long suites | Not built. Each worker would open every test's account, and only one would audit its books. `--dist=each` with a plugin of ten lines gives each a fixed share, and one report |
+| Tests in real time beside the simulations | Not built. With 18 cores busy the host once took 9 away, and cores of their own do not shield tests from that |
+| Steps that call `cargo test` | Dropped. The benchmark's crate records the commit, so a commit during a run caused 900 s of building. Later steps now take nextest's list of the programs that were built |
+| A higher `opt-level`, and the longest scenarios first | Not tried |
+
+nextest gives each test a process, so the lock that made the listener's attacks take turns no longer held. A test group does that now.

@@ -3,7 +3,7 @@
 target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
 venv=tests/interop/.venv
 pytest=("$venv/bin/pytest" --quiet -rfExXs --durations=10 --rootdir=. -p no:cacheprovider
-    -o tmp_path_retention_policy=failed --max-worker-restart=0)
+    -o tmp_path_retention_policy=failed -o tmp_path_retention_count=20 --max-worker-restart=0)
 
 # Exports METERLINE, the program under test. It is built unless the variable names one already.
 find_program() {

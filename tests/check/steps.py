@@ -46,8 +46,8 @@ STAGES = {
     # From here on tests run in real time, so nothing is built beside them, and no two steps share a core.
     # These three have the tightest limits. Virtual cores share real ones, so they leave much of the machine idle.
     "deadlines": [
-        Step("bench", nextest(BENCH, "--test-threads $(($(nproc) < 6 ? 2 : $(nproc) / 3))"), 15),
-        Step("independent", "tests/independent/run", 9, ("build", "more-packages")),
+        Step("bench", nextest(BENCH, "--test-threads $(($(nproc) < 6 ? 2 : $(nproc) / 3))"), 12),
+        Step("independent", "tests/independent/run", 12, ("build", "more-packages")),
         Step("attacks-listener", "tests/attacks/run listener --skip callers::", 8),
     ],
     # These mostly wait for blocks. The longest come first.
