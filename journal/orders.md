@@ -46,6 +46,7 @@ Once the deposit is spent, or their wallet gives them up [one at a time](wallet-
 The rules that judged whether a payer had had a fair chance to pay are deleted, since nobody is charged for what was withheld.
 
 It has two costs. Unpaid work is bounded by ten times what the payer has paid, where it was nine, and a payer that also buys real work gets its first payments back as that work. And a payer with an empty deposit can spend pledged credit only on calls that it funds in full.
+While a running call holds pledged credit, that is set aside twice, so a parallel call is asked for more than it needs. The excess is credit. Keeping the sum of the running calls' first payments would cure it.
 
 A first draft limited the pledge to the credit that no call held. A payer could then hold the money with a request that fails, and get it back unpledged. It could also crowd its due answer out of the store, pay for it, and have the charge taken back unpledged. Tests now have both cases.
 
@@ -53,6 +54,7 @@ A first draft limited the pledge to the credit that no call held. A payer could 
 
 In the model three wallets lost 11% of their calls under tight ceilings, because one's payment funds another's call. Signed notes cured that, with headers of 6 KB.
 Here a call that is short keeps a place for 2 s, and money goes to the places in order. The total that a call was told then stays enough for it.
+At first, due calls always pooled their funds and calls under way always went ahead. Eight wallets with no room under their ceilings then failed 10 to 22 calls of 80, since each took the others' payments. Both now happen only once the hub refuses the voucher, and none of 480 failed.
 A payer that never asks again, such as `meterline pay --origin`, sends `seq` 0 and gets no place. Otherwise each of its refused orders would keep the next one short.
 
 ### Smaller changes
@@ -68,7 +70,8 @@ The story `orders` runs the real processor against real hubs. Its store repeats 
 1. A request whose commit had an unknown outcome cancelled its token. For a settlement that is the key, which a repeated copy had used with success, so the service worked unpaid. Only the service now cancels its key.
 2. A retry with a higher `seq` came between a commit and its repeat. The repeat was called a replay, and its call stayed running with nobody to do the work.
 
-A third report was the check's own mistake: it did not count presumed money that had waited over the cap.
+Later it caught a fix: an order at a frozen hub now waits for the pair's open attempts, and at first also waited for the hub's newest total, which never came.
+One report was the check's own mistake: it did not count presumed money that had waited over the cap.
 
 Fifteen planted bugs are caught, eleven within 16 seeds and four by tests of the rules. One more, a timeout that is taken for a refusal, was caught only at seed 385, because a hub is seldom silent for 25 s. It is not in the list, where it would be missed by chance.
 

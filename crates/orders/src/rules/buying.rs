@@ -186,7 +186,7 @@ impl Transaction<'_> {
         if !overtaken.is_empty() {
             return Err(Verdict::Fetch(overtaken));
         }
-        if reached > pair.newest && !pair.is_final {
+        if payment == Payment::Reached && reached > pair.newest && !pair.is_final {
             return Err(Verdict::AskNewest);
         }
         match payment {
