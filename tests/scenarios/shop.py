@@ -4,11 +4,10 @@ import signal
 from contextlib import suppress
 from http.server import ThreadingHTTPServer
 
-from servers import Nginx, Postgres
-
 from callers import Signer
 from fleet import PRICE, require, until, within
 from proxies import in_background
+from servers import Nginx, Postgres
 
 
 class Shop:

@@ -5,10 +5,10 @@ import shutil
 from contextlib import suppress
 
 import pytest
-from servers import PASSWORD
 
 from fleet import PRICE, SHORT_WINDOW, VALIDATORS, require, until, within
 from meterline import new_call_id
+from servers import PASSWORD
 
 #: PostgreSQL raises this error in the middle of a write when its disk is full.
 FULL = """
