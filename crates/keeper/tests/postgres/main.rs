@@ -199,6 +199,27 @@ async fn a_commit_survives_a_crash_whatever_the_servers_default() {
 }
 
 #[tokio::test]
+async fn a_commit_is_not_confirmed_without_its_standby_even_if_its_wait_is_cut_short() {
+    let mut server = Server::start();
+    let store = open(&server.url).await.unwrap();
+    assert!(accept(&store, 0, 1, Amount::MAX).await);
+    server.call(&["configure", "synchronous_standby_names = 'absent'"]);
+    server.call(&["kill"]);
+    server.call(&["start"]);
+    let cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+    let keep_cancelling = async {
+        loop {
+            sleep(Duration::from_millis(50)).await;
+            server.sql(cancel);
+        }
+    };
+    tokio::select! {
+        () = keep_cancelling => {}
+        outcome = start(&store, account(1), 1, Amount::MAX) => assert!(outcome.is_err()),
+    }
+}
+
+#[tokio::test]
 async fn old_rows_are_deleted_and_an_instance_that_was_idle_for_days_goes_on() {
     let mut server = Server::start();
     let stores = instances(&server, 2).await;
