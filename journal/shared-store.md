@@ -57,6 +57,11 @@ A machine that dies closes no connection. A time limit short enough for that wou
 
 A mistake, found by reading: a former primary goes on answering reads. The connection that commits found the new one, but the two that mostly read stayed behind. A retry then found no stored answer, and the watcher would have missed receipts. Now all three follow the highest timeline that any has seen, and every process that writes commits once a second.
 
+## A full disk
+
+Our first test raised the error from a trigger, and passed. On a disk that was really full, only the tables that had to grow failed. So an instance took its next small commit for the end of the outage, saved attempts, and sent vouchers whose receipts it might not save.
+After any outage an instance now fills and empties a table of 4 MB before it takes a payment, and the test fills a real file system.
+
 ## Leases
 
 A lease of 10 s would miss the promise of service within 10 s, so it is 6 s. An advisory lock would show a death at once, but would take a broken connection for one.

@@ -2,19 +2,16 @@
 
 import os
 import shutil
+import subprocess
+import time
 from contextlib import suppress
 
 import pytest
 
+from disks import mount
 from fleet import PRICE, SHORT_WINDOW, VALIDATORS, require, until, within
 from meterline import new_call_id
 from servers import PASSWORD
-
-#: PostgreSQL raises this error in the middle of a write when its disk is full.
-FULL = """
-    CREATE FUNCTION public.fail() RETURNS trigger LANGUAGE plpgsql AS
-    $$ BEGIN RAISE disk_full USING MESSAGE = 'could not extend file: No space left on device'; END $$;
-    CREATE TRIGGER is_full BEFORE INSERT ON meterline.session EXECUTE FUNCTION public.fail()"""
 
 
 def status_of(shop, gate, total):
@@ -29,7 +26,7 @@ def sell_with_credit(shop, settings=""):
     return gates
 
 
-@pytest.mark.parametrize("fault", ["crashed", "silent", "full", "without its standby"])
+@pytest.mark.parametrize("fault", ["crashed", "silent", "without its standby"])
 def test_a_store_that_is_down_takes_no_payment_and_loses_none(fleet, shop, fault):
     fleet.launch()
     database = shop.database
@@ -37,7 +34,6 @@ def test_a_store_that_is_down_takes_no_payment_and_loses_none(fleet, shop, fault
     begin, end, words = {
         "crashed": (database.kill, database.start, "refused"),
         "silent": (database.pause, database.resume, "no answer"),
-        "full": (lambda: database.sql(FULL), lambda: database.sql("DROP FUNCTION fail CASCADE"), "No space left"),
         "without its standby": (standby.kill, standby.start, "standby"),
     }[fault]
     gates = sell_with_credit(shop)
@@ -53,6 +49,35 @@ def test_a_store_that_is_down_takes_no_payment_and_loses_none(fleet, shop, fault
     assert within(30, lambda: shop.buy(gates[0], 0)[0] == 200)
     shop.sell(gates[1], 4)
     assert shop.books() == (4 * PRICE, 4 * PRICE)
+
+
+def test_a_store_whose_disk_is_full_takes_no_more_payments_and_loses_none(fleet, shop):
+    """The log is on another disk, or the server would simply crash."""
+    fleet.launch()
+    database, data = shop.database, shop.database.data
+    database.snapshot()
+    database.kill()
+    mount("-t", "tmpfs", "-o", "size=100m", "none", data)
+    try:
+        subprocess.run(["cp", "-aT", database.folder / "snapshot", data], check=True)
+        shutil.rmtree(data / "pg_wal")
+        (data / "pg_wal").symlink_to(database.folder / "snapshot/pg_wal")
+        database.start()
+        shop.sell(gate := shop.start(0), 1)
+        subprocess.run(["cp", "/dev/zero", data / "filler"], capture_output=True)
+        total = next(total for total in range(2, 4000) if shop.buy(gate, total)[0] != 200)
+        paid = fleet.spent()
+        for more in range(1, 11):
+            time.sleep(0.3)
+            assert (shop.buy(gate, total + more)[0], shop.readiness(0)[0]) == (503, 503)
+        assert fleet.spent() == paid and "No space left" in shop.log(0)
+        (data / "filler").unlink()
+        database.kill(), database.start()
+        assert within(30, lambda: shop.books()[0] == int(paid) and shop.readiness(0)[0] == 200)
+        shop.sell(gate, total + 1)
+    finally:
+        database.kill()
+        subprocess.run(["umount", "--lazy", data], check=True)
 
 
 @pytest.mark.parametrize(

@@ -91,7 +91,7 @@ async fn a_dead_instances_receipt_is_paid_after_new_counts_and_a_false_one_is_re
     }
     let (code, said) =
         shop.try_run(&format!("exit --hub 0 --json --receipts {}", server.url)).await;
-    assert!(code == 1 && said.replace(' ', "").contains(r#""unpaid":"9""#), "{code}: {said}");
+    assert!(code == 1 && said.contains("9 is unpaid"), "{code}: {said}");
     assert_eq!(shop.earnings().await, Amount(21));
 }
 
@@ -122,7 +122,7 @@ async fn a_step_that_two_instances_tried_is_given_once_while_its_payer_pays_on()
     let Storage::Postgres(database) = second.store() else { panic!() };
     let keep_paying = async {
         for total in 2.. {
-            second.accept(shop.sign(0, total), None).await.unwrap();
+            let _ = second.accept(shop.sign(0, total), None).await.unwrap();
             sleep(Duration::from_millis(200)).await;
             if total % 25 == 0 {
                 database.delete_old_rows().await.unwrap();

@@ -110,6 +110,9 @@ CREATE INDEX ON step (until_ms);
 
 CREATE TABLE record (name text PRIMARY KEY, version int8 NOT NULL, body bytea NOT NULL);
 
+-- It is always empty. `check_room` uses it.
+CREATE UNLOGGED TABLE filler (body text);
+
 -- A day is counted from 1 January 1970, in UTC. A sale that is of no model has '' for it.
 CREATE TABLE sale (
     day int4,

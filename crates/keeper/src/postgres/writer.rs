@@ -77,7 +77,8 @@ impl Writer {
         let renews = || shared.is_selling.load(SeqCst) && shared.lease.lock().is_due(began);
         // Only a commit shows that an outage has ended, or that a standby has been promoted.
         let is_idle = self.access == Access::Write && began - self.last_commit >= RENEWAL_INTERVAL;
-        let is_probe = is_idle || shared.outage.lock().is_some();
+        let was_down = shared.outage.lock().is_some();
+        let is_probe = is_idle || was_down;
         if self.waiting.is_empty() && !renews() && !is_probe {
             return Ok(());
         }
@@ -100,6 +101,9 @@ impl Writer {
         if renews || is_probe || !writes.is_empty() {
             lost = self.write(&mut turn, &writes, renews).await?;
             (self.last_commit, self.last_commit_took) = (Instant::now(), began.elapsed());
+        }
+        if was_down && writes.is_empty() {
+            turn.query("SELECT check_room()", &[]).await?;
             *shared.outage.lock() = None;
         }
         if renews {

@@ -158,7 +158,9 @@ async fn an_instance_that_hangs_after_any_statement_holds_up_no_other() {
 #[tokio::test]
 async fn only_a_dead_instance_loses_its_calls_even_after_a_long_outage() {
     let mut server = Server::start();
-    let mut stores = instances(&server, 3).await;
+    let (url, link) = proxy(&server).await;
+    let mut stores = instances(&server, 2).await;
+    stores.insert(1, open(&url).await.unwrap());
     let mut calls = Vec::new();
     for (index, store) in (0..).zip(&stores) {
         calls.push(start(store, account(index), 1, Amount::MAX).await.unwrap().0);
@@ -167,14 +169,18 @@ async fn only_a_dead_instance_loses_its_calls_even_after_a_long_outage() {
     let why = stores[0].survey().await.unwrap_err().0;
     assert!(why.contains(server.address()) && !why.contains("password"), "{why}");
     stores.pop();
+    *link.lock() = Link::Down;
     sleep(Duration::from_secs(7)).await;
     server.call(&["start"]);
     let orphans = timeout(Duration::from_secs(30), async {
         loop {
-            match stores[0].survey().await.unwrap_or_default().calls {
-                none if none.is_empty() => sleep(Duration::from_millis(10)).await,
-                some => break some,
+            match stores[0].survey().await.map(|it| it.calls) {
+                Ok(calls) if !calls.is_empty() => break calls,
+                // The second instance comes back only after the first.
+                Ok(_) => *link.lock() = Link::Sound,
+                Err(_) => {}
             }
+            sleep(Duration::from_millis(10)).await;
         }
     });
     assert_eq!(orphans.await, Ok(vec![(signer(account(2)), calls[2])]));

@@ -15,6 +15,7 @@ use crate::server::Server;
 pub enum Link {
     #[default]
     Sound,
+    Down,
     /// Each answer takes 10 ms longer.
     Slow,
     /// The connection breaks in place of the answer to a commit, after this many have passed.
@@ -31,7 +32,9 @@ pub async fn proxy(server: &Server) -> (String, Arc<Mutex<Link>>) {
     let result = (url, link.clone());
     tokio::spawn(async move {
         while let Ok((client, _)) = listener.accept().await {
-            tokio::spawn(pass(client, TcpStream::connect(&target).await.unwrap(), link.clone()));
+            if let Ok(server) = TcpStream::connect(&target).await {
+                tokio::spawn(pass(client, server, link.clone()));
+            }
         }
     });
     result
@@ -51,6 +54,7 @@ async fn pass(mut client: TcpStream, mut server: TcpStream, link: Arc<Mutex<Link
                 Link::BreaksAfter(left) if is_commit => *link.lock() = Link::BreaksAfter(left - 1),
                 Link::HangsAfter(0) => std::future::pending().await,
                 Link::HangsAfter(left) => *link.lock() = Link::HangsAfter(left - 1),
+                Link::Down => return,
                 Link::Slow => sleep(Duration::from_millis(10)).await,
                 _ => {}
             }
