@@ -61,7 +61,7 @@ impl fmt::Display for Unpaid {
         let Self { hub, amount, deadline, has_reserved } = self;
         write!(f, "hub {hub} is frozen, and {amount} is unpaid: ")?;
         match deadline {
-            Some(block) => write!(f, "run `exit --hub {hub}` with each store before block {block}"),
+            Some(block) => write!(f, "run `exit --hub {hub}` before block {block}"),
             None if *has_reserved => write!(f, "run `exit --hub {hub}` for the reserved receipts"),
             None => write!(f, "the time for presenting it is over"),
         }

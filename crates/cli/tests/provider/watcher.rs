@@ -234,7 +234,7 @@ async fn routine_claims_leave_the_fees_that_presenting_needs() {
     shop.kill(Group::Hub(HUB));
     shop.restart(Group::Validators);
     shop.freeze().await;
-    shop.await_earnings(90).await;
+    shop.await_earnings(1 + 90).await;
     let top_up = Action::Transfer { to: shop.key.public(), amount: Amount(100_000) };
     shop.fleet.ledger().execute(&shop.payers[0], top_up).await.unwrap();
     shop.await_earnings(93).await;
