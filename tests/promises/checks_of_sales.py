@@ -1,5 +1,6 @@
 """What a payment must buy, and what a provider's books must say."""
 
+import math
 from collections import Counter
 
 from history import Rising, by, is_served, may_be_paid, may_have_begun, promise, rises
@@ -110,15 +111,19 @@ def cap_holds(h):
 
     So a step that is in a root before it is taken makes that much more room. If it was taken later, its receipt shows
     whether it is in the root. If nobody saw its receipt, it may be.
+    A step that passed the cap is receipted and not served. It has been taken once its pair's next one is.
     """
     for hub, payments in by((it for it in h.payments if it.pair[1] == "capped"), lambda it: int(it.account[0])).items():
         if not any(it.outcome == "meterline_busy" for it in payments):
             continue
         steps, unseen = [], []
-        taken = (it for it in payments if it.statement and it.outcome != "settlement_pending")
-        for step, answers in by(taken, lambda it: it.statement).items():
-            offered_at = min(it.began for it in h.by_voucher[answers[0].pair, step.total] if may_be_paid(it))
-            steps.append((step.total - step.previous, step.epoch, offered_at, min(it.at for it in answers)))
+        receipted = [it for it in payments if it.statement]
+        taken = [it for it in receipted if it.outcome not in ("meterline_busy", "settlement_pending")]
+        for step, (first, *_) in by(receipted, lambda it: it.statement).items():
+            offered_at = min(it.began for it in h.by_voucher[first.pair, step.total] if may_be_paid(it))
+            since = [it for it in taken if it.pair == first.pair and it.total >= step.total]
+            taken_at = min([it.at for it in since if it.total == step.total] or [*(it.at for it in since), math.inf])
+            steps.append((step.total - step.previous, step.epoch, offered_at, taken_at))
         for pair, offers in by(filter(may_be_paid, payments), lambda it: it.pair).items():
             unseen += [(low, [it for it in offers if low < it.total <= high]) for low, high in h.gaps(pair)]
         for roots in h.of["roots"]:

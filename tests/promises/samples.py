@@ -143,6 +143,12 @@ class CapHolds(unittest.TestCase):
         self.leaves_room_for(1250, self.pending, self.paid(25, 0, 250, epoch=9))
         self.leaves_room_for(1250, self.pending, self.pending, *[self.paid(25, 0, 250, epoch=9)] * 2)
 
+    def test_a_step_that_was_turned_away_counts_once_the_next_is_taken(self):
+        over = self.paid(10, 0, 1001, epoch=10)
+        over["answer"] |= dict(success=False, errorReason="meterline_busy")
+        self.assertTrue(holds("K1", self.root, over, self.paid(25, 1001, 1002, epoch=10)))
+        self.assertFalse(holds("K1", self.root, over, self.paid(15, 1001, 1002, epoch=10)))
+
     def test_but_not_if_it_is_of_a_later_epoch_or_was_offered_later(self):
         self.leaves_room_for(1000, self.pending, self.paid(25, 0, 250, epoch=10))
         self.leaves_room_for(1000, self.paid(25, 0, 250, epoch=9))
