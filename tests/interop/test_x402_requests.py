@@ -5,6 +5,7 @@ import requests
 from x402 import x402ClientSync
 
 from meterline import Wallet
+from meterline.voucher import unix_ms
 from meterline.x402 import ANY_LEDGER, ClientScheme
 from world import PRICE
 
@@ -24,6 +25,12 @@ def session(world, account):
 def test_it_pays_by_the_request(world, session, account, urls, tag):
     assert [session.get(url).text for url in urls] == ["work", "work"]
     assert (world.charged(account), world.work(tag)["calls"]) == (2 * PRICE, 2)
+
+
+@pytest.mark.parametrize("hours", [-2, 2])
+def test_a_new_payer_pays_although_its_clock_is_wrong(world, session, account, tag, monkeypatch, hours):
+    monkeypatch.setattr("meterline.purchase.unix_ms", lambda: unix_ms() + hours * 3_600_000)
+    assert (session.get(f"{world.gate}/work?tag={tag}").text, world.charged(account)) == ("work", PRICE)
 
 
 def test_it_pays_for_a_stream_and_raises_if_that_ends_early(world, session, account):

@@ -75,6 +75,7 @@ def test_rules(case, monkeypatch):
     calls, told, total, now = {}, [], "0", 0
     monkeypatch.setattr(time, "monotonic", lambda: now)
     monkeypatch.setattr(time, "time", lambda: now)
+    monkeypatch.setattr(time, "time_ns", lambda: int(now * 10**9))
     for line in case.splitlines()[1:]:
         command, _, expected = line.partition(" -> ")
         options = dict(word.split("=") for word in command.split() if "=" in word)
@@ -104,6 +105,8 @@ def test_rules(case, monkeypatch):
             case [name, "has", ids, seq]:
                 orders = calls[name].orders
                 assert (len({it["call"] for it in orders}), orders[-1]["seq"]) == (int(ids), int(seq))
+            case [name, "dated", seconds]:
+                assert int(calls[name].orders[-1]["call"][:12], 16) == 1000 * int(seconds)
             case [name, "needs", limit]:
                 calls[name].flow = calls[name].call.top_up(Need(FOLLOW_UP, int(limit)))
                 result = calls[name].go_on()

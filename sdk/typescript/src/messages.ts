@@ -87,7 +87,6 @@ export interface Report {
   readonly ahead: bigint;
   /** What is left of the deposit, after `insufficient_funds`. */
   readonly available: bigint;
-  readonly nowMs: number;
   readonly ended: string[];
 }
 
@@ -101,7 +100,6 @@ function parseReport(extra: Json, code: string): Report | undefined {
     need: code === "meterline_short" || code === "insufficient_funds" ? whole(extra.need) : undefined,
     ahead: whole(extra.ahead) ?? 0n,
     available: whole(extra.available) ?? 0n,
-    nowMs: Number(whole(extra.now) ?? 0n),
     ended: Array.isArray(extra.ended) ? extra.ended.map(text) : [],
   };
 }
@@ -113,6 +111,8 @@ export interface Settlement {
   /** What the call holds, or was charged. */
   readonly amount?: bigint;
   readonly report?: Report;
+  /** The server's clock, or 0. It comes even without a report. */
+  readonly nowMs: number;
   /** The hub's receipt for the order's voucher, in hex. */
   readonly receipt?: string;
   /** What must still be paid before the gateway hands over the answer. */
@@ -132,6 +132,7 @@ export function parseSettlement(body: Json): Settlement | undefined {
     error: body.success ? undefined : error,
     amount: whole(body.amount),
     report: parseReport(extra, code),
+    nowMs: Number(whole(extra.now) ?? 0n),
     receipt: /^([0-9a-f]{2}){34,}$/.exec(text(extra.receipt))?.[0],
     due: extra.due ? fields(extra.due) : undefined,
     bill: extra.bill ? fields(extra.bill) : undefined,

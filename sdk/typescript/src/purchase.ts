@@ -158,7 +158,8 @@ export class Purchase {
   }
 
   /** Takes in the reply to an order. It adopts a higher total only under the wallet's own signature. */
-  hear(order: Order, { report, bill }: Settlement): void {
+  hear(order: Order, { report, bill, nowMs }: Settlement): void {
+    if (nowMs) this.#site.skewMs = nowMs - Date.now();
     if (!report) return;
     const [pair, site, { ledger, provider }] = [this.#pair, this.#site, this.terms];
     const { total, signature } = report;
@@ -169,7 +170,6 @@ export class Purchase {
       pair.allowed = max(total, pair.allowed);
     }
     site.hear(report, order.billed + min(whole(bill?.charged) ?? 0n, this.#highestLimit), order.version);
-    if (report.nowMs) site.skewMs = report.nowMs - Date.now();
     for (const call of report.ended) site.unanswered.delete(call);
   }
 

@@ -122,6 +122,7 @@ for (const rules of CASES.trim().split("\n\n").slice(1)) {
         result = await calls.get(name)!.nameTerms();
       } else if (verb === "terms") result = await caller.nameTerms(options);
       else if (verb === "lists") assert.deepEqual(caller.orders.at(-1)!.unanswered, rest.map(idOf), line);
+      else if (verb === "dated") assert.equal(parseInt(text(idOf(name)).slice(0, 12), 16), 1000 * Number(rest[0]));
       else if (verb === "has") {
         const ids = new Set(caller.orders.map((it) => it.call));
         assert.deepEqual([ids.size, caller.orders.at(-1)!.seq], rest.map(Number));

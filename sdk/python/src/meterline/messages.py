@@ -107,7 +107,6 @@ class Report:
     ahead: int
     #: What is left of the deposit, after `insufficient_funds`.
     available: int
-    now_ms: int
     ended: list[str]
 
     @classmethod
@@ -123,7 +122,6 @@ class Report:
             need=whole(extra.get("need")) if code in ("meterline_short", "insufficient_funds") else None,
             ahead=whole(extra.get("ahead")) or 0,
             available=whole(extra.get("available")) or 0,
-            now_ms=whole(extra.get("now")) or 0,
             ended=list(map(text, ended)) if isinstance(ended, list) else [],
         )
 
@@ -137,6 +135,8 @@ class Settlement:
     #: What the call holds, or was charged.
     amount: int | None
     report: Report | None
+    #: The server's clock, or 0. It comes even without a report.
+    now_ms: int
     #: The hub's receipt for the order's voucher, in hex.
     receipt: str | None
     #: What must still be paid before the gateway hands over the answer. It is empty if nothing is due.
@@ -167,6 +167,7 @@ class Settlement:
             error=None if body["success"] else PaymentError(code, message),
             amount=whole(body.get("amount")),
             report=Report.parse(extra, code),
+            now_ms=whole(extra.get("now")) or 0,
             receipt=receipt if re.fullmatch("([0-9a-f]{2}){34,}", receipt) else None,
             due=fields(extra.get("due")),
             bill=fields(extra.get("bill")),

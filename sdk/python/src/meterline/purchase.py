@@ -161,6 +161,8 @@ class Purchase:
 
     def hear(self, order: Order, settlement: Settlement) -> None:
         """Takes in the reply to an order. It adopts a higher total only under the wallet's own signature."""
+        if settlement.now_ms:
+            self._site.skew_ms = settlement.now_ms - unix_ms()
         if not (report := settlement.report):
             return
         with self._limits.lock:
@@ -172,8 +174,6 @@ class Purchase:
                     pair.shared_for = SHARED_FOR_CALLS
                 pair.settled, pair.allowed = report.total, max(report.total, pair.allowed)
             site.hear(report, order.billed + min(settlement.billed, self._highest_limit), order.version)
-            if report.now_ms:
-                site.skew_ms = report.now_ms - unix_ms()
             for call in report.ended:
                 site.unanswered.pop(call, None)
 
