@@ -141,6 +141,7 @@ struct Slot {
     timely: u32,
     /// Served within the promised time.
     as_promised: u32,
+    longest_wait: Micros,
 }
 
 /// Where a good voucher is counted.
@@ -209,6 +210,7 @@ impl Tally {
         slot.served += 1;
         slot.timely += u32::from(wait <= SECOND);
         slot.as_promised += u32::from(wait <= PROMISED);
+        slot.longest_wait = slot.longest_wait.max(wait);
         self.seconds[(planned / SECOND) as usize].waits.record(wait);
         if let Some(second) = self.seconds.get_mut((now / SECOND) as usize) {
             second.receipts += 1;
@@ -247,6 +249,7 @@ impl Tally {
             ours.served += theirs.served;
             ours.timely += theirs.timely;
             ours.as_promised += theirs.as_promised;
+            ours.longest_wait = ours.longest_wait.max(theirs.longest_wait);
         }
         self.lateness.merge(&other.lateness);
         self.sealing.merge(&other.sealing);
@@ -289,6 +292,28 @@ impl Tally {
         let slots = (0..).step_by(SLOT as usize).zip(&self.slots[hub]);
         let counted = slots.map(|(start, slot)| (start..start + SLOT, slot.due - slot.as_promised));
         counted.filter(|(_, count)| *count > 0)
+    }
+
+    /// Of the hub's vouchers that were `planned` then, to within a slot. `None` if one was never served.
+    pub fn longest_wait(&self, hub: usize, planned: Range<Micros>) -> Option<Micros> {
+        let slots = self.slots[hub].iter().take((planned.end / SLOT) as usize);
+        let longest = |so_far: Micros, slot: &Slot| {
+            (slot.served == slot.due).then_some(so_far.max(slot.longest_wait))
+        };
+        slots.skip((planned.start / SLOT) as usize).try_fold(0, longest)
+    }
+
+    /// Whether the [outage](Self::outage) after `event` went on past `deadline`, and not only because
+    /// of the `next` event.
+    pub fn is_out_after(
+        &self,
+        hub: usize,
+        event: Micros,
+        next: Option<Micros>,
+        deadline: Micros,
+    ) -> bool {
+        let end = self.outage(hub, event, next).map_or(self.measured.end, |outage| event + outage);
+        end.min(next.map_or(Micros::MAX, |next| next - SECOND)) > deadline
     }
 
     /// How long after `event` it took for 99% of the hub's new vouchers to be served within a
@@ -364,6 +389,30 @@ mod tests {
         });
         let slot = |start| (start * SECOND..start * SECOND + SLOT, 1);
         assert_eq!(Vec::from_iter(tally.overdue(0)), [slot(3), slot(4)]);
+    }
+
+    #[test]
+    fn a_faults_longest_wait_is_that_of_the_vouchers_planned_before_the_next() {
+        let tally = tally(|at| (at < 8.0).then_some(if at < 5.0 { 0.4 } else { 3.0 }));
+        let longest = |from, until| tally.longest_wait(0, from * SECOND..until * SECOND);
+        assert_eq!(
+            [longest(2, 5), longest(2, 8), longest(5, 9)],
+            [Some(micros(0.4)), Some(micros(3.0)), None]
+        );
+    }
+
+    #[test]
+    fn an_outage_misses_a_deadline_unless_it_ends_or_the_next_fault_comes_first() {
+        for (name, until, next, is_out) in [
+            ("in time", 5.0, None, false),
+            ("too long", 5.1, None, true),
+            ("endless", 99.0, None, true),
+            ("on into a much later fault", 99.0, Some(7 * SECOND), true),
+            ("on into the next fault", 99.0, Some(6 * SECOND), false),
+        ] {
+            let tally = tally(|at| Some(if (2.0..until).contains(&at) { 1.1 } else { 0.9 }));
+            assert_eq!(tally.is_out_after(0, 2 * SECOND, next, 5 * SECOND), is_out, "{name}");
+        }
     }
 
     #[test]

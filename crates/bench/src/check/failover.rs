@@ -1,4 +1,4 @@
-//! Which vouchers are owed a receipt within 10 s.
+//! Which vouchers are owed a receipt within 10 s, and by when an outage must be over.
 //!
 //! The promise covers a voucher that was planned between a fault's start and 10 s after its end, if
 //! a majority of its hub was sound throughout its first 10 s. A replica is sound if it is running,
@@ -20,16 +20,25 @@ pub fn is_promised(replicas: u8, faults: &[Disturbance], planned: &Range<Micros>
     let is_near = |fault: &Disturbance| {
         fault.lasted.start <= planned.start && planned.end <= fault.lasted.end + PROMISED
     };
-    let has_majority = |at: Micros| {
-        let begun = faults.iter().filter(|fault| fault.lasted.start <= at);
-        let impaired = begun.flat_map(|fault| &fault.impaired).filter(|(_, until)| at < *until);
-        let impaired: BTreeSet<_> = impaired.map(|(replica, _)| replica).collect();
-        impaired.len() <= usize::from(replicas / 2)
-    };
+    let has_majority = |at| has_majority(replicas, faults, at);
     // A majority can be lost only at a moment when a fault begins.
     let waiting = planned.start..planned.end + PROMISED;
     let starts = faults.iter().map(|fault| fault.lasted.start).filter(|at| waiting.contains(at));
     faults.iter().any(is_near) && starts.chain([planned.start]).all(has_majority)
+}
+
+/// The first time from `from` on at which a majority is sound, if there is one.
+pub fn majority_returns(replicas: u8, faults: &[Disturbance], from: Micros) -> Option<Micros> {
+    let returns = faults.iter().flat_map(|fault| &fault.impaired).map(|(_, until)| *until);
+    let times = returns.filter(|at| (from..Micros::MAX).contains(at)).chain([from]);
+    times.filter(|at| has_majority(replicas, faults, *at)).min()
+}
+
+fn has_majority(replicas: u8, faults: &[Disturbance], at: Micros) -> bool {
+    let begun = faults.iter().filter(|fault| fault.lasted.start <= at);
+    let impaired = begun.flat_map(|fault| &fault.impaired).filter(|(_, until)| at < *until);
+    let impaired: BTreeSet<_> = impaired.map(|(replica, _)| replica).collect();
+    impaired.len() <= usize::from(replicas / 2)
 }
 
 #[cfg(test)]
@@ -41,6 +50,19 @@ mod tests {
     fn fault(from: Micros, until: Micros, replicas: &[u8], sound_at: Micros) -> Disturbance {
         let impaired = replicas.iter().map(|replica| (*replica, sound_at * SECOND)).collect();
         Disturbance { lasted: from * SECOND..until * SECOND, impaired }
+    }
+
+    #[test]
+    fn a_majority_returns_with_the_replica_that_completes_it() {
+        for (case, sound_at, expected) in [
+            ("it was never lost", &[30 * SECOND][..], Some(21 * SECOND)),
+            ("a blackout", &[25 * SECOND, Micros::MAX, 27 * SECOND], Some(27 * SECOND)),
+            ("two stay away", &[25 * SECOND, Micros::MAX, Micros::MAX], None),
+        ] {
+            let impaired = (0..).zip(sound_at.iter().copied()).collect();
+            let faults = [Disturbance { lasted: 20 * SECOND..21 * SECOND, impaired }];
+            assert_eq!(majority_returns(3, &faults, 21 * SECOND), expected, "{case}");
+        }
     }
 
     #[test]

@@ -41,6 +41,8 @@ pub enum Promise {
     FailoverTakesTenSeconds,
     /// No node stops of itself, every voucher is answered in the end, and all can be settled.
     TheFleetKeepsGoing,
+    /// An outage is over 10 s after its fault has ended and a majority is sound again.
+    BacklogsAreWorkedOff,
 }
 
 #[derive(Clone, Debug, Serialize)]

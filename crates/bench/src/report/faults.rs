@@ -12,6 +12,7 @@ use crate::{
         failover::{self, Disturbance},
     },
     faults::Span,
+    tally::PROMISED,
     time::{Clock, Micros, seconds},
 };
 
@@ -51,6 +52,8 @@ pub struct FaultReport {
     pub ended_s: f64,
     /// From its start, and from its end.
     pub outage_s: [Option<f64>; 2],
+    /// Of the vouchers that were planned from its start until the next fault's. `None` is endless.
+    pub longest_wait_ms: Option<f64>,
     /// The longest time from a node's start until it served again. Zero if none was started.
     pub rejoin_s: Option<f64>,
 }
@@ -65,12 +68,20 @@ impl Evidence<'_> {
                 };
                 worst(struck.iter().map(of_group)).map(seconds)
             };
+            let began = struck[0].events[0];
+            let next = self.faults.iter().filter(|it| it.number != struck[0].number);
+            let next = next.map(|it| it.events[0]).filter(|at| *at > began).min();
+            let longest_wait = |hub: &HubId| {
+                self.harvest.tally.longest_wait(hub.0.into(), began..next.unwrap_or(Micros::MAX))
+            };
+            let longest_wait = worst(struck.iter().flat_map(|it| &it.hubs).map(longest_wait));
             let what: Vec<_> = struck.iter().map(|it| it.what.as_str()).collect();
             FaultReport {
                 what: what.join(", "),
                 began_s: self.since_warmup(struck[0].events[0]),
                 ended_s: self.since_warmup(struck[0].events[1]),
                 outage_s: [outage(0), outage(1)],
+                longest_wait_ms: longest_wait.map(|wait| wait as f64 / 1e3),
                 rejoin_s: worst(struck.iter().map(|it| it.rejoin)).map(|it| it.as_secs_f64()),
             }
         };
@@ -95,12 +106,32 @@ impl Evidence<'_> {
                     self.findings.violations.add_many(promise, count.into(), evidence);
                 }
             }
+            self.check_outages(hub, &faults);
+        }
+    }
+
+    fn check_outages(&mut self, hub: HubId, faults: &[Disturbance]) {
+        for ended in faults.iter().map(|fault| fault.lasted.end) {
+            let next = self.next_event(hub, ended);
+            if let Some(sound) = failover::majority_returns(self.workload.replicas, faults, ended)
+                && self.harvest.tally.is_out_after(hub.0.into(), ended, next, sound + PROMISED)
+            {
+                let at = self.since_warmup(sound);
+                let evidence = format_args!(
+                    "hub {hub} had a sound majority from {at:.1} s on, but 10 s later over 1% of new \
+                     vouchers still waited over a second"
+                );
+                self.findings.violations.add(Promise::BacklogsAreWorkedOff, evidence);
+            }
         }
     }
 
     fn outage(&self, hub: HubId, event: Micros) -> Option<Micros> {
-        let events = self.faults_of(hub).flat_map(|fault| fault.events);
-        self.harvest.tally.outage(hub.0.into(), event, events.filter(|other| *other > event).min())
+        self.harvest.tally.outage(hub.0.into(), event, self.next_event(hub, event))
+    }
+
+    fn next_event(&self, hub: HubId, event: Micros) -> Option<Micros> {
+        self.faults_of(hub).flat_map(|fault| fault.events).filter(|other| *other > event).min()
     }
 
     fn faults_of(&self, hub: HubId) -> impl Iterator<Item = &Struck> {

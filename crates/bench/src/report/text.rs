@@ -81,6 +81,7 @@ impl Display for Report {
             let [start, end] = fault.outage_s.map(wait);
             let (began, ended, what) = (fault.began_s, fault.ended_s, &fault.what);
             write!(f, "{began:6.1} to {ended:5.1} s  {what}: out {start} s, then {end} s")?;
+            write!(f, "; longest wait {} ms", wait(fault.longest_wait_ms))?;
             match fault.rejoin_s {
                 Some(0.0) => writeln!(f)?,
                 rejoin => writeln!(f, "; rejoined in {} s", wait(rejoin))?,
