@@ -1,7 +1,8 @@
 # A leader whose link falls to 50 or 100 Mbit/s keeps the lead, although the load needs more
 
-State: open
+State: fixed
 Found by: the check of the promises
+Cost: The messages between replicas change.
 
 No answer is wrong, but vouchers go unserved for as long as the fault lasts. Stopping that replica ends it.
 
@@ -11,6 +12,6 @@ No answer is wrong, but vouchers go unserved for as long as the fault lasts. Sto
 
 It also happens if only the way into the leader is narrow: 12 Mbit/s at 40,000 a second left 163,000 and 416,000 unserved. By the code, the followers' forwarded commands then wait, and no duty measures that. The test does not cover this form.
 
-**What is left to try.** The duty could also count the time for which every place for an entry has been taken by a full one.
+**The fix.** The duty now [asks how long commands wait](leader-by-latency.md), which covers both forms. Both were run on real processes.
 
 **The test.** `a_leader_whose_entries_are_prompt_but_too_few_for_the_load_hands_over`.

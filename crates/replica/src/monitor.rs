@@ -24,13 +24,13 @@ use crate::{
         duty::Condition,
         election,
         health::{Health, Observation, SelfCheck, Stall, misses_a_replica},
+        latency::{LatencyCheck, LatencyMeter},
         succession::{self, Handover, Succession},
-        uplink::{Sending, Uplink},
     },
     net::{Call, Report, detour},
     node::Node,
     policy::{self, Lag, Standing},
-    promptness::Promptness,
+    promptness::{Promptness, Work},
     raft::{Raft, next_index},
     rejoin, timeouts,
 };
@@ -120,7 +120,8 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>, liveness: watch::Send
 struct Monitor {
     self_check: SelfCheck,
     cpu_steal: CpuStealMonitor,
-    uplink: Uplink,
+    own_latency: LatencyMeter,
+    latency: LatencyCheck,
     detours: detour::Planner,
     succession: Succession,
     /// The handover that is under way, if any.
@@ -189,7 +190,7 @@ impl Monitor {
         let stragglers = policy::stragglers(&node.config, &view.reports);
         node.peers.throttle.lock().adjust(view.now, stragglers);
 
-        let health = self.check_health(node, &view, status.applied);
+        let health = self.check_health(node, &view, status.applied, lanes.proposed_and_ended());
         let is_led = has_contact && !view.leaders_report.is_some_and(|report| report.stranded);
         status.leader = leader.filter(|_| is_led);
         status.leading = view.is_leader && is_led;
@@ -213,7 +214,7 @@ impl Monitor {
         *node.health.lock() = health;
     }
 
-    fn check_health(&mut self, node: &Node, view: &View, applied: u64) -> Health {
+    fn check_health(&mut self, node: &Node, view: &View, applied: u64, commands: Work) -> Health {
         let is_linked = |(id, report): &&(ReplicaId, Report)| {
             report.is_voter && report.reaches(node.config.id) && node.reaches(*id)
         };
@@ -236,8 +237,10 @@ impl Monitor {
         let owner = node.owner_reports.lock();
         let timeouts = node.peers.timeouts();
         let mut health = self.self_check.look(view.now, timeouts, seen, owner.conditions(view.now));
-        let sending = (view.is_leader && seen.is_connected).then(|| sending(node, view));
-        health.conditions.push((Duty::SEND, self.uplink.look(view.now, timeouts, sending)));
+        *node.latency.lock() =
+            self.own_latency.look(view.now, timeouts, node.log.leader(), commands, seen.apply_lag);
+        let is_late = view.is_leader && node.is_group_late();
+        health.conditions.push((Duty::SEND, self.latency.look(view.now, is_late)));
         health.conditions.push((Duty::CPU, self.cpu_steal.condition(view.now, view.is_leader)));
         // Replicas notice a start or a death at different times, up to a link's timeout apart.
         health.conditions.push((Duty::REACH, Condition::able_if(missed_for < timeouts.link() * 2)));
@@ -307,15 +310,6 @@ impl Monitor {
         let commit_stall = if duty == Duty::SEND { Duration::MAX } else { commit_stall };
         self.handover
             .spawn(async move { election::give_way(&node, &raft, successor, commit_stall).await });
-    }
-}
-
-fn sending(node: &Node, view: &View) -> Sending {
-    let prompt = view.reports.iter().filter(|(_, report)| report.able.contains(Duty::SYNC));
-    Sending {
-        last: node.log.last().map_or(0, |last| last.index),
-        committed: view.committed,
-        disks_are_prompt: prompt.count() >= node.config.majority(),
     }
 }
 

@@ -30,7 +30,12 @@ use crate::{
         CommandCheck, Lanes, forward,
         merge::{self, Inlet},
     },
-    leadership::{duty::OwnerReports, election, health::Health},
+    leadership::{
+        duty::OwnerReports,
+        election,
+        health::Health,
+        latency::{self, Latency},
+    },
     log::{DiskThreads, Log, generation::Extent},
     monitor,
     net::{Peers, Report, burst, server},
@@ -69,6 +74,7 @@ pub struct Node {
     pub is_stranded: AtomicBool,
     /// See `promptness`.
     pub is_prompt: AtomicBool,
+    pub latency: Mutex<Latency>,
     /// How many bytes of entries have arrived from leaders.
     pub entry_bytes: AtomicU64,
     pub has_wider_link: AtomicBool,
@@ -109,6 +115,7 @@ impl Node {
             silence_ms: self.silence().as_millis().try_into().unwrap_or(u64::MAX),
             serving: self.status.borrow().serving,
             is_prompt: self.is_prompt.load(Ordering::Relaxed),
+            latency: *self.latency.lock(),
             checkpointing: self.checkpoints.is_building.load(Ordering::Relaxed),
             is_voter,
             able: health.able(),
@@ -148,6 +155,17 @@ impl Node {
     pub fn reports(&self) -> Vec<(ReplicaId, Report)> {
         let fresh = self.reports_within(self.peers.timeouts().freshness());
         fresh.into_iter().map(|(peer, _, report)| (peer, report)).collect()
+    }
+
+    /// Whether commands are late at most of the voters that have any. Without a quorum of voters, no
+    /// leader could do better. A full link delays reports, so they count for longer here than elsewhere.
+    pub fn is_group_late(&self) -> bool {
+        let reports = self.reports_within(latency::LATE_FOR);
+        let ballot = self.log.ballot();
+        let voters = reports.iter().filter(|(_, _, it)| it.is_voter && it.ballot == ballot);
+        let mut group = Vec::from_iter(voters.map(|(_, _, report)| report.latency));
+        group.push(*self.latency.lock());
+        group.len() >= self.config.majority() && latency::is_mostly_late(&group)
     }
 
     /// Each peer's last report, however old it is.
@@ -294,6 +312,7 @@ async fn assemble<M: Machine>(
         contact: Mutex::default(),
         is_stranded: false.into(),
         is_prompt: false.into(),
+        latency: Mutex::default(),
         entry_bytes: AtomicU64::new(0),
         has_wider_link: AtomicBool::new(false),
         resignation: Mutex::default(),

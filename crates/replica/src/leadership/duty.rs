@@ -31,7 +31,7 @@ impl Duty {
     const OWNER_RANKS: u8 = 8;
     /// Syncing the log promptly.
     pub(crate) const SYNC: Self = Self::built_in(11, "sync");
-    /// Sending entries as fast as they come.
+    /// Taking commands in, and sending them on, as fast as they come.
     pub(crate) const SEND: Self = Self::built_in(12, "send");
     /// Getting CPU time from a virtual machine's host. A single window of steal time moves nothing.
     pub(crate) const CPU: Self =

@@ -16,7 +16,7 @@ const COMMIT_RETRY_TICKS: u32 = 100;
 /// A disk is slow after this much time in slow syncs, which is more than one hiccup.
 const SYNC_FAILING: Duration = Duration::from_millis(350);
 /// A sync that has taken this long is slow.
-pub const SYNC_SLOW: Duration = Duration::from_millis(100);
+const SYNC_SLOW: Duration = Duration::from_millis(100);
 
 /// How long a counter has stood still while there was work for it.
 pub struct Stall<T>(Option<(T, Instant)>);

@@ -11,7 +11,7 @@
 //! nothing.
 //!
 //! - `duty`: what a duty is, and the reports in which the replica's owner adds its own.
-//! - `health`, `cpu_steal`, `uplink`: how a replica checks itself.
+//! - `health`, `cpu_steal`, `latency`: how a replica checks itself.
 //! - `succession`: the rule.
 //! - `election`: the timers that replace a silent leader, and how a leader falls silent.
 //! - `candidates`: the order in which followers then stand.
@@ -21,5 +21,5 @@ pub mod cpu_steal;
 pub mod duty;
 pub mod election;
 pub mod health;
+pub mod latency;
 pub mod succession;
-pub mod uplink;

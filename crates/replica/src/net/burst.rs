@@ -1,4 +1,4 @@
-//! Tests whether a follower's link is wider than that of a leader whose entries are slow to arrive.
+//! Tests whether a follower's link is wider than that of a leader under which commands are late.
 //!
 //! A handover throws away the entries that are on their way. If all links are narrow, it only
 //! lengthens the backlog. So a follower first sends a **burst** to another follower: as many bytes as
@@ -16,7 +16,7 @@ use meterline_host::note_rare;
 use tokio::time::{Instant, sleep};
 
 use super::{Link, Purpose, multipath::SEGMENT_BYTES, within};
-use crate::{Duty, ReplicaId, leadership::health::SYNC_SLOW, node::Node, timeouts::RoundTrip};
+use crate::{Duty, ReplicaId, node::Node, timeouts::RoundTrip};
 
 const WINDOW: Duration = Duration::from_secs(1);
 const LIMIT: Duration = Duration::from_millis(700);
@@ -35,14 +35,17 @@ pub async fn run(node: Arc<Node>) {
         counts.push_back((now, count));
         while counts.pop_front_if(|(at, _)| now - *at > WINDOW).is_some() {}
 
-        let (leader, followers): (Vec<_>, Vec<_>) =
-            node.reports().into_iter().partition(|(id, _)| Some(*id) == node.log.leader());
+        let (leader, able) = (node.log.leader(), node.health.lock().able());
+        let mut followers = node.reports();
+        followers.retain(|(id, _)| Some(*id) != leader);
+        // A follower whose own disk or state machine is behind would do no better, whatever its link.
+        let could_take_over = leader.is_some_and(|leader| leader != node.config.id)
+            && able.contains(Duty::APPLY)
+            && able.contains(Duty::SYNC);
         // The test begins before the leader fails at `send`, so that it does not delay the handover.
-        let is_slow = node.peers.receive_time() >= SYNC_SLOW;
-        let is_failing = leader.iter().any(|(_, it)| {
-            (is_slow && !it.is_prompt) || (it.is_electable() && !it.able.contains(Duty::SEND))
-        });
-        if !is_failing || followers.is_empty() || now - counts[0].0 < WINDOW / 2 {
+        let hears_leader = node.silence() < node.peers.timeouts().lease();
+        let is_wanted = could_take_over && hears_leader && node.is_group_late();
+        if !is_wanted || followers.is_empty() || now - counts[0].0 < WINDOW / 2 {
             continue;
         }
         let (since, before) = counts[0];
