@@ -50,6 +50,11 @@ pub trait System: Send + Sync {
     fn charge_checks(&self, _signatures: usize) -> Duration {
         Duration::ZERO
     }
+
+    /// Likewise, what a simulation charges for each turn of a connection.
+    fn simulated_turn(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// The target of the events that [`note_rare`] emits.

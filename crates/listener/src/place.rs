@@ -1,8 +1,13 @@
 //! One connection's entry in its listener.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+use std::{
+    future::poll_fn,
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    task::Poll,
 };
 
 use borsh::BorshDeserialize;
@@ -30,6 +35,10 @@ pub(crate) struct Signals {
     pub was_used: AtomicBool,
     /// It has looked for bytes and never found any, and is not waiting for a turn to look again.
     pub is_silent: AtomicBool,
+    /// See [`Place::only_in_turns`].
+    pub takes_output_turns: AtomicBool,
+    pub is_output_turn: AtomicBool,
+    pub has_written: AtomicBool,
     pub task: AtomicWaker,
 }
 
@@ -152,6 +161,31 @@ impl Place {
     pub fn hold_back(&self, payer: AccountIndex) -> Reply {
         self.note_throttled_for(Caller::Payer(payer), Reason::Vouchers);
         Reply::HoldBack { account: payer, ms: HOLD_BACK_MS }
+    }
+
+    /// Runs the part of a connection that reads requests. While that waits long for a turn, the rest
+    /// of the connection's task is polled at intervals anyway, so that it can write. Each time,
+    /// `on_delay` should tell the caller to keep waiting. An anonymous caller gets none of this.
+    pub async fn only_in_turns<T>(
+        &self,
+        mut input: Pin<&mut impl Future<Output = T>>,
+        on_delay: impl Fn(),
+    ) -> T {
+        let signals = self.signals();
+        signals.takes_output_turns.store(true, Relaxed);
+        poll_fn(move |context| {
+            if signals.is_output_turn.load(Relaxed) {
+                on_delay();
+                return Poll::Pending;
+            }
+            input.as_mut().poll(context)
+        })
+        .await
+    }
+
+    /// Something has been sent to the caller, which puts off the next output turn.
+    pub fn note_written(&self) {
+        self.signals().has_written.store(true, Relaxed);
     }
 
     /// Starts charging for one of the connection's buffers or queues.

@@ -1,16 +1,24 @@
 //! Runs connections on one thread, each in the turns that the [`Schedule`] gives it.
+//!
+//! Only input must wait for a turn. If replies did too, a busy thread would go on taking in work whose
+//! results nobody hears of. Callers would time out and send it again, which makes the thread busier.
+//! So a connection that waits long gets **output turns** meanwhile (see [`Place::only_in_turns`]).
 
 use std::{
     future::poll_fn,
     pin::Pin,
     sync::{Arc, atomic::Ordering::Relaxed},
-    task::{Context, Poll, Waker},
+    task::{Context, Poll, Waker, ready},
     time::Duration,
 };
 
 use meterline_host::turn::with_read_limit;
 use parking_lot::Mutex;
-use tokio::{sync::Notify, task::JoinSet, time::Instant};
+use tokio::{
+    sync::Notify,
+    task::JoinSet,
+    time::{Instant, Sleep, sleep},
+};
 
 use crate::{
     Caller, Class, Place, Reason,
@@ -31,6 +39,11 @@ const fn turn_bytes(class: Class) -> usize {
 const REPORTED_TIME: Duration = Duration::from_millis(1);
 /// Each wait of this long, in one turn or in several, counts once as being throttled.
 const THROTTLED_WAIT: Duration = Duration::from_millis(100);
+/// A connection gets an output turn once it has waited this long since it last wrote, and then at
+/// intervals. Our client leaves 600 ms after a ping that has no answer.
+const FIRST_OUTPUT_TURN: Duration = Duration::from_millis(200);
+/// This is multiplied by the number of the caller's connections, so opening more of them costs us no more.
+const OUTPUT_TURN_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The connections of one thread, from any number of listeners. They end when it is dropped.
 pub struct Runner {
@@ -43,12 +56,20 @@ struct Shared {
     /// Only this thread takes the lock. It is there because a host may only be given `Send` jobs.
     schedule: Mutex<Schedule<Waker>>,
     round_is_due: Notify,
+    /// What each turn costs in a simulation, and the sum of that which the next round must wait for.
+    simulated_turn: Duration,
+    simulated_debt: Mutex<Duration>,
 }
 
 impl Runner {
     /// Call this on the thread that is to run the connections.
     pub fn start() -> Self {
-        let shared = Arc::<Shared>::default();
+        Self::start_charging(Duration::ZERO)
+    }
+
+    /// As [`Self::start`], with a [simulated](meterline_host::System::simulated_turn) cost of each turn.
+    pub fn start_charging(simulated_turn: Duration) -> Self {
+        let shared = Arc::new(Shared { simulated_turn, ..Shared::default() });
         let mut tasks = JoinSet::new();
         tasks.spawn(start_rounds(shared.clone()));
         Self { shared, tasks }
@@ -66,6 +87,8 @@ impl Runner {
             usage: self.shared.schedule.lock().join(class, caller, weight),
             has_read: false,
             waiting_since: None,
+            output_turn: None,
+            waited_since_write: Duration::ZERO,
             ran: Duration::ZERO,
             waited: Duration::ZERO,
             waited_since_throttled: Duration::ZERO,
@@ -83,6 +106,10 @@ async fn start_rounds(shared: Arc<Shared>) {
         // This resumes after the thread's other tasks have run and its sockets have been polled.
         let began = Instant::now();
         tokio::task::yield_now().await;
+        let debt = std::mem::take(&mut *shared.simulated_debt.lock());
+        if !debt.is_zero() {
+            sleep(debt).await;
+        }
         let woken = shared.schedule.lock().next_round(began.elapsed().as_nanos() as u64);
         woken.into_iter().for_each(Waker::wake);
     }
@@ -98,6 +125,9 @@ struct Meter {
     usage: Usage,
     has_read: bool,
     waiting_since: Option<Instant>,
+    /// Runs while it waits for a turn.
+    output_turn: Option<Pin<Box<Sleep>>>,
+    waited_since_write: Duration,
     /// These two have not been reported to the listener yet.
     ran: Duration,
     waited: Duration,
@@ -120,13 +150,15 @@ impl Meter {
         if !self.shared.schedule.lock().request_turn(&mut self.usage, waker) {
             self.waiting_since.get_or_insert_with(Instant::now);
             self.shared.round_is_due.notify_one();
-            return Poll::Pending;
+            return self.poll_output(connection, context);
         }
+        self.output_turn = None;
 
         let began = Instant::now();
         let limit = turn_bytes(self.class);
         let (polled, bytes_read) = with_read_limit(limit, || connection.poll(context));
-        let took = began.elapsed();
+        let took = began.elapsed() + self.shared.simulated_turn;
+        *self.shared.simulated_debt.lock() += self.shared.simulated_turn;
         if bytes_read > 0 {
             signals.was_used.store(true, Relaxed);
             self.has_read = true;
@@ -148,11 +180,39 @@ impl Meter {
         polled.map(drop)
     }
 
+    /// Gives a connection that must wait for its turn an output turn, if one is due.
+    fn poll_output(
+        &mut self,
+        connection: Pin<&mut impl Future>,
+        context: &mut Context<'_>,
+    ) -> Poll<()> {
+        let signals = self.place.signals();
+        if self.class == Class::Anonymous || !signals.takes_output_turns.load(Relaxed) {
+            return Poll::Pending;
+        }
+        let first = || Box::pin(sleep(FIRST_OUTPUT_TURN.saturating_sub(self.waited_since_write)));
+        let timer = self.output_turn.get_or_insert_with(first);
+        ready!(timer.as_mut().poll(context));
+        timer.set(sleep(OUTPUT_TURN_INTERVAL * self.place.connections() as u32));
+        let _ = timer.as_mut().poll(context);
+
+        let began = Instant::now();
+        signals.is_output_turn.store(true, Relaxed);
+        let polled = connection.poll(context);
+        signals.is_output_turn.store(false, Relaxed);
+        self.ran += began.elapsed();
+        polled.map(drop)
+    }
+
     fn record(&mut self, began: Instant, took: Duration) {
         self.ran += took;
         if let Some(since) = self.waiting_since.take() {
             self.waited += began - since;
             self.waited_since_throttled += began - since;
+            self.waited_since_write += began - since;
+        }
+        if self.place.signals().has_written.swap(false, Relaxed) {
+            self.waited_since_write = Duration::ZERO;
         }
         if self.waited_since_throttled >= THROTTLED_WAIT {
             self.waited_since_throttled = Duration::ZERO;

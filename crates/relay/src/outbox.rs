@@ -4,7 +4,11 @@
 //! Writing each answer at once would cost a packet for each hub. So the answers to one *read* are
 //! held until they are complete, but only for a few milliseconds, so that a slow hub holds up no other.
 
-use std::{collections::BTreeMap, mem::swap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::swap,
+    time::Duration,
+};
 
 use meterline_host::frame;
 use meterline_listener::Buffer;
@@ -41,6 +45,7 @@ struct State {
     due: Option<Due>,
     /// How many submissions of each read have no answer yet.
     unanswered: BTreeMap<ReadNumber, usize>,
+    welcomed: BTreeSet<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -91,6 +96,23 @@ impl Outbox {
     /// Queues a reply that is written at once.
     pub fn reply(&self, channel: u32, reply: &Reply) {
         self.queue(&mut self.state.lock(), channel, reply, Due::Now);
+    }
+
+    pub fn welcome(&self, channel: u32) {
+        self.state.lock().welcomed.insert(channel);
+        self.reply(channel, &Reply::Welcome);
+    }
+
+    pub fn forget(&self, channel: u32) {
+        self.state.lock().welcomed.remove(&channel);
+    }
+
+    /// Tells every channel that the connection is waiting to be read.
+    pub fn slow_down(&self) {
+        let mut state = self.state.lock();
+        for channel in state.welcomed.clone() {
+            self.queue(&mut state, channel, &Reply::SlowDown, Due::Now);
+        }
     }
 
     fn queue(&self, state: &mut State, channel: u32, reply: &Reply, due: Due) {

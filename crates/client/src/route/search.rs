@@ -23,7 +23,8 @@ const ESCAPE_BACKOFF: Duration = Duration::from_millis(200);
 const MAX_ESCAPE_BACKOFF: Duration = Duration::from_secs(5);
 /// About how often a link that is not at its preferred endpoint tries to return.
 const RETURN_INTERVAL: Duration = Duration::from_secs(20);
-/// How soon it tries if its present replica is overloaded, since its own may be idle.
+/// How soon it tries if its present replica is overloaded, since its own may be idle. That
+/// doubles with each try, since thousands of links may be overloaded together.
 const OVERLOADED_RETURN_DELAY: Duration = Duration::from_secs(1);
 /// About how often a link that has no trouble looks for changes to its hub's relays.
 const ROUTINE_LOOKUP_INTERVAL: Duration = Duration::from_secs(3600);
@@ -282,9 +283,11 @@ impl Search {
         }
         // A relay may be away because it was replaced, so the first failed visit causes a lookup.
         let mut max_age = Duration::ZERO;
+        let mut delay = OVERLOADED_RETURN_DELAY;
         loop {
             if timeout(self.route.jitter(RETURN_INTERVAL), overloaded.notified()).await.is_ok() {
-                sleep(self.route.jitter(OVERLOADED_RETURN_DELAY)).await;
+                sleep(self.route.jitter(delay)).await;
+                delay = (delay * 2).min(RETURN_INTERVAL);
             }
             for endpoint in self.better_than(present, key) {
                 // Boxed, since every link holds this future, and few are ever visiting.

@@ -2,6 +2,7 @@
 
 use std::os::fd::AsRawFd;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::SockRef;
 use tokio::net::TcpSocket;
 
@@ -28,6 +29,12 @@ pub fn limit_unsent(socket: &std::net::TcpStream) {
     let _ = SockRef::from(socket).set_tcp_notsent_lowat(MAX_UNSENT);
 }
 
+/// Whether the caller has closed its end, even if bytes that it sent before are still unread.
+pub fn has_hung_up(socket: &std::net::TcpStream) -> bool {
+    let mut sockets = [PollFd::new(socket, PollFlags::RDHUP)];
+    poll(&mut sockets, Some(&Timespec::default())) == Ok(1)
+}
+
 #[expect(unsafe_code, reason = "no safe wrapper has this option")]
 fn resend_after(socket: &TcpSocket, us: i32) {
     let (value, size) = ((&raw const us).cast(), size_of_val(&us) as libc::socklen_t);
@@ -37,7 +44,13 @@ fn resend_after(socket: &TcpSocket, us: i32) {
 
 #[cfg(test)]
 mod tests {
-    use tokio::net::TcpStream;
+    use std::time::Duration;
+
+    use tokio::{
+        io::AsyncWriteExt,
+        net::TcpStream,
+        time::{sleep, timeout},
+    };
 
     use super::{super::tcp, *};
 
@@ -50,6 +63,24 @@ mod tests {
         let code =
             unsafe { libc::getsockopt(fd, libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, &mut size) };
         (code == 0).then_some(us)
+    }
+
+    #[tokio::test]
+    async fn a_hang_up_is_seen_behind_unread_bytes() {
+        let listener = tcp::bind("127.0.0.1:0").await.unwrap();
+        let mut caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let accepted = listener.accept().await.unwrap().0;
+        caller.write_all(b"hello").await.unwrap();
+        accepted.readable().await.unwrap();
+        let accepted = accepted.into_std().unwrap();
+        assert!(!has_hung_up(&accepted));
+        drop(caller);
+        let seen = async {
+            while !has_hung_up(&accepted) {
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        timeout(Duration::from_secs(10), seen).await.unwrap();
     }
 
     #[tokio::test]

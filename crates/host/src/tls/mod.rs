@@ -117,6 +117,11 @@ impl Incoming for Caller {
     }
 
     async fn secure(self: Box<Self>) -> io::Result<(Stream, Option<PublicKey>)> {
+        // In a long queue of handshakes, most callers have given up or been welcomed elsewhere.
+        #[cfg(target_os = "linux")]
+        if linux::has_hung_up(&self.tcp) {
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
         self.tcp.set_nodelay(true)?;
         // So that a caller whose machine vanished does not hold its place for ever.
         let probe = socket2::TcpKeepalive::new().with_time(Duration::from_secs(60));

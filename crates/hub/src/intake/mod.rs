@@ -72,7 +72,7 @@ async fn serve(
 ) {
     let mut tasks = JoinSet::new();
     tasks.spawn(work(hub.clone(), checkers, desks.clone(), own));
-    let mut runner = Runner::start();
+    let mut runner = Runner::start_charging(hub.host.system.simulated_turn());
     while let Some(arrival) = arrivals.recv().await {
         let place = arrival.place.clone();
         runner.spawn(place, connection::run(hub.clone(), desks.clone(), own, arrival));

@@ -69,9 +69,10 @@ impl<T> Default for Schedule<T> {
 impl<T> Schedule<T> {
     /// Adds a connection whose time `caller` pays for. `weight` is as in [`Self::charge`].
     pub fn join(&mut self, class: Class, caller: Caller, weight: f64) -> Usage {
+        let order = &mut self.queues[class as usize].order;
         Usage {
             class,
-            position: self.queues[class as usize].order.join(caller, weight, MIN_TURN_NS),
+            position: order.join(caller, weight, MIN_TURN_NS, class == Class::Anonymous),
         }
     }
 

@@ -7,6 +7,10 @@
 //! Each idle *caller* still gets one turn ahead of others, and thousands of callers can do the same.
 //! So while a queue lasts, every second round begins with the heaviest callers that are at most one
 //! long turn ahead of their shares. The other rounds keep the light ones from starving.
+//!
+//! A handshake takes several turns, and is worth nothing unless it gets them all in time. So it
+//! queues once for their whole cost, and then keeps its place. Otherwise a crowd's first turns would
+//! all go ahead of anyone's last, and every handshake would time out half done.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
@@ -15,6 +19,10 @@ use crate::Caller;
 
 /// Weights are kept in fixed point, and this stands for 1.
 const WEIGHT_UNIT: u64 = 1 << 16;
+/// A handshake's turns: one may find nothing yet, two are for TLS, and one is for the hello.
+const HANDSHAKE_TURNS: u8 = 4;
+/// About what those cost together.
+const HANDSHAKE_NS: u64 = 400_000;
 
 /// A virtual time, and a number that keeps equal times in the order of their arrival.
 type Ticket = (u128, u64);
@@ -80,9 +88,15 @@ struct Tag {
     start_ns: u128,
     arrival: u64,
     weight: u64,
+    /// The turns left for which it keeps its ticket.
+    handshake_turns: u8,
 }
 
 impl Tag {
+    fn new(has_handshake: bool) -> Self {
+        Self { handshake_turns: if has_handshake { HANDSHAKE_TURNS } else { 0 }, ..Self::default() }
+    }
+
     fn ticket(&self) -> Ticket {
         (self.start_ns, self.arrival)
     }
@@ -101,13 +115,23 @@ impl Clock {
     fn activate(&mut self, tag: &mut Tag, weight: u64) {
         self.arrivals += 1;
         self.active_weight += weight;
-        *tag = Tag { start_ns: tag.start_ns.max(self.virtual_ns), arrival: self.arrivals, weight };
+        tag.weight = weight;
+        let prepaid_ns = match tag.handshake_turns {
+            0 => 0,
+            HANDSHAKE_TURNS => HANDSHAKE_NS,
+            _ => return,
+        };
+        tag.start_ns = tag.start_ns.max(self.virtual_ns) + tag.span(prepaid_ns);
+        tag.arrival = self.arrivals;
     }
 
     fn charge(&mut self, tag: &mut Tag, cost_ns: u64, weight: u64) {
         self.active_weight = self.active_weight - tag.weight + weight;
         tag.weight = weight;
-        tag.start_ns += tag.span(cost_ns);
+        match tag.handshake_turns {
+            0 => tag.start_ns += tag.span(cost_ns),
+            _ => tag.handshake_turns -= 1,
+        }
         self.latest_finish_ns = self.latest_finish_ns.max(tag.start_ns);
         // Virtual time must advance even if every turn goes to a new member. Otherwise a stream of
         // new ones would keep all others from their second turn.
@@ -190,10 +214,16 @@ impl<T> Default for Order<T> {
 
 impl<T> Order<T> {
     /// Adds a connection, which must be given to [`Self::leave`] in the end.
-    pub fn join(&mut self, caller: Caller, weight: f64, expected_ns: u64) -> Position {
+    pub fn join(
+        &mut self,
+        caller: Caller,
+        weight: f64,
+        expected_ns: u64,
+        has_handshake: bool,
+    ) -> Position {
         let flow = self.flows.entry(caller).or_insert_with(|| Flow {
             connections: 0,
-            tag: Tag::default(),
+            tag: Tag::new(has_handshake),
             last_cost_ns: expected_ns,
             keys: None,
             clock: Clock::default(),
@@ -202,7 +232,7 @@ impl<T> Order<T> {
         flow.connections += 1;
         Position {
             caller,
-            tag: Tag::default(),
+            tag: Tag::new(has_handshake),
             is_active: false,
             weight,
             last_cost_ns: expected_ns,

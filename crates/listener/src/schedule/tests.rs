@@ -226,7 +226,7 @@ fn virtual_time_outlasts_four_days_of_turns_at_the_least_weight() {
     const DAYS_NS: u64 = 4 * 24 * 3600 * 1_000_000_000;
     const TURN_NS: u64 = 100_000_000;
     let mut order = Order::default();
-    let mut position = order.join(Caller::Anonymous, 0.0, TURN_NS);
+    let mut position = order.join(Caller::Anonymous, 0.0, TURN_NS, false);
     for _ in 0..DAYS_NS / TURN_NS {
         order.wait(&mut position, ());
         order.pop();
@@ -252,5 +252,31 @@ fn newcomers_keep_their_share_of_a_thread_that_mostly_works_outside_turns() {
             total_ns += round_ns;
         }
         assert_eq!(100 * (total_ns - 1000 * outside_ns) / total_ns, 12, "{outside_ns}");
+    }
+}
+
+/// Arrivals outrun the thread five times over, from one address or from an address each.
+#[test]
+fn a_crowd_of_handshakes_is_finished_one_after_another() {
+    const TURNS: usize = 3;
+    for addresses in [1, usize::MAX] {
+        let mut schedule = Schedule::default();
+        let (mut usages, mut turns) = (Vec::new(), Vec::new());
+        for _ in 0..200 {
+            let arrivals = usages.len()..usages.len() + 17;
+            for index in arrivals.clone() {
+                usages.push(join(&mut schedule, Anonymous, index % addresses));
+                turns.push(0);
+            }
+            for index in arrivals.chain(schedule.next_round(0)) {
+                while turns[index] < TURNS && schedule.request_turn(&mut usages[index], || index) {
+                    schedule.charge(&mut usages[index], 200_000, 1.0);
+                    turns[index] += 1;
+                }
+            }
+        }
+        let finished = turns.iter().filter(|count| **count == TURNS).count();
+        let all: usize = turns.iter().sum();
+        assert!(100 * finished * TURNS >= 95 * all, "{finished} handshakes in {all} turns");
     }
 }

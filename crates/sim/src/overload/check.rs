@@ -4,16 +4,14 @@ use std::{collections::BTreeMap, ops::Range};
 
 use meterline_protocol::Refusal;
 
-use super::{END, FLOOD, KILL_AT, Log, PARTIES, Role};
+use super::{END, FLOOD, KILL_AT, Log, PARTIES, Role, backlog};
 use crate::{
     check::{FOUNDING, Verdict, require},
     scenario::Settings,
     world::Millis,
 };
 
-/// In each second of the flood, the hub answers at least this percentage of its limit.
-const LEAST_PERCENT: u32 = 85;
-/// It has this long to get there, since links must first spread over its replicas.
+/// The hub has this long to reach its limit, since links must first spread over its replicas.
 const RAMP: Millis = 1000;
 /// The seconds that follow the leader's death are not held to that.
 const FAILOVER: Millis = 3000;
@@ -25,6 +23,10 @@ const TROUBLES_A_FAILOVER: usize = 3;
 
 pub fn everything(settings: &Settings, log: &Log) -> Verdict {
     answers_are_right(log)?;
+    if settings.backlog_load.is_some() {
+        serves_at_its_limit(settings, log, backlog::RECOVERED, |_| 3)?;
+        return no_working_connection_is_lost(log);
+    }
     if settings.needs_every_replica {
         return the_failover_ends(log);
     }
@@ -58,6 +60,22 @@ fn the_failover_ends(log: &Log) -> Verdict {
     Ok(())
 }
 
+/// After a blackout, a provider may need many tries to get in. Once it is answered, it must stay.
+fn no_working_connection_is_lost(log: &Log) -> Verdict {
+    let mut first_answers = BTreeMap::new();
+    for call in &log.calls {
+        if let Some((at, _)) = call.answer.filter(|(at, _)| *at >= backlog::BLACKOUT.end) {
+            let first = first_answers.entry(call.provider).or_insert(at);
+            *first = at.min(*first);
+        }
+    }
+    for trouble @ (at, provider, _) in &log.troubles {
+        let was_answered = first_answers.get(provider).is_some_and(|first| first <= at);
+        require!(!was_answered, "storm: a provider left a replica that answers: {trouble:?}");
+    }
+    Ok(())
+}
+
 fn few_reconnect(settings: &Settings, log: &Log) -> Verdict {
     let troubles = Vec::from_iter(log.troubles.iter().filter(|(at, ..)| *at >= CONNECTED));
     let is_explained = |at| settings.kills_leader && at >= KILL_AT;
@@ -70,21 +88,33 @@ fn few_reconnect(settings: &Settings, log: &Log) -> Verdict {
 }
 
 fn the_hub_serves_at_its_limit(settings: &Settings, log: &Log) -> Verdict {
+    let replicas =
+        |second: Millis| match second.checked_sub(KILL_AT).filter(|_| settings.kills_leader) {
+            None => 3,
+            Some(..FAILOVER) => 0,
+            Some(_) => 2,
+        };
+    serves_at_its_limit(settings, log, FLOOD.start + RAMP..FLOOD.end, replicas)
+}
+
+/// In each second of `span`, providers get enough of the answers that so many `replicas` can give.
+fn serves_at_its_limit(
+    settings: &Settings,
+    log: &Log,
+    span: Range<Millis>,
+    replicas: impl Fn(Millis) -> u32,
+) -> Verdict {
     let mut answered = BTreeMap::<Millis, u32>::new();
     for (at, _) in log.calls.iter().filter_map(|call| call.answer) {
         *answered.entry(at / 1000 * 1000).or_default() += 1;
     }
     let checks_per_s = settings.checks_per_s.expect("an overload has a CPU budget");
-    for second in (FLOOD.start + RAMP..FLOOD.end).step_by(1000) {
-        let replicas = match second.checked_sub(KILL_AT).filter(|_| settings.kills_leader) {
-            None => 3,
-            Some(..FAILOVER) => continue,
-            Some(_) => 2,
-        };
-        let limit = replicas * checks_per_s;
+    tracing::info!(?answered, "the answers in each second");
+    for second in span.step_by(1000) {
+        let limit = replicas(second) * checks_per_s;
         let count = answered.get(&second).copied().unwrap_or(0);
         require!(
-            count >= limit * LEAST_PERCENT / 100,
+            count >= limit * settings.least_percent / 100,
             "collapse: {count} answers in the second from {second} ms, with a limit of {limit}"
         );
     }

@@ -4,6 +4,7 @@
 //! established provider, and from one payer of another established provider. Meanwhile the other
 //! established providers carry on as before, and newcomers arrive.
 
+pub mod backlog;
 mod check;
 
 use std::{ops::Range, sync::Arc, time::Duration};
@@ -27,7 +28,7 @@ use crate::{
     check::FOUNDING,
     dice::Dice,
     record::Shared,
-    scenario::{Payer, Scenario},
+    scenario::{Payer, Scenario, Settings},
     world::Millis,
 };
 
@@ -50,7 +51,7 @@ const NEWCOMERS: u32 = 12;
 const NEW_IDENTITIES: u32 = 120;
 /// There are this many providers, and provider `n` is paid by account `n`. The last account is that of
 /// the flooding payer.
-pub const PARTIES: u32 = ESTABLISHED + NEWCOMERS + NEW_IDENTITIES + 1;
+const PARTIES: u32 = ESTABLISHED + NEWCOMERS + NEW_IDENTITIES + 1;
 /// The established provider that floods, and the one that is flooded by a payer.
 const GREEDY: u32 = 2;
 const FLOODED: u32 = 3;
@@ -120,6 +121,10 @@ impl Recorder {
     }
 }
 
+pub fn parties(settings: &Settings) -> u32 {
+    if settings.backlog_load.is_some() { backlog::PROVIDERS + 1 } else { PARTIES }
+}
+
 pub fn payer(index: u32, dice: &mut Dice) -> Payer {
     Payer {
         owner: dice.key(),
@@ -136,15 +141,20 @@ fn account(index: u32) -> AccountId {
     AccountId { hub: HubId(0), index: AccountIndex(index) }
 }
 
-/// What is offered through `provider`, at a hub whose replicas can each check `checks_per_s`.
-fn streams(provider: u32, checks_per_s: u32, needs_every_replica: bool) -> Vec<Stream> {
+/// What is offered through `provider`.
+fn streams(provider: u32, settings: &Settings) -> Vec<Stream> {
+    let checks_per_s = settings.checks_per_s.expect("an overload has a CPU budget");
     let stream = |role, per_s, span| Stream { role, payer: provider, per_s, span };
+    if let Some(load) = settings.backlog_load {
+        let offers = backlog::offers(provider, 3 * checks_per_s, load);
+        return offers.map(|(per_s, span)| stream(Role::Flood, per_s, span)).into();
+    }
     let whole_flood = OVERLOAD * 3 * checks_per_s;
     // The established providers follow Zipf's law. Together they would fill half of one replica.
     let usual = checks_per_s / 5 / (provider + 1);
     let always = FOUNDING..END - 2000;
     match provider {
-        _ if needs_every_replica => {
+        _ if settings.needs_every_replica => {
             vec![stream(Role::Flood, 3 * checks_per_s * 9 / 10 / PARTIES, FLOOD.start..END)]
         }
         GREEDY => vec![
@@ -176,7 +186,7 @@ pub async fn run(host: Host, scenario: Arc<Scenario>, record: Shared) -> anyhow:
         let recorder = Recorder { log: log.clone(), record: record.clone(), provider };
         sell(&scenario, client.independent(), &hub, recorder)
     };
-    join_all((0..PARTIES - 1).map(sell)).await;
+    join_all((0..parties(&scenario.settings) - 1).map(sell)).await;
 
     let log = log.lock();
     let mut record = record.lock();
@@ -186,14 +196,16 @@ pub async fn run(host: Host, scenario: Arc<Scenario>, record: Shared) -> anyhow:
     if log.calls.iter().any(|call| call.was_shed) {
         record.tally("Shed".into());
     }
+    if let Some(load) = scenario.settings.backlog_load {
+        record.tally(format!("Load{load}"));
+    }
     check::everything(&scenario.settings, &log).map_err(|violation| anyhow!(violation))
 }
 
 /// Offers one provider's streams, without ever waiting for an answer.
 async fn sell(scenario: &Scenario, client: Client, hub: &HubInfo, recorder: Recorder) {
     let provider = recorder.provider;
-    let checks_per_s = scenario.settings.checks_per_s.expect("an overload has a CPU budget");
-    let streams = streams(provider, checks_per_s, scenario.settings.needs_every_replica);
+    let streams = streams(provider, &scenario.settings);
     recorder.until(streams[0].span.start).await;
     let id = ProviderId(provider);
     let identity =
@@ -207,7 +219,7 @@ async fn sell(scenario: &Scenario, client: Client, hub: &HubInfo, recorder: Reco
     let forge = |stream: &Stream| Voucher { total: Amount(2), ..sign(stream.payer, 1) };
     let forgeries = Vec::from_iter(streams.iter().map(forge));
     let mut total = 0;
-    for now in (streams[0].span.start..END).step_by(TICK as usize) {
+    for now in (streams[0].span.start..scenario.settings.calm_at).step_by(TICK as usize) {
         recorder.until(now).await;
         for (stream, forgery) in streams.iter().zip(&forgeries) {
             let due = |at: Millis| Millis::from(stream.per_s) * (at - stream.span.start) / 1000;

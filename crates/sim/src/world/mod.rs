@@ -13,7 +13,7 @@ mod socket;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 pub use disk::{Drive, Image};
 use meterline_host::Host;
@@ -58,6 +58,8 @@ pub struct World {
     pub tiny_thresholds: bool,
     /// How many signatures a process can check each second. Without it, computing takes no time.
     pub checks_per_s: Option<u32>,
+    /// What each turn of a connection costs a hub.
+    pub turn_time: Duration,
 }
 
 impl World {
@@ -72,6 +74,7 @@ impl World {
             is_steady: false,
             tiny_thresholds: false,
             checks_per_s: None,
+            turn_time: Duration::ZERO,
         }
     }
 
@@ -104,7 +107,7 @@ impl World {
         self.network.lock().set_power(id, true);
         let system =
             process::System::new(self.dice.fork(), machine, self.is_steady, self.tiny_thresholds)
-                .with_cpu_budget(self.checks_per_s);
+                .with_cpu_budget(self.checks_per_s, self.turn_time);
         let host = Host {
             net: Arc::new(Port { network: self.network.clone(), machine: id }),
             disk: Arc::new(machine.drive.clone()),

@@ -146,6 +146,7 @@ pub struct System {
     /// Decides which thresholds are tiny in this process, if any may be.
     threshold_salt: Option<u64>,
     check_time: Duration,
+    turn_time: Duration,
     /// When the process will have paid for all the work that its threads have done.
     busy_until: Mutex<Option<Instant>>,
 }
@@ -162,6 +163,7 @@ impl System {
             stalls,
             threshold_salt,
             check_time: Duration::ZERO,
+            turn_time: Duration::ZERO,
             busy_until: Mutex::new(None),
             dice: Mutex::new(dice),
             clock,
@@ -169,9 +171,9 @@ impl System {
         }
     }
 
-    pub fn with_cpu_budget(self, checks_per_s: Option<u32>) -> Self {
+    pub fn with_cpu_budget(self, checks_per_s: Option<u32>, turn_time: Duration) -> Self {
         let check_time = checks_per_s.map_or(Duration::ZERO, |rate| Duration::from_secs(1) / rate);
-        Self { check_time, ..self }
+        Self { check_time, turn_time, ..self }
     }
 }
 
@@ -216,6 +218,10 @@ impl meterline_host::System for System {
         let mut busy_until = self.busy_until.lock();
         let began = busy_until.map_or(now, |until| until.max(now));
         *busy_until.insert(began + self.check_time * signatures as u32) - now
+    }
+
+    fn simulated_turn(&self) -> Duration {
+        self.turn_time
     }
 
     fn cores(&self) -> usize {
