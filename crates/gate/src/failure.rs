@@ -108,7 +108,9 @@ impl Failure {
 fn explain(refused: &Refused) -> String {
     let unused = |why| format!("{why}, so this order was not used: send it again later");
     match refused {
-        Refused::Expired => "the call's id is too old, or too far ahead of `now`".into(),
+        Refused::Expired => {
+            "the call's id is too old, or too far ahead: check the payer's clock".into()
+        }
         Refused::Replay => "this order has been used: a retry needs the next `seq`".into(),
         Refused::NotStarted => "this signer has no such call".into(),
         Refused::Short { need, .. } => {

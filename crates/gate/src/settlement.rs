@@ -11,6 +11,10 @@ use crate::{
     x402::{self, Bill, JsonVoucher, Settlement, Text},
 };
 
+/// A response's whole head must fit the 4 KiB that nginx allows by default. A payer lists its other
+/// calls again.
+const MAX_ENDED: usize = 8;
+
 /// What is known of a well-signed order, whatever its verdict.
 pub struct OrderReport {
     pub signer: PublicKey,
@@ -33,7 +37,7 @@ impl OrderReport {
             standing: self.standing.map(|it| Text(it.spent_total)),
             credit: self.standing.map(|it| Text(it.credit)),
             now: Some(Os.unix_ms()),
-            ended: self.ended.clone(),
+            ended: self.ended.iter().take(MAX_ENDED).copied().collect(),
             receipt: self.receipt.as_ref().map(|receipt| hex::encode(encode(receipt))),
             ..x402::Standing::default()
         }

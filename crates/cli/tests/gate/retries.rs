@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meterline_cluster::Group;
-use meterline_gate::x402::Payment;
+use meterline_gate::x402::{self, Payment};
 use meterline_host::{Os, System};
 use meterline_orders::{CallId, RETENTION_MS};
 use meterline_protocol::HubId;
@@ -153,6 +153,17 @@ async fn an_order_that_is_too_old_to_be_remembered_or_is_dated_ahead_buys_nothin
         assert!(refused.settlement().extra.now.is_some());
     }
     assert_eq!((shop.api.calls(), shop.credit(&gate, 0).await), (0, 0));
+}
+
+#[tokio::test]
+async fn a_full_list_of_unanswered_calls_leaves_half_of_a_proxys_buffer_to_the_apis_headers() {
+    let shop = shop(1).await;
+    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE));
+    let calls = Vec::from_iter((0..=64).map(|random| CallId::new(Os.unix_ms(), random)));
+    let order = agent.order(&terms, calls[0], PRICE, PRICE, &calls[1..]);
+    let answer = agent.send(&format!("{}/work", gate.url), &order, &Null).await;
+    assert_eq!((answer.status(), answer.settlement().extra.ended[0]), (200, calls[1]));
+    assert!(answer.0.headers()[x402::RESPONSE].len() <= 2048);
 }
 
 #[tokio::test]
