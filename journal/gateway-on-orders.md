@@ -15,7 +15,7 @@
 | The note in `/dev/shm` | It also lists answers that have left, until the store has that | With only the unsent ones, a payer could disown every answer of the last commit after a mere kill. |
 | A facilitator's caller hangs up | It cancels only a settlement that has no key | A proxy's copy under the same key may have given the service its `success`. The simulation found that. |
 
-**Wrong guesses.** A due answer first waited for `payment_timeout_s`, by the store's clock. A test that pauses the gateway for longer then lost its answer. The answer holds no place and no money, so it now waits for as long as the store keeps it. A withheld stream was first charged its share by bytes of text. That charged 59 for a stream with no text, and 2,102 for text worth 2,122, so it is now free without text, and is charged its cover if it was released after the report.
+**Wrong guesses.** A due answer first waited for `payment_timeout_s`, by the store's clock. A test that pauses the gateway for longer then lost its answer. The answer holds no place and no money, so it now waits for as long as the store keeps it. A withheld stream was first charged its share by bytes of text. That charged 59 for a stream with no text, and 2,102 for text worth 2,122, so it is now free without text, and is charged its cover if it was released after the report. A funded stream first went on while the store was down, and a tester had five release all their tokens uncharged in an outage of 40 s. To save a later checkpoint afterwards would lose to the sweep, since the lease has ended by then. So a stream now waits while its checkpoint has failed or is 5 s late.
 
 **What it costs.** A stream no longer draws on credit unasked, so it takes a request for each rise of its limit even when credit covers that.
 

@@ -142,15 +142,14 @@ impl RunningCall {
     }
 
     /// Saves what the call is charged if this instance dies. It is on its way when this returns, so
-    /// the future may be dropped.
-    pub fn checkpoint(&self, charge: Amount) -> impl Future<Output = ()> + Send + use<> {
+    /// the future, which says whether it was saved, may be dropped.
+    pub fn checkpoint(&self, charge: Amount) -> impl Future<Output = bool> + Send + use<> {
         let (shared, signer, call) = (self.guard.shared.clone(), self.signer(), self.id());
         let saving = tokio::spawn(async move {
-            if let Ok(reply) = shared.run(signer, Command::Checkpoint { call, charge }).await {
-                shared.announce(signer, call, &reply.verdict);
-            }
+            let reply = shared.run(signer, Command::Checkpoint { call, charge }).await;
+            reply.map(|reply| shared.announce(signer, call, &reply.verdict)).is_ok()
         });
-        async { drop(saving.await) }
+        async { saving.await.unwrap_or(false) }
     }
 
     /// Saves the charge and the answer in one commit. It outlasts a failover of the store. After an

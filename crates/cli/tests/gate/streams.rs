@@ -329,3 +329,22 @@ async fn a_gate_that_is_told_to_stop_is_unready_at_once_and_ends_its_streams_fir
     assert_eq!(figures(reader.end().await), (50, 75, 75, "[DONE]".into()));
     assert!(gate.process.wait().unwrap().success());
 }
+
+#[tokio::test]
+async fn a_funded_stream_releases_nothing_while_its_store_is_down_and_keeps_its_connection_alive() {
+    let shop = shop(1).await;
+    let gate = shop.instance();
+    let mut terms = shop.model_terms(&gate).await;
+    terms.amount.0.0 = 100_000;
+    let paced = Prompt { gap_us: 10_000, ..prompt(50_000) };
+    let mut reader = shop.agent(0).chat(&gate.url, &terms, paced).await;
+    reader.read_to(10).await;
+    shop.tell_database("kill");
+    let after_the_tokens = loop {
+        match reader.next().await {
+            Event::Token => assert!(reader.delays.len() < 1500, "over 100 tokens and 5 s"),
+            other => break other,
+        }
+    };
+    assert!(matches!(after_the_tokens, Event::KeepAlive), "{after_the_tokens:?}");
+}

@@ -217,6 +217,7 @@ pub struct Reader {
 #[serde(rename_all = "lowercase")]
 pub enum Event {
     Token,
+    KeepAlive,
     Need(Need),
     Stopped(serde::de::IgnoredAny),
     Bill(Bill),
@@ -234,7 +235,7 @@ impl Reader {
         if let Some(note) = event.strip_prefix(x402::NOTE_PREFIX) {
             return serde_json::from_str(note).unwrap();
         }
-        let (_, data) = event.trim().split_once("data: ").unwrap();
+        let Some((_, data)) = event.trim().split_once("data: ") else { return Event::KeepAlive };
         match data.split(['<', '>']).nth(1) {
             Some(token) => {
                 assert!(!data.contains("usage"), "running counts are the gateway's alone");
@@ -267,7 +268,7 @@ impl Reader {
     pub async fn read_to(&mut self, tokens: usize) {
         while self.delays.len() < tokens {
             match self.next().await {
-                Event::Token => {}
+                Event::Token | Event::KeepAlive => {}
                 Event::Need(need) => self.pay(need),
                 other => panic!("{other:?} after {} tokens", self.delays.len()),
             }

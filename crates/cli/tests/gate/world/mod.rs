@@ -6,7 +6,7 @@ pub mod proxy;
 
 use std::{
     fs,
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, Write},
     path::PathBuf,
     process::{Child, Command, Stdio},
     sync::OnceLock,
@@ -81,7 +81,7 @@ fn unused_address(port: u16) -> String {
 fn first_line(mut command: Command) -> (Child, String) {
     let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
     let mut line = String::new();
-    BufReader::new(process.stdout.take().unwrap()).read_line(&mut line).unwrap();
+    BufReader::new(process.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
     (process, line.trim().into())
 }
 
@@ -149,6 +149,12 @@ impl Shop {
             first_line(command)
         };
         self.database.get_or_init(start).1.trim_matches('"')
+    }
+
+    /// Calls a method of `Postgres` in `tests/servers/servers.py`, and does not wait for it.
+    pub fn tell_database(&self, method: &str) {
+        let mut input = self.database.get().unwrap().0.stdin.as_ref().unwrap();
+        writeln!(input, "[\"{method}\"]").unwrap();
     }
 
     pub fn has_folder(&self, name: &str) -> bool {

@@ -29,6 +29,8 @@ use crate::{
 
 /// The most that is kept of a declined stream until its report. It is some 100,000 events.
 const MAX_AWAITING_REPORT: usize = 32 << 20;
+/// Proxies cut a response that is silent for about a minute, which would count as a hang-up.
+const KEEP_ALIVE: Duration = Duration::from_secs(15);
 
 pub struct Flow {
     pub gate: Arc<Gate>,
@@ -41,6 +43,8 @@ pub struct Flow {
     pub stopped: Option<StreamError>,
     /// Whether it was stopped while its next event waited for money.
     pub is_withheld: bool,
+    /// Whether the store has failed to save a checkpoint. What we released now might never be charged.
+    pub is_store_away: bool,
     /// It is told of each request for money.
     pub has_asked: Arc<Notify>,
     id: CallId,
@@ -87,6 +91,7 @@ impl Flow {
             out: Vec::new(),
             stopped: None,
             is_withheld: false,
+            is_store_away: false,
             has_asked: Arc::default(),
             id: funds.running.id(),
             signer: funds.running.signer(),
@@ -187,6 +192,7 @@ impl Flow {
     }
 
     fn release(&mut self) {
+        let funds = if self.is_store_away { Amount::ZERO } else { self.progress.funded };
         if self.meter.waiting_since().is_some() {
             let cover = self.meter.cover();
             if self.is_declined && self.meter.end().is_some() && cover < self.asked {
@@ -195,9 +201,9 @@ impl Flow {
                 self.asked = Amount::ZERO;
             }
             self.ask_for(cover);
-            self.meter.release(self.progress.funded, &mut self.out);
+            self.meter.release(funds, &mut self.out);
         }
-        let is_paused = self.meter.is_short_of(self.progress.funded);
+        let is_paused = self.meter.is_short_of(funds);
         if is_paused && !self.is_paused {
             self.gate.metrics.pauses.inc();
         }
@@ -279,6 +285,9 @@ impl Flow {
             self.stop("payment_declined", "there was no memory to keep its next tokens");
         } else if self.wants_input() && self.last_read.elapsed() >= self.gate.upstream.patience {
             self.meter.fail("it fell silent");
+        }
+        if self.out.is_empty() && self.last_taken.elapsed() >= KEEP_ALIVE {
+            self.out.extend_from_slice(b": keep-alive\n\n");
         }
 
         if self.stopped.is_some() || self.has_ended() || !self.out.is_empty() {

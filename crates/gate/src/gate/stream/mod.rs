@@ -7,8 +7,9 @@
 mod body;
 mod flow;
 
-use std::{future::poll_fn, sync::Arc, task::Poll};
+use std::{future::poll_fn, sync::Arc, task::Poll, time::Duration};
 
+use futures_util::{FutureExt, future::BoxFuture};
 use http_body_util::BodyExt;
 use meterline_orders::Work;
 use meterline_protocol::Amount;
@@ -36,6 +37,9 @@ use crate::{
     x402::{Bill, Note, StreamError, Text},
 };
 
+/// Nothing is released while a checkpoint has been unsaved for this long.
+const MAX_CHECKPOINT_DELAY: Duration = Duration::from_secs(5);
+
 /// Starts a stream whose request went to the server at `began`, and returns the payer's body.
 pub fn start(
     gate: Arc<Gate>,
@@ -50,7 +54,7 @@ pub fn start(
     let flow = Flow::new(gate.clone(), call, &funds, upstream, began, turn.waker().clone());
     let flow = Arc::new(Mutex::new(flow));
     let (end, body_ended) = oneshot::channel();
-    let stream = Stream { flow: flow.clone(), funds, checkpoint: Amount::ZERO };
+    let stream = Stream { flow: flow.clone(), funds, checkpoint: Amount::ZERO, saving: None };
     tokio::spawn(async move {
         stream.run(body_ended, cut_off).await;
         gate.metrics.streams.dec();
@@ -66,6 +70,8 @@ struct Stream {
     funds: FundedCall,
     /// What the call is charged if this instance dies.
     checkpoint: Amount,
+    /// The checkpoint that is on its way to the store, and when the stream must start to wait for it.
+    saving: Option<(BoxFuture<'static, bool>, Instant)>,
 }
 
 impl Stream {
@@ -73,7 +79,8 @@ impl Stream {
         let Some(payer) = cut_off.unless(self.follow(body_ended)).await else {
             // That is not the payer's doing, so it pays only for what it has had.
             let released = self.flow.lock().meter.released_share();
-            return self.funds.running.checkpoint(released).await;
+            self.funds.running.checkpoint(released).await;
+            return;
         };
         if let (Some(ending), Some(payer)) = (cut_off.unless(self.charge()).await, payer) {
             let _ = payer.send(ending);
@@ -108,6 +115,7 @@ impl Stream {
                     self.flow.lock().note_orders(&self.funds.running);
                 }
                 _ = ticks.tick() => {
+                    self.follow_checkpoint();
                     self.funds.running.refresh();
                     self.flow.lock().note_orders(&self.funds.running);
                     self.flow.lock().tick();
@@ -121,10 +129,26 @@ impl Stream {
     fn save_checkpoint(&mut self, least_tokens: u64) {
         let Flow { meter, call, .. } = &*self.flow.lock();
         let rise = meter.released_share().saturating_sub(self.checkpoint);
-        if rise > Amount::ZERO && rise >= call.model.price_of_output(least_tokens) {
+        let least = call.model.price_of_output(least_tokens).max(Amount(1));
+        if rise >= least && self.saving.is_none() {
             self.checkpoint += rise;
-            drop(self.funds.running.checkpoint(self.checkpoint));
+            let saving = self.funds.running.checkpoint(self.checkpoint).boxed();
+            self.saving = Some((saving, Instant::now() + MAX_CHECKPOINT_DELAY));
         }
+    }
+
+    /// A checkpoint that failed is sent again. Its success also shows whether the call was closed.
+    fn follow_checkpoint(&mut self) {
+        match self.saving.as_mut().and_then(|(saving, _)| saving.now_or_never()) {
+            Some(true) => self.saving = None,
+            Some(false) => {
+                let again = self.funds.running.checkpoint(self.checkpoint).boxed();
+                self.saving = Some((again, Instant::now()));
+            }
+            None => {}
+        }
+        let is_late = self.saving.as_ref().is_some_and(|(_, limit)| *limit <= Instant::now());
+        self.flow.lock().is_store_away = is_late;
     }
 
     async fn charge(self) -> Ending {
