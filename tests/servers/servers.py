@@ -270,6 +270,8 @@ class Nginx(Server):
                         proxy_buffering off;
                         proxy_buffer_size 8k;
                         proxy_connect_timeout 2s;
+                        proxy_read_timeout 1h;
+                        client_max_body_size 0;
                         add_header X-Tried $upstream_addr always;
                     }}
                 }}
