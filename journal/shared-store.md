@@ -87,3 +87,7 @@ Unlike a file, a database is not checked whole at each start, since instances st
 
 libpq's default is `prefer`, which trusts anybody who can answer on the address. Whoever poses as this database can give out credit, so our default is `verify-full`, except on the same machine.
 PostgreSQL's manual makes a certificate that is its own authority, which rustls refuses. We accept a certificate that is itself in `sslrootcert`.
+
+## Long use
+
+We ran the scenario of `test_failover.py` on for 13 minutes, once. Of 30,775 calls one failed, during a fault, and the books held. From the tenth minute the calls' rows stayed near 23,500, and the answers' began to be deleted. Receipts and pairs stayed under 20 rows.
