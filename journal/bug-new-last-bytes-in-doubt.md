@@ -27,4 +27,4 @@ So a rule can only choose who bears the doubt.
 
 What was built and run is the payer's word after a loss of power, which closes that case for a wallet that lives on.
 
-The case `reboot` of `test_a_call_whose_gateway_ends_while_it_saves_the_charge_is_credit` in `tests/scenarios/test_gateway.py` shows case 1, and `test_a_payer_cannot_take_back_an_answer_that_left_just_before_a_power_cut` there shows case 4. Line `G2 G5` of `tests/promises/run` can show case 1 too. Line `G2` makes the same check, but allows the price of a call that its gateway's end broke off, and must hold.
+The case `reboot` of `test_a_call_whose_gateway_ends_while_it_saves_the_charge_is_credit` in `tests/scenarios/test_gateway.py` shows case 1, and `test_a_payer_cannot_take_back_an_answer_that_left_just_before_a_power_cut` there shows case 4. `tests/promises/run` allows no such charge once its payer has listed the call as unanswered.

@@ -30,7 +30,11 @@ def work_is_paid_first(h):
     for it in h.of["work"]:
         is_taken = any(may_have_begun(order) and order.account == it.account for order in h.by_call[it.call])
         yield is_taken or f"the API worked on {it.call}, whose orders were refused, {h.when(it.at, it.at)}"
-    vouchers = ((min(it.began for it in payments), *voucher) for voucher, payments in h.accepted.items() if payments)
+    vouchers = [(min(it.began for it in payments), *voucher) for voucher, payments in h.accepted.items() if payments]
+    # If two receipts in a row are lost, no later one shows whether the first voucher was accepted.
+    for pair, payments in by(filter(may_be_paid, h.payments), lambda it: it.pair).items():
+        for low, high in h.gaps(pair):
+            vouchers += [(it.began, pair, it.total) for it in payments if low < it.total < min(high, h.final[pair])]
     vouchers = by(vouchers, lambda it: (h.payer_of(it[1][0]), it[1][1]))
     for key, calls in by(filter(is_served, h.calls), lambda it: (h.payer_of(it.account), it.provider)).items():
         paid, got = Rising(rises(vouchers[key])), Rising((it.at, it.cost) for it in calls)
