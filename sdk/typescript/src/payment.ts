@@ -21,6 +21,8 @@ export const MAX_TRIES = 5;
 const BACKOFF_MS = 250;
 /** How long a gateway waits for a call's money by default, and so how long a call tries to pay or waits for its turn. */
 const TIME_TO_PAY_MS = 60_000;
+/** A gateway that is stopping answers 503 for up to 10 s, and a load balancer may keep choosing it. */
+const STOPPING_MS = 15_000;
 /** A server knows a call for ten minutes, by a clock that may be a minute behind the call's id. */
 const RETRY_FOR_MS = 540_000;
 /** The first pause of a call that asks whether it is its turn. */
@@ -154,8 +156,8 @@ export class Payer {
       } else if (this.#canRepeat(send, reply) || (isCancelling && code === "meterline_closed")) {
         // A service that has lost a `success` cancels it, and the call can then be settled again.
         isCancelling ||= code === "settlement_pending";
-        const isAwaited = this.hasBegun && performance.now() < since + TIME_TO_PAY_MS;
-        if (++tries >= MAX_TRIES && !isAwaited) return this.#giveUp(send, reply);
+        const patienceMs = this.hasBegun ? TIME_TO_PAY_MS : reply.status === 503 && !code ? STOPPING_MS : 0;
+        if (++tries >= MAX_TRIES && performance.now() >= since + patienceMs) return this.#giveUp(send, reply);
         if (code === "meterline_expired") this.purchase.renewId();
         else if (code !== "meterline_replay" || tries > 1) yield BACKOFF_MS * Math.min(tries, MAX_TRIES);
       } else {

@@ -20,6 +20,8 @@ MAX_TRIES = 5
 BACKOFF_S = 0.25
 #: How long a gateway waits for a call's money by default, and so how long a call tries to pay or waits for its turn.
 TIME_TO_PAY_S = 60.0
+#: A gateway that is stopping answers 503 for up to 10 s, and a load balancer may keep choosing it.
+STOPPING_S = 15.0
 #: A server knows a call for ten minutes, by a clock that may be a minute behind the call's id.
 RETRY_FOR_S = 540
 #: The first pause of a call that asks whether it is its turn.
@@ -146,7 +148,8 @@ class Payer:
                 # A service that has lost a `success` cancels it, and the call can then be settled again.
                 is_cancelling |= code == "settlement_pending"
                 tries += 1
-                if tries >= MAX_TRIES and not (self.has_begun and time.monotonic() < since + TIME_TO_PAY_S):
+                patience_s = TIME_TO_PAY_S if self.has_begun else STOPPING_S if reply.status == 503 and not code else 0
+                if tries >= MAX_TRIES and time.monotonic() >= since + patience_s:
                     return self._give_up(send, reply)
                 if code == "meterline_expired":
                     self.purchase.renew_id()
