@@ -50,6 +50,11 @@ We changed both rules together, and did not measure each alone. The server canno
 Our first rule gave each order the rise that it signed, and called it paid if the order succeeded. That was wrong: an order can succeed on another voucher's money. The check of the promises found 201 of 9,351 payments called paid with no receipt.
 The second rule took amounts from receipts and said nothing of overtaken vouchers. It missed a payment that the server presumes after the hub has forgotten it. So what no receipt has covered is now told as unknown, once no call is open.
 
+## How long it retries
+
+Five tries, in 2.5 s, were too few. With a proxy away for 3 s the wallet gave up, the `openai` client made a new call, and one answer worth 6,009 cost 12,018. Cloudflare's 524 was not known as a lost reply, and cost 18,027 for no answer. A rolling deploy failed 6 of 1,108 calls.
+A request that may have arrived is now repeated for a minute. So a site that is down behind a live proxy takes that long to report.
+
 ## What is left
 
 - The wallet does not know the deposit, so parallel streams that use it up are all cut short. They are charged only for what they released.

@@ -19,7 +19,7 @@ def test_a_retry_gets_the_same_answer_and_no_second_charge(world, agent, account
 
 def test_a_payment_that_never_arrived_costs_nothing(world, agent, account, tag):
     url = f"{world.gate}/work?tag={tag}"
-    assert agent.get(url, lose=["request"] * 5)[0].error
+    assert agent.get(url, lose=["request", 429])[0].status == 429
 
     assert agent.get(url)[0].served
     assert world.charged(account) == agent.spent == PRICE
@@ -31,7 +31,7 @@ def test_a_payment_that_never_arrived_costs_nothing(world, agent, account, tag):
 
 def test_a_payment_whose_answer_was_lost_is_not_taken_for_the_next(world, agent, account, tag):
     url = f"{world.gate}/work?tag={tag}"
-    assert agent.get(url, lose=["answer"] * 5)[0].error
+    assert agent.get(url, lose=["answer", 429])[0].status == 429
 
     assert agent.get(url)[0].served
     assert world.charged(account) == agent.spent == 2 * PRICE

@@ -353,10 +353,12 @@ def test_a_charged_due_that_a_proxy_repeats_is_not_called_refused(fleet, trigger
     assert fleet.spent() <= sum(it.amount for it in told if it.status != "refused"), said
 
 
-def test_a_streams_last_payment_that_a_proxy_repeats_is_not_called_refused(fleet, trigger):
+@pytest.mark.parametrize("pause_s", [0, 1], ids=["one need", "two needs"])
+def test_a_streams_last_payment_that_a_proxy_repeats_is_not_called_refused(fleet, trigger, pause_s):
     """Trigger: a proxy loses the reply to a stream's last payment, and repeats it when the stream has ended."""
     fleet.launch()
     gate, told = model_gate(fleet, StreamingModel), []
+    fleet.api.on_work = lambda: time.sleep(pause_s)
     wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, on_payment=told.append)
 
     def is_last(request):

@@ -22,7 +22,13 @@ def read(*chunks):
     """The caller's bytes, the needs and the bills in a stream."""
     bills = []
     reader = StreamReader(
-        SimpleNamespace(path="/v1/chat", check_bill=bills.append, declined=None, note_unanswered=lambda: None)
+        SimpleNamespace(
+            path="/v1/chat",
+            check_bill=bills.append,
+            declined=None,
+            note_need=lambda: None,
+            note_unanswered=lambda: None,
+        )
     )
     events = [event for chunk in chunks for event in reader.feed(chunk)]
     reader.finish()

@@ -114,8 +114,8 @@ def test_rules(case, monkeypatch):
                 calls[name].call.check_bill(bill(charge))
             case [name, "resumes"]:
                 result = calls[name].go_on()
-            case [name, "503"]:
-                result = calls[name].go_on(Reply(503))
+            case [name, "503" | "524" as status]:
+                result = calls[name].go_on(Reply(int(status)))
             case [name, "lost"]:
                 result = calls[name].go_on(Reply(error=ConnectionError()))
             case [name, code]:

@@ -73,6 +73,7 @@ export class Call {
   async *topUp(need: Need): Flow<Reply> {
     const payer = this.#payer!;
     const { limit, most } = payer.purchase;
+    payer.hasNextNeed = false;
     try {
       // A stream's first need may be far above its true price, which the gateway then asks for once.
       const [first = 0n, second] = this.#declinedLimits;
@@ -81,16 +82,17 @@ export class Call {
         const message = `the provider asks for ${need.limit} in all, for a call worth ${most} at most`;
         throw new PaymentError("overcharged", message);
       }
+      this.declined = undefined;
       this.#wallet.checkOrigin(this.#url.origin);
       await payer.approve(need.limit - limit);
       payer.purchase.setLimit(max(limit, need.limit));
       const reply = yield* payer.pay({ path: need.path, method: "POST" });
+      if (this.isMeteredStream && (payer.isClosed || payer.hasNextNeed)) return reply;
       if (!reply.settlement) {
         const message = `a payment to ${need.path} got status ${reply.status}, and no settlement`;
         throw new PaymentError("bad_response", message);
       }
       if (reply.settlement.error && reply.code !== "meterline_closed") throw reply.settlement.error;
-      this.declined = undefined;
       return reply;
     } catch (error) {
       if (!(error instanceof PaymentError)) throw error;
@@ -112,6 +114,10 @@ export class Call {
     if (!fault) return;
     this.#wallet.block(this.#url.origin, fault);
     throw new PaymentError("false_bill", `${this.#url.origin} sent a false bill: ${fault}`);
+  }
+
+  noteNeed(): void {
+    this.#payer!.hasNextNeed = true;
   }
 
   /** Says whether the program is waiting for more of the stream. */

@@ -19,10 +19,10 @@ import type { Payment, Wallet } from "./wallet.js";
 export const MAX_TRIES = 5;
 /** The pause after such a reply grows by this much each time, for that many times. */
 const BACKOFF_MS = 250;
-/** How long a gateway waits for a call's money by default, and so how long a call tries to pay or waits for its turn. */
+/** How long a gateway waits for a call's money by default, and so how long a call keeps trying or waiting. */
 const TIME_TO_PAY_MS = 60_000;
-/** A gateway that is stopping answers 503 for up to 10 s, and a load balancer may keep choosing it. */
-const STOPPING_MS = 15_000;
+/** How proxies say that they have lost a request. Those from 520 are Cloudflare's. */
+const PROXY_ERRORS = new Set([502, 503, 504, 520, 521, 522, 523, 524, 525, 526, 527]);
 /** A server knows a call for ten minutes, by a clock that may be a minute behind the call's id. */
 const RETRY_FOR_MS = 540_000;
 /** The first pause of a call that asks whether it is its turn. */
@@ -89,6 +89,8 @@ export class Payer {
   mayBeRecorded = false;
   /** Whether the call is over, so that a payment under way is not worth another order. */
   isClosed = false;
+  /** Whether the stream has asked for more, which it does only once the last payment has reached it. */
+  hasNextNeed = false;
   readonly #startedAt = Date.now();
   /** The last order that may have paid, while `onPayment` has not been told of it. */
   #untold?: Order;
@@ -144,11 +146,11 @@ export class Payer {
 
   async *#pay(send: Send): Flow<Reply> {
     const since = performance.now();
-    let [tries, shorts, isCancelling] = [0, 0, false];
+    let [tries, shorts, deadline, isCancelling] = [0, 0, 0, false];
     for (;;) {
       const reply = yield* this.#sendOrder(send);
       const { code, settlement } = reply;
-      if (this.isClosed || (settlement && !code)) return reply;
+      if (this.isClosed || this.hasNextNeed || (settlement && !code)) return reply;
       if (settlement?.error && settlement.report?.need !== undefined) {
         yield* this.#makeUp(settlement.error, settlement.report, since, shorts++);
       } else if (code === "meterline_running" && this.#isRemembered()) {
@@ -156,8 +158,9 @@ export class Payer {
       } else if (this.#canRepeat(send, reply) || (isCancelling && code === "meterline_closed")) {
         // A service that has lost a `success` cancels it, and the call can then be settled again.
         isCancelling ||= code === "settlement_pending";
-        const patienceMs = this.hasBegun ? TIME_TO_PAY_MS : reply.status === 503 && !code ? STOPPING_MS : 0;
-        if (++tries >= MAX_TRIES && performance.now() >= since + patienceMs) return this.#giveUp(send, reply);
+        // The answer may be stored, and a client's own retry would be charged as a new call.
+        if (this.hasBegun || isLost(send, reply)) deadline ||= performance.now() + TIME_TO_PAY_MS;
+        if (++tries >= MAX_TRIES && performance.now() >= deadline) return this.#giveUp(send, reply);
         if (code === "meterline_expired") this.purchase.renewId();
         else if (code !== "meterline_replay" || tries > 1) yield BACKOFF_MS * Math.min(tries, MAX_TRIES);
       } else {
@@ -280,6 +283,6 @@ function pollPause(since: number): number {
 
 /** A proxy in front of the gateway gives an error of its own for what it has lost or turned away. */
 function isLost(send: Send, reply: Reply): boolean {
-  const isProxyError = send.method ? reply.status >= 400 : [502, 503, 504].includes(reply.status);
+  const isProxyError = send.method ? reply.status >= 400 : PROXY_ERRORS.has(reply.status);
   return Boolean(reply.failure) || (isProxyError && !reply.settlement);
 }

@@ -20,7 +20,7 @@ export class StreamReader {
   #isComplete = false;
   #unfinished = "";
 
-  constructor(private readonly call: Pick<Call, "checkBill" | "declined" | "noteUnanswered" | "path">) {}
+  constructor(private readonly call: Pick<Call, "checkBill" | "declined" | "noteNeed" | "noteUnanswered" | "path">) {}
 
   /** The events that `chunk` completes: text for the caller, and needs for the transport to pay. */
   *feed(chunk: string): Generator<string | Need> {
@@ -60,6 +60,7 @@ export class StreamReader {
 
   *#readNote(note: Json): Generator<Need> {
     if ("need" in note && !this.#isBilled) {
+      this.call.noteNeed();
       yield parseNeed(fields(note.need), this.call.path);
     } else if ("bill" in note) {
       this.call.checkBill(fields(note.bill));

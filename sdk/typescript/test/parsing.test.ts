@@ -21,6 +21,7 @@ function read(...chunks: string[]) {
   const reader = new StreamReader({
     path: "/v1/chat",
     checkBill: (bill) => void bills.push(bill),
+    noteNeed() {},
     noteUnanswered() {},
   });
   const events = chunks.flatMap((chunk) => [...reader.feed(chunk)]);

@@ -131,7 +131,7 @@ for (const rules of CASES.trim().split("\n\n").slice(1)) {
         result = await caller.goOn();
       } else if (verb === "billed") caller.call.checkBill(bill(rest[0]!));
       else if (verb === "resumes") result = await caller.goOn();
-      else if (verb === "503") result = await caller.goOn(new Reply(503));
+      else if (Number(verb)) result = await caller.goOn(new Reply(Number(verb)));
       else if (verb === "lost") result = await caller.goOn(Reply.failed({ error: "lost" }));
       else {
         total = options.total ??= total;

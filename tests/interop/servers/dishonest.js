@@ -141,6 +141,8 @@ const server = createServer(async (request, response) => {
   }
   seen.push(Number(voucher.total));
   if (url.searchParams.has("meterline-call")) return accept(response).end("{}", () => answerNeed(true));
+  // This ends the retries of a call whose reply was lost.
+  if (order.seq > 2 && ["silent", "bad-gateway"].includes(trick)) return response.writeHead(429).end();
   tricks[trick]({ ...call, voucher, order });
 });
 server.keepAliveTimeout = 0;

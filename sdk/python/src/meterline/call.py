@@ -73,7 +73,7 @@ class Call:
         """Pays what the gateway asks for during the call. If that fails it tells the gateway, and raises."""
         assert self._payer
         purchase = self._payer.purchase
-        limit = purchase.limit
+        limit, self._payer.has_next_need = purchase.limit, False
         try:
             # A stream's first need may be far above its true price, which the gateway then asks for once.
             if self.declined and (len(self._declined_limits) > 1 or need.limit >= self._declined_limits[0]):
@@ -81,10 +81,13 @@ class Call:
             if need.limit > purchase.most:
                 message = f"the provider asks for {need.limit} in all, for a call worth {purchase.most} at most"
                 raise PaymentError("overcharged", message)
+            self.declined = None
             self._wallet.check_origin(self._origin)
             self._payer.approve(need.limit - limit)
             purchase.set_limit(max(limit, need.limit))
             reply = yield from self._payer.pay(Send(need.path, "POST"))
+            if self.is_metered_stream and (self._payer.is_closed or self._payer.has_next_need):
+                return reply
             if not reply.settlement:
                 message = f"a payment to {need.path} got status {reply.status}, and no settlement"
                 raise PaymentError("bad_response", message)
@@ -96,7 +99,6 @@ class Call:
             purchase.set_limit(limit)
             yield from self._payer.decline(need.path)
             raise
-        self.declined = None
         return reply
 
     def check_bill(self, bill: Json) -> None:
@@ -111,6 +113,10 @@ class Call:
         if fault:
             self._wallet.block(self._origin, fault)
             raise PaymentError("false_bill", f"{self._origin} sent a false bill: {fault}")
+
+    def note_need(self) -> None:
+        assert self._payer
+        self._payer.has_next_need = True
 
     def note_reading(self, is_reading: bool) -> None:
         """Says whether the program is waiting for more of the stream."""

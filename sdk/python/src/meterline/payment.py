@@ -18,10 +18,10 @@ from .wallet import Payment, Wallet
 MAX_TRIES = 5
 #: The pause after such a reply grows by this much each time, for that many times.
 BACKOFF_S = 0.25
-#: How long a gateway waits for a call's money by default, and so how long a call tries to pay or waits for its turn.
+#: How long a gateway waits for a call's money by default, and so how long a call keeps trying or waiting.
 TIME_TO_PAY_S = 60.0
-#: A gateway that is stopping answers 503 for up to 10 s, and a load balancer may keep choosing it.
-STOPPING_S = 15.0
+#: How proxies say that they have lost a request. Those from 520 are Cloudflare's.
+PROXY_ERRORS = (502, 503, 504, *range(520, 528))
 #: A server knows a call for ten minutes, by a clock that may be a minute behind the call's id.
 RETRY_FOR_S = 540
 #: The first pause of a call that asks whether it is its turn.
@@ -87,6 +87,8 @@ class Payer:
         self.may_be_recorded = False
         #: Whether the call is over, so that a payment under way is not worth another order.
         self.is_closed = False
+        #: Whether the stream has asked for more, which it does only once the last payment has reached it.
+        self.has_next_need = False
         self._wallet = wallet
         self._url = url
         self._patience_s = patience_s
@@ -133,11 +135,11 @@ class Payer:
 
     def _pay(self, send: Send) -> Flow[Reply]:
         since, tries, shorts = time.monotonic(), 0, 0
-        is_cancelling = False
+        deadline, is_cancelling = 0.0, False
         while True:
             reply = yield from self._send_order(send)
             code, settlement = reply.code, reply.settlement
-            if self.is_closed or (settlement and not code):
+            if self.is_closed or self.has_next_need or (settlement and not code):
                 return reply
             if settlement and settlement.error and settlement.report and settlement.report.need is not None:
                 yield from self._make_up(settlement.error, settlement.report, since, shorts)
@@ -148,8 +150,10 @@ class Payer:
                 # A service that has lost a `success` cancels it, and the call can then be settled again.
                 is_cancelling |= code == "settlement_pending"
                 tries += 1
-                patience_s = TIME_TO_PAY_S if self.has_begun else STOPPING_S if reply.status == 503 and not code else 0
-                if tries >= MAX_TRIES and time.monotonic() >= since + patience_s:
+                if self.has_begun or _is_lost(send, reply):
+                    # The answer may be stored, and a client's own retry would be charged as a new call.
+                    deadline = deadline or time.monotonic() + (TIME_TO_PAY_S if self.has_begun else self._patience_s)
+                if tries >= MAX_TRIES and time.monotonic() >= deadline:
                     return self._give_up(send, reply)
                 if code == "meterline_expired":
                     self.purchase.renew_id()
@@ -261,5 +265,5 @@ def _poll_pause(since: float) -> float:
 
 def _is_lost(send: Send, reply: Reply) -> bool:
     """A proxy in front of the gateway gives an error of its own for what it has lost or turned away."""
-    is_proxy_error = reply.status >= 400 if send.method else reply.status in (502, 503, 504)
+    is_proxy_error = reply.status >= 400 if send.method else reply.status in PROXY_ERRORS
     return bool(reply.error) or (is_proxy_error and not reply.settlement)

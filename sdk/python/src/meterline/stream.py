@@ -60,6 +60,7 @@ class StreamReader:
 
     def _read_note(self, note: Json) -> Iterator[Need]:
         if "need" in note and not self._is_billed:
+            self._call.note_need()
             yield Need.parse(fields(note["need"]), self._call.path)
         elif "bill" in note:
             self._call.check_bill(fields(note["bill"]))
