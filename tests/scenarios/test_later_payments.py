@@ -361,12 +361,9 @@ def test_a_streams_last_payment_that_a_proxy_repeats_is_not_called_refused(fleet
     fleet.api.on_work = lambda: time.sleep(pause_s)
     wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, on_payment=told.append)
 
-    def is_last(request):
-        return int(decode_header(request.headers["payment-signature"])["payload"]["order"]["limit"]) >= 2000
-
     class Repeating(httpx2.HTTPTransport):
         def handle_request(self, request):
-            if is_later(request) and is_last(request) and trigger and not bills(fleet):
+            if is_later(request) and trigger and not bills(fleet):
                 super().handle_request(request).close()
                 within(10, lambda: bills(fleet))
             return super().handle_request(request)

@@ -2,6 +2,8 @@
 //
 // This is the agent's side of docs/x402.md. It does no I/O: payment.ts explains its flows.
 
+import { isDeepStrictEqual } from "node:util";
+
 import {
   billsByUsage,
   decodeHeader,
@@ -176,13 +178,23 @@ export class Call {
       if (!reply.namesTerms) return reply;
       terms = this.#readOffer(reply);
     }
+    const refused: Terms[] = [];
+    let isRepeat = false;
     try {
-      for (let changes = 0; changes <= MAX_TRIES; changes++) {
+      while (refused.length <= MAX_TRIES) {
         const payer = yield* this.#adopt(terms);
         const reply: Reply = yield* payer.pay({});
         // A stock middleware says so with no settlement.
         if (!reply.namesTerms || (reply.settlement && reply.code !== "invalid_payment_requirements")) return reply;
-        terms = this.#readOffer(reply);
+        const [presentQuote, offered] = [this.#quote, this.#readOffer(reply)];
+        // A load balancer that takes turns would give each instance's terms to the other for ever.
+        isRepeat = !isRepeat && refused.some((it) => isDeepStrictEqual(it, offered));
+        if (isRepeat) {
+          this.#quote = presentQuote;
+        } else {
+          refused.push(terms);
+          terms = offered;
+        }
       }
       throw new PaymentError("invalid_payment_requirements", "the provider refuses the terms that it offered");
     } catch (error) {

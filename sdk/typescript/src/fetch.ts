@@ -57,7 +57,11 @@ export async function payFor(
   if (!call.isMeteredStream) return response;
 
   // A payment does not take the caller's signal, so that `onPayment` is told how it ended.
-  const payments = new Sender(payer.inner, url, () => ({ ...init, signal: AbortSignal.timeout(PAYMENT_TIMEOUT_MS) }));
+  const payments = new Sender(payer.inner, url, () => ({
+    ...init,
+    headers,
+    signal: AbortSignal.timeout(PAYMENT_TIMEOUT_MS),
+  }));
   return meteredResponse(response, call, payments, new ReadAhead(headers), signal);
 }
 

@@ -38,7 +38,7 @@ const SEND_AGAIN = new Set<unknown>(["settlement_pending", "meterline_busy", "me
 export interface Send {
   /** Another path and query on the same origin. */
   readonly path?: string;
-  /** If this is set, the request has this method, and neither the caller's headers nor its body. */
+  /** If this is set, the request has this method, and no body. It keeps the caller's headers, which a proxy may check. */
   readonly method?: string;
   /** The value of PAYMENT-SIGNATURE. */
   readonly payment?: string;

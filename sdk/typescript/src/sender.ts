@@ -13,6 +13,7 @@ const MAX_OFFER_BYTES = 4 << 20;
 const MAX_KEPT_BYTES = 1 << 20;
 /** A server may wait 25 s for a hub's failover. */
 export const PAYMENT_TIMEOUT_MS = 30_000;
+const ABOUT_THE_BODY = /^(content-|transfer-encoding|expect)/;
 /** Node's codes for a failure to connect. */
 const UNSENT = new Set<unknown>(["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN", "UND_ERR_CONNECT_TIMEOUT"]);
 
@@ -70,8 +71,10 @@ export class Sender {
   }
 
   #optionsFor({ method, payment }: Send): RequestInit {
-    const options = method ? { ...this.options(), method, headers: undefined, body: undefined } : this.options();
-    const headers = new Headers(options.headers);
+    const options = method ? { ...this.options(), method, body: undefined } : this.options();
+    const headers = new Headers(
+      [...new Headers(options.headers)].filter(([name]) => !(method && ABOUT_THE_BODY.test(name))),
+    );
     if (!payment) return { ...options, headers };
     headers.set("payment-signature", payment);
     // After `Connection: close`, Node takes an answer that breaks off for a whole one.

@@ -171,14 +171,22 @@ class Call:
             if not reply.names_terms:
                 return reply
             terms = self._read_offer(reply)
+        refused: list[Terms] = []
+        is_repeat = False
         try:
-            for _ in range(1 + MAX_TRIES):
+            while len(refused) <= MAX_TRIES:
                 payer = yield from self._adopt(terms)
                 reply = yield from payer.pay(Send())
                 # A stock middleware says so with no settlement.
                 if not reply.names_terms or (reply.settlement and reply.code != "invalid_payment_requirements"):
                     return reply
-                terms = self._read_offer(reply)
+                present_quote, offered = self._quote, self._read_offer(reply)
+                # A load balancer that takes turns would give each instance's terms to the other for ever.
+                if is_repeat := offered in refused and not is_repeat:
+                    self._quote = present_quote
+                else:
+                    refused.append(terms)
+                    terms = offered
             raise PaymentError("invalid_payment_requirements", "the provider refuses the terms that it offered")
         except PaymentError:
             self._offers.forget(self._route)

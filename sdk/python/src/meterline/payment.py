@@ -38,7 +38,7 @@ class Send:
 
     #: Another path and query on the same origin.
     path: str | None = None
-    #: If this is set, the request has this method, and neither the caller's headers nor its body.
+    #: If this is set, the request has this method, and no body. It keeps the caller's headers, which a proxy may check.
     method: str | None = None
     #: The value of PAYMENT-SIGNATURE.
     payment: str | None = None

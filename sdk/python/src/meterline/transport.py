@@ -32,6 +32,7 @@ MAX_KEPT_BYTES = 1 << 20
 #: waits twice as long, so that a payment whose reply has timed out can be sent again.
 PAYMENT_WAIT_S = 30
 _PAYMENT_TIMEOUT = httpx2.Timeout(30, connect=5)
+_ABOUT_THE_BODY = (b"content-", b"transfer-encoding", b"expect")
 SLOW_PAYMENT = "the provider asks for more before it has answered the last payment"
 #: The key under which a request carries `signed_before`.
 SIGNED_BEFORE = "meterline.signed_before"
@@ -88,7 +89,10 @@ class TransportBase:
     def _build(self, request: httpx2.Request, send: Send) -> Any:
         url = _origin(request) + send.path if send.path else request.url
         if send.method:
-            built = self.httpx.Request(send.method, url, extensions={"timeout": _PAYMENT_TIMEOUT.as_dict()})
+            headers = [it for it in request.headers.raw if not it[0].lower().startswith(_ABOUT_THE_BODY)]
+            built = self.httpx.Request(
+                send.method, url, headers=headers, extensions={"timeout": _PAYMENT_TIMEOUT.as_dict()}
+            )
         else:
             same = {"headers": request.headers, "stream": request.stream, "extensions": request.extensions}
             built = self.httpx.Request(request.method, url, **same)
