@@ -23,7 +23,7 @@ groups:
         expr: min_over_time(meterline_till_recovering[15m]) > 0
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} may owe payers credit, and cannot find out. The log of the count's holder says what it waits for."
+          summary: "{{ $labels.instance }} may owe payers credit, and cannot find out. Its log says what it waits for."
 
       - alert: HubBlocked
         expr: meterline_till_blocked == 1
