@@ -1,10 +1,10 @@
 //! What a payer is told of its order.
 
 use meterline_client::Reason;
-use meterline_host::{Os, System};
 use meterline_orders::{CallId, Standing};
 use meterline_payments::Refused;
 use meterline_protocol::{Amount, LedgerId, PublicKey, Receipt, Refusal, encode};
+use tokio::time::Instant;
 
 use crate::{
     failure::Failure,
@@ -20,6 +20,8 @@ pub struct OrderReport {
     pub signer: PublicKey,
     pub voucher: JsonVoucher,
     pub standing: Option<Standing>,
+    /// The store's time, and when it was heard. Calls' ids are judged by that clock, and not by ours.
+    pub clock: Option<(u64, Instant)>,
     pub ended: Vec<CallId>,
     pub receipt: Option<Receipt>,
 }
@@ -36,7 +38,7 @@ impl OrderReport {
             voucher: self.standing.and_then(|it| it.newest).map(Into::into),
             standing: self.standing.map(|it| Text(it.spent_total)),
             credit: self.standing.map(|it| Text(it.credit)),
-            now: Some(Os.unix_ms()),
+            now: self.clock.map(|(now_ms, heard)| now_ms + heard.elapsed().as_millis() as u64),
             ended: self.ended.iter().take(MAX_ENDED).copied().collect(),
             receipt: self.receipt.as_ref().map(|receipt| hex::encode(encode(receipt))),
             ..x402::Standing::default()

@@ -9,6 +9,8 @@ pub struct Reply {
     pub verdict: Verdict,
     /// For the order's account, or else for that of the call.
     pub standing: Standing,
+    /// The time that the signer should give a new call.
+    pub now_ms: u64,
     /// Those of the order's unanswered calls that have ended.
     pub ended: Vec<CallId>,
     /// What this command added to the balance.

@@ -11,6 +11,8 @@ pub struct Outcome {
     pub result: Result<Accepted, Refused>,
     /// It is absent if the order did not reach the store, or its key may not be the account's.
     pub standing: Option<Standing>,
+    /// The store's time for the signer's new calls, if the order reached it.
+    pub now_ms: Option<u64>,
     /// Those of the order's unanswered calls that have ended.
     pub ended: Vec<CallId>,
     /// If it was this request that paid the order's voucher.

@@ -44,6 +44,7 @@ struct Request {
     in_flight: Option<AttemptKey>,
     place: Option<OwnedSemaphorePermit>,
     standing: Option<Standing>,
+    now_ms: Option<u64>,
     ended: Vec<CallId>,
     receipt: Option<Receipt>,
 }
@@ -70,12 +71,14 @@ impl Processor {
             in_flight: None,
             place: None,
             standing: None,
+            now_ms: None,
             ended: Vec::new(),
             receipt: None,
         };
         let stopped = |_| Outcome {
             result: Err(Refused::Busy),
             standing: None,
+            now_ms: None,
             ended: vec![],
             receipt: None,
         };
@@ -93,7 +96,7 @@ impl Request {
         };
         drop(self.guard(self.is_in_doubt));
         let (ended, receipt) = (std::mem::take(&mut self.ended), self.receipt.take());
-        Outcome { result, standing: self.standing, ended, receipt }
+        Outcome { result, standing: self.standing, now_ms: self.now_ms, ended, receipt }
     }
 
     async fn decide(&mut self) -> Result<Accepted, Refused> {
@@ -152,6 +155,7 @@ impl Request {
         if !is_early || reply.standing.newest.is_some() {
             self.standing = Some(reply.standing);
         }
+        self.now_ms = Some(reply.now_ms);
         self.ended = reply.ended;
         Ok(reply.verdict)
     }

@@ -130,7 +130,7 @@ impl Instance {
     ) -> (Result<Accepted, Failure>, OrderReport) {
         let (Order { signer, voucher, .. }, began) = (&order, Instant::now());
         let (signer, voucher) = (*signer, *voucher);
-        let Outcome { result, standing, ended, receipt } =
+        let Outcome { result, standing, now_ms, ended, receipt } =
             self.processor.take(order, purpose, token).await;
         self.metrics.latency.observe(began.elapsed().as_secs_f64());
         if receipt.is_some() {
@@ -143,7 +143,9 @@ impl Instance {
             Err(Refused::AtCap) => self.warn_of_cap(hub),
             _ => {}
         }
-        let report = OrderReport { signer, voucher: voucher.into(), standing, ended, receipt };
+        let clock = now_ms.map(|now_ms| (now_ms, Instant::now()));
+        let report =
+            OrderReport { signer, voucher: voucher.into(), standing, clock, ended, receipt };
         (result.map_err(Failure::Refused), report)
     }
 

@@ -85,7 +85,12 @@ impl Transaction<'_> {
         let now_ms = self.context.now_ms;
         let floor_ms = self.rows.balance.floor_ms.max(now_ms.saturating_sub(RETENTION_MS));
         self.rows.calls.contains_key(&id)
-            || (floor_ms + 1..=now_ms + MAX_AHEAD_MS).contains(&id.unix_ms())
+            || (floor_ms + 1..=self.time_for_new_calls() + MAX_AHEAD_MS).contains(&id.unix_ms())
+    }
+
+    /// The store's clock, unless that has been put back behind the floor, which would leave no valid id.
+    pub(super) fn time_for_new_calls(&self) -> u64 {
+        self.context.now_ms.max(self.rows.balance.floor_ms + 1)
     }
 
     fn spend(&mut self, take: &Take, payment: Payment) -> Result<(), Verdict> {

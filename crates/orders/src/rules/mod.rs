@@ -55,6 +55,7 @@ impl Rows {
         let reply = Reply {
             verdict,
             standing: transaction.standing(provider, command),
+            now_ms: transaction.time_for_new_calls(),
             ended: std::mem::take(&mut transaction.ended),
             received: transaction.received(),
             written_off: transaction.written_off(),

@@ -23,6 +23,21 @@ fn a_used_order_is_worth_nothing_even_after_its_row_is_dropped() {
 }
 
 #[test]
+fn a_clock_that_was_a_day_ahead_locks_no_payer_out() {
+    let mut store = Store::with_credit(100);
+    let right_ms = store.now_ms;
+    store.now_ms += 24 * 3600 * 1000;
+    let used = store.start(10).unwrap();
+    store.finish(used, 10, true);
+    store.run(Command::Confirm { call: used });
+    store.wait(RETENTION_MS);
+    store.now_ms = right_ms;
+    assert_eq!(store.buy(used, 1, 10, wholly(10)), Verdict::Expired);
+    let call = CallId::new(store.run(Command::Read { call: used }).now_ms, 0);
+    assert!(matches!(store.buy(call, 1, 10, wholly(10)), Verdict::Started(_)));
+}
+
+#[test]
 fn a_backup_keeps_its_credit_and_takes_no_earlier_order() {
     let mut store = Store::with_credit(100);
     store.start(10).unwrap();
