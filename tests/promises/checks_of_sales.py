@@ -12,9 +12,14 @@ UNDECIDED_S = 40
 @promise("B6 G11", "a copy of a used header or voucher buys nothing, and fetches no answer")
 def copies_are_worthless(h):
     for it in h.calls:
-        if it.role == "thief":
+        if it.role == "thief" and it.gateway != "cli":
             is_taken = h.work[it.call] or any(payment.outcome == "paid" for payment in h.by_call[it.call])
             yield not is_taken or f"a copy was served: {h.describe(it)}"
+    # A bare voucher that was refused has not been used, and stays spendable.
+    for voucher, payments in h.by_voucher.items():
+        if voucher[0][1] == "cli" and len(payments) > 1:
+            sales = {it.call for it in payments if it.outcome == "paid"}
+            yield len(sales) <= 1 or f"{voucher} has paid for each of {sorted(sales)}"
 
 
 @promise("B6 G22", "a call runs once, however often it is sent")
@@ -89,9 +94,9 @@ def accept_loses_nothing(h):
 @promise("K13", "`accept` gives a repeat under the same request id its first verdict")
 def verdicts_are_repeated(h):
     for call in h.calls:
-        if call.gateway == "cli" and is_served(call) and len(payments := h.by_call[call.call]) > 1:
+        if call.gateway == "cli" and len(payments := h.by_call[call.call]) > 1:
             outcomes = [it.outcome for it in payments if it.outcome != "unknown" and "outcome" in it.said]
-            yield set(outcomes) == {"paid"} or h.describe(call)
+            yield all((it == "paid") == is_served(call) for it in outcomes) or h.describe(call)
 
 
 @promise("G6 G26", "what a store has received, less what it has charged, is the credit that every instance tells of")
