@@ -3,7 +3,7 @@
 **The problem.** In two of five runs of `recovery.toml` at `2e0b9e42`, the hub never recovered from its power cut. It served 2,000 to 58,000 of 520,000 vouchers a second, and the benchmark exited with 0.
 
 The figures below come from an experimental build that counted, for each second, what the replicas and the senders did. Each is one run. Full-size runs had 32 cores of an AMD EPYC, but not always the same machine.
-The one report of theirs that names its verifier had AVX2, and no backlog was served faster than about 820,000 a second.
+Both reports whose verifier we read had AVX2, and no backlog was served faster than about 950,000 a second.
 
 ## The cause
 
@@ -64,10 +64,11 @@ So useful work did not fall with the load. But no hub of this size collapsed bef
 | Two power cuts at 50 million pairs | before | Both collapsed, as above |
 | The same, seed 3191481927 | the first four changes | No collapse. Repeats were 0 to 3,000 a second, but for 24,000 when a replica sent its clients away. After the first cut, 330,000 to 470,000 a second for 25 s, while the backlog sat at one replica, which led to the fifth change. After the second, 500,000 to 710,000. Neither outage ended, and 15.9 million were unserved |
 | `recovery` | after | Our time limit cut the report off, and the counts that we kept end before the power cut |
+| `recovery`, seed 2110954926 | after | No collapse. After 15 s with no receipt, it served 720,000 to 950,000 a second for 15 s. The outage had not ended with the run, and 3.0 million were unserved |
 
 ## What is left
 
-- **Both workloads still break the new rule** that an outage ends 10 s after a majority is back. To clear 15 s of backlog in 10 s, a hub must serve 2.5 times its load, and these served 1.3 to 1.5 times.
+- **Both workloads still break the new rule** that an outage ends 10 s after a majority is back. To clear 15 s of backlog in 10 s, a hub must serve 2.5 times its load, and these served at most 1.8 times.
 - [A hub that is short of turns](bug-new-backlog-short-of-turns.md) does not use all its CPU on a backlog.
 - Relays have output turns, but no run has shown that they need them.
 - While all replicas are silent, a link has up to six handshakes under way. One generator of 8,000 senders then ran out of its 20,000 descriptors.

@@ -415,6 +415,32 @@ mod tests {
         assert_eq!(ended, [true, false, false, true]);
     }
 
+    /// One turn for each of the connections takes 5 s.
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_that_waits_long_for_its_turn_may_write_but_not_read() {
+        let listener = listener(1000);
+        let mut runner = Runner::start_charging(Duration::from_millis(5));
+        let last_ones_events = Arc::<Mutex<Vec<_>>>::default();
+        for provider in (0..1000).rev() {
+            let place = listener.try_take_place(Caller::Anonymous).unwrap();
+            place.identify(Class::Registered, Caller::Provider(ProviderId(provider)));
+            let events = if provider == 0 { last_ones_events.clone() } else { Arc::default() };
+            runner.spawn(place.clone(), async move {
+                let input = std::pin::pin!(async {
+                    for _ in 0..2 {
+                        events.lock().push("read");
+                        tokio::task::yield_now().await;
+                    }
+                });
+                place.only_in_turns(input, || events.lock().push("write")).await;
+            });
+        }
+        sleep(Duration::from_secs(30)).await;
+        let mut events = last_ones_events.lock().clone();
+        events.dedup();
+        assert_eq!(events, ["read", "write", "read", "write"]);
+    }
+
     #[test]
     fn an_ipv6_prefix_is_one_caller_and_a_mapped_address_is_its_ipv4_one() {
         let at = |address: &str| Caller::at(address.parse().unwrap());
