@@ -85,7 +85,8 @@ def accept_loses_nothing(h):
     told = Counter()
     for it in h.calls:
         if it.gateway == "cli":
-            told[it.account] += it.cost if is_served(it) else it.owed
+            is_paid = any(run.outcome == "paid" for run in h.by_call[it.call])
+            told[it.account] += it.cost if is_paid else it.owed
     for (account, provider), total in h.final.items():
         if provider == "cli":
             yield total == told[account] or f"{account} paid {total}, and `accept` reported {told[account]}"

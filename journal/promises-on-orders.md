@@ -1,0 +1,48 @@
+# The check of the promises, on orders
+
+[The check](../tests/promises/README.md) held on 2e0b9e42 while a dead holder could cost its payers half of what they paid.
+Its faults never outlasted the retry horizon, it charged no fees, and it excused a member for as long as its holder was away.
+A tester that wrote none of the new code ported it to orders, and removed those excuses.
+
+## What changed
+
+| Before | Now |
+|---|---|
+| A member was excused while its holder was away | An instance's fault excuses only the calls inside it. A database that cannot commit excuses all |
+| An excuse lasted until the node was ready again | It ends with the fault, so the recovery is timed. `tests/independent` does the same for a majority |
+| The default horizon, and no fees | A horizon of 64, which about 100 of a run's 125 faults outlast. Default fees, and one provider with only 12 |
+| Only a lone gateway lost its folder | Every killed instance on PostgreSQL comes back on an empty one |
+| A call that hung up could be charged with no work | It must cost nothing |
+| A frozen pair's total came from its refund | It comes from the frozen root's proof, and from the ledger's presented total |
+| `accept` was not timed, and G1 skipped it and the lost folder | Both are checked, and a fifth of the commands get a signal |
+| A wrong charge could hide in a route's sum | The store is asked about each call that was worked for and not answered |
+| A charge for lost last bytes was an expected failure | No line is expected to fail |
+
+**Counting fees.** A fee of 10^10 would separate fees from payments by arithmetic alone, but no fleet has such a fee.
+So the check counts each sender's transactions in the ledger's blocks. The first count missed the pairs that a new account buys.
+
+**A silent instance.** nginx has no active health check, so a request inside a paused instance waits for the whole pause. That request is excused.
+One wallet also calls each instance at its own address, which shows that the others sell on.
+
+## Runs
+
+All were on five cores or fewer, of a machine whose load average was 40 to 200. A full run has about 14,000 calls, 29,000 orders and 125 faults.
+It takes just under four minutes, or five if a watcher must freeze the hub. Six runs on a throw-away store came first, to debug the check.
+They showed that both wallets called an overtaken voucher `paid` with no receipt, in 201 of 9,351 cases.
+
+| Seed | Program | Longest wait | Result |
+|---|---|---|---|
+| 265091 | cdd3b56e, embedded stores only | 5.2 s | **B4 broke, by the product:** [`meterline_frozen` was said of a paid voucher](bug-new-frozen-said-of-a-charged-voucher.md) again |
+| 707306 | an early build with PostgreSQL | 13.1 s | **B9 broke, by the check.** Two requests were inside a dead machine. The check took its replacement's start, 1.2 s later, for the end of the silence |
+| 32782 | da6f5967 | 4.5 s | **B4 broke, by the check.** nginx repeated a request, and only the second copy was `meterline_busy`. The record now shows such repeats. The wallets did not list such a call as unanswered, and now do |
+| 147400, only `few_fees` and a freeze | da6f5967 | | **Broke off, as it should:** routine claims had spent all 12 fees |
+| 265091 | with `accept --request` and the kept fees | 4.7 s | **K1 broke, by the check.** The port counted a receipt that was turned away at the cap. The old check had not |
+| 49669 | the same | 7.0 s | **The same.** Both records hold under the corrected line, and break it if the cap is lowered from 20,000 to 19,900 |
+| 536841 | 11278a92 | 4.6 s | **G23 broke, by the product:** a wallet's fifth try was served and its reply lost, so it paid 100 and never fetched the answer. **B13 broke, by the check,** which missed a voucher when two receipts in a row were lost |
+| 536842 | c66bc53f | 5.6 s | All held |
+| 536843 | c66bc53f | 4.6 s | **G9 broke, by the product:** in a rolling deploy, all five tries of two calls met the instance that was stopping |
+| 536844 | c66bc53f | 6.4 s | **B6 broke, by the check.** A bare voucher was refused, and was accepted after a top-up. That is no replay. The line now demands at most one sale for each voucher |
+| 862186, 745958, 536845 | | | Void: a half-copied SDK did not compile |
+
+The first four runs did not interrupt `accept`. In no run that reached its end was a unit paid that was neither a sale nor credit.
+With recoveries timed, `tests/independent` held on 2e0b9e42 with seeds 2203628965, 2833173667 and 1155471553. Its longest wait was 4.1 s.
