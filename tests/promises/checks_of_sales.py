@@ -92,12 +92,13 @@ def accept_loses_nothing(h):
             yield total == told[account] or f"{account} paid {total}, and `accept` reported {told[account]}"
 
 
-@promise("K13", "`accept` gives a repeat under the same request id its first verdict")
+@promise("K13", "once `accept` has been paid for a request id, every repeat is told so")
 def verdicts_are_repeated(h):
     for call in h.calls:
         if call.gateway == "cli" and len(payments := h.by_call[call.call]) > 1:
             outcomes = [it.outcome for it in payments if it.outcome != "unknown" and "outcome" in it.said]
-            yield all((it == "paid") == is_served(call) for it in outcomes) or h.describe(call)
+            paid = [it == "paid" for it in outcomes]
+            yield (paid == sorted(paid) and paid[-1:] != [not is_served(call)]) or h.describe(call)
 
 
 @promise("G6 G26", "what a store has received, less what it has charged, is the credit that every instance tells of")

@@ -34,7 +34,7 @@ pub struct Args {
     #[arg(long, value_parser = positive)]
     price: Option<Amount>,
     /// Your own id for the work that it pays for. For a day, a repeat with the same id, voucher and
-    /// price gets the first verdict, even if that run was killed
+    /// price is told that it was paid, even if the first run was killed. A refused one is tried again
     #[arg(long, value_name = "ID", conflicts_with = "attempt", value_parser = NonEmptyStringValueParser::new())]
     request: Option<String>,
     /// Repeat the attempt whose outcome was unknown
