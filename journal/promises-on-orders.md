@@ -26,8 +26,8 @@ One wallet also calls each instance at its own address, which shows that the oth
 
 ## Runs
 
-All were on five cores or fewer, of a machine whose load average was 40 to 200. A full run has about 14,000 calls, 29,000 orders and 125 faults.
-It takes just under four minutes, or five if a watcher must freeze the hub. Six runs on a throw-away store came first, to debug the check.
+All were on five cores or fewer, of a machine whose load average was mostly 40 to 200. A full run has about 14,000 calls, 29,000 orders and 125 faults.
+It takes just under four minutes, or five if a watcher must freeze the hub. Five runs on a throw-away store came first, to debug the check.
 They showed that both wallets called an overtaken voucher `paid` with no receipt, in 201 of 9,351 cases.
 
 | Seed | Program | Longest wait | Result |
@@ -43,6 +43,9 @@ They showed that both wallets called an overtaken voucher `paid` with no receipt
 | 536843 | c66bc53f | 4.6 s | **G9 broke, by the product:** in a rolling deploy, all five tries of two calls met the instance that was stopping |
 | 536844 | c66bc53f | 6.4 s | **B6 broke, by the check.** A bare voucher was refused, and was accepted after a top-up. That is no replay. The line now demands at most one sale for each voucher |
 | 862186, 745958, 536845 | | | Void: a half-copied SDK did not compile |
+| 536846 | c83110b1, with wallets that repeat a lost request for a minute | 12.0 s | **B9 broke, by the product:** an instance that was cut off from PostgreSQL held each new order for 10 s before it said `meterline_busy`, while two others were healthy |
+| 912015, 912018, 912019 | the same | 9.8, 8.7 and 8.2 s | All held. They ran at once, on four cores each, and the load average reached 335 |
 
 The first four runs did not interrupt `accept`. In no run that reached its end was a unit paid that was neither a sale nor credit.
+By hand, `accept --request` was refused for its deposit, and the same command was paid after a top-up. Line K13 demands the first verdict, but no run met that case.
 With recoveries timed, `tests/independent` held on 2e0b9e42 with seeds 2203628965, 2833173667 and 1155471553. Its longest wait was 4.1 s.
