@@ -107,7 +107,8 @@ def test_a_stream_that_passes_the_ceiling_gives_what_was_paid_for_and_then_raise
     [usage] = provider.reports(account)
     released = result.text.count("é")
     assert price({**usage, "output": released}) <= streamer.spent < price({**usage, "output": released + 1})
-    assert price({**usage, "output": released}) <= provider.books(account)[0] <= streamer.spent
+    charged, credit = provider.books(account)
+    assert price({**usage, "output": released}) <= charged == streamer.spent - credit
 
 
 @pytest.mark.parametrize(

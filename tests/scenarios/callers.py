@@ -26,8 +26,8 @@ ORIGIN = "https://shop.example"
 class Signer:
     """Signs x402 payments to provider 0, without asking the hub for the pair's total."""
 
-    def __init__(self, fleet, terms, origin, key="payer", account=0):
-        self.key = meterline.Signer.from_file(fleet.folder / f"{key}.key", f"0/{account}")
+    def __init__(self, fleet, terms, origin, key="payer", account=0, hub=0):
+        self.key = meterline.Signer.from_file(fleet.folder / f"{key}.key", f"{hub}/{account}")
         self.terms, self.origin, self.ledger = terms, origin, bytes.fromhex(terms["network"].split(":")[1])
 
     def payment(self, total, limit=None, **order):

@@ -357,13 +357,14 @@ def test_a_charged_due_that_a_proxy_repeats_is_not_called_refused(fleet, trigger
 def test_a_streams_last_payment_that_a_proxy_repeats_is_not_called_refused(fleet, trigger, pause_s):
     """Trigger: a proxy loses the reply to a stream's last payment, and repeats it when the stream has ended."""
     fleet.launch()
-    gate, told = model_gate(fleet, StreamingModel), []
+    gate, told, repeated = model_gate(fleet, StreamingModel), [], []
     fleet.api.on_work = lambda: time.sleep(pause_s)
     wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, on_payment=told.append)
 
     class Repeating(httpx2.HTTPTransport):
         def handle_request(self, request):
             if is_later(request) and trigger and not bills(fleet):
+                repeated.append(request)
                 super().handle_request(request).close()
                 within(10, lambda: bills(fleet))
             return super().handle_request(request)
@@ -371,6 +372,7 @@ def test_a_streams_last_payment_that_a_proxy_repeats_is_not_called_refused(fleet
     require(ask(gate, wallet, 2000, Repeating(), stream=True).status_code == 200)
     until("the bill", lambda: bills(fleet))
     said = [(it.amount, it.status, it.reason) for it in told]
+    require(bool(repeated) == trigger, "no payment was repeated")
     assert fleet.spent() <= sum(it.amount for it in told if it.status != "refused"), said
 
 

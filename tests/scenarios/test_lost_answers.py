@@ -97,7 +97,7 @@ def test_a_step_that_was_sold_beside_a_gateway_does_not_become_credit(fleet, tri
 
 def test_credit_goes_to_the_payer_that_was_charged_after_the_hub_has_paid_out(fleet, trigger):
     """Trigger: the frozen hub has paid out its pool when the gateway returns. Else one payer has yet to be refunded."""
-    fleet.launch("lease_s = 20\npresentation = 12\nbacklog = 2")
+    fleet.launch("lease_s = 20\npresentation = 12\nbacklog = 2", hubs=2)
     proxy, gate = fleet.proxy_hub(), fleet.gate()
     honest = signer_for(fleet, gate)
     thief = Signer(fleet, honest.terms, gate, "other", 1)
@@ -121,8 +121,9 @@ def test_credit_goes_to_the_payer_that_was_charged_after_the_hub_has_paid_out(fl
     fleet.gate()
     within(45, lambda: fleet.received() == 2 * PRICE)
     has_credit = {}
-    for name, signer in ("payer", honest), ("other", thief):
-        has_credit[name] = fleet.buy(gate, signer.header(0))[0] == 200
+    for account, name in enumerate(["payer", "other"]):
+        fleet.json(f"deposit 1000 --hub 1 --key {name}.key")
+        has_credit[name] = fleet.buy(gate, Signer(fleet, honest.terms, gate, name, account, hub=1).header(1))[0] == 200
     assert has_credit == {"payer": True, "other": False}, f"only `payer` was charged; who has credit: {has_credit}"
 
 

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import time
 from contextlib import suppress
+from itertools import count
 
 import pytest
 
@@ -259,3 +260,25 @@ def test_the_password_can_come_from_the_environment_and_is_never_shown(fleet, sh
     for mistake in f"{wrong}?sslmod=require", wrong.replace("postgres:", "postgress:"):
         said += [shop.refusal(mistake), fleet.run(f"sales --key shop.key --receipts {mistake}").err]
     assert not [it for it in [*said, shop.log(0)] if "wrong-password" in it or PASSWORD in it]
+
+
+def test_another_providers_key_is_refused(fleet, shop):
+    fleet.launch()
+    shop.sell(gate := shop.start(0), 2)
+    fleet.do("register --key other.key")
+    for command in "sales", "statement", "adopt-store":
+        said = fleet.run(f"{command} --key other.key --receipts {shop.database.url()}")
+        assert said.code != 0 and "provider 0" in said.err, said
+    assert shop.spend_credit(gate) == 1
+
+
+def test_every_instance_stops_selling_once_another_store_is_named(fleet, shop):
+    fleet.launch()
+    gates = sell_with_credit(shop)
+    fleet.claim()
+    fleet.do("forget-store --key shop.key")
+    shop.start(2, url=shop.another_database().url())
+    totals = count(4)
+    for gate in gates:
+        assert within(180, lambda: status_of(shop, gate, next(totals)) in (503, None)), shop.log(0)  # noqa: B023
+    assert [status_of(shop, gate, 0) == 200 for gate in gates] == [False, False]

@@ -1,5 +1,6 @@
 """Restarts, backups and `forget-store` lose no receipt and no credit, and hold up no payment."""
 
+import re
 import shutil
 import signal
 import sqlite3
@@ -9,7 +10,7 @@ from contextlib import closing, suppress
 import pytest
 
 from disks import slow_syncs
-from fleet import PRICE, SHORT_WINDOW, VALIDATORS, until
+from fleet import PRICE, SHORT_WINDOW, VALIDATORS, require, until
 
 
 def back_up(fleet, name):
@@ -174,3 +175,47 @@ def test_a_service_whose_ledger_goes_away_in_the_middle_of_its_start_waits_for_i
     until("the service", lambda: has_said("waiting for the ledger", "listening on", "Watching"))
     fleet.start(*["ledger-0"] * trigger)
     until("its start", lambda: has_said("listening on", "Watching"))
+
+
+def test_accept_recovers_a_step_after_forget_store(fleet, trigger):
+    """Trigger: `forget-store` is run, and the same store goes on."""
+    fleet.launch(SHORT_WINDOW)
+    proxy = fleet.proxy_hub()
+    fleet.accept(100)
+    voucher = fleet.voucher(30)
+    proxy.mutes_after = 3
+    said = fleet.run(f"accept {voucher} --price 30 --key shop.key")
+    proxy.mutes_after = None
+    require(said.code == 3, said)
+    attempt = re.search(r"--attempt (\w+)", said.out + said.err)[1]
+    fleet.claim()
+    require(fleet.balance("payee") == 130)
+    if trigger:
+        fleet.do("forget-store --key shop.key")
+    fleet.accept(100)
+    fleet.claim()
+    fleet.freeze()
+    said = fleet.run(f"accept {voucher} --price 30 --attempt {attempt} --key shop.key")
+    assert said.code != 1 and "paid 30" in said.out, f"paid {fleet.balance('payee')}; {said}"
+
+
+def test_accept_does_not_recover_a_step_out_of_another_stores_sale(fleet, trigger):
+    """Trigger: the voucher that the hub never saw is asked about after a gateway has sold. Else none sold."""
+    fleet.launch(SHORT_WINDOW)
+    fleet.accept(100)
+    fleet.claim()
+    voucher = fleet.voucher(30)
+    fleet.kill("hub0-0")
+    said = fleet.run(f"accept {voucher} --price 30 --key shop.key")
+    require(said.code == 3, said)
+    attempt = re.search(r"--attempt (\w+)", said.out + said.err)[1]
+    fleet.start("hub0-0")
+    until("the hub", lambda: fleet.is_ready("hub0-0"))
+    fleet.do("forget-store --key shop.key")
+    if trigger:
+        fleet.sell(fleet.gate())
+        fleet.kill("gate", how=signal.SIGTERM)
+        fleet.do("forget-store --key shop.key")
+    fleet.freeze()
+    said = fleet.run(f"accept {voucher} --price 30 --attempt {attempt} --key shop.key")
+    assert said.code != 0, f"all that the payer paid has bought work, but {said}"

@@ -62,8 +62,9 @@ def test_a_need_cannot_lead_elsewhere(url):
         read(NEED.replace(b"/v1/chat", url.encode()))
 
 
-def test_a_need_is_paid_at_the_calls_own_path():
-    assert read(NEED.replace(b"/v1/chat", b"/admin"), BILL, b"data: [DONE]\n\n")[1] == [Need(URL, 9)]
+@pytest.mark.parametrize("path", [b"/admin", b"//evil.example/"])
+def test_a_need_is_paid_at_the_calls_own_path(path):
+    assert read(NEED.replace(b"/v1/chat", path), BILL, b"data: [DONE]\n\n")[1] == [Need(URL, 9)]
 
 
 @pytest.mark.parametrize("case", QUOTES, ids=lambda case: case["name"])

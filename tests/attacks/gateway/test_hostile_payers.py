@@ -158,6 +158,16 @@ def test_hanging_up_on_a_stream_without_counts_pays_for_the_whole_answer(world, 
     assert gateway.metric("till_owed") == payer.total - cost
 
 
+def test_hanging_up_on_its_first_need_uses_up_the_whole_answers_worth(world, start_gateway, stand_in, account, tag):
+    gateway = start_gateway(stand_in)
+    payer = Payer(gateway, account)
+    with payer.begin(ask(f"tag={tag} hold=0 tokens=50", stream=True)) as response:
+        next(response.iter_lines())
+    world.http.get(f"{stand_in}/release", params={"tag": tag})
+    until(lambda: gateway.metric("gate_calls_total", "reported"), "the bill")
+    assert payer.used() == price({"input": 17, "cached": 11, "written": 7, "output": 50})
+
+
 def test_paying_slowly_does_not_keep_a_server_working(start_gateway, stand_in, account):
     """Each request for money is paid just inside the timeout, but only for one more token."""
     payer = Payer(start_gateway(stand_in, "vllm", "payment_timeout_s = 2"), account)
