@@ -98,7 +98,7 @@ def verdicts_are_repeated(h):
         if call.gateway == "cli" and len(payments := h.by_call[call.call]) > 1:
             outcomes = [it.outcome for it in payments if it.outcome != "unknown" and "outcome" in it.said]
             paid = [it == "paid" for it in outcomes]
-            yield (paid == sorted(paid) and paid[-1:] != [not is_served(call)]) or h.describe(call)
+            yield (all(paid) if is_served(call) else paid == sorted(paid)) or h.describe(call)
 
 
 @promise("G6 G26", "what a store has received, less what it has charged, is the credit that every instance tells of")

@@ -7,7 +7,7 @@ from verdict import CHECKS, History
 
 LEDGER, HUB = ([f"{group}-{n}" for n in range(3)] for group in ("ledger", "hub0"))
 B9 = "B9 G8 G26 H9 L5"
-PROVIDERS = {"single": ["single"], "capped": [], "shared": ["shared-a", "shared-b"]}
+PROVIDERS = {"single": ["single"], "capped": [], "cli": [], "shared": ["shared-a", "shared-b"]}
 
 
 def holds(name, *events):
@@ -87,6 +87,15 @@ class RefusedIsNotCharged(unittest.TestCase):
         for status in "refused", "unknown":
             told = dict(event="told", at=2, call="a", status=status, has_receipt=False)
             self.assertEqual(holds("A3", payment(1, "settlement_pending"), told, self.leaf), status == "unknown")
+
+
+class VerdictsAreRepeated(unittest.TestCase):
+    def test_only_a_refusal_may_change(self):
+        for first, status in ("paid", 200), ("over_limit", 402):
+            for repeat in "paid", "over_limit":
+                runs = [payment(at, it, gateway="cli", said=dict(outcome=it)) for at, it in [(1, first), (3, repeat)]]
+                is_allowed = holds("K13", call(1, 2, gateway="cli", status=status), *runs)
+                self.assertEqual(is_allowed, (first, repeat) != ("paid", "over_limit"), (first, repeat))
 
 
 class ChargesAreRight(unittest.TestCase):
