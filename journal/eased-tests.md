@@ -248,3 +248,63 @@ The other changes that it read only add tests or assertions, or follow a type.
 | Test | What changed | Why |
 |---|---|---|
 | `a_group_restarted_under_a_wrong_name_stops_and_comes_to_no_harm` | Each payer must be served after the first outage, before the second begins. The two other tests that pay through faults now wait for each payer too | [The old test was wrong,](bug-new-test-runs-two-outages-together.md) since it could make one payment wait through both outages. The faults, the clients, their 15 s and every assertion are the same |
+
+## The change to selling by orders
+
+A reviewer who wrote none of that code read the changes to existing tests from `2e0b9e42` to `9b401aa6`, and built nothing.
+The verdicts come from reading, and the Rust tests were not run. Whatever is marked **Restored** or **Added** is that reviewer's own change, and passed three times.
+
+### Still eased
+
+| Test | What changed | The verdict |
+|---|---|---|
+| Interop: `test_a_stream_outlives_lost_payments_and_answers` | A payment whose reply was lost may be told as `unknown`. It had to be `paid` | The product is weaker: a retry no longer gets the receipt. A demand for `paid` fails in 6 cases of 6. The money is held more strictly, at exactly 950. **Added:** at most one payment is unknown |
+| `test_a_call_can_be_paid_at_the_bound_on_undecided_payments`, and the unit test of a spare place | The later payment may get 503, is sent again, and signs twice the total. The unit test is gone | The product is weaker: a running call has no spare place at the bound. The design does not force that. The call must still be answered |
+| `no_payer_fills_its_hub_and_no_hub_fills_another` | `one_account_cannot_fill_its_hub` holds only the bound of 2,048 | The places that are kept for other accounts, and for other hubs, have no unit test. The attack of a stranger's flood is unchanged |
+| `a_report_below_the_checkpoints_estimate_is_what_is_charged` | It waits 3 s, where it saw the checkpoint | It would pass with no checkpoint. The test of a crash in mid-stream would not, and its 3 s are a tighter limit than before |
+| The new story `backlog` | After it failed, its floor went from 85% to 25%, its rule on connections was narrowed, and its load before the blackout fell. It runs 8 seeds, and seed 15 fails | Fitted to its results. The 85% remains as [an open bug's](bug-new-backlog-short-of-turns.md) test, but no test shows seed 15. `overload` keeps its 85% |
+| The new planted `answers-wait-for-a-turn` | A unit test catches it, and not `backlog` | So the check no longer shows that `backlog` can catch the storm that it guards against |
+| The check of the promises: the new `K13` | A refused `accept --request` may be paid when it is repeated | The promise was narrowed to fit the program. No money is at risk, since a paid one stays paid, and `B6` and `G1` count the later payment once. The first form of this change still objected to that very case. The reviewer corrected it, and **added** samples of all four cases |
+| Interop's gateways, and the tests of a leader that dies in mid-stream | They run on PostgreSQL only | As strict there. On the embedded store, only the check of the promises still kills leaders under streams |
+| Slow syncs and power cuts for `shared` and `capped`, which ran on request; a holder that answers after 4 s | Gone | The database is crashed, paused, cut off and promoted, but no test gives it a slow disk or cuts its power |
+
+### Weaker because of the design
+
+| Test | What changed | The verdict |
+|---|---|---|
+| The attacks of payers that stop paying | Unpaid work may be ten times the payment, and not nine. A withheld answer is charged nothing | [The design](orders.md) chose that. Each demands that the funds are used up for further such calls |
+| A member that guards its receipts, or proves a short root, while its holder is away | Another instance must do so for dead ones | As strict for instances. While the database is down, nobody presents receipts |
+| `a_payment_whose_gate_died_before_the_hub_answered_becomes_credit` | The payment may be voided | No attempt is sent again under a newer stamp. Earnings must equal work and credit either way, and the attacks on lost answers demand credit for one that the hub took |
+| The meter's test of silence | Silence counts only after the server's first event | [A changed rule](other-servers.md#silence). The old figures hold after that event, and for a payer that leaves before it |
+| The check of the promises: `B9` and `G10` | A call inside a silent instance is excused. So are the routine claims of the provider with 12 fees | Each is narrow, and comes with a new fault. A holder's absence is no longer excused, and recovery is now timed |
+
+### Restored or added
+
+| Test | What had changed | Now |
+|---|---|---|
+| `test_a_payment_that_one_instance_refused_is_not_charged_by_another`, `test_a_copy_that_another_instance_left_on_its_way_is_not_charged_after_a_refusal` | Deleted with no successor | **Restored** on PostgreSQL. A copy of an order may get `meterline_replay`, which refuses no voucher, so the payer then retries to get its refusal |
+| `test_accept_recovers_a_step_after_forget_store`, `test_accept_does_not_recover_a_step_out_of_another_stores_sale` | Deleted with their files, though they have no member | **Restored** as they were |
+| `test_credit_goes_to_the_payer_that_was_charged_after_the_hub_has_paid_out` | The credit was no longer spent through a second hub | **Restored** |
+| `test_hanging_up_on_a_stream_without_counts_pays_for_the_whole_answer` | The payer pays before it hangs up | **Added:** the old steps, which must use up the answer's whole worth |
+| `a_forgotten_holder_and_its_member_stop_selling_within_an_hour`; a stranger's key at a shared count | The first was kept only for an embedded store, and the second was dropped | **Added** for PostgreSQL: both instances stop once another store is named, and another provider's key is refused. The hour itself is tested only for an embedded store |
+| `test_a_streams_last_payment_that_a_proxy_repeats_is_not_called_refused` | For a while its proxy spared earlier payments | Its developers restored that, and it has a second case. **Added:** a payment must have been repeated |
+| `test_a_refusal_says_nothing_of_a_copy_that_was_pending` | It became a wallet case with only one refusal | **Restored** for the other three. Each payment is told as unknown. `insufficient_funds` is now the call's error, where it was `settlement_pending` |
+| A stream that passes the ceiling; a need that leads elsewhere | The first lost its sum of charge and credit, and the second `//evil.example/` | **Restored,** the second for Python |
+
+### As strict, or stricter
+
+| Tests | The verdict |
+|---|---|
+| Lost answers and replays through `forget-store`, changes of holder and stopped members | `test_instances.py` kills or stops every instance, begins up to two new counts, and demands exactly the lost step as credit, and none for the replay |
+| Members' short roots, hidden receipts, last fee, readiness and start without validators | Each has a successor with the same payout and limit |
+| Members' backups, trials, adoptions and restored machines | `test_shared_store.py` and `test_copies.py` deal them to whole stores. A backup may no longer sell at all before `forget-store` |
+| The shared cap, in scenarios, provider tests and 300 seeds of allowances | The cap must now be met exactly, with a thief and with replaced instances |
+| Handovers, tallies, grants, vouching for members, challenges, early vouchers, the wrong instance | The mechanisms are gone. Their kills, losses and replays are dealt to orders |
+| The other tests of the gateway, the facilitator and the embedded store | They follow the payload. Large answers may no longer be dropped, and stranded credit has a lower bound |
+| The attacks on lost answers | A replay is now refused at once, and a voucher beyond the deposit stands for an early one. The credit that is demanded is the same |
+| `sdk/wallet-cases.txt`, the wallets' other tests, the dishonest sites | Budgets and ceilings still hold to the unit, and a site still gains five payments at most. Hostile replies to two wallets are now drawn at random |
+| The rest of the check of the promises | Stricter: it has fees, judges each call's charge, and expects no line to break. `B13` allows for lost receipts, but never for more than the pair's final total. `K1` counts a receipt that was turned away only once it is taken, as before |
+| The leader's link | The two unit tests went with their rule. No group test or story changed, and one that was expected to fail must now pass |
+| The independent check, the benchmark's checker, older stories, seeds, workloads and planted bugs | A majority's recovery is now timed. No limit, load or seed was lowered |
+| Billing's vectors and unit tests | The old cases are kept or moved. A reference to a stored item needs a setting, and is refused without it |
+| `check` | Every old step is still run, doc tests included, with no retries. The listener's attacks took turns before too. Sharding gives each cluster a shorter history, and each shard ends with the audit |
