@@ -12,7 +12,7 @@ use meterline_protocol::{
 
 use super::{HUB, PROVIDER, Seller, instance::rooted_total, store::Books};
 
-/// What each signer has paid: by the hub, or else by its frozen root and the receipts to present.
+/// What each signer has paid: by the hub, or else by its frozen root.
 pub async fn totals(seller: &Seller, provider: &Provider) -> Result<Vec<(PublicKey, Amount)>> {
     let identity = Identity::new(Party::Provider(PROVIDER), seller.scenario.providers[0].clone());
     let mut inquirer = Inquirer::new(provider.client().route(HUB).await?, identity);
@@ -20,8 +20,7 @@ pub async fn totals(seller: &Seller, provider: &Provider) -> Result<Vec<(PublicK
     for payer in &seller.scenario.payers {
         let (Some(account), signer) = (payer.account, payer.signer.public()) else { continue };
         let total = if seller.frozen_at.is_some() {
-            let rooted = rooted_total(provider, account).await?;
-            books(seller, signer).map(|it| it.evidence).fold(rooted, Ord::max)
+            rooted_total(provider, account).await?
         } else {
             let query = Query::Pair { account: account.index, provider: PROVIDER };
             match inquirer.ask(query, Duration::from_secs(20)).await? {
@@ -40,15 +39,19 @@ pub fn everything(seller: &Seller, totals: &[(PublicKey, Amount)]) -> Result<(),
 }
 
 /// Every unit paid is credited, and only once. A second store can fool only a presumption.
-fn payments(seller: &Seller, signer: PublicKey, paid: Amount) -> Result<(), String> {
+fn payments(seller: &Seller, signer: PublicKey, total: Amount) -> Result<(), String> {
+    // After a freeze the highest receipt is presented. A store cannot know of another store's.
+    let presentable = Vec::from_iter(books(seller, signer).map(|it| it.evidence.max(total)));
+    let known = *presentable.iter().min().unwrap_or(&total);
+    let paid = seller.frozen_at.and(presentable.into_iter().max()).unwrap_or(total);
     let received: Amount = books(seller, signer).map(|it| it.received).sum();
     let presumed: Amount = books(seller, signer).map(|it| it.presumed).sum();
     if presumed > Amount::ZERO {
         seller.tally("PresumedPaid");
     }
     let slack = if seller.stores.len() > 1 { presumed } else { Amount::ZERO };
-    if received < paid {
-        return Err(format!("lost payment: {paid} was paid, and {received} credited"));
+    if received < known {
+        return Err(format!("lost payment: {known} was paid, and {received} credited"));
     }
     if received > paid + slack {
         return Err(format!("unpaid credit: {paid} was paid, and {received} credited"));
