@@ -91,3 +91,7 @@ PostgreSQL's manual makes a certificate that is its own authority, which rustls 
 ## Long use
 
 We ran the scenario of `test_failover.py` on for 13 minutes, once. Of 30,775 calls one failed, during a fault, and the books held. From the tenth minute the calls' rows stayed near 23,500, and the answers' began to be deleted. Receipts and pairs stayed under 20 rows.
+
+## An instance that is cut off
+
+The check of the promises (seed 536846) found that an instance which could not reach the database held an order for 10 s: 2 until its probe, 4 for the probe, and 4 for a second try. It now makes no second try once the probe has reached no primary.

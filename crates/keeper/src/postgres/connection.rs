@@ -148,20 +148,31 @@ impl Connection {
         url: &Url,
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
+        self.while_reachable(url, work).await?
+    }
+
+    /// As [`Self::unless_lost`], but the outer error says that no primary can be reached at all.
+    pub async fn while_reachable<T>(
+        &self,
+        url: &Url,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<Result<T>> {
         tokio::select! {
             biased;
-            outcome = work => outcome,
-            fault = self.lost(url) => Err(fault),
+            outcome = work => Ok(outcome),
+            server = self.successor(url) => {
+                Ok(Err(Fault::Unavailable(format!("{} has been promoted", server?))))
+            }
         }
     }
 
-    async fn lost(&self, url: &Url) -> Fault {
+    async fn successor(&self, url: &Url) -> Result<String> {
         loop {
             sleep(PROBE_INTERVAL).await;
             match Box::pin(Self::to_primary(url)).await {
                 Ok(it) if (&it.server, &it.timeline) == (&self.server, &self.timeline) => {}
-                Ok(it) => return Fault::Unavailable(format!("{} has been promoted", it.server)),
-                Err(fault) => return fault.into_outage(),
+                Ok(it) => return Ok(it.server),
+                Err(fault) => return Err(fault.into_outage()),
             }
         }
     }

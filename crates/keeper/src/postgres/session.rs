@@ -103,7 +103,8 @@ impl Session {
 }
 
 impl Turn<'_> {
-    /// Runs a statement that can be repeated. It tries once more if the connection fails.
+    /// Runs a statement that can be repeated. It tries once more if the connection fails, unless
+    /// every server has just been tried in vain.
     pub async fn query(
         &mut self,
         sql: &'static str,
@@ -111,8 +112,8 @@ impl Turn<'_> {
     ) -> Result<Vec<Row>> {
         let patience = self.session.patience;
         let twice = async {
-            match self.try_query(sql, parameters).await {
-                Err(Fault::Unavailable(_)) => self.try_query(sql, parameters).await,
+            match self.try_query(sql, parameters).await? {
+                Err(Fault::Unavailable(_)) => self.try_query(sql, parameters).await?,
                 outcome => outcome,
             }
         };
@@ -146,17 +147,20 @@ impl Turn<'_> {
         &mut self,
         sql: &'static str,
         parameters: Parameters<'_>,
-    ) -> Result<Vec<Row>> {
+    ) -> Result<Result<Vec<Row>>> {
         let connection = match self.state.connection.take() {
             Some(it) if it.timeline >= *self.session.target.timeline.lock() => it,
-            _ => self.connect().await?,
+            _ => match self.connect().await {
+                Ok(connection) => connection,
+                Err(fault) => return Ok(Err(fault)),
+            },
         };
         let query = connection.query(sql, parameters);
-        let outcome = connection.unless_lost(&self.session.target.url, query).await;
+        let outcome = connection.while_reachable(&self.session.target.url, query).await?;
         if matches!(outcome, Ok(_) | Err(Fault::Conflict)) {
             self.state.connection = Some(connection);
         }
-        outcome
+        Ok(outcome)
     }
 
     async fn connect(&mut self) -> Result<Connection> {
