@@ -58,6 +58,7 @@ pub struct Meter {
     known_input: Option<Usage>,
     report: Option<Report>,
     received_text: u64,
+    events_with_text: u64,
     finished_answers: u64,
     /// When the first event came. Until then the server is loading, queueing or reading the prompt.
     started: Option<Duration>,
@@ -65,7 +66,7 @@ pub struct Meter {
     may_leave_free: bool,
     /// The last event that was released.
     released: Held,
-    /// Whether that was after the server's last report, so that its cover is close to its worth.
+    /// Whether that was after the server's last report, which has lowered its cover.
     has_released_after_report: bool,
     /// Whether the payer stopped paying or hung up. No event is held after that.
     is_abandoned: bool,
@@ -103,6 +104,7 @@ impl Meter {
             known_input: None,
             report: None,
             received_text: 0,
+            events_with_text: 0,
             finished_answers: 0,
             started: None,
             may_leave_free: false,
@@ -305,6 +307,7 @@ impl Meter {
         };
         let text = event.text_bytes();
         self.received_text += text;
+        self.events_with_text += u64::from(text > 0);
         self.finished_answers += event.finished_answers();
         let cover = match self.read_report(&event, now) {
             Some(price) if self.is_counted || text == 0 => {

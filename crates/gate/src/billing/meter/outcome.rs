@@ -29,9 +29,21 @@ impl Meter {
     pub fn cost_if_withheld(&self) -> Amount {
         match self.has_released_after_report {
             _ if !self.has_released_text() => Amount::ZERO,
-            true => self.released_cost(),
+            true => self
+                .released_cost()
+                .saturating_sub(self.withheld_surplus())
+                .max(self.released_share()),
             false => self.released_share(),
         }
+    }
+
+    /// A cover allows only one token for each later event, and many servers put several in one. This is
+    /// the price of the withheld text's share of those others, by its bytes.
+    fn withheld_surplus(&self) -> Amount {
+        let surplus = self.outcome().usage.output.saturating_sub(self.events_with_text);
+        let withheld = self.received_text - self.released.text;
+        let tokens = u128::from(surplus) * u128::from(withheld) / u128::from(self.received_text);
+        self.call.model.price_of_output(tokens as u64)
     }
 
     /// What a stream should be charged if the gateway's end stops it here. Without running

@@ -218,6 +218,19 @@ fn a_stream_that_fails_is_charged_its_last_report_or_an_estimate_of_what_was_rel
 }
 
 #[test]
+fn a_withheld_stream_is_charged_for_its_released_tokens_however_many_an_event_holds() {
+    for tokens_each in [1, 3, 10] {
+        let mut meter = meter(Server::Generic, Format::Chat, "", false);
+        let end = sse(only_usage(20, 10 * tokens_each)) + &sse("[DONE]");
+        meter.receive((sse(text("word")).repeat(10) + &end).as_bytes(), seconds(1));
+        let price = 40 + 100 * tokens_each;
+        assert_eq!(release(&mut meter, price - 60).matches("word").count(), 4);
+        meter.abandon();
+        assert_eq!(meter.cost_if_withheld(), Amount(40 + 40 * tokens_each));
+    }
+}
+
+#[test]
 fn an_abandoned_stream_is_read_on_to_its_next_report() {
     let mut with_counts = meter(Server::Vllm, Format::Chat, "", false);
     with_counts.receive(sse(counted("a", 1)).as_bytes(), seconds(0));
