@@ -4,12 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::{Bytes, BytesMut};
 use http_body_util::BodyExt;
-use hyper::{
-    HeaderMap, StatusCode,
-    body::Body,
-    header::{self, HeaderValue},
-    http::request::Parts,
-};
+use hyper::{HeaderMap, StatusCode, body::Body, header, http::request::Parts};
 use meterline_orders::{Item, RETENTION_MS, Work};
 use meterline_protocol::Amount;
 use tokio::{
@@ -87,13 +82,16 @@ impl Gate {
         let (head, prompt) = request.into_parts();
         let place = self.open_calls.take(paid.report.signer).filter(|_| paid.has_place());
         let room = place.zip(self.hold_prompt(prompt));
+        let (streams, funded) = (call.call.streams, call.funds.funded());
         let served = self.instance.detach(async move {
             let Some((place, prompt)) = room else {
                 return call.give_for_free(busy("too many calls are under way")).await;
             };
             call.run(hyper::Request::from_parts(head, http::full(prompt)), place).await
         });
-        self.respond(served.await, paid)
+        let served =
+            if streams { stream::respond(Box::pin(served), funded).await } else { served.await };
+        self.respond(served, paid)
     }
 
     /// Returns `None` if the model server has too many large prompts still to read.
@@ -114,7 +112,7 @@ impl ModelCall {
         let gate = self.gate.clone();
         let began = Instant::now();
         self.funds.running.begin();
-        let (mut head, body) = match gate.upstream.call(request, Some(self.funds.payer)).await {
+        let (head, body) = match gate.upstream.call(request, Some(self.funds.payer)).await {
             Ok(answer) => answer.into_parts(),
             Err(silence) => return self.give_for_free(silence.into()).await,
         };
@@ -122,8 +120,6 @@ impl ModelCall {
             if !is_plain_event_stream(&head.headers) {
                 return self.fail(StatusCode::BAD_GATEWAY, "it sent no plain event stream").await;
             }
-            // An nginx in front of the gateway would otherwise hold back its requests for money.
-            head.headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
             let funded = self.funds.funded();
             let body = stream::start(gate, self.call, self.funds, place, body, began);
             return Served::new(Response::from_parts(head, body), funded);

@@ -20,6 +20,7 @@ use meterline_payments::RunningCall;
 use meterline_protocol::{Amount, PublicKey};
 use tokio::{sync::Notify, time::Instant};
 
+use super::{KEEP_ALIVE, KEEP_ALIVE_INTERVAL};
 use crate::{
     billing::{Call, MAX_BUFFERED, Meter, STEP_TOKENS},
     gate::{Gate, TICK, charge::FundedCall, lines::Answer, memory::Reservation},
@@ -29,8 +30,6 @@ use crate::{
 
 /// The most that is kept of a declined stream until its report. It is some 100,000 events.
 const MAX_AWAITING_REPORT: usize = 32 << 20;
-/// Proxies cut a response that is silent for about a minute, which would count as a hang-up.
-const KEEP_ALIVE: Duration = Duration::from_secs(15);
 
 pub struct Flow {
     pub gate: Arc<Gate>,
@@ -286,8 +285,8 @@ impl Flow {
         } else if self.wants_input() && self.last_read.elapsed() >= self.gate.upstream.patience {
             self.meter.fail("it fell silent");
         }
-        if self.out.is_empty() && self.last_taken.elapsed() >= KEEP_ALIVE {
-            self.out.extend_from_slice(b": keep-alive\n\n");
+        if self.out.is_empty() && self.last_taken.elapsed() >= KEEP_ALIVE_INTERVAL {
+            self.out.extend_from_slice(KEEP_ALIVE);
         }
 
         if self.stopped.is_some() || self.has_ended() || !self.out.is_empty() {

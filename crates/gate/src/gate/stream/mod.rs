@@ -6,6 +6,7 @@
 
 mod body;
 mod flow;
+mod slow_start;
 
 use std::{future::poll_fn, sync::Arc, task::Poll, time::Duration};
 
@@ -19,6 +20,7 @@ use tokio::{
     time::{Instant, MissedTickBehavior, interval_at},
 };
 
+pub use self::slow_start::respond;
 use self::{
     body::{Ending, StreamBody},
     flow::Flow,
@@ -37,6 +39,9 @@ use crate::{
     x402::{Bill, Note, StreamError, Text},
 };
 
+/// Proxies cut a response that is silent for about a minute, which would count as a hang-up.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
+const KEEP_ALIVE: &[u8] = b": keep-alive\n\n";
 /// Nothing is released while a checkpoint has been unsaved for this long.
 const MAX_CHECKPOINT_DELAY: Duration = Duration::from_secs(5);
 
