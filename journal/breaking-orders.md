@@ -1,0 +1,53 @@
+# Trying to lose money with orders
+
+## The problem
+
+The gateway, the facilitator, both stores and both wallets had been rewritten, and tested only by their authors. Someone who wrote none of it followed the user documents on real processes, with one ordinary fault at a time.
+
+## Method
+
+One `meterline dev` cluster, a stand-in model at 3 a token in and 15 out, Debian's nginx and PostgreSQL, and the official `openai` clients in Python and Node.
+Each kind of call had its own account. After each run, what the hub said was paid, less the credit that an inquiry showed, was compared with the price of what the clients had read.
+All figures are single runs of a debug build on a busy machine. All finds but 8 and 10 were first guessed from the code.
+
+## What was found
+
+Nearly all that failed lay where the design meets a proxy, a clock or an outage.
+
+| | Trigger | What happened | Cure, and the same run afterwards |
+|---|---|---|---|
+| 1 | A new payer's clock is 2 min ahead, or 20 min behind | It could never pay. Its refusal had `now` but no standing, and wallets read only both together. | Wallets read `now` alone. All calls pass. |
+| 2 | 70 calls fail in a restart, behind nginx with its default buffers | That wallet got 502 for ever: 64 ids in `ended` passed 4 KB of headers, so its list never shrank. | A reply has at most eight. All calls pass. |
+| 3 | A model is silent for 65 s behind a proxy that waits 60 | The stream was cut, and charged 15,060 to 16,560 for no words. | A comment every 15 s. That left a server which delays its head, at 15,159, so the gateway now begins the response itself. A scenario holds that. |
+| 4 | The database is down for 40 s during five funded streams | They released 225,045, and were charged 25,110. | A stream pauses when its checkpoint is 5 s late. They release 72,045, and are charged 25,410. |
+| 5 | A rolling deploy of two gateways behind nginx | 6 of 1,108 calls failed, since five tries each reached the one that was stopping. | Wallets try for a minute. None of 1,086 fails. |
+| 6 | The proxy is away for 3 s, or times out with Cloudflare's 524 | The wallet gave up on a stored answer, and the client's retries were new calls: 12,018 for one answer worth 6,009, and 18,027 for none. | The same, and 520 to 527 count as lost. One answer, for 6,009. |
+| 7 | A gateway's clock is 2 min ahead of its database's. Or a store's clock is hours ahead, and is then corrected | Every order expired, in the second case for those hours, restart or not. | `now` is the store's time, and never below the signer's floor. All calls pass. |
+| 8 | Two gateways differ in a model's setting, behind a balancer that takes turns | 51 of 306 model calls failed, since each instance's terms went to the other. | A wallet repeats terms that are offered again. 2 of 265 fail, by chance and uncharged. |
+| 9 | A proxy checks `Authorization` | Later payments lacked it. Calls hung for a minute, and a stream was charged and cut. | They carry the caller's headers. All calls pass. |
+| 10 | A stream with no running counts has ten tokens in each event, and a ceiling just below its price | Text worth 6,609 was charged 14,169, since each withheld event counted as one token. | The tokens beyond one for each event are divided by bytes. A unit test holds the exact price. Timing kept the repeated run from this case. |
+
+For 7, lowering the floor would have been simpler, but would let used orders run again.
+For 3, not charging a stream that is left before its first event would let a payer have prompts read for nothing. The early response has a cost too: a refusal that takes over 15 s loses its status, so clients do not retry it.
+
+## What held
+
+- Under streams, whole answers and fixed prices from both wallets, nobody was charged for more than it had read. The faults were kills and stops with either store, a pause of one gateway or of one in two, a database restart, a lost standby, a promotion, and a hub that was paused for 35 s.
+- A facilitator behind Express, with three kills and a database crash: 1,187 answers, and 1,187 charges.
+- 40 calls on a deposit or a budget for four, with one wallet or four; 300 calls at once; 60 wallets on one account; a forked wallet; one key with accounts at two hubs; a cap below the traffic.
+- Calls of 9.5 and 11 minutes, which outlast other calls' rows, on both stores.
+- A full disk under the embedded store; databases whose defaults are `serializable`, another `search_path`, or an idle time-out of half a second.
+- A store of `2e0b9e42` that was killed under load and then converted. Moving a store into PostgreSQL, also while its gateway ran, and restoring a dump. `accept --request` beside a gateway, twice at once and after 100 later payments.
+- The 34 cases from other products' bug reports. Their script first failed one, because it knew later payments by their old path and so misread the bill.
+- The examples of `2e0b9e42`, unchanged, but that its `api.py` needs the upgrade step `allow_unframed`.
+
+## What is left
+
+- With several wallets on one account, each with parallel calls, a ceiling of exactly the price fails 5% of calls, uncharged. Probably one call pays for another wallet's place from the room of its sibling. Budgets that are exactly enough fail 1 or 2 calls of 80.
+- Wallets on one account take turns slowly: 40 of them made two calls a second through a facilitator.
+- Twenty streams on a deposit for four were all cut short or refused, and 60,612 was charged for the parts. The wallet does not know the deposit.
+- In a long outage of the database, an answer of 3 MB at a fixed price left but for its last 20 to 50 KB, uncharged.
+- An answer of over 1 MiB whose head comes after the proxy's time-out is charged, and cannot be fetched again.
+- `meterline pay --origin` needs a clock that is at most a minute ahead.
+
+Not tried: a frozen hub, a ledger outage, power cuts, TLS to the database, a pooler, and merging members' stores.
