@@ -72,7 +72,7 @@ The story `orders` runs the real processor against real hubs. Its store repeats 
 
 Later it caught a fix: an order at a frozen hub now waits for the pair's open attempts, and at first also waited for the hub's newest total, which never came.
 One report was the check's own mistake: it did not count presumed money that had waited over the cap.
-Another was a limit of the design. If a second store sells beside the first and the hub is frozen, the second can present a receipt that also pays for an attempt which the first has dropped. The first cannot know that, so with two stores the check demands credit only up to what both can prove. With one store it is unchanged.
+Another was a limit of the design. If a second store sells beside the first and the hub is frozen, the second can present a receipt that also pays for an attempt which the first has dropped. The first cannot know that, so with two stores the check demands credit only up to what both can prove, and for each store's own receipts. That is less than it demanded when seed 39 failed. With one store it is unchanged.
 
 Fifteen planted bugs are caught, eleven within 16 seeds and four by tests of the rules. One more, a timeout that is taken for a refusal, was caught only at seed 385, because a hub is seldom silent for 25 s. It is not in the list, where it would be missed by chance.
 

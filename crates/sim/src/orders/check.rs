@@ -50,6 +50,9 @@ fn payments(seller: &Seller, signer: PublicKey, total: Amount) -> Result<(), Str
         seller.tally("PresumedPaid");
     }
     let slack = if seller.stores.len() > 1 { presumed } else { Amount::ZERO };
+    if let Some(short) = books(seller, signer).find(|it| it.received < it.receipted) {
+        return Err(format!("lost payment: a store has not credited its own receipts: {short:?}"));
+    }
     if received < known {
         return Err(format!("lost payment: {known} was paid, and {received} credited"));
     }

@@ -10,7 +10,8 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use meterline_orders::{
-    CallId, Command, Context, Effects, Finding, InstanceId, Reply, Rows, State, Survey, Table,
+    AttemptKey, CallId, Command, Context, Effects, Finding, InstanceId, Reply, Rows, State, Survey,
+    Table,
 };
 use meterline_payments::{Store, Unavailable};
 use meterline_protocol::{Amount, PublicKey};
@@ -42,6 +43,8 @@ pub struct Books {
     pub presumed: Amount,
     /// The highest total that the watcher could present.
     pub evidence: Amount,
+    /// The steps of the receipts that it has kept for its own attempts.
+    pub receipted: Amount,
     charged: i64,
 }
 
@@ -104,6 +107,16 @@ impl Database {
         books.charged += effects.sales.iter().map(|sale| sale.charged).sum::<i64>();
         books.evidence =
             effects.receipts.iter().map(|it| it.0.total).fold(books.evidence, Ord::max);
+        // Two attempts at one total fetch the same receipt.
+        let mut seen = BTreeSet::new();
+        for said in effects.receipts.iter().map(|(_, receipt)| receipt.statement) {
+            let key = AttemptKey { account: said.account, total: said.total, id: said.attempt.0 };
+            if self.replayed.get(signer).is_some_and(|before| before.attempts.contains_key(&key))
+                && seen.insert(key)
+            {
+                books.receipted += said.total - said.previous;
+            }
+        }
         effects.changes.into_iter().for_each(|change| self.replayed.apply(signer, change));
     }
 
