@@ -87,3 +87,7 @@ The project's own crates take about 2,300 s of CPU to build, the planted copy 80
 | A higher `opt-level`, and the longest scenarios first | Not tried |
 
 nextest gives each test a process, so the lock that made the listener's attacks take turns no longer held. A test group does that now.
+
+## The first whole run
+
+On 32 cores, with the dependencies built, it took 1,275 s: 546 to compute, 197 for the deadlines and 532 for the suites. Other work shared the machine during the first stage. Two of 29 steps failed, both for faults that are now fixed, and neither for lack of time.

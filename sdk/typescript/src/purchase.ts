@@ -2,7 +2,7 @@
 //
 // This is "Choosing the total" in docs/x402.md, and sdk/wallet-cases.txt has examples. It does no I/O.
 
-import { type Json, max, min, PaymentError, type Settlement, type Terms, whole } from "./messages.js";
+import { billsByUsage, type Json, max, min, PaymentError, type Settlement, type Terms, whole } from "./messages.js";
 import { Pair, Site } from "./pair.js";
 import { newCallId, type Signer } from "./voucher.js";
 
@@ -158,7 +158,7 @@ export class Purchase {
   }
 
   /** Takes in the reply to an order. It adopts a higher total only under the wallet's own signature. */
-  hear(order: Order, { report, bill, nowMs }: Settlement): void {
+  hear(order: Order, { report, bill, error, nowMs }: Settlement): void {
     if (nowMs) this.#site.skewMs = nowMs - Date.now();
     if (!report) return;
     const [pair, site, { ledger, provider }] = [this.#pair, this.#site, this.terms];
@@ -169,7 +169,10 @@ export class Purchase {
       pair.settled = total;
       pair.allowed = max(total, pair.allowed);
     }
-    site.hear(report, order.billed + min(whole(bill?.charged) ?? 0n, this.#highestLimit), order.version);
+    // A fixed price has no bill, and may be in the standing. Only a base that is too low corrects itself.
+    const mayBeCharged = site.base === undefined && !error && !billsByUsage(this.terms);
+    const billed = mayBeCharged && !bill ? this.limit : (whole(bill?.charged) ?? 0n);
+    site.hear(report, order.billed + min(billed, this.#highestLimit), order.version);
     for (const call of report.ended) site.unanswered.delete(call);
   }
 

@@ -173,7 +173,10 @@ class Purchase:
                 if report.total > pair.allowed and any(it.version for it in pair.sites.values()):
                     pair.shared_for = SHARED_FOR_CALLS
                 pair.settled, pair.allowed = report.total, max(report.total, pair.allowed)
-            site.hear(report, order.billed + min(settlement.billed, self._highest_limit), order.version)
+            # A fixed price has no bill, and may be in the standing. Only a base that is too low corrects itself.
+            may_be_charged = site.base is None and not settlement.error and not terms.bills_by_usage
+            billed = self.limit if may_be_charged and not settlement.bill else settlement.billed
+            site.hear(report, order.billed + min(billed, self._highest_limit), order.version)
             for call in report.ended:
                 site.unanswered.pop(call, None)
 
