@@ -47,4 +47,13 @@ Runs this short also consist mostly of first calls, which allocate their signers
 We guessed wrong by a wide margin. An earlier measurement, optimised and with stand-in records, had 131,000 to 157,000 orders a second at 690 bytes. The real rules log the whole balance, pair and call each time that one changes.
 In a profile of 10 s the writer had 41% of the samples. Copying memory was 22% of its share, comparing keys and searching trees about 25%, and allocation and page faults 14%.
 
-The writer is one thread, so it bounds one store. A hash table of signers and smaller changes are the first things to try. An optimised build has not been measured.
+The writer is one thread, so it bounds one store. A hash table of signers and smaller changes are the first things to try.
+
+Release builds confirm it. These are `store_speed DIRECTORY 1000000 4 8`, taking turns on 32 cores that ran nothing else:
+
+| A gateway's call | A second | Bytes written for each |
+|---|---|---|
+| Before | 348,923, 331,647, 255,891 | 374, 371, 374 |
+| After | **25,599, 24,663, 26,933** | 2,103, 2,063, 2,180 |
+
+What that costs a whole gateway is not measured: the runs of `gate_load` beside these were given too little time to finish.

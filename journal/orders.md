@@ -74,6 +74,8 @@ Later it caught a fix: an order at a frozen hub now waits for the pair's open at
 One report was the check's own mistake: it did not count presumed money that had waited over the cap.
 Another was a limit of the design. If a second store sells beside the first and the hub is frozen, the second can present a receipt that also pays for an attempt which the first has dropped. The first cannot know that, so with two stores the check demands credit only up to what both can prove, and for each store's own receipts. That is less than it demanded when seed 39 failed. With one store it is unchanged.
 
+The check ran 100 seeds at first. They took back only four charges, where it wants five of each rare event, so it runs 200.
+
 Fifteen planted bugs are caught, eleven within 16 seeds and four by tests of the rules. One more, a timeout that is taken for a refusal, was caught only at seed 385, because a hub is seldom silent for 25 s. It is not in the list, where it would be missed by chance.
 
 The story does not run the keeper, HTTP or the SDKs, and has no restored store, moved account or change of price. Tests on real processes cover the keeper and the rest.
