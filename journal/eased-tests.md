@@ -308,3 +308,5 @@ The verdicts come from reading, and the Rust tests were not run. Whatever is mar
 | The independent check, the benchmark's checker, older stories, seeds, workloads and planted bugs | A majority's recovery is now timed. No limit, load or seed was lowered |
 | Billing's vectors and unit tests | The old cases are kept or moved. A reference to a stored item needs a setting, and is refused without it |
 | `check` | Every old step is still run, doc tests included, with no retries. The listener's attacks took turns before too. Sharding gives each cluster a shorter history, and each shard ends with the audit |
+
+`a_step_that_is_paid_only_within_another_instances_later_receipt_is_credit` failed once, because it read what was presented as soon as the credit was given. Credit used to wait for the presenting, and with orders it does not. The test now waits for both, and demands the same amounts.

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::{
     BEYOND_DEPOSIT, HUB, start,
-    world::{ORIGIN, PRICE},
+    world::{EVER, ORIGIN, PRICE},
 };
 
 #[tokio::test]
@@ -70,8 +70,16 @@ async fn a_step_that_is_paid_only_within_another_instances_later_receipt_is_cred
     shop.fleet.members(Group::Validators).for_each(|node| node.start().unwrap());
 
     assert_eq!(shop.credit_once_decided(&survivor).await, 1.0);
-    let presented = shop.fleet.ledger().recovered(HUB, shop.agent(0).provider).await.unwrap();
-    assert_eq!(presented.0, 2 * PRICE);
+    // The sweep gives the credit and the watcher presents, in either order.
+    let provider = shop.agent(0).provider;
+    let presented = async || shop.fleet.ledger().recovered(HUB, provider).await.unwrap().0;
+    let presenting = async {
+        while presented().await < 2 * PRICE {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(EVER, presenting).await.unwrap();
+    assert_eq!(presented().await, 2 * PRICE);
 }
 
 #[tokio::test]
