@@ -25,7 +25,7 @@ Only the last was built. The others were reasoned.
 | Ordered numbers on each peer's disk | A peer's disk can be old too, so the numbers would need a barrier of their own. |
 | **A random incarnation, which peers keep in memory and vouch for** | Chosen. It needs no disk, no clock and no order. |
 
-The rule is in [`incarnation.rs`](../crates/replica/src/incarnation.rs). It is a second condition beside the floor, so the barrier and its model are unchanged.
+The rule is in [`incarnation.rs`](../crates/platform/replica/src/incarnation.rs). It is a second condition beside the floor, so the barrier and its model are unchanged.
 
 ## The model
 

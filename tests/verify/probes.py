@@ -42,7 +42,7 @@ panic = "abort"
 def compile_probes(project, scratch):
     """Builds the probes for the project's verifier in a scratch folder, and returns their IR."""
     lanes = scratch / "src/lanes"
-    shutil.copytree(project / "crates/verify/src/lanes", lanes, dirs_exist_ok=True, copy_function=shutil.copy)
+    shutil.copytree(project / "crates/rules/verify/src/lanes", lanes, dirs_exist_ok=True, copy_function=shutil.copy)
     shutil.copy(project / "Cargo.lock", scratch)
     (scratch / "Cargo.toml").write_text(MANIFEST)
     (scratch / "src/lib.rs").write_text("#![allow(warnings)] type Routines = (); mod lanes;")

@@ -1,6 +1,7 @@
 //! The `meterline` program. Results go to standard output, and all else to standard error.
 
 mod commands;
+#[cfg(feature = "devtools")]
 mod demo;
 mod dev;
 mod fleet;
@@ -50,6 +51,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Start a ledger, validators and two hubs, pay, kill a leader, claim, and balance the books
+    #[cfg(feature = "devtools")]
     Demo {
         /// Play another story instead
         #[arg(long)]
@@ -58,8 +60,10 @@ enum Command {
     /// Keep a local cluster running, with funded keys to try the other commands with
     Dev(dev::Args),
     /// Run a workload against a local cluster, check every answer, and report
+    #[cfg(feature = "devtools")]
     Bench(meterline_bench::Options),
     /// Play one part of a benchmark whose nodes and generators are on separate machines
+    #[cfg(feature = "devtools")]
     #[command(subcommand)]
     BenchPart(meterline_bench::Part),
     /// Turn a fleet file into each node's folder, or add hubs, validators or relays to a running fleet
@@ -127,6 +131,7 @@ enum Command {
     /// Found or run one replica of the ledger
     #[command(subcommand)]
     Ledger(node::Command),
+    #[cfg(feature = "devtools")]
     #[command(subcommand, hide = true)]
     FaultyNode(node::Faulty),
 }
@@ -169,14 +174,15 @@ fn main() -> ExitCode {
     meterline_host::abort_on_panic();
     let cli = Cli::parse();
     let serves_http = matches!(cli.command, Command::Gate(_) | Command::Facilitator(_));
-    let is_node = matches!(
-        cli.command,
+    let is_node = match cli.command {
         Command::Hub(HubCommand::Node(_))
-            | Command::Validator(ValidatorCommand::Node(_))
-            | Command::Relay(_)
-            | Command::Ledger(_)
-            | Command::FaultyNode(_)
-    );
+        | Command::Validator(ValidatorCommand::Node(_))
+        | Command::Relay(_)
+        | Command::Ledger(_) => true,
+        #[cfg(feature = "devtools")]
+        Command::FaultyNode(_) => true,
+        _ => false,
+    };
     process::prepare(serves_http || is_node, cli.log);
     memory::keep_warm();
     let builder = if serves_http { Builder::new_multi_thread } else { Builder::new_current_thread };
@@ -203,9 +209,12 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
     let network = &Whereabouts(network);
     let done = |()| ExitCode::SUCCESS;
     match command {
+        #[cfg(feature = "devtools")]
         Command::Demo { scenario } => demo::run(scenario).await.map(done),
         Command::Dev(args) => dev::run(args).await.map(done),
+        #[cfg(feature = "devtools")]
         Command::Bench(options) => bench(move || meterline_bench::bench(&options)).await,
+        #[cfg(feature = "devtools")]
         Command::BenchPart(part) => bench(move || part.play()).await,
         Command::Fleet(command) => command.run(network).await.map(done),
         Command::Keys(it) => it.run(async |args| args.run()).await,
@@ -244,6 +253,7 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
         Command::Validator(ValidatorCommand::Approve(it)) => it.run(async |args| args.run()).await,
         Command::Relay(command) => command.run(Host::os).await.map(done),
         Command::Ledger(command) => command.ledger(Host::os).await.map(done),
+        #[cfg(feature = "devtools")]
         Command::FaultyNode(node) => node.run().await.map(done),
     }
 }
@@ -266,6 +276,7 @@ async fn run_as_owner(command: operator::HubCommand, network: &Whereabouts) -> R
 }
 
 /// The benchmark starts runtimes of its own, and says whether every promise held.
+#[cfg(feature = "devtools")]
 async fn bench(run: impl FnOnce() -> Result<bool> + Send + 'static) -> Result<ExitCode> {
     let held = tokio::task::spawn_blocking(run).await??;
     Ok(if held { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -74,6 +74,7 @@ pub struct RunArgs {
 }
 
 /// A node under the benchmark's fault layer.
+#[cfg(feature = "devtools")]
 #[derive(Subcommand)]
 pub enum Faulty {
     #[command(subcommand)]
@@ -88,6 +89,7 @@ pub enum Faulty {
     LosePower { folder: PathBuf },
 }
 
+#[cfg(feature = "devtools")]
 impl Faulty {
     pub async fn run(self) -> Result<()> {
         match self {

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use meterline_client::{Client, Network};
 use meterline_gate::{Config, Facilitator, Gate, Origin, SHARED_COUNT_UPGRADE, Settings};
 use meterline_host::Probe;
-use meterline_monitor::{Process, Vitals};
+use meterline_metrics::{Process, Vitals};
 use meterline_protocol::Amount;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 
@@ -34,7 +34,7 @@ impl Exposure {
             let listener = listen(address).await?;
             tracing::info!(address = %listener.local_addr()?, "serving metrics and health");
             let process = Process::starting_now(crate::version::parts().into(), folder.into());
-            tokio::spawn(meterline_monitor::expose(listener, probe.clone(), process));
+            tokio::spawn(meterline_metrics::expose(listener, probe.clone(), process));
         }
         Ok(probe)
     }

@@ -2,9 +2,12 @@
 
 use std::sync::LazyLock;
 
+/// Absent if the program was not built in a git checkout.
+pub const COMMIT: Option<&str> = option_env!("METERLINE_COMMIT");
+
 pub fn parts() -> [(&'static str, String); 6] {
     [
-        ("commit", meterline_bench::COMMIT.unwrap_or("unknown").into()),
+        ("commit", COMMIT.unwrap_or("unknown").into()),
         ("protocol", meterline_protocol::VERSION.to_string()),
         ("replica_protocol", meterline_replica::PROTOCOL.to_string()),
         ("replica_folder", meterline_replica::FOLDER_FORMAT.into()),

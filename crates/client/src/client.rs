@@ -1,6 +1,6 @@
 //! What payers and providers share: the ledger, and through it the way to every hub.
 
-use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use meterline_host::{Net, Os, System, Tls, frame};
@@ -42,17 +42,6 @@ pub struct Client {
     routes: Arc<Mutex<BTreeMap<HubId, Arc<Route>>>>,
     receipt_keys: Arc<Mutex<BTreeMap<HubId, Arc<ReceiptKey>>>>,
     relay_pool: Arc<RelayPool>,
-}
-
-impl Network {
-    /// Reads a `network.toml`.
-    pub fn read(path: impl AsRef<Path>) -> io::Result<Self> {
-        let read = || toml::from_str(&fs::read_to_string(&path)?).map_err(io::Error::other);
-        read().map_err(|error: io::Error| {
-            let path = path.as_ref().display();
-            io::Error::new(error.kind(), format!("network file {path}: {error}"))
-        })
-    }
 }
 
 impl Client {

@@ -94,12 +94,6 @@ impl ConnectionPool {
     }
 }
 
-impl From<&ValidatorInfo> for ProofSource {
-    fn from(validator: &ValidatorInfo) -> Self {
-        Self { key: validator.key, address: validator.proof_address.clone() }
-    }
-}
-
 /// Each call for leaves takes at most [`crate::MAX_PROOFS`] keys.
 impl Client {
     /// What one validator says about one hub, or why it said nothing.

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use meterline_client::{Client, Operator, Route};
 use meterline_host::{Os, Tls};
-use meterline_monitor::Throttled;
+use meterline_metrics::Throttled;
 use meterline_protocol::{
     AccountIndex, HubId, ProviderId, PublicKey,
     rules::{ProviderRule, Rule, Rules},

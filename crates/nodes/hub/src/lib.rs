@@ -1,0 +1,250 @@
+//! One replica of a hub: the I/O around [`meterline_escrow`].
+//!
+//! ```text
+//!  clients <--> intake threads --lane--> log --> machine --answers--> the same intake thread
+//!               (admit, verify,                     |
+//!                sign receipts)                     '--seal--> sealer --> root, changed leaves
+//!                                                                              |
+//!  validators <--> certifier: sends the leaves, and logs the signatures <------'
+//!  ledger <------> steward: follows blocks, calls seals, and posts each certified root
+//! ```
+
+mod certifier;
+mod config;
+mod directory;
+mod duties;
+mod hello;
+mod intake;
+mod machine;
+mod queries;
+mod rates;
+mod restore;
+mod sealer;
+mod steward;
+mod tally;
+#[cfg(test)]
+mod testing;
+
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
+
+use meterline_escrow::{Checksummed, Command, Head};
+use meterline_host::{Host, Priority, Probe};
+use meterline_ledger_client::Remote;
+use meterline_listener::Listening;
+use meterline_protocol::{Epoch, Height, SecretKey, encode, hub::Vitals};
+use meterline_replica::{Replica, Unknown};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+pub use self::config::{Config, Keys, Tuning};
+use self::{
+    certifier::ValidatorStates,
+    duties::Fees,
+    machine::{Machine, View},
+    sealer::Roots,
+    tally::Tally,
+};
+
+/// How long a call to the ledger is retried before it is reported. It outlasts a failover.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(15);
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("in the hub's configuration, {0}")]
+    Config(String),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Replica(#[from] meterline_replica::Error),
+    #[error(
+        "this replica's root for epoch {0} is not the majority's (R8): empty its folder and start it again"
+    )]
+    Diverged(Epoch),
+}
+
+/// What all of a replica's threads share.
+struct Hub {
+    host: Host,
+    config: Config,
+    /// The hub's key, which every replica holds.
+    key: SecretKey,
+    replica: Replica<Machine>,
+    view: Arc<View>,
+    roots: Roots,
+    validators: ValidatorStates,
+    /// What this replica last read on the ledger about the hot key's money.
+    fees: Mutex<Option<Fees>>,
+    tally: Tally,
+    phase: watch::Sender<Phase>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    /// Cannot answer for now: at the restart barrier, without a leader or a lease, or behind.
+    Away,
+    Serving,
+    Stopped,
+}
+
+/// Runs a replica until `shutdown` resolves, or until it must stop.
+pub async fn run(
+    host: Host,
+    config: Config,
+    probe: Probe<Listening<Vitals>>,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), Error> {
+    let keys = Keys::read(&config)?;
+    run_with(host, config, keys, probe, shutdown).await
+}
+
+/// As [`run`], for those who bring their own keys.
+pub async fn run_with(
+    host: Host,
+    config: Config,
+    keys: Keys,
+    probe: Probe<Listening<Vitals>>,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), Error> {
+    config.check().map_err(Error::Config)?;
+    let ports = intake::Ports::open(&host, &config, &keys.hub).await?;
+    let (machine, view, seals) = Machine::new(host.system.clone());
+    let group = config.replica.clone().of_hub(config.network.ledger, config.hub);
+    let replica = Replica::start(host.clone(), group, keys.replica, machine).await?;
+    let ledger = Remote::connect_admitted(
+        host.net.clone(),
+        host.system.clone(),
+        &config.network,
+        &keys.hub,
+        LEDGER_TIMEOUT,
+    );
+    let hub = Arc::new(Hub {
+        roots: Roots::default(),
+        validators: ValidatorStates::default(),
+        fees: Mutex::default(),
+        tally: Tally::default(),
+        phase: watch::Sender::new(Phase::Away),
+        key: keys.hub,
+        host,
+        config,
+        replica,
+        view,
+    });
+    let probed = hub.clone();
+    let listeners = ports.listeners();
+    probe.attach(move || Listening {
+        node: probed.vitals(),
+        listeners: listeners.iter().map(|listener| listener.report()).collect(),
+    });
+    intake::start(&hub, ports);
+    hub.spawn("sealer", Priority::Background, sealer::run(hub.clone(), seals));
+    hub.spawn("certifier", Priority::Background, certifier::run(hub.clone()));
+    // After a start, the intake threads' cores are idle until the log has been replayed.
+    for _ in 0..hub.config.tuning.intake_threads(&hub.host) {
+        let view = hub.view.clone();
+        hub.spawn("keys", Priority::Background, async move {
+            directory::prepare_ahead(&view.directory, view.head.subscribe()).await;
+        });
+    }
+    let result = tokio::select! {
+        biased;
+        error = hub.replica.failed() => Err(error.into()),
+        () = shutdown => Ok(()),
+        error = steward::run(&hub, &ledger) => Err(error),
+        never = duties::run(&hub, &ledger) => match never {},
+        never = hub.report_foreign_root() => match never {},
+        never = hub.keep_phase() => match never {},
+        never = rates::run(&hub) => match never {},
+    };
+    hub.phase.send_replace(Phase::Stopped);
+    hub.replica.stop().await;
+    result
+}
+
+impl Hub {
+    /// Gives `job` a thread until the replica stops.
+    fn spawn(
+        &self,
+        name: &str,
+        priority: Priority,
+        job: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let mut phase = self.phase.subscribe();
+        self.host.spawn(name, priority, async move {
+            tokio::select! {
+                biased;
+                _ = phase.wait_for(|phase| *phase == Phase::Stopped) => {}
+                () = job => {}
+            }
+        });
+    }
+
+    /// Waits until this replica's state has what `find` looks for.
+    async fn when<T>(&self, find: impl Fn(&Head) -> Option<T>) -> T {
+        let mut head = self.view.head.subscribe();
+        loop {
+            if let Some(found) = find(&head.borrow_and_update()) {
+                return found;
+            }
+            head.changed().await.expect("the view holds the sender");
+        }
+    }
+
+    /// Tries once to append a command to the log. On success, this replica has applied it.
+    async fn propose(&self, command: Command) -> Result<(), Unknown> {
+        self.replica.propose(encode(&command).into()).await.map(drop)
+    }
+
+    fn vitals(&self) -> Vitals {
+        let lease_ms = self.view.verified_head().terms.lease_ms;
+        let ledger_height = self.fees.lock().map_or(Height(0), |fees| fees.height);
+        let public = (queries::status(self), self.tally.read());
+        Vitals { public, epoch_ms: self.config.epoch_ms, lease_ms, ledger_height }
+    }
+
+    fn replica_count(&self) -> usize {
+        self.config.replica.members.len()
+    }
+
+    /// Whether a receipt may leave at this instant (R14).
+    fn holds_lease(&self) -> bool {
+        self.host.system.unix_ms() < self.view.verified_head().lease_ends_ms()
+    }
+
+    /// Waits for a while, since the replica is often only moments from serving.
+    async fn serves_within(&self, patience: Duration) -> bool {
+        let mut phase = self.phase.subscribe();
+        let serving = phase.wait_for(|phase| *phase == Phase::Serving);
+        tokio::time::timeout(patience, serving).await.is_ok()
+    }
+
+    /// The process stays up, so that its status and its health check can give the reason too.
+    async fn report_foreign_root(&self) -> Infallible {
+        let foreign_root = self.when(|head| head.foreign_root).await;
+        tracing::error!("{foreign_root}");
+        std::future::pending().await
+    }
+
+    async fn keep_phase(&self) -> Infallible {
+        let (mut status, mut head) = (self.replica.status(), self.view.head.subscribe());
+        loop {
+            // A frozen hub serves refusals, so that its clients learn what has happened.
+            let frozen = head.borrow_and_update().verified().frozen;
+            let serving = status.borrow_and_update().serving && (frozen || self.holds_lease());
+            let phase = if serving { Phase::Serving } else { Phase::Away };
+            if self.phase.send_if_modified(|old| std::mem::replace(old, phase) != phase) {
+                tracing::info!(
+                    ?phase,
+                    frozen,
+                    lease = self.holds_lease(),
+                    "the replica's phase changed"
+                );
+            }
+            tokio::select! {
+                biased;
+                Ok(()) = status.changed() => {}
+                Ok(()) = head.changed() => {}
+                () = tokio::time::sleep(Duration::from_millis(500)) => {}
+            }
+        }
+    }
+}

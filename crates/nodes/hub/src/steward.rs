@@ -1,0 +1,309 @@
+//! The hub's dealings with the ledger and the calendar.
+//!
+//! Each duty looks at the replicated state, and proposes or posts what is missing. The state
+//! machine and the ledger ignore repeats, so a change of leader needs no hand-over: the old one
+//! drops its duties wherever they stand, and the new one starts them afresh.
+
+use std::{convert::Infallible, time::Duration};
+
+use meterline_escrow::{Command, Head, Terms};
+use meterline_ledger_client::Ledger;
+use meterline_protocol::{
+    Attestation, Certificate, Epoch, Height, Root,
+    ledger::{Action, HubInfo},
+};
+use tokio::time::{sleep, timeout};
+
+use crate::{Error, Hub};
+
+/// The backoff after a proposal that failed.
+const PAUSE: Duration = Duration::from_millis(250);
+/// A posted root shows in the feed a moment after its block. It is posted again if it does not.
+const POST_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a root that could be posted waits for the signatures that would complete a replacement.
+const REPLACEMENT_WAIT: Duration = Duration::from_secs(3);
+
+/// Returns only if the replica must stop.
+pub async fn run(hub: &Hub, ledger: &dyn Ledger) -> Error {
+    tokio::select! {
+        biased;
+        error = attest(hub) => error,
+        error = lead(hub, ledger) => error,
+    }
+}
+
+/// Every replica says which root it computed, and stops if the majority says otherwise (R8).
+async fn attest(hub: &Hub) -> Error {
+    let replica = hub.config.replica.id.0;
+    let replicas = hub.replica_count();
+    let mut head = hub.view.head.subscribe();
+    let mut newest = hub.roots.subscribe();
+    loop {
+        let Head { epochs, terms, .. } = head.borrow_and_update().clone();
+        // A root bears the configured name, and an attestation cannot be taken back.
+        if let Some((ledger, id)) = terms.name
+            && (ledger, id) != (hub.config.network.ledger, hub.config.hub)
+        {
+            return Error::Config(format!(
+                "`hub` must be {id} and `network.ledger` {ledger}, as they are in this group's log"
+            ));
+        }
+        let ours = newest.borrow_and_update().newest_root();
+        if let Some(root) = ours.filter(|root| root.epoch == epochs.seal.epoch) {
+            if epochs.agreed(replicas).is_some_and(|agreed| *agreed != root) {
+                return Error::Diverged(root.epoch);
+            }
+            if epochs.attested_by(replica).is_none() {
+                propose(hub, Command::Computed { replica, root }).await;
+                continue;
+            }
+        }
+        tokio::select! {
+            biased;
+            _ = head.changed() => {}
+            _ = newest.changed() => {}
+        }
+    }
+}
+
+async fn lead(hub: &Hub, ledger: &dyn Ledger) -> Error {
+    let mut status = hub.replica.status();
+    loop {
+        // Until it serves, a new leader may still be applying old seals.
+        if status.wait_for(|status| status.leading && status.serving).await.is_err() {
+            return std::future::pending().await;
+        }
+        tokio::select! {
+            biased;
+            _ = status.wait_for(|status| !status.leading) => {}
+            never = post(hub, ledger) => match never {},
+            never = seal(hub) => match never {},
+            error = follow(hub, ledger) => return error,
+        }
+    }
+}
+
+/// Copies the hub's terms and its events from the ledger into the log.
+async fn follow(hub: &Hub, ledger: &dyn Ledger) -> Error {
+    // The first copy makes sure that we are the hub we think we are, before any event is applied.
+    if let Err(error) = copy_terms(hub, ledger).await {
+        return error;
+    }
+    tokio::select! {
+        biased;
+        never = copy_events(hub, ledger) => match never {},
+        error = keep_copying_terms(hub, ledger) => error,
+    }
+}
+
+async fn copy_events(hub: &Hub, ledger: &dyn Ledger) -> Infallible {
+    loop {
+        let cursor = hub.view.head.borrow().cursor;
+        match ledger.feed(hub.config.hub, cursor).await {
+            Ok(Some(page)) => propose(hub, Command::Ledger(page)).await,
+            Ok(None) => complain("the ledger no longer has this hub's feed from its cursor").await,
+            Err(error) => complain(error).await,
+        }
+    }
+}
+
+/// Validators and their addresses can change in any block, and the feed has no event for that.
+async fn keep_copying_terms(hub: &Hub, ledger: &dyn Ledger) -> Error {
+    let mut copied_at = Height(0);
+    loop {
+        copied_at = hub.when(|head| Some(head.cursor.height).filter(|at| *at > copied_at)).await;
+        if let Err(error) = copy_terms(hub, ledger).await {
+            return error;
+        }
+    }
+}
+
+async fn copy_terms(hub: &Hub, ledger: &dyn Ledger) -> Result<(), Error> {
+    let id = hub.config.hub;
+    let terms = loop {
+        match tokio::try_join!(biased; ledger.hub(id), ledger.status()) {
+            Ok((Some(info), status)) => break terms(hub, info, status.terms.lease())?,
+            Ok((None, _)) => complain(format!("hub {id} is not admitted yet")).await,
+            Err(error) => complain(error).await,
+        }
+    };
+    while hub.view.head.borrow().terms != terms {
+        propose(hub, Command::Terms(terms.clone())).await;
+    }
+    Ok(())
+}
+
+/// Combines what the ledger says with this replica's configuration, if the two fit.
+fn terms(hub: &Hub, info: HubInfo, lease: Duration) -> Result<Terms, Error> {
+    let key = hub.key.public();
+    if info.key != key {
+        let rule = format!("`key_file` holds {key}, but hub {}'s key is {}", info.id, info.key);
+        return Err(Error::Config(rule));
+    }
+    let lease_ms = lease.as_millis() as u64;
+    if hub.config.epoch_ms > lease_ms / 2 {
+        let rule =
+            format!("`epoch_ms` must be at most {}, half of the ledger's lease", lease_ms / 2);
+        return Err(Error::Config(rule));
+    }
+    Ok(Terms {
+        limits: hub.config.limits,
+        lease_ms,
+        name: Some((hub.config.network.ledger, info.id)),
+        owner: Some(info.owner),
+        relays: info.relays.iter().map(|relay| relay.key).collect(),
+        max_pairs: info.max_pairs,
+        validators: info.validators,
+        quorum: info.quorum,
+        replacement: info.pending_replacement,
+    })
+}
+
+/// Ends each epoch when its time is up, even if nothing has changed. That renews the lease, and
+/// lets everyone tell a hub that is idle from one that is dead.
+async fn seal(hub: &Hub) -> Infallible {
+    loop {
+        let epoch = until_seal_is_due(hub).await;
+        hub.when(|head| head.can_seal().then_some(())).await;
+        propose(hub, Command::Seal { epoch, at_ms: hub.host.system.unix_ms() }).await;
+    }
+}
+
+/// Returns the open epoch once a timer or the date says that it is over. The lease runs by the
+/// date, so after a step forward it may end long before the timer does.
+async fn until_seal_is_due(hub: &Hub) -> Epoch {
+    let last = hub.view.head.borrow().epochs.seal;
+    let left = || {
+        // Another machine may have dated it. If its clock is ahead, the epoch is at worst doubled.
+        let age_ms = hub.host.system.unix_ms().saturating_sub(last.at_ms);
+        Duration::from_millis(hub.config.epoch_ms.saturating_sub(age_ms))
+    };
+    // The head changes with every block, so the date is read at least that often.
+    let is_due = hub.when(|head| {
+        // The lease starts with the first root, and a draining hub has no vouchers to wait for.
+        let is_last = head.last_intake_epoch == Some(head.epochs.open);
+        (last.epoch == Epoch(0) || is_last || left().is_zero()).then_some(())
+    });
+    let _ = timeout(left(), is_due).await;
+    last.epoch.next()
+}
+
+/// Posts each root once the log holds a quorum's signatures on it (S3).
+async fn post(hub: &Hub, ledger: &dyn Ledger) -> Infallible {
+    let certified = |head: &Head| certified_root(hub, head);
+    loop {
+        hub.when(certified).await;
+        // If the outgoing validator were always among the first to sign, it would never be replaced.
+        let complete = hub.when(|head| (head.completes_replacement() != Some(false)).then_some(()));
+        let _ = timeout(REPLACEMENT_WAIT, complete).await;
+        let (root, validators) = hub.when(certified).await;
+        let hub_signature = Attestation::sign(&hub.key, &root.message());
+        let certificate = Certificate { hub: hub_signature, validators };
+        match ledger.execute(&hub.key, Action::PostRoot { root: Box::new(root), certificate }).await
+        {
+            Ok(_) => {
+                tracing::info!(epoch = %root.epoch, earned = root.providers.sum, "posted a root");
+                let seen = hub.when(|head| (head.epochs.posted >= root.epoch).then_some(()));
+                let _ = timeout(POST_TIMEOUT, seen).await;
+            }
+            Err(error) => {
+                complain(format!("cannot post the root of epoch {}: {error}", root.epoch)).await
+            }
+        }
+    }
+}
+
+/// The root to post, if a majority of replicas has computed it (R8) and a quorum has signed it.
+fn certified_root(hub: &Hub, head: &Head) -> Option<(Root, Vec<Attestation>)> {
+    Some((head.unposted_root(hub.replica_count())?, head.quorum_signatures()?.to_vec()))
+}
+
+/// Tries once. The caller learns from the state whether it worked.
+async fn propose(hub: &Hub, command: Command) {
+    if hub.propose(command).await.is_err() {
+        sleep(PAUSE).await;
+    }
+}
+
+async fn complain(trouble: impl std::fmt::Display) {
+    tracing::warn!("settlement lags: {trouble}");
+    sleep(PAUSE * 4).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    };
+
+    use futures_util::FutureExt;
+    use meterline_host::{Job, Os, Priority, System};
+
+    use super::*;
+    use crate::{sealer, testing::TestHub};
+
+    /// This machine, with a date that the test sets.
+    struct Dated(AtomicU64);
+
+    impl System for Dated {
+        fn spawn(&self, name: &str, priority: Priority, job: Job) {
+            Os.spawn(name, priority, job);
+        }
+
+        fn cores(&self) -> usize {
+            Os.cores()
+        }
+
+        fn stolen(&self) -> Option<Duration> {
+            None
+        }
+
+        fn descriptors(&self) -> usize {
+            Os.descriptors()
+        }
+
+        fn unix_ms(&self) -> u64 {
+            self.0.load(Relaxed)
+        }
+
+        fn random(&self) -> u64 {
+            Os.random()
+        }
+    }
+
+    #[tokio::test]
+    async fn a_step_of_the_clock_past_the_epochs_end_makes_a_seal_due_at_the_next_block() {
+        const HOUR_MS: u64 = 3_600_000;
+        let (mut test, _seals) = TestHub::new().await;
+        let clock = Arc::new(Dated(AtomicU64::new(0)));
+        let hub = Arc::get_mut(&mut test.hub).unwrap();
+        hub.host.system = clock.clone();
+        hub.config.epoch_ms = HOUR_MS;
+        test.seal_first_epoch();
+        let mut due = std::pin::pin!(until_seal_is_due(&test.hub));
+        for (date_ms, epoch) in [(0, None), (HOUR_MS - 1, None), (HOUR_MS, Some(Epoch(2)))] {
+            clock.0.store(date_ms, Relaxed);
+            test.hub.view.head.send_modify(|_| {});
+            assert_eq!(due.as_mut().now_or_never(), epoch);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_root_is_posted_only_once_a_majority_has_computed_it() {
+        let (mut test, seals) = TestHub::new().await;
+        let hub = test.hub.clone();
+        tokio::spawn(sealer::run(hub.clone(), seals));
+        test.seal_first_epoch();
+        let mut roots = hub.roots.subscribe();
+        let computed = roots.wait_for(|roots| roots.newest_root().is_some()).await;
+        let root = computed.unwrap().newest_root().unwrap();
+        for (replica, is_majority) in [(0, false), (1, true)] {
+            test.apply(&Command::Computed { replica, root });
+            // With a quorum of none, only the replicas can hold the root back.
+            let mut head = hub.view.head.borrow().clone();
+            head.terms.quorum = 0;
+            assert_eq!(certified_root(&hub, &head).is_some(), is_majority);
+        }
+    }
+}

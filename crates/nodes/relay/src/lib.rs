@@ -1,0 +1,239 @@
+//! A relay: it holds providers' connections, so that a hub need not.
+//!
+//! ```text
+//! provider --one connection, a channel for each hub--> session --> upstream: a few links --> hub
+//!          <------------------------------------------ outbox <--- cuts each provider's proof <--'
+//! ```
+//!
+//! A hub's machines run out of packets long before they run out of CPU. A relay merges thousands of
+//! small frames into a few large ones, and relays can be added without limit, since they keep no state.
+//!
+//! A relay decides nothing. It checks that each voucher comes from its own provider, and passes the
+//! hub's answers back. The provider verifies each receipt against the hub's key, as it would without a relay.
+
+mod channel;
+mod config;
+mod directory;
+mod hub_keys;
+mod metrics;
+mod outbox;
+mod private_net;
+mod queries;
+mod rates;
+mod reach;
+mod senders;
+mod session;
+mod shared_link;
+mod upstream;
+mod vitals;
+
+use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::Duration};
+
+use futures_util::FutureExt;
+use meterline_client::{Client, Identity, Inquirer, ledger::Remote};
+use meterline_host::{Host, Job, Priority, Probe, System, keyfile};
+use meterline_listener::{Listener, Listening, Place, Runner};
+use meterline_protocol::{HubId, SecretKey, hub::Party, ledger::HubInfo};
+use parking_lot::RwLock;
+use tokio::{
+    sync::{Notify, mpsc, oneshot, watch},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+pub use self::{
+    config::Config,
+    private_net::PrivateAddresses,
+    vitals::{HubVitals, Vitals},
+};
+use self::{directory::Directory, upstream::Upstream};
+
+/// A busy thread polls its sockets once in this long, so that one wake-up serves many of them.
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The ledger's list of hubs is read this often, and sooner if a provider asks for an unknown one.
+const HUB_LOOKUP_INTERVAL: Duration = Duration::from_secs(60);
+const MIN_HUB_LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("in the relay's configuration, {0}")]
+    Config(String),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// What all of a relay's threads share.
+struct Relay {
+    client: Client,
+    system: Arc<dyn System>,
+    identity: Identity,
+    directory: Arc<Directory>,
+    /// The hubs that list this relay on the ledger.
+    hubs: RwLock<BTreeMap<HubId, Arc<Upstream>>>,
+    /// Asks for the list of hubs to be read again.
+    hub_is_missing: Notify,
+    /// Says that some hub has become unreachable, or reachable again.
+    reach_changed: watch::Sender<()>,
+}
+
+/// The relay's threads. Each runs the tasks that it is sent, and ends when all clones are dropped.
+#[derive(Clone)]
+struct Workers(Vec<mpsc::UnboundedSender<Task>>);
+
+enum Task {
+    /// A provider's connection, which runs in the turns that the listener gives it.
+    Session(Place, Job),
+    Other(Job),
+}
+
+/// Runs a relay until `shutdown` resolves.
+pub async fn run(
+    host: Host,
+    config: Config,
+    probe: Probe<Listening<Vitals>>,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), Error> {
+    let key = keyfile::read(&config.key_file)?;
+    run_with(host, config, key, probe, shutdown).await
+}
+
+/// As [`run`], for those who bring their own key.
+pub async fn run_with(
+    host: Host,
+    config: Config,
+    key: SecretKey,
+    probe: Probe<Listening<Vitals>>,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), Error> {
+    config.check().map_err(Error::Config)?;
+    let socket = host.net.listen(&config.listen, &key).await?;
+    let ledger = Remote::connect(host.net.clone(), host.system.clone(), &config.network);
+    let listener = Listener::public(config.listener, host.system.descriptors());
+    let net = meterline_host::intercept(host.net.clone(), config.private_addresses.clone());
+    let relay = Arc::new(Relay {
+        client: Client::new(net, host.system.clone(), Arc::new(ledger)),
+        system: host.system.clone(),
+        identity: Identity::new(Party::Relay, key.clone()),
+        directory: Arc::default(),
+        hubs: RwLock::default(),
+        hub_is_missing: Notify::new(),
+        reach_changed: watch::Sender::new(()),
+    });
+    let probed = relay.clone();
+    let reported = listener.clone();
+    probe.attach(move || Listening {
+        node: vitals::read(&probed),
+        listeners: vec![reported.report()],
+    });
+    let workers = Workers::start(&host, config.threads(&host));
+    // Accepting has its own thread, so that a flood delays neither the feed nor the health checks.
+    let (_running, stopped) = oneshot::channel::<()>();
+    let accepting = accept(relay.clone(), listener, socket, workers.clone());
+    host.spawn("accept", Priority::Foreground, async move {
+        tokio::select! {
+            biased;
+            _ = stopped => {}
+            never = accepting => match never {},
+        }
+    });
+    tokio::select! {
+        biased;
+        () = shutdown => {}
+        never = relay.directory.follow(&relay.client) => match never {},
+        never = reach::follow(&relay) => match never {},
+        never = follow_hubs(&relay, &key, &workers) => match never {},
+    }
+    relay.hubs.write().clear();
+    Ok(())
+}
+
+/// Deals connections out to the threads in turn.
+async fn accept(
+    relay: Arc<Relay>,
+    listener: Listener,
+    mut socket: Box<dyn meterline_host::Listener>,
+    workers: Workers,
+) -> Infallible {
+    loop {
+        for thread in 0..workers.count() {
+            let (incoming, place) = listener.accept(&mut *socket).await;
+            let session = session::run(relay.clone(), thread, incoming, place.clone());
+            workers.send(thread, Task::Session(place, Box::pin(session)));
+        }
+    }
+}
+
+/// Keeps links open to exactly the hubs that list this relay.
+async fn follow_hubs(relay: &Relay, key: &SecretKey, workers: &Workers) -> Infallible {
+    loop {
+        match relay.client.ledger().hubs().await {
+            Ok(hubs) => {
+                for hub in &hubs {
+                    let is_listed = hub.relays.iter().any(|listed| listed.key == key.public());
+                    update_hub(relay, hub, is_listed, workers).await;
+                }
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot read the list of hubs");
+                relay.hub_is_missing.notify_one();
+            }
+        }
+        sleep(MIN_HUB_LOOKUP_INTERVAL).await;
+        let _ = timeout(HUB_LOOKUP_INTERVAL, relay.hub_is_missing.notified()).await;
+    }
+}
+
+async fn update_hub(relay: &Relay, hub: &HubInfo, is_listed: bool, workers: &Workers) {
+    let present = relay.hubs.read().get(&hub.id).cloned();
+    // A frozen hub's refusals are passed on for as long as it runs.
+    let is_running = present.as_ref().is_some_and(|upstream| upstream.is_connected());
+    if !is_listed || (hub.frozen.is_some() && !is_running) {
+        relay.hubs.write().remove(&hub.id);
+        return;
+    }
+    // This also gives the existing links the hub's newest addresses.
+    let route = relay.client.route_to(hub);
+    if present.is_none() {
+        tracing::info!(hub = %hub.id, "relaying for a hub");
+        let inquirer = Inquirer::new(route.clone(), relay.identity.clone());
+        let upstream = Arc::new(Upstream::open(route, relay, hub.relays.len(), workers).await);
+        let following = rates::follow(Arc::downgrade(&upstream), relay.directory.clone(), inquirer);
+        workers.spawn(usize::from(hub.id.0) % workers.count(), following.map(drop));
+        relay.hubs.write().insert(hub.id, upstream);
+    }
+}
+
+impl Workers {
+    /// The queues need no bound of their own, since each job holds a connection's place or is a link.
+    fn start(host: &Host, count: usize) -> Self {
+        let start = |_| {
+            let (sender, mut jobs) = mpsc::unbounded_channel();
+            host.spawn("relay", Priority::Coalesced(POLL_INTERVAL), async move {
+                let mut tasks = JoinSet::new();
+                let mut runner = Runner::start();
+                while let Some(task) = jobs.recv().await {
+                    while tasks.try_join_next().is_some() {}
+                    match task {
+                        Task::Session(place, job) => runner.spawn(place, job),
+                        Task::Other(job) => _ = tasks.spawn(job),
+                    }
+                }
+            });
+            sender
+        };
+        Self((0..count).map(start).collect())
+    }
+
+    fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    fn spawn(&self, thread: usize, job: impl Future<Output = ()> + Send + 'static) {
+        self.send(thread, Task::Other(Box::pin(job)));
+    }
+
+    fn send(&self, thread: usize, task: Task) {
+        // A thread ends only when its sender is dropped, so this cannot fail.
+        let _ = self.0[thread].send(task);
+    }
+}
