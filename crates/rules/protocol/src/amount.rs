@@ -1,6 +1,6 @@
 //! Money.
 
-use std::{fmt, iter::Sum, num::ParseIntError, ops, str::FromStr};
+use core::{fmt, iter::Sum, num::ParseIntError, ops, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};

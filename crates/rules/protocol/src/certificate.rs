@@ -1,5 +1,6 @@
 //! Certificates: the signatures with which a hub and a quorum of its validators vouch for a root.
 
+use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 

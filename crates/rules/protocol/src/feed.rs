@@ -1,5 +1,6 @@
 //! The ledger as one hub sees it: the events that concern that hub, block by block.
 
+use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 

@@ -1,6 +1,10 @@
 //! Numbers that must not be mistaken for each other. None is ever reused.
 
-use std::{fmt, num::ParseIntError, str::FromStr};
+use alloc::{
+    format,
+    string::{String, ToString},
+};
+use core::{fmt, num::ParseIntError, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -65,19 +69,19 @@ pub struct NotHex {
 /// Gives a newtype over a byte array its text form: hex, for people and for serde.
 macro_rules! hex_text {
     ($name:ident) => {
-        impl std::fmt::Display for $name {
-            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        impl core::fmt::Display for $name {
+            fn fmt(&self, f: &mut core::fmt::Formatter<'_>) -> core::fmt::Result {
                 f.pad(&hex::encode(self.0))
             }
         }
 
-        impl std::fmt::Debug for $name {
-            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                std::fmt::Display::fmt(self, f)
+        impl core::fmt::Debug for $name {
+            fn fmt(&self, f: &mut core::fmt::Formatter<'_>) -> core::fmt::Result {
+                core::fmt::Display::fmt(self, f)
             }
         }
 
-        impl std::str::FromStr for $name {
+        impl core::str::FromStr for $name {
             type Err = $crate::NotHex;
 
             fn from_str(text: &str) -> Result<Self, Self::Err> {

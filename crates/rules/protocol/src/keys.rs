@@ -1,8 +1,10 @@
 //! Ed25519 keys and signatures, and the prefixes that keep one kind of signed message from
 //! passing as another.
 
+#[cfg(not(target_arch = "bpf"))]
 use std::{fmt, sync::Arc};
 
+#[cfg(not(target_arch = "bpf"))]
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -65,6 +67,7 @@ impl Default for Signature {
 
 impl PublicKey {
     /// Checks a signature by ZIP-215. Hubs, validators and the ledger must agree exactly (R6).
+    #[cfg(not(target_arch = "bpf"))]
     pub fn verifies(&self, message: &[u8], signature: &Signature) -> bool {
         let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
         ed25519_zebra::VerificationKey::try_from(self.0)
@@ -74,11 +77,13 @@ impl PublicKey {
 
 /// A signing key. It has no `Display` or serde form, so it cannot stray into a log.
 #[derive(Clone)]
+#[cfg(not(target_arch = "bpf"))]
 pub struct SecretKey {
     seed: [u8; 32],
     pair: Arc<Ed25519KeyPair>,
 }
 
+#[cfg(not(target_arch = "bpf"))]
 impl SecretKey {
     pub fn from_seed(seed: [u8; 32]) -> Self {
         let pair = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed");
@@ -98,8 +103,31 @@ impl SecretKey {
     }
 }
 
+#[cfg(not(target_arch = "bpf"))]
 impl fmt::Debug for SecretKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "SecretKey(for {})", self.public())
+    }
+}
+
+#[cfg(target_arch = "bpf")]
+impl PublicKey {
+    pub fn verifies(&self, message: &[u8], signature: &Signature) -> bool {
+        meterline_solana_syscalls::verifies(&self.0, message, &signature.0)
+    }
+}
+
+/// A program on a chain has no secrets, so there this type has no values.
+#[cfg(target_arch = "bpf")]
+pub enum SecretKey {}
+
+#[cfg(target_arch = "bpf")]
+impl SecretKey {
+    pub fn public(&self) -> PublicKey {
+        match *self {}
+    }
+
+    pub fn sign(&self, _: &[u8]) -> Signature {
+        match *self {}
     }
 }

@@ -3,10 +3,16 @@
 //! Everything is encoded with [Borsh](https://borsh.io), so a value has one encoding.
 //! `docs/protocol.md` is the specification; this crate knows no socket, disk or clock.
 
+#![cfg_attr(target_arch = "bpf", no_std, allow(dead_code, unused_imports))]
+
+extern crate alloc;
+
 mod amount;
 mod certificate;
+#[cfg(not(target_arch = "bpf"))]
 mod delegation;
 pub mod feed;
+#[cfg(not(target_arch = "bpf"))]
 pub mod hub;
 mod ids;
 mod keys;
@@ -15,12 +21,16 @@ mod receipt;
 mod refusal;
 pub mod relay;
 mod root;
+#[cfg(not(target_arch = "bpf"))]
 pub mod rules;
+#[cfg(not(target_arch = "bpf"))]
 pub mod validator;
 mod voucher;
 
+use alloc::vec::Vec;
 pub use amount::Amount;
 pub use certificate::{Attestation, Certificate};
+#[cfg(not(target_arch = "bpf"))]
 pub use delegation::{Delegation, ProvenProviders};
 pub use ids::{
     AccountId, AccountIndex, AttemptId, Epoch, Height, HubId, LedgerId, NotHex, ProviderId,

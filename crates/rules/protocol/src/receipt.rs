@@ -11,7 +11,8 @@
 //!      a  [b    c]  d       For [b c] that is a, d. A receipt is a run of one.
 //! ```
 
-use std::ops::Range;
+use alloc::vec::Vec;
+use core::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -181,7 +182,7 @@ struct Level {
 
 impl Level {
     fn all(width: usize, run: Range<usize>) -> impl Iterator<Item = Self> {
-        std::iter::successors(Some(Self { width, run }), |Self { width, run }| {
+        core::iter::successors(Some(Self { width, run }), |Self { width, run }| {
             (*width > 1)
                 .then(|| Self { width: width.div_ceil(2), run: run.start / 2..run.end.div_ceil(2) })
         })

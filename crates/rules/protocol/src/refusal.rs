@@ -1,5 +1,6 @@
 //! Why a hub turns a submission away.
 
+use alloc::{format, string::String};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 

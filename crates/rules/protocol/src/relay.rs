@@ -4,10 +4,13 @@
 //! as [`crate::hub`] describes it, so a provider needs only one connection for the whole fleet.
 //! The provider opens a channel by sending a hello on a number that it has not used before.
 
+use alloc::string::String;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{PublicKey, hub};
+use crate::PublicKey;
+#[cfg(not(target_arch = "bpf"))]
+use crate::hub;
 
 /// The most relays that one hub may list.
 pub const MAX_RELAYS: usize = 256;
@@ -16,8 +19,10 @@ pub const MAX_CHANNELS: usize = 1024;
 /// The bytes that an [`Envelope`] adds to its message.
 pub const ENVELOPE_BYTES: usize = 5;
 /// The longest frame that a relay reads.
+#[cfg(not(target_arch = "bpf"))]
 pub const MAX_REQUEST: usize = hub::MAX_REQUEST + ENVELOPE_BYTES;
 /// The longest frame that a relay writes.
+#[cfg(not(target_arch = "bpf"))]
 pub const MAX_REPLY: usize = hub::MAX_REPLY + ENVELOPE_BYTES;
 
 /// One frame on a connection to a relay: a [`hub::Request`] or a [`hub::Reply`], and its channel.

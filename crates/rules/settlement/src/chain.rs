@@ -5,16 +5,16 @@ use std::{collections::BTreeSet, io};
 use meterline_protocol::{
     Amount, Hash, Height,
     ledger::{
-        BadGenesis, Entry, Genesis, Header, MAX_LIFETIME, Queued, Rejection, TransactionId,
+        BadGenesis, Entry, Genesis, Header, Queued, Rejection, TransactionId,
         wire::{Admitted, Finding, MAX_ENTRIES, MAX_LISTED_HUBS, Query},
     },
 };
 
 use crate::{
     Book, Checked, Chunks, Envelope,
-    check::Summary,
+    check::{Summary, TxClass},
     history::History,
-    mempool::{Mempool, TxClass},
+    mempool::Mempool,
     table::Table,
 };
 
@@ -100,16 +100,7 @@ impl Chain {
 
     /// The class in which a new transaction would wait, or why it would be rejected.
     fn place(&self, summary: &Summary) -> Result<TxClass, Rejection> {
-        let height = self.newest().height;
-        // It cannot have been queued before block `earliest` was finished.
-        let earliest = Height(summary.expires.0.saturating_sub(MAX_LIFETIME));
-        if height < earliest {
-            return Err(Rejection::TooEarly { height });
-        }
-        if height >= summary.expires {
-            let would_know = self.history.oldest().0 <= earliest.0 + 1;
-            return Err(if would_know { Rejection::Expired } else { Rejection::Forgotten });
-        }
+        summary.check_time(self.newest().height, || self.history.oldest())?;
         self.book.can_pay_fee(&summary.sender, summary.keep)?;
         let class = match summary.class {
             TxClass::Root(hub) if !self.book.is_hot_key(hub, &summary.sender) => TxClass::Ordinary,
@@ -121,19 +112,25 @@ impl Chain {
     /// Makes the next block. Whoever calls this keeps the pace (R10).
     pub fn make_block(&mut self, unix_ms: u64) {
         let transactions = self.mempool.take_block();
-        let header = Header {
-            height: Height(self.newest().height.0 + 1),
-            unix_ms,
-            transactions: transactions.len() as u32,
-            bytes: transactions.iter().map(|checked| u64::from(checked.summary.bytes)).sum(),
-        };
+        let bytes = transactions.iter().map(|checked| u64::from(checked.summary.bytes)).sum();
         let mut entries = Vec::with_capacity(transactions.len());
         for transaction in &transactions {
             let Summary { id, sender, .. } = transaction.summary;
             let outcome = self.book.execute(sender, &transaction.operation);
             entries.push(Entry { id, sender, outcome });
         }
-        self.history.record(header, entries);
+        self.finish_block(unix_ms, bytes, entries);
+    }
+
+    /// The book, for a mirror, which repeats on it what a real chain has executed.
+    pub fn book_mut(&mut self) -> &mut Book {
+        &mut self.book
+    }
+
+    /// Records the next block, whose transactions the book has executed. `bytes` is their size.
+    pub fn finish_block(&mut self, unix_ms: u64, bytes: u64, entries: Vec<Entry>) {
+        let (height, transactions) = (Height(self.newest().height.0 + 1), entries.len() as u32);
+        self.history.record(Header { height, unix_ms, transactions, bytes }, entries);
         self.book.end_block();
     }
 

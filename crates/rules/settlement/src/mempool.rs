@@ -6,47 +6,16 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::OrdMap;
-use meterline_protocol::{
-    HubId,
-    ledger::{Action, MAX_BLOCK, MAX_HUBS, Queued},
-};
+use meterline_protocol::ledger::{MAX_BLOCK, MAX_HUBS, Queued};
 
-use crate::{Checked, table::Table};
+use crate::{Checked, check::TxClass, table::Table};
 
 /// A hub has one root to post at a time. This leaves room for copies from replicas that led before.
 const ROOTS_PER_HUB: usize = 4;
 const _: () = assert!(ROOTS_PER_HUB * MAX_HUBS < MAX_BLOCK / 2);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) enum TxClass {
-    /// A root that its hub's hot key sent.
-    Root(HubId),
-    /// Freezes, fraud proofs and presented receipts, which may have a deadline.
-    Exit,
-    Ordinary,
-    /// Claims, withdrawals and refunds. They have no deadline, and they come in floods.
-    Payout,
-}
-
 impl TxClass {
-    /// The class that an action asks for. A root keeps its class only if the hot key sent it.
-    pub fn of(action: &Action) -> Self {
-        match action {
-            Action::PostRoot { root, .. } => Self::Root(root.hub),
-            Action::Freeze { .. }
-            | Action::ProveFraud(_)
-            | Action::Present { .. }
-            | Action::Reserve { .. } => Self::Exit,
-            Action::Claim { .. }
-            | Action::Withdraw { .. }
-            | Action::Refund { .. }
-            | Action::Settle { .. } => Self::Payout,
-            _ => Self::Ordinary,
-        }
-    }
-
     fn capacity(self) -> usize {
         match self {
             Self::Root(_) => ROOTS_PER_HUB,

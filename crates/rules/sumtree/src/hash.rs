@@ -1,9 +1,12 @@
 //! SHA-256, arranged for the short inputs that trees hash by the million.
 
-use std::{fmt, io};
+use core::fmt;
+
+use borsh::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+#[cfg(not(target_arch = "bpf"))]
 use sha2::{Digest, Sha256, block_api::compress256};
 
 /// A SHA-256 digest.
@@ -14,12 +17,18 @@ pub struct Hash(#[serde(with = "hex")] pub [u8; 32]);
 impl Hash {
     /// The digest of `parts`, joined with nothing between them.
     #[inline]
+    #[cfg(not(target_arch = "bpf"))]
     pub fn of(parts: &[&[u8]]) -> Hash {
         let mut short = Short::new();
         if parts.iter().all(|part| short.push(part)) {
             return short.finish();
         }
         Hash(parts.iter().fold(Sha256::new(), Digest::chain_update).finalize().into())
+    }
+
+    #[cfg(target_arch = "bpf")]
+    pub fn of(parts: &[&[u8]]) -> Hash {
+        Hash(meterline_solana_syscalls::sha256(parts))
     }
 
     /// The digest of a value's borsh encoding.
@@ -66,6 +75,11 @@ impl Short {
         Short { bytes: [0; 128], len: 0 }
     }
 
+    #[cfg(target_arch = "bpf")]
+    fn finish(&mut self) -> Hash {
+        Hash::of(&[&self.bytes[..self.len]])
+    }
+
     /// False if `part` does not fit.
     #[inline(always)]
     fn push(&mut self, part: &[u8]) -> bool {
@@ -79,6 +93,7 @@ impl Short {
     }
 
     #[inline(always)]
+    #[cfg(not(target_arch = "bpf"))]
     fn finish(&mut self) -> Hash {
         let end = (self.len + Self::PADDING).next_multiple_of(64);
         self.bytes[self.len] = 0x80;

@@ -11,13 +11,20 @@
 //! leaf  = SHA-256(Leaf::TAG, key, borsh(leaf), sum)        integers are little-endian
 //! ```
 
+#![cfg_attr(target_arch = "bpf", no_std, allow(dead_code, unused_imports))]
+
+extern crate alloc;
+
+#[cfg(not(target_arch = "bpf"))]
 mod bucket;
 mod hash;
 mod node;
 mod proof;
+#[cfg(not(target_arch = "bpf"))]
 mod tree;
 
 pub use hash::Hash;
 pub use node::{Leaf, Node};
 pub use proof::{BadProof, Proof};
+#[cfg(not(target_arch = "bpf"))]
 pub use tree::Tree;

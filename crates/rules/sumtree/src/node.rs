@@ -1,5 +1,6 @@
 //! What a node commits to. Trees and proofs both hash through here.
 
+use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 

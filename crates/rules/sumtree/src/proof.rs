@@ -3,7 +3,8 @@
 //! A proof does not say which way to turn: the key does. So under any root, even one that no
 //! honest tree has, a key has one walk and hence one provable answer.
 
-use std::io;
+use alloc::{string::ToString, vec::Vec};
+use borsh::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -106,7 +107,7 @@ impl<L: BorshDeserialize> BorshDeserialize for Proof<L> {
             return Ok(Proof { steps: Vec::new(), end: None });
         };
         if len > MAX_STEPS {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, BadProof::NotAWalk));
+            return Err(io::Error::new(io::ErrorKind::InvalidData, BadProof::NotAWalk.to_string()));
         }
         let steps = (0..len).map(|_| Step::deserialize_reader(reader)).collect::<Result<_, _>>()?;
         Ok(Proof { steps, end: Some(BorshDeserialize::deserialize_reader(reader)?) })

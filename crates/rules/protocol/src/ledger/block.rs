@@ -1,5 +1,6 @@
 //! Blocks as the ledger keeps them: what each transaction did, without its proofs.
 
+use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 

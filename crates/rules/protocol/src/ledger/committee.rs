@@ -1,5 +1,6 @@
 //! A hub's fixed parameters, its validators, and how one validator is replaced (S1).
 
+use alloc::{string::String, vec::Vec};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 

@@ -1,5 +1,9 @@
 //! Block 0: who and what a ledger starts with. It holds deposits, but no totals (R10).
 
+use alloc::{
+    string::{String, ToString},
+    vec::Vec,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Deserialize;
 

@@ -12,7 +12,8 @@ mod transaction;
 mod view;
 pub mod wire;
 
-use std::time::Duration;
+use alloc::string::String;
+use core::time::Duration;
 
 pub use block::{Block, Entry, Header};
 pub use committee::{Admission, PendingReplacement, Replacement, ValidatorInfo};

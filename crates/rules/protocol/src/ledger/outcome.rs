@@ -2,6 +2,7 @@
 //! pays its fee and is executed in exactly one block. There it has an effect, or it fails and
 //! changes nothing else.
 
+use alloc::{format, string::String, vec::Vec};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -101,6 +102,9 @@ pub enum Effect {
     },
     StoreNamed {
         provider: ProviderId,
+    },
+    CashedOut {
+        amount: Amount,
     },
 }
 

@@ -1,12 +1,12 @@
 //! The windows and fees that a ledger fixes at genesis (S7, S8).
 
-use std::time::Duration;
+use core::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::BLOCK_INTERVAL;
-use crate::Amount;
+use super::{BLOCK_INTERVAL, PostedRoot};
+use crate::{Amount, Height};
 
 /// A ledger's parameters. Windows count blocks, so a ledger that stalls shortens none of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,6 +66,12 @@ impl Terms {
     /// withdrawal for `silence` blocks, so this leaves payers as long again to ask and to collect.
     pub fn notice(&self) -> u64 {
         2 * u64::from(self.silence)
+    }
+
+    /// The first block in which anyone may freeze a hub with this newest root (S6).
+    pub fn silent_from(&self, admitted: Height, newest: Option<PostedRoot>) -> Height {
+        let seen = newest.map_or(Height(0), |newest| newest.root.seen);
+        Height(seen.max(admitted).0 + u64::from(self.silence) + 1)
     }
 
     /// The price of an allowance of `pairs`. It saturates, and no balance can pay that much.

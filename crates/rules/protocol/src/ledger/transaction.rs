@@ -3,7 +3,8 @@
 //! There is no sequence number, so one key can have thousands of transactions on their way. A
 //! repeat is known by its id instead, and a transaction expires before the ledger forgets that id.
 
-use std::fmt;
+use alloc::{boxed::Box, string::String, vec::Vec};
+use core::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -93,6 +94,9 @@ pub enum Action {
     /// Records how far the named store has come, unless a later position is recorded. The sender
     /// must be the provider's hot key.
     AdvanceStore { position: super::StorePosition },
+    /// Pays `amount` of the sender's balance out of the vault, to the token account at address
+    /// `to`. The mock has no vault, and rejects this as malformed.
+    CashOut { to: [u8; 32], amount: Amount },
 }
 
 /// What a move asks for, where a withdrawal of everything asks for [`Amount::MAX`]. No rule treats

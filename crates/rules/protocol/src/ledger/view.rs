@@ -1,5 +1,6 @@
 //! What anyone can look up, as of the end of some block.
 
+use alloc::{string::String, vec::Vec};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -52,8 +53,7 @@ impl HubInfo {
 
     /// The first block in which anyone may freeze the hub, unless it posts a newer root (S6).
     pub fn silent_from(&self, terms: &Terms) -> Height {
-        let seen = self.newest.map_or(Height(0), |newest| newest.root.seen);
-        Height(seen.max(self.admitted).0 + u64::from(terms.silence) + 1)
+        terms.silent_from(self.admitted, self.newest)
     }
 }
 

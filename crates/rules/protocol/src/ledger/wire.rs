@@ -4,6 +4,7 @@
 //! carries an id, and is answered once, in any order. If the connection ends, send the unanswered
 //! ones to another replica: a repeat does nothing.
 
+use alloc::{boxed::Box, string::String, vec::Vec};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{

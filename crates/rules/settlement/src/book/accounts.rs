@@ -1,6 +1,6 @@
 //! Accounts: opening one, topping it up, buying pairs for it, and asking for its money back.
 
-use std::ops::Range;
+use core::ops::Range;
 
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, HubId, PublicKey,

@@ -5,35 +5,26 @@
 //! has left. After the window, each payer is refunded the rest. A receipt whose proofs cannot
 //! be had is [reserved](super::reservations) instead.
 
-use imbl::OrdMap;
+use alloc::vec::Vec;
+
 use meterline_protocol::{
     AccountId, AccountLeaf, Amount, Height, HubId, ProviderId, PublicKey, Root,
     feed::Event,
     ledger::{AccountInfo, BadRow, Cause, Effect, Failure, Freeze, Outcome},
 };
 
-use super::{Book, reservations::Reservations};
-use crate::{
-    check::{Fraud, Presented, Proven},
-    table::Table,
-};
+use super::{Book, OrdMap, reservations::Reservations};
+use crate::check::{Fraud, Presented, Proven};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(not(target_arch = "bpf"), derive(Clone, Debug, Default, PartialEq, Eq))]
 pub(super) struct Exits {
     /// Each pair's highest presented total, where that is above its leaf in the frozen root.
-    presented: OrdMap<(AccountId, ProviderId), Amount>,
+    pub presented: OrdMap<(AccountId, ProviderId), Amount>,
     /// What presented receipts have cost each account.
-    charged: OrdMap<AccountId, Amount>,
+    pub charged: OrdMap<AccountId, Amount>,
     /// What presented receipts have paid each provider.
-    recovered: OrdMap<(HubId, ProviderId), Amount>,
+    pub recovered: OrdMap<(HubId, ProviderId), Amount>,
     pub reservations: Reservations,
-}
-
-impl Exits {
-    pub fn tables(&mut self) -> [&mut dyn Table; 6] {
-        let [totals, by_account, free] = self.reservations.tables();
-        [&mut self.presented, &mut self.charged, &mut self.recovered, totals, by_account, free]
-    }
 }
 
 /// What one presented receipt came to.
@@ -53,7 +44,8 @@ impl Book {
         if self.live_hub(id)?.owner == sender {
             return Ok(self.freeze_hub(id, Cause::Owner));
         }
-        let from = self.hub(id).ok_or(Failure::UnknownHub)?.silent_from(&self.head.terms);
+        let hub = &self.hubs[&id];
+        let from = self.head.terms.silent_from(hub.admitted, self.root(id, hub.newest));
         if self.head.now < from {
             return Err(Failure::NotSilent { from });
         }
@@ -190,7 +182,7 @@ impl Book {
         if self.head.now <= freeze.closes {
             return Err(Failure::WindowOpen { closes: freeze.closes });
         }
-        if let Some(provider) = self.exits.reservations.first_of(id) {
+        if let Some(provider) = self.first_reserving(id) {
             return Err(Failure::Reserved { provider });
         }
         let remainder =

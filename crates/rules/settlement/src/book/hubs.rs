@@ -1,5 +1,6 @@
 //! Hubs and their validators: admission, addresses, replacing a validator, and closing (S1, S6).
 
+use alloc::{string::String, vec::Vec};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
     Amount, Epoch, Height, HubId, PublicKey,
@@ -106,14 +107,15 @@ impl Book {
         if self.head.admin != Some(sender) {
             return Err(Failure::NotAdmin);
         }
-        if let Some((&hub, _)) = self.hubs.iter().find(|(_, hub)| hub.key == admission.key) {
+        if let Some(hub) = self.hub_with_key(admission.key) {
             return Err(Failure::AlreadyHub { hub });
         }
-        if self.hubs.values().filter(|hub| hub.frozen.is_none()).count() >= MAX_HUBS {
+        let (admitted, live) = self.hub_counts();
+        if live >= MAX_HUBS {
             return Err(Failure::TooManyHubs);
         }
         // Ids are never reused, so that no voucher or receipt is ever good at a second hub.
-        let id = HubId(self.hubs.len().try_into().map_err(|_| Failure::TooManyHubs)?);
+        let id = HubId(admitted.try_into().map_err(|_| Failure::TooManyHubs)?);
         for key in &admission.validators {
             self.check_registered(key)?;
         }

@@ -1,20 +1,28 @@
 //! Who has what, and the rules by which that changes.
 //!
 //! Money is in a balance or in a hub's pool. It only ever moves between those, or is burned as a
-//! fee. Genesis bounds its sum, so no amount that is held can overflow. Every rule makes all of
-//! its checks before its first change, so a failure changes nothing.
+//! fee. Genesis or the vault bounds its sum, so no amount that is held can overflow. Every rule makes
+//! all of its checks before its first change, so a failure changes nothing.
 
 mod accounts;
 mod exits;
+#[cfg(not(target_arch = "bpf"))]
 mod genesis;
 mod hubs;
+mod keys;
 mod lookup;
 mod payouts;
 mod providers;
 mod reservations;
 mod roots;
+#[cfg(not(target_arch = "bpf"))]
+mod scans;
+#[cfg(target_arch = "bpf")]
+mod stored;
+mod vault;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+#[cfg(not(target_arch = "bpf"))]
 use imbl::OrdMap;
 use meterline_protocol::{
     AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey,
@@ -22,15 +30,15 @@ use meterline_protocol::{
     ledger::{AccountInfo, Effect, Failure, Outcome, PostedRoot, Rejection, Terms, ValidatorInfo},
 };
 
+pub use self::keys::{Key, Storage};
+#[cfg(target_arch = "bpf")]
+use self::stored::{Feed, OrdMap};
 use self::{exits::Exits, hubs::Hub, providers::Provider};
-use crate::{
-    Operation,
-    check::Op,
-    feed::Feed,
-    table::{Single, Table},
-};
+#[cfg(not(target_arch = "bpf"))]
+use crate::feed::Feed;
+use crate::{Operation, check::Op};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(not(target_arch = "bpf"), derive(Clone, Debug, Default, PartialEq, Eq))]
 pub struct Book {
     head: Head,
     /// A key with no money has no row.
@@ -62,8 +70,6 @@ struct Head {
     burned: Amount,
 }
 
-impl Single for Head {}
-
 impl Book {
     /// Burns the fee of one transaction (S8). The ledger does that when it queues a transaction, so
     /// nobody can fill the mempool with transactions that will not pay.
@@ -93,6 +99,7 @@ impl Book {
     pub fn execute(&mut self, sender: PublicKey, operation: &Operation) -> Outcome {
         match *operation.0.as_ref().map_err(|failure| *failure)? {
             Op::Transfer { to, amount } => self.transfer(sender, to, amount),
+            Op::CashOut { amount } => self.cash_out(sender, amount),
             Op::RegisterValidator { ref address, ref proof_address } => {
                 self.register_validator(sender, address, proof_address)
             }
@@ -177,23 +184,6 @@ impl Book {
     /// Appends an event to one hub's feed.
     fn tell(&mut self, hub: HubId, event: Event) {
         self.feed.tell(Some(hub), self.head.now, event);
-    }
-
-    pub(crate) fn tables(&mut self) -> impl Iterator<Item = &mut dyn Table> {
-        let tables: [&mut dyn Table; _] = [
-            &mut self.head,
-            &mut self.balances,
-            &mut self.validators,
-            &mut self.hubs,
-            &mut self.providers,
-            &mut self.provider_ids,
-            &mut self.accounts,
-            &mut self.account_ids,
-            &mut self.roots,
-            &mut self.paid,
-            self.feed.table(),
-        ];
-        tables.into_iter().chain(self.exits.tables())
     }
 }
 

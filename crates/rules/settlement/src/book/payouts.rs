@@ -3,6 +3,7 @@
 //! Leaves hold running totals, and the book holds what it has paid against them. So a stale or
 //! repeated request pays nothing. The payee is fixed, so anyone may ask.
 
+use alloc::vec::Vec;
 use meterline_protocol::{
     AccountId, AccountLeaf, Amount, Epoch, HubId, ProviderId,
     ledger::{BadRow, Effect, Failure, Outcome},

@@ -6,7 +6,8 @@
 //! cannot hold the refund up for longer than they are away. Nor can it use up the fees of the
 //! account's owner, who gets the fee for settling back.
 
-use imbl::OrdMap;
+use alloc::vec::Vec;
+
 use meterline_protocol::{
     AccountId, AccountLeaf, Amount, HubId, ProviderId, PublicKey,
     feed::Event,
@@ -14,36 +15,23 @@ use meterline_protocol::{
 };
 
 use super::{
-    Book,
+    Book, OrdMap,
     exits::{Charge, root_holding},
 };
-use crate::{
-    check::{Presented, Proven},
-    table::Table,
-};
+use crate::check::{Presented, Proven};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(not(target_arch = "bpf"), derive(Clone, Debug, Default, PartialEq, Eq))]
 pub(super) struct Reservations {
     /// Each pair's highest reserved total, until that is settled.
-    totals: OrdMap<(ProviderId, AccountId), Amount>,
+    pub totals: OrdMap<(ProviderId, AccountId), Amount>,
     /// The same pairs, by account.
-    by_account: OrdMap<(AccountId, ProviderId), ()>,
+    pub by_account: OrdMap<(AccountId, ProviderId), ()>,
     /// The pairs that were ever reserved, and whose owner has not had its free `Settle`. A pair
     /// stays here if somebody else settles it, so the owner loses nothing by coming second.
-    free_to_settle: OrdMap<(AccountId, ProviderId), ()>,
+    pub free_to_settle: OrdMap<(AccountId, ProviderId), ()>,
 }
 
 impl Reservations {
-    pub fn tables(&mut self) -> [&mut dyn Table; 3] {
-        [&mut self.totals, &mut self.by_account, &mut self.free_to_settle]
-    }
-
-    /// The first provider that has a receipt of this account reserved.
-    pub fn first_of(&self, account: AccountId) -> Option<ProviderId> {
-        let ((found, provider), ()) = self.by_account.range((account, ProviderId(0))..).next()?;
-        (*found == account).then_some(*provider)
-    }
-
     /// Ends the pair's reservation, unless it is for more than `settled`.
     pub fn release(&mut self, account: AccountId, provider: ProviderId, settled: Amount) {
         if self.totals.get(&(provider, account)).is_some_and(|total| *total <= settled) {
@@ -54,17 +42,6 @@ impl Reservations {
 }
 
 impl Book {
-    /// The provider's reserved totals at the hub of `from`, for that account and later ones.
-    pub fn reserved(
-        &self,
-        provider: ProviderId,
-        from: AccountId,
-    ) -> impl Iterator<Item = (AccountId, Amount)> {
-        let rows = self.exits.reservations.totals.range((provider, from)..);
-        rows.take_while(move |((other, account), _)| *other == provider && account.hub == from.hub)
-            .map(|((_, account), total)| (*account, *total))
-    }
-
     /// Only the provider may reserve, because a pair's proof shows sums of its other pairs.
     pub(super) fn reserve(
         &mut self,

@@ -3,22 +3,26 @@
 //! Decoding is cheap, and yields an [`Envelope`]. A node screens that against the ledger's state,
 //! so that it verifies no signature or proof for a transaction that cannot pay its fee (S8).
 
+mod class;
 mod operation;
 mod proofs;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
     Amount, Height, LedgerId, PublicKey,
-    ledger::{Action, MAX_ROWS, MAX_TRANSACTION, Rejection, Transaction, TransactionId},
+    ledger::{
+        Action, MAX_LIFETIME, MAX_ROWS, MAX_TRANSACTION, Rejection, Transaction, TransactionId,
+    },
 };
-use meterline_verify::Key;
 
 pub use self::operation::Operation;
+#[cfg(not(target_arch = "bpf"))]
+pub(crate) use self::operation::{check_admission, check_validator};
 pub(crate) use self::{
-    operation::{Op, check_admission, check_validator},
+    class::TxClass,
+    operation::Op,
     proofs::{Earned, Fraud, Presented, Proven},
 };
-use crate::mempool::TxClass;
 
 /// The sender's signature and key, and the one or two more that any action may have.
 const BASE_COST: u64 = 4;
@@ -36,6 +40,22 @@ pub(crate) struct Summary {
     pub bytes: u32,
     /// What its fee must leave of the sender's balance.
     pub keep: Amount,
+}
+
+impl Summary {
+    /// Checks that it may follow block `height`. `oldest` is the oldest block that is remembered.
+    pub fn check_time(&self, height: Height, oldest: impl Fn() -> Height) -> Result<(), Rejection> {
+        // It cannot have been queued before block `earliest` was finished.
+        let earliest = Height(self.expires.0.saturating_sub(MAX_LIFETIME));
+        if height < earliest {
+            return Err(Rejection::TooEarly { height });
+        }
+        if height >= self.expires {
+            let would_know = oldest().0 <= earliest.0 + 1;
+            return Err(if would_know { Rejection::Expired } else { Rejection::Forgotten });
+        }
+        Ok(())
+    }
 }
 
 /// A well-formed transaction for this ledger, whose signature has not been verified.
@@ -59,6 +79,15 @@ pub struct Checked {
 impl Envelope {
     /// Decodes a transaction, and checks its size and its ledger (R10).
     pub fn decode(this: LedgerId, bytes: &[u8]) -> Result<Self, Rejection> {
+        let envelope = Self::decode_with_vault(this, bytes)?;
+        match envelope.action() {
+            Action::CashOut { .. } => Err(Rejection::Malformed),
+            _ => Ok(envelope),
+        }
+    }
+
+    /// As [`Self::decode`], for a ledger that holds real tokens, and so can cash them out.
+    pub fn decode_with_vault(this: LedgerId, bytes: &[u8]) -> Result<Self, Rejection> {
         if bytes.len() > MAX_TRANSACTION {
             return Err(Rejection::TooLarge);
         }
@@ -93,6 +122,14 @@ impl Envelope {
 
     pub fn sender(&self) -> PublicKey {
         self.summary.sender
+    }
+
+    pub fn expires(&self) -> Height {
+        self.summary.expires
+    }
+
+    pub fn action(&self) -> &Action {
+        &self.transaction.body.action
     }
 
     /// About how much work it takes to verify, in checks of a signature. Testing a key costs as
@@ -153,5 +190,8 @@ fn rows(action: &Action) -> usize {
 /// Whether a key is anything but the canonical encoding of a point of prime order. Under ZIP-215,
 /// anyone can sign for a key of small order.
 pub(crate) fn is_weak(key: &PublicKey) -> bool {
-    Key::prepare(&key.0).is_none()
+    #[cfg(target_arch = "bpf")]
+    return meterline_solana_syscalls::is_weak(&key.0);
+    #[cfg(not(target_arch = "bpf"))]
+    meterline_verify::Key::prepare(&key.0).is_none()
 }

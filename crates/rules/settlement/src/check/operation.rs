@@ -4,7 +4,8 @@
 //! The book later checks that those keys are the registered ones, and that each proof leads to a
 //! root that was posted.
 
-use std::collections::BTreeSet;
+use alloc::collections::BTreeSet;
+use alloc::{borrow::ToOwned, boxed::Box, string::String, vec::Vec};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
@@ -132,6 +133,9 @@ pub(crate) enum Op {
     AdvanceStore {
         position: StorePosition,
     },
+    CashOut {
+        amount: Amount,
+    },
 }
 
 impl Operation {
@@ -162,6 +166,7 @@ fn reduce(ledger: LedgerId, action: Action) -> Result<Op, Failure> {
             }
             Op::ReplaceProviderKey { provider, key: new_key.key }
         }
+        Action::CashOut { amount, .. } => Op::CashOut { amount },
         Action::NameStore { store } => Op::NameStore { store },
         Action::AdvanceStore { position } => Op::AdvanceStore { position },
         Action::OpenAccount { hub, signer, deposit } => Op::OpenAccount { hub, signer, deposit },
@@ -238,7 +243,7 @@ pub(crate) fn check_validator(address: &str, proof_address: &str) -> Result<(), 
 }
 
 fn check_relays(relays: &[RelayInfo]) -> Result<(), Failure> {
-    let address_fits = |relay: &RelayInfo| addresses_fit(std::slice::from_ref(&relay.address));
+    let address_fits = |relay: &RelayInfo| addresses_fit(core::slice::from_ref(&relay.address));
     if relays.len() > MAX_RELAYS || !relays.iter().all(address_fits) {
         return Err(Failure::BadRelays);
     }

@@ -66,6 +66,7 @@ fn only_a_sound_transaction_is_queued() {
     let cases = [
         (signed(&chain, RICH, 2, Action::Claim { provider: ProviderId(0), rows }), TooLarge),
         (signed(&chain, RICH, 2, Action::SetHubAddresses { hub: HUB, addresses }), TooLarge),
+        (signed(&chain, RICH, 2, Action::CashOut { to: [1; 32], amount: Amount(1) }), Malformed),
         (from_the_weak_key(this), WeakKey),
         (good[..good.len() - 1].to_vec(), Malformed),
         ([&good[..], &[0]].concat(), Malformed),

@@ -1,0 +1,48 @@
+//! What a ledger on a real chain does differently: its money enters and leaves through a vault of
+//! tokens, and its fees go to whoever carries a transaction there. The program and its mirrors
+//! both call these.
+
+use core::mem;
+
+use meterline_protocol::{
+    Amount, Height, PublicKey,
+    ledger::{Effect, Failure, Outcome, Rejection},
+};
+
+use super::{Book, positive};
+use crate::{Checked, check::is_weak};
+
+impl Book {
+    /// Credits `to` with tokens that have entered the vault.
+    pub fn fund(&mut self, to: PublicKey, amount: Amount) -> Result<(), Failure> {
+        positive(amount)?;
+        if is_weak(&to) {
+            return Err(Failure::WeakKey);
+        }
+        self.credit(to, amount);
+        Ok(())
+    }
+
+    /// Charges a transaction's fee and executes it at once. `carrier` gets what the mock would
+    /// burn. The caller must know that it is no repeat.
+    pub fn carry(
+        &mut self,
+        carrier: PublicKey,
+        transaction: &Checked,
+    ) -> Result<Outcome, Rejection> {
+        let Checked { summary, operation } = transaction;
+        summary.check_time(Height(self.head.now.0 - 1), || Height(u64::MAX))?;
+        self.can_pay_fee(&summary.sender, summary.keep)?;
+        self.charge_fee(summary.sender)?;
+        let outcome = self.execute(summary.sender, operation);
+        let fees = mem::take(&mut self.head.burned);
+        self.credit(carrier, fees);
+        Ok(outcome)
+    }
+
+    pub(super) fn cash_out(&mut self, from: PublicKey, amount: Amount) -> Outcome {
+        positive(amount)?;
+        self.debit(from, amount)?;
+        Ok(Effect::CashedOut { amount })
+    }
+}
