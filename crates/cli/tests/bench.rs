@@ -44,6 +44,19 @@ fn so_does_one_with_the_formats_other_keys() {
 }
 
 #[test]
+fn uneven_hubs_with_distant_replicas_report_both() {
+    let report = settles_exactly("uneven.toml");
+    let figure = |pointer: &str| report.pointer(pointer).and_then(Value::as_f64).expect(pointer);
+    assert!(figure("/shape/round_trip_ms") >= 20.0 && figure("/wait_ms/p50") >= 20.0, "{report}");
+    assert!(figure("/hubs/0/bad") > 2.0 * figure("/hubs/1/bad"), "{report}");
+    // Each of two followers gets every voucher, whose signature alone has 64 bytes.
+    assert!(figure("/replication_bytes_per_receipt") > 128.0, "{report}");
+    if cfg!(target_os = "linux") {
+        assert!(figure("/operator_cpu_us_per_receipt") > figure("/cpu_us_per_receipt"), "{report}");
+    }
+}
+
+#[test]
 fn priced_senders_in_several_processes_have_sockets_of_their_own() {
     // There are 24 shared senders and 2 dedicated ones, and two hubs.
     for (relays, sockets) in [(0, 52), (2, 26)] {

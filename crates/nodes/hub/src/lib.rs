@@ -25,7 +25,15 @@ mod tally;
 #[cfg(test)]
 mod testing;
 
-use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use meterline_escrow::{Checksummed, Command, Head};
 use meterline_host::{Host, Priority, Probe};
@@ -75,6 +83,7 @@ struct Hub {
     /// What this replica last read on the ledger about the hot key's money.
     fees: Mutex<Option<Fees>>,
     tally: Tally,
+    replication_sent_bytes: Arc<AtomicU64>,
     phase: watch::Sender<Phase>,
 }
 
@@ -109,7 +118,10 @@ pub async fn run_with(
     let ports = intake::Ports::open(&host, &config, &keys.hub).await?;
     let (machine, view, seals) = Machine::new(host.system.clone());
     let group = config.replica.clone().of_hub(config.network.ledger, config.hub);
-    let replica = Replica::start(host.clone(), group, keys.replica, machine).await?;
+    let replication_sent_bytes = Arc::<AtomicU64>::default();
+    let net = meterline_host::count_sent(host.net.clone(), replication_sent_bytes.clone());
+    let replica =
+        Replica::start(Host { net, ..host.clone() }, group, keys.replica, machine).await?;
     let ledger = Remote::connect_admitted(
         host.net.clone(),
         host.system.clone(),
@@ -122,6 +134,7 @@ pub async fn run_with(
         validators: ValidatorStates::default(),
         fees: Mutex::default(),
         tally: Tally::default(),
+        replication_sent_bytes,
         phase: watch::Sender::new(Phase::Away),
         key: keys.hub,
         host,
@@ -198,7 +211,13 @@ impl Hub {
         let lease_ms = self.view.verified_head().terms.lease_ms;
         let ledger_height = self.fees.lock().map_or(Height(0), |fees| fees.height);
         let public = (queries::status(self), self.tally.read());
-        Vitals { public, epoch_ms: self.config.epoch_ms, lease_ms, ledger_height }
+        Vitals {
+            public,
+            epoch_ms: self.config.epoch_ms,
+            lease_ms,
+            ledger_height,
+            replication_sent_bytes: self.replication_sent_bytes.load(Relaxed),
+        }
     }
 
     fn replica_count(&self) -> usize {

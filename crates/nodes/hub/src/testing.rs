@@ -61,6 +61,7 @@ impl TestHub {
         let replica = Replica::start(host.clone(), config.replica.clone(), keys[0].clone(), idle);
         let (machine, view, seals) = Machine::new(host.system.clone());
         let hub = Arc::new(Hub {
+            replication_sent_bytes: Arc::default(),
             replica: replica.await.unwrap(),
             roots: Roots::default(),
             validators: Default::default(),

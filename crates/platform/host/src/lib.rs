@@ -6,6 +6,7 @@
 
 pub mod address;
 pub mod cores;
+mod count;
 mod disk;
 pub mod frame;
 mod intercept;
@@ -21,6 +22,7 @@ pub mod turn;
 
 use std::{io, path::Path, sync::Arc};
 
+pub use count::count_sent;
 pub use disk::{Disk, File, Folder};
 pub use intercept::{Interceptor, intercept};
 pub use net::{Incoming, Listener, Net, Socket, Stream};

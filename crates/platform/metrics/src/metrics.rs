@@ -208,6 +208,12 @@ impl Vitals for hub::Vitals {
 
     fn measure(&self, sheet: &mut Sheet) -> fmt::Result {
         Vitals::measure(&self.public, sheet)?;
+        let sent = ConstCounter::new(self.replication_sent_bytes);
+        sheet.one(
+            "hub_replication_sent_bytes",
+            "What it has sent to its fellow replicas",
+            &sent,
+        )?;
         sheet.gauges(&[
             ("hub_epoch_length_seconds", "How often it seals", seconds(self.epoch_ms)),
             ("hub_lease_seconds", "How long a posted seal lets it serve", seconds(self.lease_ms)),

@@ -340,6 +340,8 @@ pub struct Vitals {
     pub lease_ms: u64,
     /// The newest block that this replica has heard of.
     pub ledger_height: Height,
+    /// What it has sent to its fellow replicas since it started.
+    pub replication_sent_bytes: u64,
 }
 
 /// A root on the ledger that the hub did not make. Either the hub was restored from a backup and

@@ -9,6 +9,7 @@
 //! `plan`, `traffic`, `tally` and `check` are pure. `run` takes one run through its stages
 //! on this machine, and `apart` plays one part of a run that is spread over many.
 
+mod alarm;
 mod apart;
 mod check;
 mod display;

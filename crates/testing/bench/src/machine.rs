@@ -91,11 +91,12 @@ impl Cores {
     /// How many threads the generator should have.
     pub fn threads(&self, workload: &Workload) -> usize {
         let rate: f64 = workload.streams.iter().map(|stream| stream.rate).sum();
-        let a_hub = (rate / RATE_A_CORE).max(f64::from(workload.connections) / CONNECTIONS_A_CORE);
+        let for_sockets = f64::from(workload.connections) / CONNECTIONS_A_CORE;
+        let for_hub = |weight: f64| (weight * rate / RATE_A_CORE).max(for_sockets);
         match self.rest.len() {
             0 => self.count.div_ceil(4),
             own if own > FEW_CORES => own.min(16),
-            own if a_hub * f64::from(workload.hubs) <= own as f64 => own.min(16),
+            own if workload.weights().map(for_hub).sum::<f64>() <= own as f64 => own.min(16),
             own => (own + self.replicas.len()).min(16),
         }
     }

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_protocol::HubId;
 use serde::Deserialize;
 
 use crate::faults::Fault;
@@ -19,12 +20,18 @@ const MAX_SECONDS: f64 = 86_400.0;
 pub struct Workload {
     pub name: String,
     pub hubs: u16,
+    /// Multiplies the rates of the first hubs.
+    #[serde(default)]
+    pub hub_weights: Vec<f64>,
     pub replicas: u8,
     pub providers: u32,
     pub connections: u32,
     #[serde(default)]
     pub resident_pairs: u64,
     pub cores: Option<usize>,
+    /// Between any two replicas of a hub.
+    #[serde(default)]
+    pub round_trip_ms: f64,
     pub epoch_s: f64,
     pub warmup_s: f64,
     pub duration_s: f64,
@@ -112,6 +119,15 @@ impl Workload {
         Ok(scaled)
     }
 
+    /// What the streams' rates are multiplied by at this hub.
+    pub fn weight(&self, hub: HubId) -> f64 {
+        self.hub_weights.get(usize::from(hub.0)).copied().unwrap_or(1.0)
+    }
+
+    pub fn weights(&self) -> impl Iterator<Item = f64> {
+        (0..self.hubs).map(|hub| self.weight(HubId(hub)))
+    }
+
     /// How many payers each hub has.
     pub fn payers(&self) -> u64 {
         self.streams.iter().map(|stream| u64::from(stream.payers)).sum()
@@ -119,6 +135,9 @@ impl Workload {
 
     fn check(&self) -> Result<()> {
         ensure!(self.hubs > 0, "hubs must be at least 1");
+        ensure!(self.hub_weights.len() <= self.hubs.into(), "there are more hub_weights than hubs");
+        self.weights().try_for_each(|weight| within("one of hub_weights", weight, 0.0, 1e3))?;
+        within("round_trip_ms", self.round_trip_ms, 0.0, 1e4)?;
         ensure!(self.replicas > 0, "replicas must be at least 1");
         ensure!(self.providers > 0, "providers must be at least 1");
         let sets = self.streams.len() as u64 + 1;
@@ -144,9 +163,9 @@ impl Workload {
             ensure!(names.insert(&stream.name), "two streams are named `{}`", stream.name);
             stream.check(self).with_context(|| format!("in the stream `{}`", stream.name))?;
         }
-        let most_spent: f64 = self.streams.iter().map(|stream| stream.most_spent(self)).sum();
+        let at_hub = |weight| self.streams.iter().map(move |it| it.most_spent(self, weight));
         ensure!(
-            most_spent * f64::from(self.hubs) < 2f64.powi(62),
+            self.weights().flat_map(at_hub).sum::<f64>() < 2f64.powi(62),
             "the streams could spend more than 64 bits can count: lower their amounts"
         );
         for fault in &self.faults {
@@ -167,9 +186,9 @@ impl Stream {
         self.replayed + self.lowered + self.forged
     }
 
-    /// A generous bound on what the stream spends at one hub.
-    fn most_spent(&self, workload: &Workload) -> f64 {
-        let peak = self.rate * self.burst.map_or(1.0, |burst| burst.factor.max(1.0));
+    /// A generous bound on what the stream spends at a hub of this weight.
+    fn most_spent(&self, workload: &Workload, weight: f64) -> f64 {
+        let peak = weight * self.rate * self.burst.map_or(1.0, |burst| burst.factor.max(1.0));
         let vouchers = peak * (workload.warmup_s + workload.duration_s) + 100.0;
         (vouchers + workload.resident_pairs as f64) * self.amount[1] as f64
     }
@@ -259,6 +278,9 @@ pub(crate) mod tests {
             ("", "colour = 1", "colour"),
             ("claims = { share = 1, colour = 1 }", "", "colour"),
             ("hubs = 0", "", "hubs"),
+            ("hub_weights = [1, 2]", "", "hub_weights"),
+            ("hub_weights = [-1]", "", "hub_weights"),
+            ("round_trip_ms = -1", "", "round_trip_ms"),
             ("connections = 0", "", "connections"),
             ("duration_s = nan", "", "duration_s"),
             ("resident_pairs = 1001", "", "resident_pairs"),

@@ -60,6 +60,8 @@ pub fn merge(setting: &Setting, parts: &[PathBuf], faults: Option<&Path>) -> Res
         faults,
         validators: setting.plan.validators.len(),
         relays: setting.plan.relays.len(),
+        round_trip_ms: None,
+        replication_bytes: None,
         noise,
         meter,
         machine: Machine { verifier: settlement.verifier, ..machine },

@@ -176,6 +176,10 @@ impl Script {
             workload.streams.iter().all(|stream| stream.top_up_s.is_none()),
             "top_up_s works only on one machine: take it out, or use `meterline bench`"
         );
+        ensure!(
+            workload.round_trip_ms == 0.0,
+            "round_trip_ms works only on one machine: take it out, and set the machines apart"
+        );
         let texts = (read_text(&self.workload)?, read_text(&self.fleet)?);
         let digest = Hash::of(&[&encode(&(texts, self.seed, self.scale.to_bits()))]);
         Ok(Setting { workload, plan, seed: Seed(self.seed), scale: self.scale, digest })

@@ -58,6 +58,7 @@ impl<'a> Victim<'a> {
         if let Some(replica) = config.get("replica") {
             let replica: meterline_replica::Config = replica.clone().try_into()?;
             peers.extend(replica.members.into_iter().map(|member| member.address));
+            peers.push(replica.listen);
         } else if node.id.group == Group::Relays {
             peers.extend(fleet.layout().hubs.iter().flat_map(|(_, addresses)| addresses.clone()));
         } else {

@@ -5,7 +5,6 @@
 //! [`Share`] of the senders. Generators' results add up, so it makes no
 //! difference whether they are [children](Generators) of one benchmark or on separate machines.
 
-mod alarm;
 mod generators;
 mod outlet;
 mod shard;

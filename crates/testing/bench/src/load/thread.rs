@@ -28,11 +28,11 @@ use tokio::{
 
 use super::{
     Harvest, Shared,
-    alarm::Alarm,
     outlet::{Call, Outlet},
     shard::{Shard, Token},
 };
 use crate::{
+    alarm::Alarm,
     machine::Seat,
     plan::Sender,
     time::{Clock, Micros},

@@ -181,6 +181,8 @@ struct Caster<'a> {
     hub: HubId,
     index: usize,
     stream: &'a Stream,
+    /// The stream's, at this hub.
+    rate: f64,
     first_payer: u32,
     outlet: Outlet,
     tempo: Tempo,
@@ -215,6 +217,7 @@ impl<'a> Caster<'a> {
             hub,
             index,
             stream,
+            rate: stream.rate * workload.weight(hub),
             first_payer: workload.streams[..index].iter().map(|earlier| earlier.payers).sum(),
             outlet: workload.outlet(index),
             tempo: Tempo::new(workload, stream),
@@ -289,7 +292,7 @@ impl<'a> Caster<'a> {
             (self.distinct(&mut taken, draws), Amount(if place < resident { total } else { 0 }))
         };
         let known_pairs = (0..known).map(known_pair).collect();
-        let rate = stream.rate * share;
+        let rate = self.rate * share;
         let wanted = Poisson::new(rate * stream.new_pairs * length);
         let wanted = wanted.map_or(0.0, |wanted| wanted.sample(draws));
         let count = wanted.min((self.providers - known).into());

@@ -53,6 +53,16 @@ fn traffic_has_the_rate_and_the_shares_that_the_file_asks_for() {
 }
 
 #[test]
+fn weights_multiply_the_rates_of_the_first_hubs() {
+    let plan = plan("hubs = 4\nhub_weights = [3, 0.5, 0]", "");
+    for (hub, expected) in (0..).zip([60_000.0, 10_000.0, 0.0, 20_000.0_f64]) {
+        let at_hub = sources(&plan).filter(|source| source.hub == HubId(hub));
+        let count: usize = at_hub.map(|source| source.traffic.clone().count()).sum();
+        assert!((count as f64 - expected).abs() <= 5.0 * expected.sqrt(), "hub {hub}: {count}");
+    }
+}
+
+#[test]
 fn thousands_of_pairs_of_one_rate_are_paid_in_turn() {
     let plan = plan("connections = 1", "payers = 4000\npayer_skew = 0");
     let paid: BTreeSet<_> = arrivals(&plan).iter().map(|(arrival, _)| arrival.pair).collect();

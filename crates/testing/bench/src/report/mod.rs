@@ -14,7 +14,10 @@ use meterline_protocol::{
 use serde::Serialize;
 
 pub use self::faults::{FaultReport, Struck};
-use self::seconds::{SecondReport, median_p99};
+use self::{
+    costs::Tiers,
+    seconds::{SecondReport, median_p99},
+};
 use crate::{
     check::{Findings, Violation},
     load::Harvest,
@@ -45,6 +48,9 @@ pub struct Evidence<'a> {
     pub faults: Vec<Struck>,
     pub validators: usize,
     pub relays: usize,
+    /// Between a hub's replicas. Neither of these two is measured on separate machines.
+    pub round_trip_ms: Option<f64>,
+    pub replication_bytes: Option<u64>,
     /// On separate machines, that of the first hub replica to be watched.
     pub noise: Option<Noise>,
     pub meter: Meter,
@@ -75,6 +81,9 @@ pub struct Report {
     pub block_to_hubs_s_max: Option<f64>,
     pub outage_s_max: Option<f64>,
     pub cpu_us_per_receipt: Option<f64>,
+    pub operator_cpu_us_per_receipt: Option<f64>,
+    pub cpu_us_per_receipt_of: Tiers,
+    pub replication_bytes_per_receipt: Option<f64>,
     pub rss_gib_max: Option<f64>,
     pub disk_bytes_per_receipt: Option<f64>,
     pub final_claims_s: Option<f64>,
@@ -107,6 +116,8 @@ pub struct Shape {
     pub priced_share: f64,
     pub relays: usize,
     pub validators: usize,
+    /// Between two replicas of a hub, as measured.
+    pub round_trip_ms: Option<f64>,
     /// `None` if the program was built outside its repository.
     pub commit: Option<&'static str>,
 }
@@ -251,6 +262,9 @@ impl Report {
             block_to_hubs_s_max: blocks.iter().filter_map(|block| block.to_hubs_s).reduce(f64::max),
             outage_s_max: outages.try_fold(0.0, |most, outage| Some(outage?.max(most))),
             cpu_us_per_receipt: costs.cpu_us_per_receipt,
+            operator_cpu_us_per_receipt: costs.operator_cpu_us_per_receipt,
+            cpu_us_per_receipt_of: costs.tiers,
+            replication_bytes_per_receipt: costs.replication_bytes_per_receipt,
             rss_gib_max: costs.rss_gib_max,
             disk_bytes_per_receipt: costs.disk_bytes_per_receipt,
             final_claims_s: evidence.final_claims.map(|took| took.as_secs_f64()),
@@ -299,6 +313,7 @@ impl Evidence<'_> {
             priced_share: total.priced as f64 / (total.due + total.unfunded).max(1) as f64,
             relays: self.relays,
             validators: self.validators,
+            round_trip_ms: self.round_trip_ms,
             commit: crate::COMMIT,
         }
     }

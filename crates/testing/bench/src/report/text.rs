@@ -66,6 +66,9 @@ impl Display for Shape {
             "{senders} senders on {sockets} sockets, {:.0}% priced",
             self.priced_share * 1e2
         )?;
+        if let Some(round_trip_ms) = self.round_trip_ms.filter(|ms| *ms > 0.0) {
+            write!(f, "; replicas {round_trip_ms:.2} ms apart")?;
+        }
         let commit = self.commit.unwrap_or("unknown");
         write!(f, "; {relays} relays, {validators} validators; commit {commit}")
     }
@@ -176,6 +179,12 @@ impl Report {
         let (cpu, rss) = (known(self.cpu_us_per_receipt), known(self.rss_gib_max));
         let disk = known(self.disk_bytes_per_receipt);
         writeln!(f, "cpu_us_per_receipt {cpu}  rss_gib_max {rss}  disk_bytes_per_receipt {disk}")?;
+        let operator = known(self.operator_cpu_us_per_receipt);
+        let sent = known(self.replication_bytes_per_receipt);
+        writeln!(
+            f,
+            "operator_cpu_us_per_receipt {operator}  replication_bytes_per_receipt {sent}"
+        )?;
         let validators = self.processes.iter().filter(|(name, _)| name.starts_with("validator"));
         if let Some((name, used)) = validators.max_by(|a, b| a.1.cpu_s.total_cmp(&b.1.cpu_s)) {
             let written_mb = used.written_bytes as f64 / 1e6;
@@ -190,6 +199,25 @@ impl Report {
         if self.search.last().is_some_and(|last| !last.held) {
             writeln!(f, "NO LIMIT FOUND: p99 was over 20 ms even in this, the last run")?;
         }
-        writeln!(f, "receipts_per_s {:.0}", self.receipts_per_s)
+        self.write_summary(f)
+    }
+
+    fn write_summary(&self, f: &mut Formatter<'_>) -> Result {
+        let cpu = &self.cpu_us_per_receipt_of;
+        writeln!(
+            f,
+            "receipts_per_s {:.0}  unserved {}  ms: p50 {} p99 {} median_p99 {}  \
+             cpu us: hubs {} relays {} operator {} generators {}  slowest root {} s",
+            self.receipts_per_s,
+            self.unserved,
+            wait(self.wait_ms.p50),
+            wait(self.wait_ms.p99),
+            wait(self.median_p99_ms),
+            known(cpu.hubs),
+            known(cpu.relays),
+            known(self.operator_cpu_us_per_receipt),
+            known(cpu.generators),
+            known(self.seal_to_ledger_s_max),
+        )
     }
 }

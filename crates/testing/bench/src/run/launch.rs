@@ -1,9 +1,7 @@
 //! Starts the fleet that a workload asks for, with its payers and providers in the genesis.
 
-use std::path::Path;
-
 use anyhow::Result;
-use meterline_cluster::{Fleet, Group, Launch, Plan};
+use meterline_cluster::{Fleet, Group, Launch, Layout, Plan};
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, HubId,
     ledger::{GenesisAccount, GenesisProvider, Terms},
@@ -65,20 +63,21 @@ pub fn local_plan(workload: &Workload, relays: usize, cores: &Cores) -> Result<P
     Ok(plan)
 }
 
-pub async fn start(workload: &Workload, plan: Plan, cores: &Cores, folder: &Path) -> Result<Fleet> {
+pub async fn start(workload: &Workload, layout: Layout, cores: &Cores) -> Result<Fleet> {
     let hubs = (0..workload.hubs).map(|hub| Group::Hub(HubId(hub)));
     let hubs = hubs.flat_map(|hub| hub.nodes(workload.replicas.into()));
-    let mut launch = Launch::this_program()?;
+    let mut launch = Launch::this_program()?.with_local_http(&layout);
+    launch.http.retain(|node, _| matches!(node.group, Group::Hub(_)));
     if faults::need_layer(&workload.faults) {
         launch.leading_args.push("faulty-node".into());
     }
     launch.cores.extend(hubs.zip(cores.replicas.iter().cloned()));
     if !cores.replicas.is_empty() {
-        let relays = Group::Relays.nodes(plan.relays.len());
+        let relays = Group::Relays.nodes(layout.relays.len());
         launch.cores.extend(relays.map(|relay| (relay, cores.replicas.concat())));
     }
     // The ledger and the validators stand in for other machines, so their bursts should not take
     // turns from the generator.
     launch.others_give_way = cores.has_leftovers();
-    Fleet::start(plan.write(folder).await?, launch).await
+    Fleet::start(layout, launch).await
 }

@@ -1,6 +1,8 @@
 //! One run: plans it, starts its fleet and its load, and hands them to [`stages`].
 
+mod distance;
 pub mod launch;
+mod replication;
 mod stages;
 
 use std::{path::Path, sync::Arc, time::Duration};
@@ -15,7 +17,7 @@ use tokio::{
     sync::watch,
 };
 
-use self::stages::Run;
+use self::{distance::Distance, stages::Run};
 use crate::{
     Options,
     display::Display,
@@ -128,7 +130,9 @@ impl Setting<'_> {
         let plan = launch::populate(launch::local_plan(workload, self.relays, cores)?, &scene);
 
         display.stage("starting the fleet");
-        let fleet = launch::start(workload, plan, cores, self.folder).await?;
+        let layout = plan.write(self.folder).await?;
+        let distance = Distance::impose(workload, &layout)?;
+        let fleet = launch::start(workload, layout, cores).await?;
         let script = Script {
             workload,
             seed: *seed,
@@ -142,7 +146,7 @@ impl Setting<'_> {
 
         let routes = (0..workload.hubs).map(|hub| fleet.route(HubId(hub))).collect();
         let settler = Settler::new(scene, fleet.network(), routes);
-        let run = Run::new(self, &fleet, &settler, news, &progress);
+        let run = Run::new(self, &fleet, &distance, &settler, news, &progress);
         select! {
             report = run.run(generators) => report,
             never = display.follow(&progress) => match never {},

@@ -19,7 +19,7 @@ use tokio::{
     try_join,
 };
 
-use super::{Depth, PATIENCE, Setting};
+use super::{Depth, Distance, PATIENCE, Setting, replication};
 use crate::{
     check::{self, Chain, Findings, Promise},
     faults::{Injector, Span},
@@ -35,6 +35,7 @@ use crate::{
 pub struct Run<'a> {
     setting: &'a Setting<'a>,
     fleet: &'a Fleet,
+    distance: &'a Distance,
     settler: &'a Settler,
     news: watch::Sender<News>,
     progress: &'a Progress,
@@ -55,12 +56,13 @@ impl<'a> Run<'a> {
     pub fn new(
         setting: &'a Setting<'a>,
         fleet: &'a Fleet,
+        distance: &'a Distance,
         settler: &'a Settler,
         news: watch::Sender<News>,
         progress: &'a Progress,
     ) -> Self {
         let seals = settler.routes.iter().map(|_| Mutex::default()).collect();
-        Self { setting, fleet, settler, news, progress, seals, meter: Mutex::default() }
+        Self { setting, fleet, distance, settler, news, progress, seals, meter: Mutex::default() }
     }
 
     pub async fn run(&self, mut load: Generators) -> Result<Report> {
@@ -72,16 +74,22 @@ impl<'a> Run<'a> {
         let clock = Clock::start();
         self.news.send_modify(|news| news.start = Some(clock.zero_unix()));
         let measured = self.setting.workload.measured();
+        let replicated = replication::sent_bytes(self.fleet, clock, measured.clone());
         let noise = Noise::follow(clock, measured, Some(self.setting.folder));
         let generators = load.pids();
-        let loaded =
-            async { try_join!(self.load_and_settle(load, &injector, clock), noise.map(Ok)) };
-        let (outcome, noise) = select! {
+        let loaded = async {
+            try_join!(
+                self.load_and_settle(load, &injector, clock),
+                noise.map(Ok),
+                replicated.map(Ok)
+            )
+        };
+        let (outcome, noise, replicated) = select! {
             loaded = loaded => loaded?,
             never = watch_seals(self.settler.routes.iter(), &self.seals, &self.news, clock) => match never {},
             never = self.measure(clock, &generators) => match never {},
         };
-        Ok(self.audit(outcome, noise, clock, verifier))
+        Ok(self.audit(outcome, noise, replicated, clock, verifier))
     }
 
     /// Ends as an epoch begins, with the resident pairs in an earlier root.
@@ -156,7 +164,14 @@ impl<'a> Run<'a> {
         load.finish().await
     }
 
-    fn audit(&self, outcome: Outcome, noise: Noise, clock: Clock, verifier: String) -> Report {
+    fn audit(
+        &self,
+        outcome: Outcome,
+        noise: Noise,
+        replication_bytes: Option<u64>,
+        clock: Clock,
+        verifier: String,
+    ) -> Report {
         let Setting { workload, seed, scale, cores, folder, display, .. } = self.setting;
         let Outcome { mut harvest, faults, settled } = outcome;
         display.stage("recomputing every root");
@@ -183,6 +198,8 @@ impl<'a> Run<'a> {
             faults: faults.iter().map(|span| Struck::new(span, clock)).collect(),
             validators: self.fleet.members(Group::Validators).count(),
             relays: self.fleet.members(Group::Relays).count(),
+            round_trip_ms: Some(self.distance.round_trip_ms()),
+            replication_bytes,
             noise: Some(noise),
             meter: take(&mut self.meter.lock()),
             machine: Machine::new(cores, folder, verifier),
