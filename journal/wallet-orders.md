@@ -57,7 +57,7 @@ A request that may have arrived is now repeated for a minute. So a site that is 
 
 ## What is left
 
-- The wallet does not know the deposit, so parallel streams that use it up are all cut short. They are charged only for what they released.
+- The wallet does not know the deposit, so parallel streams that used it up were all cut short. The server [now queues them](short-deposit.md).
 - A stream waits by the most that it can cost, which is often a hundred times its cost. A small budget therefore runs fewer at once than it could.
 - Pledged credit that a running call holds is set aside twice, so a new call's `need` includes that hold until the other call ends. The excess is credit. We first let a call sign only four limits more, and 5 tests of cut streams then had their next call refused. It is now four times the call's highest cost, which a site could reach anyway by raising the limit first. A call whose ceiling or budget has no such room is still refused, uncharged. The cure is for the store to keep the sum of running calls' first payments.
 - We expected the SDKs to shrink. They are the same size: the ranges went, and retries, queues, proxies and redirects came.

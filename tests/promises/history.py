@@ -13,7 +13,15 @@ from types import SimpleNamespace
 OUTAGE_S, CHECKS = 10, {}
 Statement = namedtuple("Statement", "account provider previous total epoch attempt")
 # The answers that do not say that the voucher was left unpaid.
-NO_REFUSAL = {"paid", "unknown", "settlement_pending", "meterline_short", "meterline_running", "meterline_closed"}
+NO_REFUSAL = {
+    "paid",
+    "unknown",
+    "settlement_pending",
+    "meterline_short",
+    "meterline_queued",
+    "meterline_running",
+    "meterline_closed",
+}
 # How the answers of docs/x402.md begin.
 OUR_ANSWERS = ("paid", "meterline_", "invalid_", "insufficient_funds", "settlement_pending", "not_sent")
 

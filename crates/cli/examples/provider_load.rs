@@ -255,7 +255,15 @@ async fn sell(
     item: &Item,
 ) {
     let call = CallId::new(Os.unix_ms(), rand::random());
-    let order = Order { signer, voucher, call, seq: 1, limit: price, unanswered: Vec::new() };
+    let order = Order {
+        signer,
+        voucher,
+        call,
+        seq: 1,
+        limit: price,
+        unanswered: Vec::new(),
+        reserve: None,
+    };
     let purpose = Purpose::Settle { item: item.clone(), price, keep_ms: RETENTION_MS };
     let result = processor.take(order, purpose, processor.new_token()).await.result;
     assert!(matches!(result, Ok(Accepted::Settled { .. })), "{:?}", result.err());

@@ -59,6 +59,7 @@ class Caller:
             for _ in range(10):
                 if isinstance(step := self.flow.send(reply), Send):
                     payload = decode_header(step.payment)["payload"]
+                    self.reserve = payload.get("reserve", "none")
                     self.orders.append(order := payload["order"])
                     return "declines" if step.method == "DELETE" else f"{payload['voucher']['total']}/{order['limit']}"
         except StopIteration:
@@ -105,6 +106,8 @@ def test_rules(case, monkeypatch):
             case [name, "has", ids, seq]:
                 orders = calls[name].orders
                 assert (len({it["call"] for it in orders}), orders[-1]["seq"]) == (int(ids), int(seq))
+            case [name, "reserves", amount]:
+                assert calls[name].reserve == amount, line
             case [name, "dated", seconds]:
                 assert int(calls[name].orders[-1]["call"][:12], 16) == 1000 * int(seconds)
             case [name, "needs", limit]:

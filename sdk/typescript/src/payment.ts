@@ -6,6 +6,7 @@
 import {
   decodeHeader,
   encodeHeader,
+  max,
   paidBy,
   parseSettlement,
   PaymentError,
@@ -106,15 +107,15 @@ export class Payer {
     if (amount > 0n) await this.wallet.askApproval({ url: this.url, provider, amount, status: "proposed" });
   }
 
-  /** Queues behind the wallet's other calls for as long as they make progress. It sends no request. */
-  async *waitUntil(isReady: () => boolean, since = performance.now()): Flow<boolean> {
+  /** Queues behind the wallet's other calls, by default for as long as they make progress. It sends no request. */
+  async *waitUntil(isReady: () => boolean, since = performance.now(), evenAlone = false): Flow<boolean> {
     const { purchase } = this;
     purchase.joinQueue(this.hasBegun);
     try {
       while (!this.isClosed && performance.now() < since + TIME_TO_PAY_MS) {
         if (purchase.isFirstInQueue()) {
           if (isReady()) return true;
-          if (purchase.isAlone()) break;
+          if (!evenAlone && purchase.isAlone()) break;
         }
         yield POLL_MS;
       }
@@ -153,6 +154,8 @@ export class Payer {
       if (this.isClosed || this.hasNextNeed || (settlement && !code)) return reply;
       if (settlement?.error && settlement.report?.need !== undefined) {
         yield* this.#makeUp(settlement.error, settlement.report, since, shorts++);
+      } else if (settlement?.error && code === "meterline_queued") {
+        yield* this.#waitForStreams(settlement.error, since);
       } else if (code === "meterline_running" && this.#isRemembered()) {
         yield BACKOFF_MS + pollPause(since);
       } else if (this.#canRepeat(send, reply) || (isCancelling && code === "meterline_closed")) {
@@ -194,13 +197,32 @@ export class Payer {
     return reply;
   }
 
+  /** Waits until a queued call is worth another order, or throws. The streams ahead may be another wallet's. */
+  async *#waitForStreams(refusal: PaymentError, since: number): Flow<void> {
+    const [{ purchase }, pollAt] = [this, performance.now() + BACKOFF_MS + pollPause(since)];
+    this.mayBeRecorded = true;
+    purchase.dropGuess();
+
+    function isReady(): boolean {
+      purchase.mayBeQueued = !purchase.waitsForUnread();
+      return !purchase.mayBeQueued || purchase.mayHaveFunds() || performance.now() >= pollAt;
+    }
+
+    if (!(purchase.mayBeQueued && (yield* this.waitUntil(isReady, since, true)))) {
+      throw new PaymentError("insufficient_funds", refusal.detail);
+    }
+  }
+
   /** Prepares the next order of a call that lacks funds, or throws if none could succeed. */
   async *#makeUp(refusal: PaymentError, report: Report, since: number, shorts: number): Flow<void> {
     const [{ purchase }, { need = 0n, ahead }, waitedMs] = [this, report, performance.now() - since];
     this.mayBeRecorded = true;
 
+    // `available` may be from after a payment that `total` lacks. So a stream stops only at a total that is refused.
+    const highest = max(report.total + report.available, this.hasBegun && purchase.reserve ? purchase.total - 1n : 0n);
+
     function obstacleTo(total: bigint): PaymentError | undefined {
-      const isOverDeposit = refusal.code === "insufficient_funds" && total > report.total + report.available;
+      const isOverDeposit = refusal.code === "insufficient_funds" && total > highest;
       return isOverDeposit ? refusal : purchase.obstacleTo(total);
     }
 

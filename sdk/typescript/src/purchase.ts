@@ -51,6 +51,10 @@ export class Purchase {
   most: bigint;
   /** The most that its orders let it be charged. */
   limit = 0n;
+  /** The total of its next order. */
+  total = 0n;
+  /** Whether the server may queue it behind the streams under way. */
+  mayBeQueued = true;
   /** Since when its program has left its stream unread. */
   unreadSince = Infinity;
   readonly #limits: Limits;
@@ -64,7 +68,6 @@ export class Purchase {
   #highestLimit = 0n;
   /** How far it has raised `allowed` beyond the open calls' limits. */
   #extra = 0n;
-  #total = 0n;
   #highestNeed = 0n;
   #seq = 0;
   #releasesSeen: number;
@@ -97,6 +100,11 @@ export class Purchase {
     return this.#usedElsewhere + min(this.#highestLimit + this.#extra, this.#pair.spent - this.#spentAtStart);
   }
 
+  /** The highest limit that a stream can reach. Any other call is free if its money runs out, and has none. */
+  get reserve(): bigint {
+    return this.#isStream ? min(this.most, this.#limits.perCall) : 0n;
+  }
+
   /** Throws if the ceiling forbids it. The next order's total is a guess at what funds it, or else is free. */
   setLimit(limit: bigint): void {
     const [pair, rise] = [this.#pair, limit - this.limit];
@@ -111,7 +119,7 @@ export class Purchase {
     const wanted = pair.wanted(this.#site) ?? 0n;
     const guess = min(wanted - pair.allowed, pair.room);
     if (rise > 0n && guess > 0n && this.#mayGuess(rise) && !this.#overBudget(guess)) this.#count(guess);
-    this.#total = min(wanted, pair.allowed);
+    this.total = min(wanted, pair.allowed);
   }
 
   /** How far that total is beyond what the open calls' limits pay for. */
@@ -144,16 +152,22 @@ export class Purchase {
     }
     this.#count(max(0n, total - pair.allowed));
     const isNew = total > this.#highestNeed;
-    this.#total = total;
+    this.total = total;
     this.#highestNeed = max(total, this.#highestNeed);
     return isNew;
   }
 
+  /** Makes the next order's voucher one that is spent already. */
+  dropGuess(): void {
+    this.total = min(this.total, this.#pair.settled);
+  }
+
   sign(pays = true): Order {
-    const [pair, total] = [this.#pair, pays ? this.#total : 0n];
+    const [pair, total] = [this.#pair, pays ? this.total : 0n];
     this.#releasesSeen = pair.releases;
     const call = { call: this.id, seq: ++this.#seq, unanswered: this.#site.listUnanswered() };
-    const payload = this.#signer.order(this.terms.ledger, this.terms.provider, total, this.#origin, this.limit, call);
+    const signed = this.#signer.order(this.terms.ledger, this.terms.provider, total, this.#origin, this.limit, call);
+    const payload = this.mayBeQueued ? { ...signed, reserve: String(this.reserve) } : signed;
     return { payload, total, amount: max(0n, total - pair.settled), billed: pair.billed, version: this.#site.version };
   }
 
@@ -258,6 +272,11 @@ export class Purchase {
   isAlone(): boolean {
     const now = performance.now();
     return [...this.#pair.active].every((it) => it === this || now - it.unreadSince > UNREAD_MS);
+  }
+
+  /** Whether there are other calls under way, and all are streams that nobody reads. */
+  waitsForUnread(): boolean {
+    return this.#pair.active.size > 0 && this.isAlone();
   }
 
   /** A guess that another wallet has overtaken is wasted, and still counts. Asking first costs one request. */

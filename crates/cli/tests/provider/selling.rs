@@ -16,7 +16,15 @@ pub async fn open_attempt(shop: &Shop, keeper: &Keeper, payer: u32, total: u64) 
     let (submission, call) =
         (keeper.provider().attempt(voucher, None), CallId::new(Os.unix_ms(), 0));
     let take = Take {
-        order: Order { signer, voucher, call, seq: 0, limit: voucher.total, unanswered: vec![] },
+        order: Order {
+            signer,
+            voucher,
+            call,
+            seq: 0,
+            limit: voucher.total,
+            unanswered: vec![],
+            reserve: None,
+        },
         purpose: Purpose::Start {
             item: Item::new("/", None),
             funds: voucher.total,

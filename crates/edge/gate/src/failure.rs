@@ -39,7 +39,7 @@ impl From<Reason> for Failure {
 
 impl Failure {
     /// Every value of [`Self::code`], so that each one's counter can start at zero.
-    pub const CODES: [&str; 21] = [
+    pub const CODES: [&str; 22] = [
         "invalid_payload",
         "invalid_x402_version",
         "invalid_payment_requirements",
@@ -56,6 +56,7 @@ impl Failure {
         "meterline_replay",
         "meterline_not_started",
         "meterline_short",
+        "meterline_queued",
         "meterline_busy",
         "meterline_bad_signature",
         "meterline_frozen",
@@ -79,6 +80,7 @@ impl Failure {
             Self::Refused(Refused::Replay) => "meterline_replay",
             Self::Refused(Refused::NotStarted) => "meterline_not_started",
             Self::Refused(Refused::Short { .. }) => "meterline_short",
+            Self::Refused(Refused::Queued) => "meterline_queued",
             Self::Refused(Refused::Pending(_)) => "settlement_pending",
             Self::Refused(Refused::AtCap | Refused::Busy | Refused::Store(_)) => "meterline_busy",
             Self::Refused(Refused::Voucher { reason, .. }) => match **reason {
@@ -115,6 +117,10 @@ fn explain(refused: &Refused) -> String {
         Refused::NotStarted => "this signer has no such call".into(),
         Refused::Short { need, .. } => {
             format!("credit does not cover the order: sign a total of {need}")
+        }
+        Refused::Queued => {
+            "the streams under way may need the rest of the deposit: wait for them, or top it up"
+                .into()
         }
         Refused::Voucher { reason, .. } => reason.to_string(),
         Refused::AtCap => {

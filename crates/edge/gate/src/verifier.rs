@@ -74,7 +74,8 @@ impl OrderVerifier {
             )));
         }
         let voucher @ Voucher { account, provider, total, .. } = payload.voucher.into();
-        let order = Order { signer: key, voucher, call, seq, limit: limit.0, unanswered };
+        let reserve = payload.reserve.map(|it| it.0);
+        let order = Order { signer: key, voucher, call, seq, limit: limit.0, unanswered, reserve };
         let signed = [
             (&Voucher::message(self.ledger, account, provider, total)[..], &voucher.signature),
             (&order.message(self.ledger, &origin), &signature),
@@ -125,7 +126,7 @@ mod tests {
         let vector: Value =
             serde_json::from_str(include_str!("../../../../docs/order-vector.json")).unwrap();
         let ledger = from_value(vector["ledger"].clone()).unwrap();
-        let Payload { voucher, order } = from_value(vector["payload"].clone()).unwrap();
+        let Payload { voucher, order, .. } = from_value(vector["payload"].clone()).unwrap();
         let JsonOrder { key, origin, call, .. } = order.unwrap();
         let stranger = SecretKey::from_seed([2; 32]).public();
         let [fresh, familiar] = [(); 2].map(|()| {

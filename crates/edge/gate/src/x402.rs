@@ -112,6 +112,9 @@ pub struct Payment {
 pub struct Payload {
     pub voucher: JsonVoucher,
     pub order: Option<JsonOrder>,
+    /// See [`Order::reserve`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reserve: Option<Text<Amount>>,
 }
 
 /// The signer's statement that this call, at this origin, may be charged up to `limit`.
@@ -138,17 +141,25 @@ impl Payload {
     ) -> Self {
         let random = u128::from(Os.random()) << 64 | u128::from(Os.random());
         let (call, unanswered) = (CallId::new(Os.unix_ms(), random), Vec::new());
-        let order = Order { signer: signer.public(), voucher, call, seq: 0, limit, unanswered };
+        let order = Order {
+            signer: signer.public(),
+            voucher,
+            call,
+            seq: 0,
+            limit,
+            unanswered,
+            reserve: None,
+        };
         Self::sign(signer, ledger, order, origin)
     }
 
     /// `signer` must have signed the order's voucher too.
     pub fn sign(signer: &SecretKey, ledger: LedgerId, order: Order, origin: &str) -> Self {
         let signature = signer.sign(&order.message(ledger, origin));
-        let Order { signer: key, voucher, call, seq, limit, unanswered } = order;
+        let Order { signer: key, voucher, call, seq, limit, unanswered, reserve } = order;
         let (origin, limit) = (origin.into(), Text(limit));
         let order = JsonOrder { key, origin, call, seq, limit, unanswered, signature };
-        Self { voucher: voucher.into(), order: Some(order) }
+        Self { voucher: voucher.into(), order: Some(order), reserve: reserve.map(Text) }
     }
 }
 

@@ -9,6 +9,7 @@
 //! finish what a dead one left. It reaches the world only through its client, a [`Store`] and an
 //! [`Exposure`], so the simulation runs it as it is.
 
+mod deposits;
 mod handles;
 mod hubs;
 mod lookup;

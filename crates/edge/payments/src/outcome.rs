@@ -53,6 +53,8 @@ pub enum Refused {
         need: Amount,
         ahead: Amount,
     },
+    /// The signer's running streams may need what is left of the deposit.
+    Queued,
     /// The voucher was refused, and credit does not cover the order.
     Voucher {
         reason: Box<Reason>,

@@ -17,7 +17,7 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{Exposure, Store, Unavailable, lookup::Lookup};
+use crate::{Exposure, Store, Unavailable, deposits::Deposits, lookup::Lookup};
 
 /// How long a hub is waited for. It outlasts a failover.
 pub const HUB_TIMEOUT: Duration = Duration::from_secs(25);
@@ -39,6 +39,7 @@ pub struct Shared {
     pub store: Arc<dyn Store>,
     pub exposure: Arc<dyn Exposure>,
     pub lookup: Lookup,
+    pub deposits: Deposits,
     /// The attempts whose answers this instance is waiting for.
     pub in_flight: Mutex<BTreeSet<AttemptKey>>,
     /// The places of the requests that wait for each hub while it is not answering.
@@ -86,6 +87,7 @@ impl Processor {
             system,
             store,
             exposure,
+            deposits: Deposits::default(),
             in_flight: Mutex::default(),
             waiting: Mutex::default(),
             running: Mutex::default(),

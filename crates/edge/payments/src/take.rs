@@ -41,6 +41,8 @@ struct Request {
     /// Whether the last command may have started or charged the call without our knowing.
     is_in_doubt: bool,
     has_sent: bool,
+    /// How far the deposit reaches, once the rules have asked.
+    highest_total: Option<Amount>,
     in_flight: Option<AttemptKey>,
     place: Option<OwnedSemaphorePermit>,
     standing: Option<Standing>,
@@ -68,6 +70,7 @@ impl Processor {
             obstacle: None,
             is_in_doubt: false,
             has_sent: false,
+            highest_total: None,
             in_flight: None,
             place: None,
             standing: None,
@@ -115,6 +118,12 @@ impl Request {
             match self.commit(limits).await? {
                 Verdict::Send(key) => self.send(key).await,
                 Verdict::AskNewest => self.ask_newest().await?,
+                Verdict::AskDeposit => {
+                    let Shared { deposits, provider, .. } = &*self.shared;
+                    // Few orders come here, and all would otherwise have room for this future.
+                    let total = deposits.highest_total(provider, self.take.order.voucher.account);
+                    self.highest_total = Some(Box::pin(total).await);
+                }
                 // The sweep decides them, by the last root.
                 Verdict::Fetch(_) if limits.is_frozen => {
                     self.take_place()?;
@@ -140,7 +149,8 @@ impl Request {
         let signer = self.take.order.signer;
         self.take.allowance = limits.allowance;
         self.voids = self.shared.provider.voids(self.hub());
-        let findings = std::mem::take(&mut self.take.findings);
+        let mut findings = std::mem::take(&mut self.take.findings);
+        findings.extend(self.highest_total.map(Finding::HighestTotal));
         let command = Command::Take(Take { findings, ..self.take.clone() }.into());
         // A copy of a settlement has the same token, and may be the one that its service acts on.
         let is_settlement = matches!(self.take.purpose, Purpose::Settle { .. });
@@ -249,8 +259,16 @@ impl Request {
                 }
                 obstacle => obstacle.unwrap_or(Refused::Short { need, ahead }),
             }),
+            Verdict::Queued => Err(match self.obstacle.take() {
+                None | Some(Refused::Voucher { .. }) => Refused::Queued,
+                Some(delay) => delay,
+            }),
             Verdict::TooManyAttempts => Err(Refused::Busy),
-            Verdict::AskNewest | Verdict::Send(_) | Verdict::Fetch(_) | Verdict::AtCap { .. } => {
+            Verdict::AskNewest
+            | Verdict::AskDeposit
+            | Verdict::Send(_)
+            | Verdict::Fetch(_)
+            | Verdict::AtCap { .. } => {
                 unreachable!("the caller acts on these")
             }
         }

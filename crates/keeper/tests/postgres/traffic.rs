@@ -56,7 +56,15 @@ pub async fn start(
     let (signer, voucher) = (signer(account), voucher(account, payments));
     let call = CallId::new(Os.unix_ms(), rand::random());
     let mut take = Take {
-        order: Order { voucher, signer, call, seq: 1, limit: PRICE, unanswered: Vec::new() },
+        order: Order {
+            voucher,
+            signer,
+            call,
+            seq: 1,
+            limit: PRICE,
+            unanswered: Vec::new(),
+            reserve: None,
+        },
         purpose: Purpose::Start { item: Item::new("/work", None), funds: PRICE, is_whole: true },
         token: rand::random(),
         payment: Payment::Unsent(rand::random()),

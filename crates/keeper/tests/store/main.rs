@@ -279,7 +279,15 @@ async fn a_backup_drops_the_attempts_that_its_store_goes_on_to_decide() {
     let (signer, call) = (signer(voucher.account), CallId::new(Os.unix_ms() + 2, 0));
     let voucher = Voucher { total: STEP + STEP, ..voucher };
     let take = Take {
-        order: Order { signer, voucher, call, seq: 1, limit: STEP, unanswered: Vec::new() },
+        order: Order {
+            signer,
+            voucher,
+            call,
+            seq: 1,
+            limit: STEP,
+            unanswered: Vec::new(),
+            reserve: None,
+        },
         purpose: start(),
         token: [0; 16],
         payment: Payment::Unsent([7; 8]),

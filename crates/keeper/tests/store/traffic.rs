@@ -40,7 +40,15 @@ pub async fn order(
         let signer = signer(voucher.account);
         let call = CallId::new(Os.unix_ms() + ahead_ms, rand::random());
         let first = Take {
-            order: Order { signer, voucher, call, seq: 1, limit: STEP, unanswered: Vec::new() },
+            order: Order {
+                signer,
+                voucher,
+                call,
+                seq: 1,
+                limit: STEP,
+                unanswered: Vec::new(),
+                reserve: None,
+            },
             purpose: purpose.clone(),
             token: rand::random(),
             payment: Payment::Unsent(receipt.statement.attempt.0),

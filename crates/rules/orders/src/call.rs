@@ -76,6 +76,8 @@ pub struct Job {
     /// The request that does the work.
     pub owner: Token,
     pub funded: Amount,
+    /// The [reserve](crate::Order::reserve) of the order that started it.
+    pub reserve: Amount,
     /// What it is charged if its instance dies.
     pub checkpoint: Amount,
 }
@@ -139,6 +141,16 @@ impl Call {
         match self.state {
             State::Running { instance, .. } => Some(instance),
             _ => None,
+        }
+    }
+
+    /// Its part of [`Balance::reserved`](crate::Balance::reserved).
+    pub(crate) fn reserved(&self) -> Amount {
+        match &self.state {
+            State::Running { job, is_abandoned: false, .. } => {
+                job.reserve.saturating_sub(job.funded)
+            }
+            _ => Amount::ZERO,
         }
     }
 

@@ -141,6 +141,8 @@ pub enum Finding {
     Forgotten(AttemptKey),
     /// The hub is frozen, and this is the pair's total in its last root.
     Frozen(Amount),
+    /// The deposit can take the pair's total no higher than this. It is not saved.
+    HighestTotal(Amount),
 }
 
 /// The end of a call's work.

@@ -58,6 +58,9 @@ pub struct Order {
     pub limit: Amount,
     /// Calls that the payer has given up without an answer. At most [`MAX_UNANSWERED`].
     pub unanswered: Vec<CallId>,
+    /// For a stream, the highest limit that its payer would go to, and zero for any other call.
+    /// An order without it is never [queued](crate::Verdict::Queued). It moves no money, so it is not signed.
+    pub reserve: Option<Amount>,
 }
 
 impl Order {

@@ -25,6 +25,8 @@ pub enum Verdict {
     Done,
     /// Ask the hub for the pair's newest receipt.
     AskNewest,
+    /// Find the pair's [highest total](crate::Finding::HighestTotal).
+    AskDeposit,
     /// The attempt is open: send the voucher under its id, with no price.
     Send(AttemptKey),
     /// The order lacks money that these attempts may have brought. Ask the hub about them.
@@ -44,6 +46,8 @@ pub enum Verdict {
         need: Amount,
         ahead: Amount,
     },
+    /// The signer's running streams may need what is left of the deposit.
+    Queued,
     NotStarted,
     /// This request has started the call, and does its work.
     Started(Progress),

@@ -31,6 +31,8 @@ pub struct Balance {
     /// Credit that has funded work which was then withheld for want of payment. It buys any work
     /// that is paid in full, but cannot make the provider work ahead of its money a second time.
     pub pledged: Amount,
+    /// How far its running streams' reserves are above their funds.
+    pub reserved: Amount,
     /// How many of its calls' rows have never run.
     pub unused_rows: u32,
     /// A call with no row has expired if its id is no later than this.

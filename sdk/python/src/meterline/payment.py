@@ -100,8 +100,8 @@ class Payer:
         if amount > 0:
             self._wallet.ask_approval(Payment(self._url, self.purchase.terms.provider, amount, "proposed"))
 
-    def wait_until(self, is_ready: Callable[[], bool], deadline: float | None = None) -> Flow[bool]:
-        """Queues behind the wallet's other calls for as long as they make progress. It sends no request."""
+    def wait_until(self, is_ready: Callable[[], bool], deadline: float = 0, even_alone: bool = False) -> Flow[bool]:
+        """Queues behind the wallet's other calls, by default for as long as they make progress. It sends no request."""
         purchase, deadline = self.purchase, deadline or time.monotonic() + self._patience_s
         purchase.join_queue(self.has_begun)
         try:
@@ -110,7 +110,7 @@ class Payer:
                     is_alone = purchase.is_alone()
                     if is_ready():
                         return True
-                    if is_alone:
+                    if is_alone and not even_alone:
                         break
                 yield POLL_S
             return False
@@ -144,6 +144,8 @@ class Payer:
             if settlement and settlement.error and settlement.report and settlement.report.need is not None:
                 yield from self._make_up(settlement.error, settlement.report, since, shorts)
                 shorts += 1
+            elif settlement and settlement.error and code == "meterline_queued":
+                yield from self._wait_for_streams(settlement.error, since)
             elif code == "meterline_running" and self._is_remembered():
                 yield BACKOFF_S + _poll_pause(since)
             elif self._can_repeat(send, reply) or (is_cancelling and code == "meterline_closed"):
@@ -184,14 +186,31 @@ class Payer:
             self._tell_outcome(order, settlement, code)
         return reply
 
+    def _wait_for_streams(self, refusal: PaymentError, since: float) -> Flow[None]:
+        """Waits until a queued call is worth another order, or raises. The streams ahead may be another wallet's."""
+        purchase, poll_at = self.purchase, time.monotonic() + BACKOFF_S + _poll_pause(since)
+        self.may_be_recorded = True
+        purchase.drop_guess()
+
+        def is_ready() -> bool:
+            purchase.may_be_queued = not purchase.waits_for_unread()
+            return not purchase.may_be_queued or purchase.may_have_funds() or time.monotonic() >= poll_at
+
+        deadline = since + self._patience_s
+        if not (purchase.may_be_queued and (yield from self.wait_until(is_ready, deadline, even_alone=True))):
+            raise PaymentError("insufficient_funds", refusal.message)
+
     def _make_up(self, refusal: PaymentError, report: Report, since: float, shorts: int) -> Flow[None]:
         """Prepares the next order of a call that lacks funds, or raises if none could succeed."""
         assert report.need is not None
         purchase, waited_s = self.purchase, time.monotonic() - since
         self.may_be_recorded = True
 
+        # `available` may be from after a payment that `total` lacks. So a stream stops only at a total that is refused.
+        highest = max(report.total + report.available, purchase.total - 1 if self.has_begun and purchase.reserve else 0)
+
         def obstacle_to(total: int) -> PaymentError | None:
-            is_over_deposit = refusal.code == "insufficient_funds" and total > report.total + report.available
+            is_over_deposit = refusal.code == "insufficient_funds" and total > highest
             return refusal if is_over_deposit else purchase.obstacle_to(total)
 
         if obstacle := obstacle_to(report.need - report.ahead):

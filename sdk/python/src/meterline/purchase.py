@@ -69,6 +69,8 @@ class Purchase:
         self.most = terms.price
         #: The most that its orders let it be charged.
         self.limit = 0
+        #: The total of its next order.
+        self.total = 0
         #: Since when its program has left its stream unread.
         self.unread_since = math.inf
         self._limits = limits
@@ -82,11 +84,12 @@ class Purchase:
         self._highest_limit = 0
         #: How far it has raised `allowed` beyond the open calls' limits.
         self._extra = 0
-        self._total = 0
         self._highest_need = 0
         self._seq = 0
         self._releases_seen = pair.releases
         self._is_stream = False
+        #: Whether the server may queue it behind the streams under way.
+        self.may_be_queued = True
         self._has_ended = False
         self.renew_id()
 
@@ -97,6 +100,11 @@ class Purchase:
     def used(self) -> int:
         """The most that it can have used of its ceiling."""
         return self._used_elsewhere + min(self._highest_limit + self._extra, self._pair.spent - self._spent_at_start)
+
+    @property
+    def reserve(self) -> int:
+        """The highest limit that a stream can reach. Any other call is free if its money runs out, and has none."""
+        return min(self.most, self._limits.per_call) if self._is_stream else 0
 
     def set_limit(self, limit: int) -> None:
         """Raises if the ceiling forbids it. The next order's total is a guess at what funds it, or else is free."""
@@ -114,7 +122,7 @@ class Purchase:
             guess = min(wanted - pair.allowed, pair.room)
             if rise > 0 and guess > 0 and self._may_guess(rise) and not self._over_budget(guess):
                 self._count(guess)
-            self._total = min(wanted, pair.allowed)
+            self.total = min(wanted, pair.allowed)
 
     def extra_for(self, total: int) -> int:
         """How far that total is beyond what the open calls' limits pay for."""
@@ -147,16 +155,22 @@ class Purchase:
                 pair.shared_for = SHARED_FOR_CALLS
             self._count(max(0, total - pair.allowed))
             is_new = total > self._highest_need
-            self._total, self._highest_need = total, max(total, self._highest_need)
+            self.total, self._highest_need = total, max(total, self._highest_need)
             return is_new
+
+    def drop_guess(self) -> None:
+        """Makes the next order's voucher one that is spent already."""
+        self.total = min(self.total, self._pair.settled)
 
     def sign(self, pays: bool = True) -> Order:
         with self._limits.lock:
-            pair, total = self._pair, self._total if pays else 0
+            pair, total = self._pair, self.total if pays else 0
             self._seq += 1
             self._releases_seen = pair.releases
             order = (self._origin, self.limit, self.id, self._seq, self._site.list_unanswered())
             payload = self._signer.order(self.terms.ledger, self.terms.provider, total, *order)
+            if self.may_be_queued:
+                payload["reserve"] = str(self.reserve)
             return Order(payload, total, max(0, total - pair.settled), pair.billed, self._site.version)
 
     def hear(self, order: Order, settlement: Settlement) -> None:
@@ -261,6 +275,11 @@ class Purchase:
         with self._limits.lock:
             now = time.monotonic()
             return all(it is self or now - it.unread_since > UNREAD_S for it in self._pair.active)
+
+    def waits_for_unread(self) -> bool:
+        """Whether there are other calls under way, and all are streams that nobody reads."""
+        with self._limits.lock:
+            return bool(self._pair.active) and self.is_alone()
 
     def _may_guess(self, rise: int) -> bool:
         """A guess that another wallet has overtaken is wasted, and still counts. Asking first costs one request."""

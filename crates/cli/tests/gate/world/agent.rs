@@ -83,7 +83,15 @@ impl Agent {
         *seq += 1;
         let (signer, voucher, unanswered) =
             (self.key.public(), self.voucher(total), unanswered.into());
-        let order = Order { signer, voucher, call, seq: *seq, limit: Amount(limit), unanswered };
+        let order = Order {
+            signer,
+            voucher,
+            call,
+            seq: *seq,
+            limit: Amount(limit),
+            unanswered,
+            reserve: None,
+        };
         let payload = Payload::sign(&self.key, self.ledger, order, ORIGIN);
         Payment { x402_version: 2, accepted: terms.clone(), payload }
     }

@@ -43,8 +43,14 @@ impl Transaction<'_> {
         let payment = if obstacle.is_some() { Payment::Delayed } else { take.payment };
         let verdict = match self.spend(take, payment) {
             Ok(()) => self.outcome(take.target(), Some(take.token)),
-            Err(short @ Verdict::Short { .. }) if payment != Payment::Delayed => short,
-            Err(short @ Verdict::Short { .. }) => return obstacle.unwrap_or(short),
+            Err(short @ (Verdict::Short { .. } | Verdict::Queued))
+                if payment != Payment::Delayed =>
+            {
+                short
+            }
+            Err(short @ (Verdict::Short { .. } | Verdict::Queued)) => {
+                return obstacle.unwrap_or(short);
+            }
             Err(undecided) => return undecided,
         };
         self.update_call(order.call, |call| call.last = Some((order.seq, take.token)));
@@ -100,6 +106,7 @@ impl Transaction<'_> {
             item: item.clone(),
             owner: take.token,
             funded,
+            reserve: order.reserve.unwrap_or_default(),
             checkpoint: Amount::ZERO,
         };
         match (&take.purpose, self.call(id).state) {
@@ -167,6 +174,7 @@ impl Transaction<'_> {
         amount: Amount,
         barred: Amount,
     ) -> Result<(), Verdict> {
+        self.check_reserves(take, amount)?;
         let (id, voucher) = (take.target(), &take.order.voucher);
         let has_started = self.job(id).is_some();
         let Balance { unspent, held, .. } = self.rows.balance;

@@ -4,6 +4,7 @@ mod buying;
 mod closing;
 mod paying;
 mod queue;
+mod reserving;
 
 use std::collections::BTreeSet;
 
@@ -94,8 +95,7 @@ impl Transaction<'_> {
         };
         let pair = account.map(|account| self.pair(account)).unwrap_or_default();
         let Balance { unspent, held, pledged, .. } = self.rows.balance;
-        let gaps = pair.gaps.iter().map(|gap| wide(gap.to - gap.from));
-        let left = wide(unspent) + wide(pair.over_cap) + gaps.sum::<i128>() - wide(pledged);
+        let left = self.paid_and_unspent(&pair) - wide(pledged);
         let voucher =
             |(account, signature)| Voucher { account, provider, total: pair.newest, signature };
         Standing {
@@ -103,6 +103,12 @@ impl Transaction<'_> {
             spent_total: wide(pair.newest) - left,
             credit: unspent - held,
         }
+    }
+
+    /// The balance, with what this pair has paid that is still to join it.
+    fn paid_and_unspent(&self, pair: &Pair) -> i128 {
+        let gaps = pair.gaps.iter().map(|gap| wide(gap.to - gap.from));
+        wide(self.rows.balance.unspent) + wide(pair.over_cap) + gaps.sum::<i128>()
     }
 
     fn received(&self) -> Amount {
@@ -175,6 +181,9 @@ impl Transaction<'_> {
         }
         *unused += u32::from(!call.has_run());
         *unused -= u32::from(old.is_some_and(|old| !old.has_run()));
+        let reserved = &mut self.rows.balance.reserved;
+        *reserved = reserved.saturating_sub(old.map_or(Amount::ZERO, Call::reserved));
+        *reserved = reserved.saturating_add(call.reserved());
         self.changed.calls.insert(id);
         self.rows.calls.insert(id, call);
     }

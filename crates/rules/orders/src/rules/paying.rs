@@ -51,7 +51,7 @@ impl Transaction<'_> {
             match *finding {
                 _ if pair.is_final => {}
                 Finding::Receipt(ref proof) => self.note_receipt(&mut pair, &proof.0, &proof.1),
-                Finding::NoReceipt => {}
+                Finding::NoReceipt | Finding::HighestTotal(_) => {}
                 Finding::Refused(key) => self.set_attempt(key, None),
                 Finding::Forgotten(key) => self.presume_paid(&mut pair, key),
                 Finding::Frozen(rooted) => self.make_final(account, &mut pair, rooted),

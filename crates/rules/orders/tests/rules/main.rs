@@ -2,4 +2,5 @@
 
 mod buying;
 mod paying;
+mod reserving;
 mod store;

@@ -57,7 +57,15 @@ impl Store {
         self.count += 1;
         let (signer, limit) = (key().public(), Amount(limit));
         Take {
-            order: Order { signer, voucher: voucher(0), call, seq, limit, unanswered: Vec::new() },
+            order: Order {
+                signer,
+                voucher: voucher(0),
+                call,
+                seq,
+                limit,
+                unanswered: Vec::new(),
+                reserve: None,
+            },
             purpose,
             token: u128::from(self.count).to_le_bytes(),
             payment: Payment::Reached,

@@ -89,6 +89,7 @@ impl<'a> Wallet<'a> {
             seq: 0,
             limit: first,
             unanswered: Vec::new(),
+            reserve: None,
         };
         let (replies, responses) = mpsc::unbounded_channel();
         let request = Request { order, kind, first, cost, replies };
