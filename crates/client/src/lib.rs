@@ -37,14 +37,12 @@
 
 mod client;
 mod courier;
-mod dead_ends;
 mod error;
 mod exit;
 mod fixed_stamps;
 mod identity;
 mod inquirer;
 pub mod link;
-mod lobby;
 mod moving;
 mod operator;
 mod payer;

@@ -257,8 +257,12 @@ impl Route {
 
     /// Whether the endpoint was found silent lately, and nobody has heard from it since.
     pub(crate) fn is_shunned(&self, endpoint: usize) -> bool {
+        self.is_shunned_at(endpoint, Instant::now())
+    }
+
+    pub(crate) fn is_shunned_at(&self, endpoint: usize, now: Instant) -> bool {
         let silent = *self.endpoints[endpoint].silent.lock();
-        silent.is_some_and(|(at, pulse)| pulse == self.pulse(endpoint) && at.elapsed() < SHUNNED)
+        silent.is_some_and(|(at, pulse)| pulse == self.pulse(endpoint) && now - at < SHUNNED)
     }
 
     /// Between half and all of `most`, so that clients that failed together do not retry together.

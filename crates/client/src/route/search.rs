@@ -144,12 +144,11 @@ impl Search {
         candidates.iter().find(is_usable).or(candidates.first()).copied()
     }
 
-    /// The endpoint in use has answered, so the next failure is met promptly. Returns whether
-    /// that ends a run of failures.
-    pub fn served(&mut self) -> bool {
+    /// The endpoint in use has answered, so the next failure is met promptly.
+    pub fn served(&mut self) {
         self.has_escaped = false;
         self.mismatched.clear();
-        std::mem::take(&mut self.failures) > 0
+        self.failures = 0;
     }
 
     /// The client has left an endpoint that kept it waiting, for one that [`Self::escape`] found.

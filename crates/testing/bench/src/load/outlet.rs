@@ -30,7 +30,7 @@ impl Outlet {
     pub async fn open(
         shared: &Shared,
         sender: &Sender,
-        sink: impl Sink<Token = Token> + Clone,
+        sink: impl Sink<Token = Token> + Clone + Send + 'static,
     ) -> Result<Self> {
         let client = shared.client.preferring_relay(first_relay(&shared.manner.share));
         let streams = &shared.scene.workload.streams;

@@ -5,11 +5,16 @@
 //! near is sent on every tick, without waiting for answers, and a pair's go in order. A chain then
 //! moves on by a step or more for each tick of each instance, however long a commit takes.
 
-use std::{collections::BTreeMap, sync::Weak, time::Duration};
+use std::{collections::BTreeMap, mem::take, time::Duration};
 
-use meterline_protocol::{AccountId, Amount, ProviderId, Receipt, Refusal, Submission};
-use tokio::{sync::oneshot, time::Instant};
+use meterline_protocol::{AccountId, Amount, ProviderId, Refusal, Submission};
+use tokio::time::Instant;
 
+use super::{Sent, Verified, dead_ends::DeadEnds, decision::Decision};
+
+/// No copy of an early voucher leaves later than this after its call began, whatever the time was
+/// spent on. The answer is due within 10 s, and the last copy's commit may need the rest.
+pub const LAST_TRY: Duration = Duration::from_secs(8);
 /// How long an early voucher waits for its predecessors. They were all sent before it, and a failover
 /// can keep one of them, on another instance's link, for about this long.
 const HOLD: Duration = Duration::from_secs(3);
@@ -25,31 +30,31 @@ const FIRST_PAUSE: Duration = Duration::from_millis(40);
 /// The most copies of one voucher that are unanswered.
 const COPIES: u8 = 8;
 
-/// What a hub said of one copy of a submission, or of all.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Answer {
-    Receipted(Receipt),
-    Refused(Refusal),
-    /// See [`crate::link::Sent::is_inconclusive`].
-    Inconclusive(Refusal),
-}
-
 /// Sorts a pair's vouchers by their totals.
-pub type Ticket = (AccountId, ProviderId, Amount, u64);
-/// It can be upgraded for as long as a guest's caller waits.
-pub type Call = Weak<()>;
+type Ticket = (AccountId, ProviderId, Amount, u64);
 
-/// Each guest has a caller who waits for it, so those bound it.
-#[derive(Default)]
-pub struct Lobby {
-    guests: BTreeMap<Ticket, Guest>,
-    entered: u64,
+/// The token of a link whose sink has a [`Lobby`].
+#[derive(Debug)]
+pub enum Waiter<C> {
+    Caller(C),
+    /// A copy that the lobby has sent.
+    Lobby(Ticket),
 }
 
-struct Guest {
+/// It stands between a link's answers and the callers, of type `C`. Each guest has a caller who waits
+/// for it, so those bound it.
+pub struct Lobby<C> {
+    guests: BTreeMap<Ticket, Guest<C>>,
+    entered: u64,
+    dead_ends: DeadEnds,
+    /// When the next copy is due, unless the guests have changed since.
+    due: Option<Instant>,
+    has_changed: bool,
+}
+
+struct Guest<C> {
     submission: Submission,
-    caller: oneshot::Sender<Answer>,
-    call: Call,
+    caller: C,
     entered: Instant,
     last_try: Instant,
     /// The newest, and for how long it has been the same.
@@ -62,22 +67,58 @@ struct Guest {
     inconclusive: Option<Refusal>,
 }
 
-impl Lobby {
-    /// The answer is a receipt, or the refusal of the last copy. None is sent after `last_try`.
-    pub fn enter(
+impl<C> Default for Lobby<C> {
+    fn default() -> Self {
+        let (guests, entered, dead_ends, due, has_changed) = Default::default();
+        Self { guests, entered, dead_ends, due, has_changed }
+    }
+}
+
+impl<C> Lobby<C> {
+    /// Takes what a link delivers, and returns the decision if that ends a call. If the voucher is
+    /// held instead, no copy of it is sent after its caller's `last_try`.
+    #[inline]
+    pub fn hear<'a>(
+        &mut self,
+        sent: Sent<Waiter<C>>,
+        outcome: Result<Verified<'a>, Refusal>,
+        now: impl FnOnce() -> Instant,
+        last_try: impl FnOnce(&C) -> Instant,
+    ) -> Option<(C, Decision<'a>)> {
+        let decision = Decision::of(&sent, outcome);
+        match (sent.token, decision) {
+            // No predecessor can make a step of 0 fit, and its refusal says nothing of the true price.
+            (Waiter::Caller(caller), Decision::Refused(refusal))
+                if sent.submission.price != Some(Amount::ZERO) =>
+            {
+                let now = now();
+                if !self.dead_ends.is_worth_holding(&sent.submission, refusal, now) {
+                    return Some((caller, decision));
+                }
+                let last_try = last_try(&caller);
+                self.enter(sent.submission, caller, refusal, now, last_try);
+                None
+            }
+            (Waiter::Caller(caller), _) => Some((caller, decision)),
+            (Waiter::Lobby(ticket), _) => {
+                Some((self.hear_copy(ticket, decision, now())?, decision))
+            }
+        }
+    }
+
+    fn enter(
         &mut self,
         submission: Submission,
-        call: Call,
+        caller: C,
         refusal: Refusal,
         now: Instant,
         last_try: Instant,
-    ) -> oneshot::Receiver<Answer> {
-        let ((caller, answer), voucher) = (oneshot::channel(), submission.voucher);
+    ) {
+        let voucher = submission.voucher;
         let (entered, since, sent, (still_for, unanswered)) = (now, now, now, Default::default());
         let guest = Guest {
             submission,
             caller,
-            call,
             entered,
             last_try,
             refusal,
@@ -89,50 +130,81 @@ impl Lobby {
         };
         self.entered += 1;
         self.guests.insert((voucher.account, voucher.provider, voucher.total, self.entered), guest);
-        answer
+        self.has_changed = true;
     }
 
-    pub fn hear(&mut self, ticket: Ticket, answer: Answer, now: Instant) {
-        let Some(guest) = self.guests.get_mut(&ticket) else { return };
-        let refusal = match answer {
-            Answer::Refused(refusal) => refusal,
-            Answer::Inconclusive(refusal) => *guest.inconclusive.insert(refusal),
-            Answer::Receipted(_) => {
-                let _ = self.guests.remove(&ticket).expect("it was just found").caller.send(answer);
-                return;
-            }
+    /// Returns the caller if the copy has a receipt.
+    fn hear_copy(&mut self, ticket: Ticket, decision: Decision<'_>, now: Instant) -> Option<C> {
+        let guest = self.guests.get_mut(&ticket)?;
+        self.has_changed = true;
+        let refusal = match decision {
+            Decision::Refused(refusal) => refusal,
+            Decision::Inconclusive(refusal) => *guest.inconclusive.insert(refusal),
+            Decision::Receipted(_) => return self.guests.remove(&ticket).map(|guest| guest.caller),
         };
         if refusal != guest.refusal {
             (guest.refusal, guest.since) = (refusal, now);
         }
         guest.still_for = now - guest.since;
         guest.unanswered -= 1;
+        None
     }
 
-    /// Sends off those who wait in vain, and says when the next copy is due.
-    pub fn tidy(&mut self, now: Instant) -> Option<Instant> {
-        let is_over = |_: &_, guest: &mut Guest| {
-            guest.caller.is_closed() || guest.unanswered == 0 && guest.due(now).is_none()
-        };
-        for (_, guest) in self.guests.extract_if(.., is_over) {
-            let refused = Answer::Refused(guest.refusal);
-            let _ = guest.caller.send(guest.inconclusive.map_or(refused, Answer::Inconclusive));
+    /// Who waits for a copy's answer, unless that call has ended.
+    pub fn caller<'a>(&'a self, waiter: &'a Waiter<C>) -> Option<&'a C> {
+        match waiter {
+            Waiter::Caller(caller) => Some(caller),
+            Waiter::Lobby(ticket) => self.guests.get(ticket).map(|guest| &guest.caller),
         }
-        self.guests.values().filter_map(|guest| guest.due(now)).min()
+    }
+
+    /// Ends the calls of those who wait in vain, with the refusal of the last copy. Says when the
+    /// next copy is due.
+    pub fn tidy(
+        &mut self,
+        now: Instant,
+        is_waiting: impl Fn(&C) -> bool,
+        mut end: impl FnMut(Submission, C, Decision<'static>),
+    ) -> Option<Instant> {
+        if !take(&mut self.has_changed) {
+            return self.due;
+        }
+        self.guests.retain(|_, guest| is_waiting(&guest.caller));
+        let is_over =
+            |_: &_, guest: &mut Guest<C>| guest.unanswered == 0 && guest.due(now).is_none();
+        for (_, guest) in self.guests.extract_if(.., is_over) {
+            let refused = Decision::Refused(guest.refusal);
+            end(
+                guest.submission,
+                guest.caller,
+                guest.inconclusive.map_or(refused, Decision::Inconclusive),
+            );
+        }
+        self.due = self.guests.values().filter_map(|guest| guest.due(now)).min();
+        self.due
     }
 
     /// Hands the copies that are due to `send`, which says whether it took them.
-    pub fn send(&mut self, now: Instant, mut send: impl FnMut(Submission, Ticket, Call) -> bool) {
+    pub fn send(
+        &mut self,
+        now: Instant,
+        is_waiting: impl Fn(&C) -> bool,
+        mut send: impl FnMut(Submission, Waiter<C>) -> bool,
+    ) {
+        if self.due.is_none_or(|due| now < due) && !self.has_changed {
+            return;
+        }
+        self.has_changed = true;
         for (&ticket, guest) in &mut self.guests {
-            if !guest.caller.is_closed() && guest.due(now).is_some_and(|due| due <= now) {
+            if is_waiting(&guest.caller) && guest.due(now).is_some_and(|due| due <= now) {
                 guest.sent = now;
-                guest.unanswered += u8::from(send(guest.submission, ticket, guest.call.clone()));
+                guest.unanswered += u8::from(send(guest.submission, Waiter::Lobby(ticket)));
             }
         }
     }
 }
 
-impl Guest {
+impl<C> Guest<C> {
     fn due(&self, now: Instant) -> Option<Instant> {
         let Refusal::Early { total } = self.refusal else { return None };
         let Submission { voucher, price, .. } = self.submission;
@@ -151,8 +223,13 @@ impl Guest {
 #[cfg(test)]
 mod tests {
     use meterline_protocol::{Signature, Voucher};
+    use tokio::sync::oneshot;
 
     use super::*;
+
+    type Answer = Decision<'static>;
+    type Caller = oneshot::Sender<Answer>;
+    type Lobby = super::Lobby<Caller>;
 
     const MS: Duration = Duration::from_millis(1);
     const EARLY: Refusal = Refusal::Early { total: Amount::ZERO };
@@ -161,16 +238,20 @@ mod tests {
         let (account, signature) = ("0/0".parse().unwrap(), Signature::default());
         let voucher = Voucher { account, provider: ProviderId(0), total: Amount(total), signature };
         let submission = Submission { voucher, attempt: total.into(), price: Some(Amount(1)) };
-        lobby.enter(submission, Call::new(), EARLY, now, now + 7000 * MS)
+        let (caller, answer) = oneshot::channel();
+        lobby.enter(submission, caller, EARLY, now, now + 7000 * MS);
+        answer
     }
 
     fn tick(lobby: &mut Lobby, now: Instant) -> Vec<Ticket> {
         let mut sent = Vec::new();
-        lobby.send(now, |_, ticket, _| {
+        let is_waiting = |caller: &Caller| !caller.is_closed();
+        lobby.send(now, is_waiting, |_, waiter| {
+            let Waiter::Lobby(ticket) = waiter else { panic!("a copy has no caller") };
             sent.push(ticket);
             true
         });
-        lobby.tidy(now);
+        lobby.tidy(now, is_waiting, |_, caller, answer| caller.send(answer).unwrap());
         sent
     }
 
@@ -196,10 +277,12 @@ mod tests {
         let mut caller = enter(&mut lobby, 2, began);
         let copies = [1, 2].map(|ms| tick(&mut lobby, began + ms * MS)[0]);
         let over = Refusal::OverLimit { available: Amount::ZERO };
-        for (copy, heard) in copies.into_iter().zip([None, Some(Answer::Refused(over))]) {
-            lobby.hear(copy, Answer::Refused(over), began + 3 * MS);
+        for (copy, heard) in copies.into_iter().zip([false, true]) {
+            lobby.hear_copy(copy, Answer::Refused(over), began + 3 * MS);
             assert_eq!(tick(&mut lobby, began + 4 * MS), []);
-            assert_eq!(caller.try_recv().ok(), heard);
+            let answer = caller.try_recv();
+            assert_eq!(answer.is_ok(), heard);
+            assert_eq!(matches!(answer, Ok(Answer::Refused(it)) if it == over), heard);
         }
     }
 
@@ -208,10 +291,10 @@ mod tests {
         let (mut lobby, began) = (Lobby::default(), Instant::now());
         let mut caller = enter(&mut lobby, 2, began);
         let copies = [1, 2].map(|ms| tick(&mut lobby, began + ms * MS)[0]);
-        lobby.hear(copies[0], Answer::Inconclusive(Refusal::Frozen), began + 3 * MS);
-        lobby.hear(copies[1], Answer::Refused(Refusal::Frozen), began + 3 * MS);
+        lobby.hear_copy(copies[0], Answer::Inconclusive(Refusal::Frozen), began + 3 * MS);
+        lobby.hear_copy(copies[1], Answer::Refused(Refusal::Frozen), began + 3 * MS);
         tick(&mut lobby, began + 4 * MS);
-        assert_eq!(caller.try_recv(), Ok(Answer::Inconclusive(Refusal::Frozen)));
+        assert!(matches!(caller.try_recv(), Ok(Answer::Inconclusive(Refusal::Frozen))));
     }
 
     #[test]
@@ -221,11 +304,11 @@ mod tests {
         while caller.is_empty() {
             now += MS;
             for copy in tick(&mut lobby, now) {
-                lobby.hear(copy, Answer::Refused(EARLY), now);
+                lobby.hear_copy(copy, Answer::Refused(EARLY), now);
                 tries += 1;
             }
         }
-        assert_eq!(caller.try_recv(), Ok(Answer::Refused(EARLY)));
+        assert!(matches!(caller.try_recv(), Ok(Answer::Refused(EARLY))));
         let held = now - began;
         assert!((HOLD..=HOLD + MS).contains(&held) && tries < 40, "{held:?}, {tries}");
     }
@@ -239,7 +322,7 @@ mod tests {
         for ms in 1..2000 {
             let (now, total) = (began + ms * MS, Amount(u64::from(ms / 100)));
             for copy in tick(&mut lobby, now) {
-                lobby.hear(copy, Answer::Refused(Refusal::Early { total }), now);
+                lobby.hear_copy(copy, Answer::Refused(Refusal::Early { total }), now);
                 tries += 1;
             }
         }
@@ -264,7 +347,11 @@ mod tests {
                 ms += 1;
                 let total = Amount(rises.iter().filter(|rise| **rise <= ms).count() as u64);
                 for copy in tick(&mut lobby, began + ms * MS) {
-                    lobby.hear(copy, Answer::Refused(Refusal::Early { total }), began + ms * MS);
+                    lobby.hear_copy(
+                        copy,
+                        Answer::Refused(Refusal::Early { total }),
+                        began + ms * MS,
+                    );
                 }
             }
             // A rise is seen only by the next copy.

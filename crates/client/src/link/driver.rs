@@ -1,0 +1,229 @@
+//! Moves bytes between a link's machine and whichever endpoint serves. It has no task and no timer, so
+//! its owner runs it whenever it is woken, has been submitted to, or is due.
+
+use std::{
+    mem::{replace, take},
+    pin::{Pin, pin},
+    sync::Arc,
+    task::{Context, Poll, Waker, ready},
+};
+
+use futures_util::future::BoxFuture;
+use meterline_host::frame;
+use tokio::{io::AsyncWrite, time::Instant};
+
+use super::{
+    Sink,
+    errands::{Errands, Found},
+    machine::{Access, Machine, Wishes, earlier},
+};
+use crate::{
+    Identity, Route, Trouble,
+    route::{Connection, Search},
+};
+
+pub struct Driver<Q: Access> {
+    pub machine: Machine<Q>,
+    /// Exactly one of these two is present.
+    session: Option<Session>,
+    connecting: Option<BoxFuture<'static, (Search, Result<Connection, Trouble>)>>,
+}
+
+struct Session {
+    connection: Connection,
+    out: Vec<u8>,
+    written: usize,
+    errands: Box<Errands>,
+    /// The wishes that the errands were last told.
+    followed: Wishes,
+}
+
+/// One run of a driver: whom to wake for the next, and what may have happened since the last.
+pub struct Turn<'a> {
+    pub socket: &'a Waker,
+    pub search: &'a Waker,
+    pub has_socket_woken: bool,
+    pub has_search_woken: bool,
+    /// Whether the time that the last run asked for has come.
+    pub is_due: bool,
+}
+
+enum Step {
+    Wait(Option<Instant>),
+    Move(Connection),
+}
+
+impl<T, Q: Access<Token = T>> Driver<Q> {
+    pub fn new(queue: Q, window: usize, route: Arc<Route>, identity: Identity) -> Self {
+        let search = Search::new(route.clone(), identity.clone());
+        let machine = Machine::new(queue, window, route, identity);
+        let mut driver = Self { machine, session: None, connecting: None };
+        driver.connect(search);
+        driver
+    }
+
+    /// Does all that can be done now, and says when it is next due.
+    pub fn run(&mut self, mut turn: Turn<'_>, sink: &mut impl Sink<Token = T>) -> Option<Instant> {
+        let mut now = Instant::now();
+        if turn.is_due {
+            self.machine.take_resends(sink, now);
+        }
+        let due = loop {
+            if let Some(session) = &mut self.session {
+                match session.converse(&mut self.machine, &mut turn, sink, &mut now) {
+                    Ok(Step::Wait(due)) => break due,
+                    Ok(Step::Move(other)) => self.leave(Ok(other), sink, now),
+                    Err(trouble) => self.leave(Err(trouble), sink, now),
+                }
+            } else if !turn.has_search_woken
+                || self.poll_connect(turn.search, sink, now).is_pending()
+            {
+                break None;
+            }
+            (turn.has_socket_woken, turn.has_search_woken) = (true, true);
+        };
+        earlier(due, sink.next_resend(now))
+    }
+
+    fn connect(&mut self, mut search: Search) {
+        self.connecting = Some(Box::pin(async move {
+            let connected = search.connect().await;
+            (search, connected)
+        }));
+    }
+
+    #[cold]
+    fn poll_connect(
+        &mut self,
+        waker: &Waker,
+        sink: &mut impl Sink<Token = T>,
+        now: Instant,
+    ) -> Poll<()> {
+        let connecting = self.connecting.as_mut().expect("there is no session");
+        let (search, connected) = ready!(connecting.as_mut().poll(&mut Context::from_waker(waker)));
+        self.connecting = None;
+        self.go_on(search, connected, sink, now);
+        Poll::Ready(())
+    }
+
+    #[cold]
+    fn leave(
+        &mut self,
+        next: Result<Connection, Trouble>,
+        sink: &mut impl Sink<Token = T>,
+        now: Instant,
+    ) {
+        let Session { connection, mut errands, .. } =
+            self.session.take().expect("there is a session");
+        match &next {
+            Ok(_) => self.machine.rewind(sink, now),
+            Err(trouble) => {
+                errands.follow(self.machine.wishes);
+                errands.search.failed(connection.endpoint, trouble);
+            }
+        }
+        self.go_on(errands.search, next, sink, now);
+    }
+
+    fn go_on(
+        &mut self,
+        search: Search,
+        next: Result<Connection, Trouble>,
+        sink: &mut impl Sink<Token = T>,
+        now: Instant,
+    ) {
+        match next {
+            Ok(connection) => {
+                self.machine.connected(connection.endpoint);
+                let errands = Box::new(Errands::new(search, &connection));
+                let (out, written, followed) = Default::default();
+                self.session = Some(Session { connection, out, written, errands, followed });
+            }
+            Err(trouble) => {
+                self.machine.failed(trouble, sink, now);
+                self.connect(search);
+            }
+        }
+    }
+}
+
+impl Session {
+    fn converse<S: Sink>(
+        &mut self,
+        machine: &mut Machine<impl Access<Token = S::Token>>,
+        turn: &mut Turn<'_>,
+        sink: &mut S,
+        now: &mut Instant,
+    ) -> Result<Step, Trouble> {
+        let cx = &mut Context::from_waker(turn.socket);
+        loop {
+            let Connection { stream, reader, write_clock, .. } = &mut self.connection;
+            while let Some(reply) = reader.buffered()? {
+                machine.receive(reply, sink, *now)?;
+            }
+            let has_more = turn.has_socket_woken && pin!(reader.fill(stream)).poll(cx)?.is_ready();
+            if has_more {
+                machine.heard();
+            }
+            if turn.has_search_woken
+                && self.errands.poll_homecoming(&mut Context::from_waker(turn.search))
+            {
+                machine.found_successor(*now);
+            }
+            if machine.may_move::<S>(*now) {
+                return Ok(Step::Move(self.errands.successor.take().expect("it was found")));
+            }
+            let last_write = || write_clock.as_ref().map(|clock| clock.poll_last_write(cx));
+            let due = machine.advance(&mut self.out, sink, last_write, *now)?;
+            if let Some(other) = self.seek_other(&mut machine.wishes, turn, sink) {
+                return Ok(Step::Move(other));
+            }
+            let _ = self.poll_write(cx)?;
+            if !has_more {
+                return Ok(Step::Wait(due));
+            }
+            *now = Instant::now();
+        }
+    }
+
+    fn seek_other(
+        &mut self,
+        wishes: &mut Wishes,
+        turn: &mut Turn<'_>,
+        sink: &mut impl Sink,
+    ) -> Option<Connection> {
+        if !take(&mut turn.has_search_woken) && *wishes == self.followed {
+            return None;
+        }
+        self.followed = Wishes { is_pressed: false, ..*wishes };
+        self.errands.follow(replace(wishes, self.followed));
+        match self.errands.poll_other(&mut Context::from_waker(turn.search))? {
+            Found::Escape(other) => {
+                sink.trouble(&Trouble::Silent);
+                Some(other)
+            }
+            Found::Relief(other) => Some(other),
+        }
+    }
+
+    fn poll_write(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Trouble>> {
+        if self.out.is_empty() {
+            return Poll::Ready(Ok(()));
+        }
+        // A writer that never quite catches up must not keep all it has ever written.
+        if self.written > self.out.len() / 2 && self.written < self.out.len() {
+            self.out.drain(..take(&mut self.written));
+        }
+        let mut stream = Pin::new(&mut self.connection.stream);
+        while self.written < self.out.len() {
+            match ready!(stream.as_mut().poll_write(cx, &self.out[self.written..]))? {
+                0 => return Poll::Ready(Err(frame::Error::Closed.into())),
+                count => self.written += count,
+            }
+        }
+        ready!(stream.poll_flush(cx))?;
+        self.out.clear();
+        self.written = 0;
+        Poll::Ready(Ok(()))
+    }
+}
