@@ -163,9 +163,15 @@ class Audit:
 
     async def read_ledger(self, height):
         network, keys = self.cluster.folder / "network.toml", self.cluster.public_keys
-        effects = by(await ledger.transactions(network, height), lambda it: it[0])
+        transactions = await ledger.transactions(network, height)
+        for _, effect, at in transactions:
+            if effect["is"] == "RootPosted":
+                note("root_posted", at=at, hub=effect["hub"], epoch=effect["epoch"])
+            elif effect["is"] == "Presented":
+                note("receipts_paid", at=at, provider=effect["provider"], paid=effect["paid"])
+        effects = by(transactions, lambda it: it[0])
         for name, key in keys.items():
-            note("sent", key=name, effects=Counter(effect for _, effect in effects[key]))
+            note("sent", key=name, effects=Counter(effect["is"] for _, effect, _ in effects[key]))
         names = ["sender", *self.receivers]
         for name, balance in zip(names, await ledger.balances(network, height, map(keys.get, names)), strict=True):
             note("holding", key=name, balance=balance)

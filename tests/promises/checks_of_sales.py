@@ -2,11 +2,10 @@
 
 import math
 from collections import Counter
+from collections.abc import Iterable
+from types import SimpleNamespace
 
-from history import Rising, by, is_served, may_be_paid, may_have_begun, promise, rises
-
-# How long a payment whose answer was lost is taken to stay undecided, for the check of the cap.
-UNDECIDED_S = 40
+from history import History, Rising, by, is_served, may_be_paid, may_have_begun, promise, rises
 
 
 @promise("B6 G11", "a copy of a used header or voucher buys nothing, and fetches no answer")
@@ -116,31 +115,43 @@ def books_balance(h):
         yield it.credit == other or f"{it.payer} has {it.credit} at {it.gateway}, and {other} at another instance"
 
 
+def takings_at(h: History, hub: int) -> list[tuple[float, int]]:
+    """Times, and the least that `capped` had taken by each: by its books, and by the work and credit that payers saw.
+
+    A receipt does not show it. Only the part that fits under the cap is taken, and a call may be served from that.
+    """
+
+    def by_account(items: Iterable[SimpleNamespace]) -> dict[str, list[SimpleNamespace]]:
+        return by((it for it in items if it.account.startswith(f"{hub}/")), lambda it: it.account)
+
+    seen, served = [], by_account(it for it in h.calls if it.provider == "capped" and is_served(it))
+    for account, payments in by_account(it for it in h.payments if it.pair[1] == "capped").items():
+        work = Rising((it.at, it.cost) for it in served[account])
+        seen += [(at, account, work.by(at)) for at in work.times]
+        seen += [(it.at, account, work.by(it.began) + int(it.extra.get("credit", 0))) for it in payments]
+    seen = Rising(rises(seen))
+    return [(at, seen.by(at)) for at in seen.times] + [(it.at, it.amount) for it in h.of["taken"] if it.hub == hub]
+
+
+def earnings_at(h: History, hub: int) -> Rising:
+    """The most that the ledger had granted `capped`. It is exact, unless nobody saw a receipt at an epoch's end."""
+    leaves = []
+    offers = (it for it in h.payments if it.pair[1] == "capped" and it.account.startswith(f"{hub}/"))
+    for pair, payments in by(filter(may_be_paid, offers), lambda it: it.pair).items():
+        for root in (it for it in h.of["root_posted"] if it.hub == hub):
+            most = min([h.final.get(pair, math.inf), *(it.previous for it in h.chains[pair] if it.epoch > root.epoch)])
+            totals = (it.total for it in payments if it.began < root.at and it.total <= most)
+            leaves.append((root.at, pair, max(totals, default=0)))
+    presented = [(it.at, it.paid) for it in h.of["receipts_paid"] if h.providers[it.provider] == "capped"]
+    return Rising([*rises(leaves), *presented * h.is_frozen(f"{hub}/")])
+
+
 @promise("K1", "two gateways together take no more than their cap on receipts that no root pays")
 def cap_holds(h):
-    """By docs/claiming.md, the cap bounds all that was taken, less what the newest root pays.
-
-    So a step that is in a root before it is taken makes that much more room. If it was taken later, its receipt shows
-    whether it is in the root. If nobody saw its receipt, it may be.
-    A step that passed the cap is receipted and not served. It has been taken once its pair's next one is.
-    """
-    for hub, payments in by((it for it in h.payments if it.pair[1] == "capped"), lambda it: int(it.account[0])).items():
-        if not any(it.outcome == "meterline_busy" for it in payments):
-            continue
-        steps, unseen = [], []
-        receipted = [it for it in payments if it.statement]
-        taken = [it for it in receipted if it.outcome not in ("meterline_busy", "settlement_pending")]
-        for step, (first, *_) in by(receipted, lambda it: it.statement).items():
-            offered_at = min(it.began for it in h.by_voucher[first.pair, step.total] if may_be_paid(it))
-            since = [it for it in taken if it.pair == first.pair and it.total >= step.total]
-            taken_at = min([it.at for it in since if it.total == step.total] or [*(it.at for it in since), math.inf])
-            steps.append((step.total - step.previous, step.epoch, offered_at, taken_at))
-        for pair, offers in by(filter(may_be_paid, payments), lambda it: it.pair).items():
-            unseen += [(low, [it for it in offers if low < it.total <= high]) for low, high in h.gaps(pair)]
-        for roots in h.of["roots"]:
-            now, rooted = roots.began, roots.epochs[hub]
-            exposed = sum(rise for rise, epoch, _, taken_at in steps if taken_at < now and epoch > rooted)
-            exposed -= sum(rise for rise, epoch, offered, taken in steps if offered < now <= taken and epoch <= rooted)
-            for low, offers in unseen:
-                exposed -= max((it.total - low for it in offers if now - UNDECIDED_S < it.began < now), default=0)
-            yield exposed <= h.run.cap or f"{exposed} was at risk at hub {hub}, {h.when(roots.began, roots.at)}"
+    """By docs/claiming.md, the cap bounds all that was taken, less what the newest root and presenting have paid."""
+    for hub in sorted({int(account[0]) for (account, provider), it in h.chains.items() if provider == "capped" and it}):
+        yield any(it.hub == hub for it in h.of["taken"]) or f"the books never showed takings at hub {hub}"
+        earned = earnings_at(h, hub)
+        for at, taken in takings_at(h, hub):
+            exposed = taken - earned.by(at)
+            yield exposed <= h.run.cap or f"{exposed} was at risk at hub {hub}, {h.when(at, at)}"

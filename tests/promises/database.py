@@ -16,6 +16,14 @@ class Database:
             self.primary.sql(f"CREATE DATABASE {name} OWNER shop")
         self.standby = self.primary.standby(self.addresses[1])
 
+    def received(self, name: str) -> list[list[int]]:
+        """Each hub, and all that a store has taken there. It is empty while the primary does not answer."""
+        try:
+            rows = self.primary.sql("SELECT hub, sum(amount) FROM meterline.received GROUP BY hub", name)
+        except OSError:
+            return []
+        return [list(map(int, row.split("|"))) for row in rows.split()]
+
     def restart(self):
         """Brings back whichever server was struck, and returns once commits no longer wait for the standby."""
         for server in self.primary, self.standby:

@@ -32,11 +32,11 @@ async def find(connection, height, query):
 
 
 async def transactions(network_file, height):
-    """The sender and the effect of each one. A block of this run fits one page."""
+    """The sender, the effect and the block's time of each one. A block of this run fits one page."""
     blocks = await ask(network_file, [(height, a("Block", height=n, skip=0)) for n in range(1, height + 1)])
     assert all(len(it["entries"]) == it["header"]["transactions"] for it in blocks)
     return [
-        (it["sender"], it["outcome"].get("value", {}).get("is", "Failed"))
+        (it["sender"], {"is": "Failed"} | it["outcome"].get("value", {}), block["header"]["unix_ms"] / 1000)
         for block in blocks
         for it in block["entries"]
     ]

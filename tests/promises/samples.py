@@ -127,40 +127,54 @@ class ChargesAreRight(unittest.TestCase):
 
 
 class CapHolds(unittest.TestCase):
-    """The cap is 1000. At 20 s the newest root is that of epoch 9."""
+    """The cap is 1000. The root of epoch 9 is posted at 8 s."""
 
-    root = roots(20, 0, 0) | dict(epochs=[9])
+    root = dict(event="root_posted", at=8, hub=0, epoch=9)
     pending = payment(5, "settlement_pending", provider=1)
 
-    def paid(self, at, previous, total, epoch):
-        receipt = struct.pack("<8sHIIQQI8sHHI64x", b"", 0, 0, 1, previous, total, epoch, b"", 1, 0, 0)
-        answer = dict(success=True, extra=dict(receipt=receipt.hex()))
-        return payment(at, "paid", provider=1, total=total, answer=answer)
+    def paid(self, at, previous, total, epoch, credit=0, hub=0):
+        receipt = struct.pack("<8sHIIQQI8sHHI64x", b"", hub, 0, 1, previous, total, epoch, b"", 1, 0, 0)
+        answer = dict(success=True, extra=dict(receipt=receipt.hex(), credit=str(credit)))
+        return payment(at, "paid", provider=1, account=f"{hub}/0", total=total, answer=answer)
 
-    def leaves_room_for(self, room, *events):
-        events = self.root, payment(15, "meterline_busy", provider=1, total=9000), *events
-        self.assertTrue(holds("K1", *events, self.paid(10, 250, 250 + room, epoch=10)))
-        self.assertFalse(holds("K1", *events, self.paid(10, 250, 251 + room, epoch=10)))
+    def taken(self, amount: int, hub: int = 0) -> dict:
+        return dict(event="taken", at=20, hub=hub, amount=amount)
 
-    def test_a_step_that_was_taken_makes_no_more_room(self):
-        self.leaves_room_for(1000)
-        self.leaves_room_for(1000, self.pending, self.paid(12, 0, 250, epoch=9))
-        self.leaves_room_for(1000, self.pending, self.paid(12, 0, 250, epoch=9), self.paid(25, 0, 250, epoch=9))
+    def allows(self, most: int, *events: dict, hub: int = 0) -> None:
+        self.assertTrue(holds("K1", *events, self.taken(most, hub)))
+        self.assertFalse(holds("K1", *events, self.taken(most + 1, hub)))
 
-    def test_one_that_the_root_pays_before_it_is_taken_makes_room_once(self):
-        self.leaves_room_for(1250, self.pending)
-        self.leaves_room_for(1250, self.pending, self.paid(25, 0, 250, epoch=9))
-        self.leaves_room_for(1250, self.pending, self.pending, *[self.paid(25, 0, 250, epoch=9)] * 2)
+    def test_a_step_makes_room_once_and_only_when_a_root_pays_it(self):
+        step = self.paid(5, 0, 250, epoch=9)
+        self.allows(1250, self.root, step, step)
+        self.allows(1000, self.root | dict(at=21), step)
+        self.allows(1000, self.root | dict(hub=1), step)
+        self.allows(1000, self.root, self.paid(5, 0, 250, epoch=10))
 
-    def test_a_step_that_was_turned_away_counts_once_the_next_is_taken(self):
-        over = self.paid(10, 0, 1001, epoch=10)
-        over["answer"] |= dict(success=False, errorReason="meterline_busy")
-        self.assertTrue(holds("K1", self.root, over, self.paid(25, 1001, 1002, epoch=10)))
-        self.assertFalse(holds("K1", self.root, over, self.paid(15, 1001, 1002, epoch=10)))
+    def test_a_step_whose_receipt_is_lost_or_late_makes_room_only_if_the_root_can_hold_it(self):
+        later = self.paid(10, 250, 2000, epoch=10)
+        self.allows(1250, self.root, later, self.pending, self.pending)
+        self.allows(1250, self.root, later, self.pending, self.paid(25, 0, 250, epoch=9))
+        self.allows(1000, self.root, later, self.pending, self.paid(25, 0, 250, epoch=10))
+        self.allows(1000, self.root, later, payment(9, "settlement_pending", provider=1))
+        self.allows(1000, self.root, later, payment(5, "insufficient_funds", provider=1))
 
-    def test_but_not_if_it_is_of_a_later_epoch_or_was_offered_later(self):
-        self.leaves_room_for(1000, self.pending, self.paid(25, 0, 250, epoch=10))
-        self.leaves_room_for(1000, self.paid(25, 0, 250, epoch=9))
+    def test_work_and_credit_count_whatever_the_books_say_and_the_rest_of_a_receipt_does_not(self):
+        served = call(10, 11, gateway="capped", cost=900)
+        for credit in 100, 101:
+            steps = self.paid(10, 0, 900, epoch=10), self.paid(12, 900, 1064, epoch=10, credit=credit)
+            self.assertEqual(holds("K1", self.root, self.taken(1000), served, *steps), credit == 100)
+        self.assertFalse(holds("K1", self.root, self.taken(1000), served | dict(cost=1001), steps[0]))
+
+    def test_presented_receipts_make_room_at_their_hub_once_they_are_paid(self):
+        frozen, paid = fault("freeze", ["hub1-0"], 12, 13), dict(event="receipts_paid", at=15, provider=1, paid=64)
+        self.allows(1064, frozen, self.paid(10, 0, 64, epoch=10, hub=1), paid, hub=1)
+        self.allows(1000, frozen, self.paid(10, 0, 64, epoch=10), paid)
+        for other in dict(at=21), dict(provider=0):
+            self.allows(1000, frozen, self.paid(10, 0, 64, epoch=10, hub=1), paid | other, hub=1)
+
+    def test_the_books_must_have_been_read(self):
+        self.assertFalse(holds("K1", self.paid(5, 0, 250, epoch=9)))
 
 
 class OutagesAreShort(unittest.TestCase):

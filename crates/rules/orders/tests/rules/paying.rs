@@ -44,6 +44,18 @@ fn money_over_the_cap_waits_for_room() {
 }
 
 #[test]
+fn a_call_is_served_from_the_part_of_its_payment_that_fits_under_the_cap() {
+    let mut store = Store::with_credit(0);
+    let (attempt, call) = (store.attempt(314), store.new_call());
+    store.limit = 250;
+    let take =
+        Take { findings: vec![receipt(0, attempt)], ..store.order(call, 1, 250, wholly(250)) };
+    let reply = store.run(Command::Take(take.into()));
+    assert!(matches!(reply.verdict, Verdict::Started(_)));
+    assert_eq!((reply.received.0, store.rows.pairs[&ACCOUNT].over_cap.0), (250, 64));
+}
+
+#[test]
 fn a_frozen_root_decides_the_attempts_and_later_receipts_are_not_kept() {
     let mut store = Store::with_credit(0);
     let [_, late] = [10, 25].map(|total| store.attempt(total));
