@@ -76,6 +76,10 @@ impl Hubs {
         self.known.read().values().cloned().collect()
     }
 
+    pub fn find(&self, id: HubId) -> Option<Arc<Hub>> {
+        self.known.read().get(&id).cloned()
+    }
+
     /// Adds a hub that the ledger lists, or updates it.
     pub fn learn(&self, info: HubInfo) -> Arc<Hub> {
         let new = || {
@@ -107,8 +111,7 @@ impl Hubs {
 
     /// Returns a hub whose exposure has been counted.
     pub async fn get(&self, id: HubId) -> Result<Arc<Hub>, Error> {
-        let known = self.known.read().get(&id).cloned();
-        let hub = match known {
+        let hub = match self.find(id) {
             Some(hub) => hub,
             None => Box::pin(self.look_up(id)).await?,
         };

@@ -33,6 +33,7 @@ mod outage;
 pub mod postgres;
 mod predecessor;
 mod recovery;
+mod restart;
 pub mod sales;
 mod selling;
 mod standing;

@@ -11,7 +11,7 @@ use std::path::Path;
 
 use meterline_client::{Provider, ledger};
 use meterline_protocol::{
-    Amount, Height,
+    Amount,
     ledger::{BLOCK_INTERVAL, Failure, HubInfo, ProviderInfo},
 };
 use tokio::time::{Instant, timeout};
@@ -23,8 +23,8 @@ use crate::{
     hubs::Hubs,
     open_store,
     postgres::{Access, Database},
-    predecessor::{Predecessor, TERM, seen},
-    store::{HubView, Store},
+    predecessor::{TERM, seen},
+    store::Store,
 };
 
 /// Opens the store that the ledger names, or any store if it names none.
@@ -177,8 +177,14 @@ impl Hubs {
         let asked = Instant::now();
         let mut us = self.provider.info().await?;
         self.store.check_position(us.last_store).await?;
+        let is_news = us.store.is_none() || !self.is_named();
         while us.store.is_none() {
-            self.start_new_count(&us).await?;
+            // The tokens come before the ledger's word, so whoever finds the name later revokes them.
+            let tokens = self.draw_restart_tokens().await?;
+            us = self.provider.info().await?;
+            if us.store.is_some() || !self.start_new_count(&us, tokens).await? {
+                continue;
+            }
             match self.provider.name_store(Some(self.store.instance())).await {
                 Err(ledger::Error::Failed(Failure::OtherStore)) => {
                     us = self.provider.info().await?
@@ -187,6 +193,9 @@ impl Hubs {
             }
         }
         check_name(&self.store, &us)?;
+        if is_news {
+            self.revoke_restart_tokens().await?;
+        }
         // A store that was adopted or restored while it had no name must still stop its old copies.
         let recorded = us.last_store.filter(|last| last.store == self.store.instance());
         if recorded.map_or(0, |last| last.generation) < self.store.restored() {
@@ -195,32 +204,5 @@ impl Hubs {
         }
         self.note_named(asked);
         Ok(())
-    }
-
-    /// Another store may have taken payments since this one last counted.
-    async fn start_new_count(&self, us: &ProviderInfo) -> Result<(), Error> {
-        let now = self.provider.client().ledger().reach(Height(0)).await?;
-        let other = us.last_store.filter(|it| it.store != self.store.instance());
-        if let Some(last) = other {
-            self.store.note_predecessor(Predecessor { store: last.store, ended: now }).await?;
-        }
-        let accounts = self.store.accounts().await?;
-        for id in self.store.takings().await?.into_keys() {
-            let undecided =
-                accounts.undecided(id).saturating_add(self.store.unanswered_at(id).await?);
-            let hub = self.look_up(id).await?;
-            let _turn = hub.counting.lock().await;
-            let rooted = hub.standing.lock().rooted();
-            let restart = move |view: &mut HubView| {
-                view.record.count = view.record.count.successor(rooted, undecided, &view.takings);
-                if other.is_some() {
-                    view.record.count.note_other_store();
-                }
-                view.takings.note_beginning(None);
-            };
-            self.store.update_hub(id, restart).await?;
-            hub.standing.lock().is_counted = false;
-        }
-        self.store.witnessed().await
     }
 }

@@ -89,7 +89,7 @@ impl Storage {
             pub(crate) async fn update_recoveries<T: Send + 'static>(
                 &self,
                 hub: HubId,
-                change: impl Fn(&mut HubView, &mut Recoveries) -> T + Send + 'static,
+                change: impl Fn(&mut HubView, &mut Recoveries) -> (T, Amount) + Send + 'static,
             ) -> Result<T>;
         }
     }

@@ -3,12 +3,13 @@
 #[path = "../../../keeper/tests/postgres/server.rs"]
 mod server;
 
-use std::time::Duration;
+use std::{future::poll_fn, task::Poll, time::Duration};
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, maybe_done};
 use meterline_client::Outcome;
-use meterline_keeper::{Error, Keeper, Policy, Storage, store::Purpose};
+use meterline_keeper::{Error, Keeper, Location, Policy, Storage, store::Purpose};
 use meterline_liar::Thief;
+use meterline_payments::Exposure;
 use meterline_protocol::{Amount, Epoch, Submission, ledger::Terms};
 use tokio::time::{sleep, timeout};
 
@@ -17,9 +18,12 @@ use crate::shop::{HUB, PAYERS, Shop, until};
 
 const CAP: u64 = 100;
 
+fn capped() -> Policy {
+    Policy { cap: Some(Amount(CAP)), ..Policy::default() }
+}
+
 async fn open(shop: &Shop, server: &Server) -> Keeper {
-    let policy = Policy { cap: Some(Amount(CAP)), ..Policy::default() };
-    Keeper::open_to_sell(shop.provider(), &server.url.parse().unwrap(), policy).await.unwrap()
+    Keeper::open_to_sell(shop.provider(), &server.url.parse().unwrap(), capped()).await.unwrap()
 }
 
 /// Offers a receipt for 1 that no root will pay, and returns how much was served on it.
@@ -59,6 +63,73 @@ async fn a_thief_takes_one_cap_from_all_instances_however_often_they_are_replace
         served += join_all(offers).await.into_iter().sum::<u64>();
     }
     assert_eq!(served, CAP);
+}
+
+#[tokio::test]
+async fn instances_that_stall_while_the_store_is_named_do_not_restart_its_count() {
+    let ((shop, mut thief), server) = (Shop::with_a_thief(Terms::default()).await, Server::start());
+    // A new count assumes that these earnings pay for the false receipts that were taken before it.
+    thief.receipt(shop.sign(1, 10 * CAP));
+    thief.post().await.unwrap();
+    let location: Location = server.url.parse().unwrap();
+    for naming in ["first", "second"] {
+        let resume = async |_| Keeper::resume(shop.provider(), location.clone(), capped()).await;
+        let keepers =
+            Vec::from_iter(join_all((0..20).map(resume)).await.into_iter().map(Result::unwrap));
+        // Each comes one wait further than the last, and then stalls.
+        let mut stalled = Vec::new();
+        for (waits, keeper) in keepers.iter().enumerate() {
+            let (mut start, mut waits) = (Box::pin(maybe_done(keeper.limits(HUB))), 0..waits);
+            poll_fn(|context| match start.as_mut().poll(context) {
+                Poll::Pending if waits.next().is_some() => Poll::Pending,
+                _ => Poll::Ready(()),
+            })
+            .await;
+            stalled.push(start);
+        }
+        let fill_the_cap = async || {
+            let keeper = open(&shop, &server).await;
+            join_all((0..=CAP).map(|_| serve(&shop, &thief, &keeper))).await.iter().sum::<u64>()
+        };
+        assert_eq!(fill_the_cap().await, CAP, "at the {naming} naming");
+        join_all(stalled).await;
+        assert_eq!(fill_the_cap().await, 0, "after the {naming} naming");
+        drop(keepers);
+        shop.provider().name_store(None).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_recovery_waits_if_other_payments_take_its_room_before_it_commits() {
+    let (shop, mut thief) = Shop::with_a_thief(Terms::default()).await;
+    let mut server = Server::start();
+    let (first, second) = (open(&shop, &server).await, open(&shop, &server).await);
+    let mut sql =
+        |text: &str| server.call(&["sql", &format!("SET search_path = meterline; {text}")]);
+    sql("CREATE TABLE paused AS SELECT; GRANT SELECT ON paused TO shop;
+        CREATE FUNCTION pause() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            WHILE EXISTS (SELECT FROM paused) LOOP PERFORM pg_sleep(0.02); END LOOP; RETURN new;
+        END $$;
+        CREATE TRIGGER recovery BEFORE INSERT ON hub FOR EACH ROW WHEN (new.total > 0)
+        EXECUTE FUNCTION pause()");
+    let lost = begin(&shop, &first, 1).await;
+    thief.receipt(lost.voucher);
+    thief.post().await.unwrap();
+
+    let race = async {
+        while sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'").is_empty() {
+            sleep(Duration::from_millis(50)).await;
+        }
+        let voucher = shop.sign(0, CAP + 1);
+        second.keep(voucher, &thief.false_receipt(voucher, Epoch(4)), Purpose::Work).await.unwrap();
+        sql("DELETE FROM paused");
+        shop.await_blocks(2).await;
+        assert_eq!(sql("SELECT total FROM hub"), (CAP + 1).to_string());
+        thief.catch_up().await.unwrap();
+        thief.receipt(shop.sign(2, 1));
+        thief.post().await.unwrap();
+    };
+    tokio::join!(async { assert_eq!(recover(&first, lost).await, 1) }, race);
 }
 
 #[tokio::test]

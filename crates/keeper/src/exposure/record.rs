@@ -9,6 +9,9 @@ use super::{Count, Takings};
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HubRecord {
     pub count: Count,
+    /// A fencing token, without which the count is not restarted. It is drawn while the store has no
+    /// name, and revoked before the named store takes anything.
+    pub restart_token: Option<u64>,
     /// The root of this epoch holds the receipts of its epoch or earlier that the log had before
     /// the record `checked_log_end`.
     pub checked_epoch: Epoch,

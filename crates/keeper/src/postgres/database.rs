@@ -212,7 +212,8 @@ impl Database {
         hub: HubId,
         change: impl Fn(&mut HubView) -> T,
     ) -> Result<T, Error> {
-        self.shared.checked(self.shared.update_hub(hub, false, move |view, _| change(view))).await
+        let update = self.shared.update_hub(hub, false, move |view, _| (change(view), Amount::MAX));
+        self.shared.checked(update).await
     }
 
     pub(crate) async fn predecessor(&self) -> Result<Option<Predecessor>, Error> {

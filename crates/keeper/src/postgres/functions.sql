@@ -160,16 +160,17 @@ BEGIN
     RETURN lost;
 END $$;
 
--- The new body holds the revenue before `folded`. `rise` is what it adds to the total besides.
+-- The new body holds the revenue before `folded`. `rise` is what it adds to the total besides, which must not
+-- take that above `max_total`.
 CREATE FUNCTION write_hub(me int8, confirmed int8, number int8, hub_id int4, old_version int8, new_body bytea,
-    new_fence int8, folded int8, rise int8, new_recoveries bytea)
+    new_fence int8, folded int8, rise int8, max_total int8, new_recoveries bytea)
 RETURNS int4[] LANGUAGE plpgsql AS $$
 BEGIN
     IF begin_commit(me, confirmed, number) IS NULL THEN
         INSERT INTO hub AS h VALUES (hub_id, 1, new_body, new_fence, rise, 0, new_recoveries)
         ON CONFLICT (id) DO UPDATE SET version = h.version + 1, body = new_body, fence = new_fence,
             total = h.total + rise, recoveries = coalesce(new_recoveries, h.recoveries)
-        WHERE h.version = old_version;
+        WHERE h.version = old_version AND (rise = 0 OR h.total + rise <= max_total);
         IF NOT found THEN
             RAISE serialization_failure;
         END IF;

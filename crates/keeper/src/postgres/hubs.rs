@@ -9,6 +9,7 @@ use super::{
     Fault, Result, Shared,
     checksum::{check_sums, damaged, seal, unseal},
     connection::Parameters,
+    saturating_int8,
     session::Turn,
 };
 use crate::{
@@ -18,7 +19,7 @@ use crate::{
 };
 
 const VIEWS: &str = "SELECT * FROM hub_with_revenue WHERE id BETWEEN $1 AND $2 ORDER BY id";
-const WRITE: &str = "SELECT write_hub($1, $2, $3, $4, $5, $6, $7, $8, $9, $10), now_ms()";
+const WRITE: &str = "SELECT write_hub($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11), now_ms()";
 
 pub fn id(column: i32) -> Result<HubId> {
     column.try_into().map(HubId).map_err(|_| damaged("hub"))
@@ -70,13 +71,14 @@ pub fn view(rows: &[Row]) -> Result<(HubId, (HubView, i64))> {
 }
 
 impl Shared {
-    /// Payments that are committed meanwhile count as having come after the change. Without
-    /// `with_recoveries`, the change gets empty ones, and must leave them so.
+    /// Payments that are committed meanwhile count as having come after the change. So it returns
+    /// the limit up to which it may raise the takings, and is run again if they have used that room.
+    /// Without `with_recoveries`, the change gets empty ones, and must leave them so.
     pub async fn update_hub<T>(
         &self,
         hub: HubId,
         with_recoveries: bool,
-        change: impl Fn(&mut HubView, &mut Recoveries) -> T,
+        change: impl Fn(&mut HubView, &mut Recoveries) -> (T, Amount),
     ) -> Result<T> {
         let (mut turn, id) = (self.records.turn().await?, i32::from(hub.0));
         loop {
@@ -90,7 +92,7 @@ impl Shared {
                 }
             }
             let (mut view, mut recoveries) = (before.clone(), given.clone());
-            let value = change(&mut view, &mut recoveries);
+            let (value, limit) = change(&mut view, &mut recoveries);
             let recoveries = (recoveries != given).then(|| seal(hub, &recoveries));
             let is_same = (&view.takings, &view.record) == (&before.takings, &before.record);
             if version > 0 && is_same && !with_recoveries {
@@ -98,8 +100,9 @@ impl Shared {
             }
             let rise = view.takings.total.0.cast_signed() - before.takings.total.0.cast_signed();
             let (body, fence) = (body(hub, &view), view.takings.fence.map(|it| i64::from(it.0)));
-            let folded = before.log_end.cast_signed();
-            let row: Parameters = &[&id, &version, &body, &fence, &folded, &rise, &recoveries];
+            let (folded, limit) = (before.log_end.cast_signed(), saturating_int8(limit.0));
+            let row: Parameters =
+                &[&id, &version, &body, &fence, &folded, &rise, &limit, &recoveries];
             match turn.commit(WRITE, row).await {
                 Err(Fault::Conflict) => {}
                 outcome => return outcome.map(|_| value),

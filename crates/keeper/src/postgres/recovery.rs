@@ -42,7 +42,7 @@ impl Database {
     pub(crate) async fn update_recoveries<T>(
         &self,
         hub: HubId,
-        change: impl Fn(&mut HubView, &mut Recoveries) -> T,
+        change: impl Fn(&mut HubView, &mut Recoveries) -> (T, Amount),
     ) -> Result<T, Error> {
         self.shared.checked(self.shared.update_hub(hub, true, change)).await
     }

@@ -85,7 +85,7 @@ impl Hubs {
             count.note_root(facts.root, &view.takings);
             let limit = count.allowance(&view.takings, cap).limit;
             let round = Round { facts: &facts, count, tally: &tally, limit, pending };
-            round.decide(&payments, &mut view.takings, recoveries)
+            (round.decide(&payments, &mut view.takings, recoveries), round.max_takings())
         });
         let decided = decide.await?;
         self.store.witnessed().await?;

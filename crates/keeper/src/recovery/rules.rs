@@ -76,6 +76,11 @@ pub struct Round<'a> {
 }
 
 impl Round<'_> {
+    /// Presented receipts make room as a root does.
+    pub fn max_takings(&self) -> Amount {
+        self.limit.saturating_add(self.facts.freeze.map_or(Amount::ZERO, |it| it.presented))
+    }
+
     pub fn decide(
         &self,
         payments: &[Unanswered],
@@ -83,7 +88,6 @@ impl Round<'_> {
         Recoveries { given }: &mut Recoveries,
     ) -> Vec<([u8; 8], Amount)> {
         let Some(mut surplus) = self.surplus(own) else { return Vec::new() };
-        let presented = self.facts.freeze.map_or(Amount::ZERO, |freeze| freeze.presented);
         let mut given_by_pair = BTreeMap::<AccountIndex, Amount>::new();
         for &(account, amount) in given.values() {
             *given_by_pair.entry(account).or_default() += amount;
@@ -101,7 +105,7 @@ impl Round<'_> {
             let Some((gap, within_reach)) = self.gap(payment) else { continue };
             let given_to_pair = given_by_pair.entry(payment.account.index).or_default();
             let owed = gap.saturating_sub(*given_to_pair).min(within_reach).min(payment.price);
-            let room = self.limit.saturating_add(presented).saturating_sub(own.total);
+            let room = self.max_takings().saturating_sub(own.total);
             let amount = owed.min(surplus).min(room);
             let is_contested = amount > surplus.saturating_sub(self.pending);
             if is_contested || (amount < owed && self.may_grow(room < surplus)) {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use meterline_client::ExitProof;
-use meterline_protocol::HubId;
+use meterline_protocol::{Amount, HubId};
 use rusqlite::Connection;
 
 use super::{
@@ -82,17 +82,18 @@ impl Store {
         .await
     }
 
-    /// As [`Self::update_hub`], with the hub's recoveries too.
+    /// As [`Self::update_hub`], with the hub's recoveries too. Only this change may raise the
+    /// takings. It returns its limit for those, which a store that takes no lock checks as it commits.
     pub(crate) async fn update_recoveries<T: Send + 'static>(
         &self,
         hub: HubId,
-        change: impl FnOnce(&mut HubView, &mut Recoveries) -> T + Send + 'static,
+        change: impl FnOnce(&mut HubView, &mut Recoveries) -> (T, Amount) + Send + 'static,
     ) -> Result<T, Error> {
         let update = move |db: &Connection, head: &mut Head| {
             takings_of(db, head, hub)?;
             let before: Recoveries = db::get(db, Table::Recoveries, hub.0.into())?;
             let mut recoveries = before.clone();
-            let value = change_view(db, head, hub, |view| change(view, &mut recoveries))?;
+            let value = change_view(db, head, hub, |view| change(view, &mut recoveries).0)?;
             if recoveries != before {
                 db::put(db, Table::Recoveries, hub.0.into(), &recoveries)?;
             }

@@ -118,6 +118,7 @@ impl records::HubRecord {
                 assumed: old.assumed,
                 samples: old.samples.clone(),
             },
+            restart_token: None,
             checked_epoch: self.checked.0,
             checked_log_end: self.checked.1,
             compared_epoch: self.compared.0,
