@@ -91,13 +91,12 @@ def accept_loses_nothing(h):
             yield total == told[account] or f"{account} paid {total}, and `accept` reported {told[account]}"
 
 
-@promise("K13", "once `accept` has been paid for a request id, every repeat is told so")
+@promise("K13", "every repeat of `accept` for a request id gets the first verdict")
 def verdicts_are_repeated(h):
     for call in h.calls:
         if call.gateway == "cli" and len(payments := h.by_call[call.call]) > 1:
             outcomes = [it.outcome for it in payments if it.outcome != "unknown" and "outcome" in it.said]
-            paid = [it == "paid" for it in outcomes]
-            yield (all(paid) if is_served(call) else paid == sorted(paid)) or h.describe(call)
+            yield len({*outcomes, *["paid"] * is_served(call)}) <= 1 or h.describe(call)
 
 
 @promise("G6 G26", "what a store has received, less what it has charged, is the credit that every instance tells of")

@@ -90,12 +90,12 @@ class RefusedIsNotCharged(unittest.TestCase):
 
 
 class VerdictsAreRepeated(unittest.TestCase):
-    def test_only_a_refusal_may_change(self):
+    def test_no_verdict_may_change(self):
         for first, status in ("paid", 200), ("over_limit", 402):
             for repeat in "paid", "over_limit":
                 runs = [payment(at, it, gateway="cli", said=dict(outcome=it)) for at, it in [(1, first), (3, repeat)]]
                 is_allowed = holds("K13", call(1, 2, gateway="cli", status=status), *runs)
-                self.assertEqual(is_allowed, (first, repeat) != ("paid", "over_limit"), (first, repeat))
+                self.assertEqual(is_allowed, first == repeat, (first, repeat))
 
 
 class ChargesAreRight(unittest.TestCase):

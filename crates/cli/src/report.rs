@@ -16,8 +16,10 @@ use meterline_protocol::{
     Amount, encode,
     ledger::{ALL_FOR_A_MOVE, Action},
 };
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+#[derive(Serialize, Deserialize)]
 pub struct Report {
     text: String,
     json: Value,

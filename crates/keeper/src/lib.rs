@@ -33,6 +33,7 @@ mod outage;
 pub mod postgres;
 mod predecessor;
 mod recovery;
+mod requests;
 mod restart;
 pub mod sales;
 mod selling;
@@ -62,7 +63,7 @@ use tokio::{
 
 pub use crate::{
     exposure::MIN_DEFAULT_CAP, location::Location, migration::Migration, outage::despite_outages,
-    storage::Storage,
+    requests::Request, storage::Storage,
 };
 use crate::{hubs::Hubs, postgres::Access, store::Store};
 

@@ -9,11 +9,12 @@ use std::{
 
 use meterline_client::ExitProof;
 use meterline_protocol::{
-    AccountId, AccountIndex, Amount, HubId, Receipt, Submission, Voucher, ledger::StorePosition,
+    AccountId, AccountIndex, Amount, AttemptId, HubId, Receipt, Submission, Voucher,
+    ledger::StorePosition,
 };
 
 use crate::{
-    Error, Location,
+    Error, Location, Request,
     exposure::{Takings, sum},
     postgres::Database,
     predecessor::Predecessor,
@@ -81,6 +82,11 @@ impl Storage {
             pub(crate) async fn remember_step(&self, step: Step) -> Result<()>;
             pub(crate) async fn remember_attempt(&self, submission: Submission) -> Result<()>;
             pub(crate) async fn forget_attempt(&self, submission: Submission) -> Result<()>;
+            pub(crate) async fn update_request<T: Send + 'static>(
+                &self,
+                attempt: AttemptId,
+                change: impl Fn(&mut Request) -> T + Send + 'static,
+            ) -> Result<T>;
             pub(crate) async fn tally(
                 &self,
                 hub: HubId,

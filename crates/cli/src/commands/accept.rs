@@ -1,11 +1,11 @@
 //! `meterline accept`: takes one payment through the provider's store.
 
-use std::time::Duration;
+use std::{process::ExitCode, time::Duration};
 
 use anyhow::{Result, bail};
 use clap::builder::NonEmptyStringValueParser;
 use meterline_client::{Client, Error as ClientError, Outcome, Reason};
-use meterline_keeper::{Error, Keeper, Policy};
+use meterline_keeper::{Error, Keeper, Policy, Request};
 use meterline_protocol::{
     Amount, AttemptId, Hash, Refusal, SecretKey, Submission, Voucher, encode,
 };
@@ -34,7 +34,8 @@ pub struct Args {
     #[arg(long, value_parser = positive)]
     price: Option<Amount>,
     /// Your own id for the work that it pays for. For a day, a repeat with the same id, voucher and
-    /// price is told that it was paid, even if the first run was killed. A refused one is tried again
+    /// price gets the first verdict, even if the first run was killed. To try a refused voucher
+    /// again, use a new id
     #[arg(long, value_name = "ID", conflicts_with = "attempt", value_parser = NonEmptyStringValueParser::new())]
     request: Option<String>,
     /// Repeat the attempt whose outcome was unknown
@@ -74,16 +75,29 @@ impl Args {
         let interrupted = process::interrupted()?;
         let decide = async {
             let keeper = keeper?;
+            let mut known = Request::default();
             if request.is_some() {
-                may_be_charged = keeper.has_noted(&submission).await?;
+                known = keeper.begin_request(submission.attempt).await?;
+                may_be_charged = known.refusal.is_some() || keeper.has_noted(&submission).await?;
             }
-            keeper.note_attempt(&submission).await?;
-            let outcome = match may_be_charged {
-                true => keeper.submit(submission).await,
-                false => keeper.submit_new(submission).await,
+            let outcome = match &known.refusal {
+                Some(_) if known.has_other_runs() => keeper.fetch(submission).await,
+                Some(refusal) => return Ok(serde_json::from_slice(refusal)?),
+                None => {
+                    keeper.note_attempt(&submission).await?;
+                    match may_be_charged {
+                        true => keeper.submit(submission).await,
+                        false => keeper.submit_new(submission).await,
+                    }
+                }
             };
             may_be_charged |= matches!(outcome, Ok(_) | Err(Error::Unsaved { .. }));
-            conclude(&keeper, voucher, outcome?, options).await
+            let report = conclude(&keeper, voucher, outcome?, options).await?;
+            if request.is_none() || report.code() != ExitCode::FAILURE {
+                return anyhow::Ok(report);
+            }
+            let first = keeper.refuse_request(submission.attempt, serde_json::to_vec(&report)?);
+            Ok(serde_json::from_slice(&first.await?)?)
         };
         let give_up = async {
             interrupted.await;

@@ -1,14 +1,15 @@
 //! An `accept` that is interrupted loses nothing.
 
+use meterline_client::Outcome;
 use meterline_cluster::Group;
 use meterline_keeper::Policy;
-use meterline_protocol::{Amount, ledger::Terms};
+use meterline_protocol::{Amount, Submission, ledger::Terms};
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{
     commands::retry_in,
-    shop::{HUB, Shop, until},
+    shop::{DEPOSIT, HUB, Shop, until},
 };
 
 #[tokio::test]
@@ -24,12 +25,40 @@ async fn a_repeat_under_the_callers_request_id_gets_the_first_verdict_and_no_oth
         (90, "--request b", 1, "Refused"),
         (90, "--json", 1, "replay"),
         (180, "--request c --cap 100", 1, "Refused"),
+        (180, "--request c", 1, "at most 10 more"),
     ] {
         let accept = format!("accept {} --price 90 {options}", json!(shop.sign(0, total)));
         let (code, said) = shop.try_run(&accept).await;
         assert!(code == expected && said.contains(words), "{options}: {code}: {said}");
     }
     assert_eq!(shop.keeper(Policy::default()).statement().await.unwrap()[0].receipted, Amount(90));
+}
+
+#[tokio::test]
+async fn a_refusal_is_repeated_unless_another_run_of_its_request_has_charged_the_payer() {
+    let shop = Shop::start(Terms::default()).await;
+    shop.run(&format!("accept {}", json!(shop.sign(0, 1)))).await;
+    let (keeper, voucher) = (shop.keeper(Policy::default()), shop.sign(1, 90));
+    let accept = format!("accept {} --price 90 --request a --json", json!(voucher));
+    let (_, said) = shop.try_run(&format!("{accept} --receipts other")).await;
+    let said: Value = serde_json::from_str(said.lines().next().unwrap()).unwrap();
+    let attempt = said["submission"]["attempt"].as_str().unwrap().parse().unwrap();
+    let stalled = Submission { voucher, attempt, price: Some(Amount(90)) };
+    keeper.begin_request(attempt).await.unwrap();
+
+    for options in [" --cap 10", ""] {
+        let (code, said) = shop.try_run(&format!("{accept}{options}")).await;
+        assert!(code == 1 && said.contains("over_cap"), "{code}: {said}");
+    }
+    // The stalled run sends its voucher at last, and is killed.
+    assert!(matches!(keeper.provider().submit_new(stalled).await, Outcome::Paid(_)));
+    assert!(shop.run(&accept).await.contains(r#""outcome":"paid""#));
+
+    let alone = format!("accept {} --request b", json!(shop.sign(2, DEPOSIT.0 + 1)));
+    let refusal = shop.try_run(&alone).await;
+    shop.kill(Group::Hub(HUB));
+    let repeat = shop.try_run(&alone).await;
+    assert_eq!((repeat.0, repeat.1.lines().next()), (1, refusal.1.lines().next()));
 }
 
 #[tokio::test]

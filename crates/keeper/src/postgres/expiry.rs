@@ -9,12 +9,13 @@ use super::{Result, Shared, hubs};
 const INTERVAL: Duration = Duration::from_secs(60);
 
 /// Each is repeated until it returns no row.
-const DELETIONS: [&str; 5] = [
+const DELETIONS: [&str; 6] = [
     "DELETE FROM answer WHERE ctid = ANY (ARRAY(
         SELECT ctid FROM answer WHERE until_ms < (SELECT now_ms()) LIMIT 4096)) RETURNING true",
     "DELETE FROM step WHERE ctid = ANY (ARRAY(
         SELECT ctid FROM step WHERE until_ms < (SELECT now_ms()) LIMIT 4096)) RETURNING true",
     "DELETE FROM attempt WHERE until_ms < now_ms()",
+    "DELETE FROM record WHERE name LIKE 'request %' AND written < now() - interval '25 hours'",
     "DELETE FROM lease WHERE until_ms < now_ms() - 86400000",
     "WITH idle AS (DELETE FROM session WHERE used_ms < now_ms() - 86400000 RETURNING *)
     UPDATE store SET records = records + (SELECT sum(records) FROM idle),

@@ -185,7 +185,8 @@ RETURNS int4[] LANGUAGE plpgsql AS $$
 BEGIN
     IF begin_commit(me, confirmed, number) IS NULL THEN
         INSERT INTO record AS r VALUES (record_name, 1, new_body)
-        ON CONFLICT (name) DO UPDATE SET version = r.version + 1, body = new_body WHERE r.version = old_version;
+        ON CONFLICT (name) DO UPDATE SET version = r.version + 1, body = new_body, written = now()
+        WHERE r.version = old_version;
         IF NOT found THEN
             RAISE serialization_failure;
         END IF;

@@ -11,7 +11,7 @@ use super::{
     connection::Connection,
     head::{self, Head, Owner},
     hubs,
-    recovery::{ADD_ATTEMPT, attempt_key},
+    recovery::{ADD_ATTEMPT, attempt_key, request_name},
     signer::{self, Signer},
     writes::{PairWrite, ReceiptWrite, ReceivedWrite, SaleWrite, StepWrite},
 };
@@ -96,6 +96,7 @@ async fn write_records(db: &Connection, contents: &Export) -> Result<()> {
         record("due since", &contents.due_since_ms),
     ];
     records.extend(contents.proofs.iter().map(|(hub, it)| record(&format!("proofs {hub}"), it)));
+    records.extend(contents.requests.iter().map(|(id, it)| record(&request_name(*id), it)));
     for (name, body) in records {
         db.query("INSERT INTO record VALUES ($1, 1, $2)", &[&name, &body]).await?;
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::BorshDeserialize;
-use meterline_protocol::{AccountId, AccountIndex, Amount, Epoch, HubId, Submission};
+use meterline_protocol::{AccountId, AccountIndex, Amount, AttemptId, Epoch, HubId, Submission};
 use tokio_postgres::Row;
 
 use super::{
@@ -15,7 +15,7 @@ use super::{
     writes::StepWrite,
 };
 use crate::{
-    Error,
+    Error, Request,
     recovery::{PairTakings, Recoveries, Tally},
     store::{Accounts, HubView, Step},
 };
@@ -100,6 +100,14 @@ impl Database {
         self.execute("DELETE FROM attempt WHERE key = $1", &[&attempt_key(submission)]).await
     }
 
+    pub(crate) async fn update_request<T>(
+        &self,
+        attempt: AttemptId,
+        change: impl Fn(&mut Request) -> T,
+    ) -> Result<T, Error> {
+        self.shared.checked(self.shared.update_record(&request_name(attempt), change)).await
+    }
+
     /// Remembers a step that was recovered.
     pub(crate) async fn remember_step(&self, step: Step) -> Result<(), Error> {
         let key = StepWrite::key(step);
@@ -124,6 +132,10 @@ impl Database {
         };
         self.shared.checked(read).await
     }
+}
+
+pub fn request_name(attempt: AttemptId) -> String {
+    format!("request {attempt}")
 }
 
 pub fn attempt_key(submission: Submission) -> Vec<u8> {

@@ -108,7 +108,12 @@ CREATE TABLE attempt (key bytea PRIMARY KEY, body bytea NOT NULL, until_ms int8 
 CREATE TABLE step (key bytea PRIMARY KEY, body bytea NOT NULL, until_ms int8 NOT NULL);
 CREATE INDEX ON step (until_ms);
 
-CREATE TABLE record (name text PRIMARY KEY, version int8 NOT NULL, body bytea NOT NULL);
+CREATE TABLE record (
+    name text PRIMARY KEY,
+    version int8 NOT NULL,
+    body bytea NOT NULL,
+    written timestamptz NOT NULL DEFAULT now()
+);
 
 -- It is always empty. `check_room` uses it.
 CREATE UNLOGGED TABLE filler (body text);

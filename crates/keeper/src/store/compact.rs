@@ -54,6 +54,7 @@ pub fn run(reader: &Connection, writer: &Mutex<Connection>, today: Day) -> Resul
     db::commit(&mut writer.lock(), |db, _| {
         db.execute("DELETE FROM retries WHERE day + 1 < ?", [today.0])?;
         db.execute("DELETE FROM attempts WHERE day + 1 < ?", [today.0])?;
+        db.execute("DELETE FROM requests WHERE day + 1 < ?", [today.0])?;
         manifest.save(db)
     })?;
 

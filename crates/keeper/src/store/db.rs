@@ -40,6 +40,8 @@ const SCHEMA: &str = "
     CREATE TABLE attempts (submission BLOB PRIMARY KEY, day INTEGER) WITHOUT ROWID;";
 pub const ANSWERS_SCHEMA: &str = "CREATE TABLE answers
     (id INTEGER PRIMARY KEY, call BLOB, until_ms INTEGER, checksum INTEGER, body BLOB)";
+pub const REQUESTS_SCHEMA: &str =
+    "CREATE TABLE requests (attempt BLOB PRIMARY KEY, day INTEGER, body BLOB) WITHOUT ROWID";
 
 #[derive(Clone, Copy, Debug)]
 pub enum Table {
@@ -251,6 +253,7 @@ pub fn create(db: &mut Connection, owner: Owner) -> Result<()> {
     let transaction = begin(db)?;
     transaction.execute_batch(SCHEMA)?;
     transaction.execute_batch(ANSWERS_SCHEMA)?;
+    transaction.execute_batch(REQUESTS_SCHEMA)?;
     owner.save(&transaction)?;
     Head::default().save(&transaction)?;
     Manifest::default().save(&transaction)?;

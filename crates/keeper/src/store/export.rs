@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use meterline_client::ExitProof;
 use meterline_protocol::{
-    AccountId, HubId, LedgerId, ProviderId, Submission, ledger::StorePosition,
+    AccountId, AttemptId, HubId, LedgerId, ProviderId, Submission, ledger::StorePosition,
 };
 use rusqlite::Connection;
 
@@ -15,7 +15,7 @@ use super::{
     state::{self, Kept, Loaded},
 };
 use crate::{
-    Error,
+    Error, Request,
     predecessor::Predecessor,
     recovery::{PairTakings, Recoveries},
     sales::{Day, Sales},
@@ -36,6 +36,7 @@ pub(crate) struct Export {
     /// The steps of bare vouchers, and whether each was recovered.
     pub steps: Vec<(Step, bool)>,
     pub attempts: Vec<Submission>,
+    pub requests: Vec<(AttemptId, Request)>,
     pub sales: BTreeMap<Day, Sales>,
     pub predecessor: Option<Predecessor>,
     pub due_since_ms: Option<u64>,
@@ -70,6 +71,7 @@ impl Store {
             pairs: state.pairs.into_iter().collect(),
             steps: self.read(|db| retries::steps(db, |_| true)).await?,
             attempts: self.read(|db| retries::attempts(db, |_| true)).await?,
+            requests: self.read(retries::requests).await?,
             sales: self.sales(..).await?,
             predecessor: self.predecessor().await?,
             due_since_ms: due_since.0,

@@ -1,11 +1,11 @@
-//! The steps that were taken for [`super::Purpose::RetriedWork`], each with its attempt, and the
-//! attempts that were sent and not refused. Both are remembered for at least a day.
+//! The steps that were taken for [`super::Purpose::RetriedWork`], each with its attempt, the
+//! attempts that were sent and not refused, and [`Request`]s. All are remembered for at least a day.
 
 use meterline_protocol::{AccountId, Amount, AttemptId, HubId, Submission};
 use rusqlite::{Connection, OptionalExtension};
 
 use super::{Store, db};
-use crate::{Error, sales::Day};
+use crate::{Error, Request, sales::Day};
 
 /// An attempt, its account, and the pair's totals before and after it.
 pub type Step = (AttemptId, AccountId, Amount, Amount);
@@ -46,7 +46,34 @@ pub fn attempts(
     Ok(attempts)
 }
 
+pub fn requests(db: &Connection) -> db::Result<Vec<(AttemptId, Request)>> {
+    let mut select = db.prepare("SELECT attempt, body FROM requests")?;
+    let rows = select.query_and_then([], |row| {
+        Ok((AttemptId(row.get(0)?), db::decode(&row.get::<_, Vec<u8>>(1)?)?))
+    })?;
+    rows.collect()
+}
+
 impl Store {
+    /// Changes a request atomically, and syncs it.
+    pub(crate) async fn update_request<T: Send + 'static>(
+        &self,
+        AttemptId(id): AttemptId,
+        change: impl Fn(&mut Request) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let update = move |db: &Connection, _: &mut _| {
+            let select = "SELECT body FROM requests WHERE attempt = ?";
+            let body: Option<Vec<u8>> = db.query_row(select, [id], |row| row.get(0)).optional()?;
+            let mut request = body.as_deref().map(db::decode).transpose()?.unwrap_or_default();
+            let value = change(&mut request);
+            let row = (id, Day::today().0, borsh::to_vec(&request)?);
+            db.execute("INSERT OR REPLACE INTO requests VALUES (?, ?, ?)", row)?;
+            Ok(value)
+        };
+        let (value, _) = self.blocking(move |it| db::commit(&mut it.writer.lock(), update)).await?;
+        self.synced().await.map(|()| value)
+    }
+
     /// The steps of one pair, each with whether it was recovered, and so has no receipt.
     /// It reads the whole table, and so is only for rare occasions.
     pub(crate) async fn steps_of(&self, pair: AccountId) -> Result<Vec<(Step, bool)>, Error> {

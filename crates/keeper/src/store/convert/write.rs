@@ -28,6 +28,7 @@ pub fn write(db: &mut Connection, old: Contents) -> Result<()> {
     let db = &*transaction;
     db.execute_batch("DELETE FROM log; DELETE FROM segments")?;
     db.execute_batch(db::ANSWERS_SCHEMA)?;
+    db.execute_batch(db::REQUESTS_SCHEMA)?;
     Owner { format: db::FORMAT, ..old.owner }.save(db)?;
     MergedNames(old.names.clone()).save(db)?;
 
