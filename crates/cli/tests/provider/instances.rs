@@ -115,6 +115,14 @@ async fn a_recovery_waits_if_other_payments_take_its_room_before_it_commits() {
     let lost = begin(&shop, &first, 1).await;
     thief.receipt(lost.voucher);
     thief.post().await.unwrap();
+    // Otherwise a recount would make the recovery start again, whatever the room.
+    for keeper in [&first, &second] {
+        let has_room = async || {
+            keeper.expect_news(HUB).await;
+            keeper.exposure()[0].room == Amount(CAP + 1)
+        };
+        until("the root", has_room).await;
+    }
 
     let race = async {
         while sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'").is_empty() {
