@@ -23,7 +23,7 @@ So a rule can only choose who bears the doubt.
 - In case 3 the facilitator never learns how the work went.
 - Case 4 is the second run itself. The disk holds the charge and nothing later, just as when the power fails before the answer leaves, and the payer says the same. We have run both rules: to ignore the payer was [the earlier bug](bug-new-power-cut-before-the-answer.md), and to believe it is this case. An earlier or a further sync would make the time shorter, but a write to a disk and one to a socket are never one step.
 
-**The one way out is to give the same answer again,** which gives nothing away. The gateway now [stores answers](gateway-on-orders.md) of up to 1 MiB with their charges, which closes cases 1 and 2 for a payer that retries. It cannot close the rest. An answer is of use only to the call that asked for it, and a call that has failed or whose wallet has gone fetches nothing. A priced route's answer also has no bound on its size, so not all of them can be kept.
+**The one way out is to give the same answer again,** which gives nothing away. The gateway now [stores answers](gateway-on-orders.md) of up to 16 MiB with their charges, which closes cases 1 and 2 for a payer that retries. It cannot close the rest. An answer is of use only to the call that asked for it, and a call that has failed or whose wallet has gone fetches nothing. A priced route's answer also has no bound on its size, so not all of them can be kept. One that is not kept [costs only what has left the gateway](undelivered-answers.md), so the doubt is about the bytes in the network's buffers.
 
 What was built and run is the payer's word after a loss of power, which closes that case for a wallet that lives on.
 

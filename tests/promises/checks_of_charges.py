@@ -15,10 +15,10 @@ FREE_TOKENS, FREE_S, WITHHELD_PER_PAID = 100, 0.25, 10
 SAVING_S = 2
 
 
-def struck_at(h, call):
+def struck_at(h, call, but=None):
     """When a fault first struck the call's own instance or its store, if one did before the call was safely over."""
     work = h.work[call.call][-1]
-    faults = (it for it in h.faults if work.instance in it.excuses)
+    faults = (it for it in h.faults if work.instance in it.excuses and it.nodes != but)
     ended = max(call.at, work.at) + SAVING_S
     return min((it.began for it in faults if it.began < ended and call.began < it.undone), default=None)
 
@@ -41,7 +41,7 @@ def bounds(h, call):
         released = PROMPT_TOKENS + call.seen if call.seen else 0
         # The gateway reads on to the next report, and a payer that hangs up leaves events unread.
         most = call.cost if has_hung_up else released
-        if struck is None:
+        if struck_at(h, call, but=["store"]) is None:
             return released, most
         return max([0, *(seen - FREE_TOKENS for at, seen in call.progress if at < struck - FREE_S)]), most
     # The wallet fetches a lost answer again if it can. One that it gave up on has still been sent.

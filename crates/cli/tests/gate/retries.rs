@@ -127,7 +127,7 @@ async fn a_call_whose_connection_breaks_during_its_payment_is_run_by_its_retry()
 async fn the_retry_of_an_answer_that_was_not_stored_is_told_its_charge_and_causes_no_work() {
     let shop = shop(1).await;
     let (agent, terms) = (shop.agent(0), shop.terms(PRICE));
-    for (settings, body) in [("store_answers = false", Null), ("", json!("x".repeat(1 << 20)))] {
+    for (settings, body) in [("store_answers = false", Null), ("", json!("x".repeat(16 << 20)))] {
         let gate = shop.gate("a", settings);
         let (work, payment) = (format!("{}/work", gate.url), agent.payment(&terms, 1000, PRICE));
         assert_eq!(agent.send(&work, &payment, &body).await.json().await["payer"], "0/0");

@@ -1,9 +1,18 @@
 //! A request's hold on its call. If one is dropped, the payer keeps what it had no answer for.
 
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{
+    future::pending,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
-use meterline_orders::{CallId, Closed, Command, Ending, Progress, Standing, Token, Verdict, Work};
+use meterline_orders::{
+    CallId, Closed, Command, Ending, Progress, Reply, Standing, Token, Verdict, Work,
+};
 use meterline_protocol::{Amount, PublicKey};
 use tokio::{
     sync::watch,
@@ -27,6 +36,54 @@ pub(crate) struct CancelGuard {
     pub token: Token,
     pub is_armed: bool,
     pub has_worked: bool,
+    pub released: Option<Arc<Released>>,
+}
+
+/// The worth of a call's output that has left ahead of its charge. If the call then fails to finish,
+/// it is charged that much, however long the store is away.
+/// The last owner saves it, so it can still be raised after [`RunningCall::finish`] has failed.
+pub struct Released {
+    shared: Arc<Shared>,
+    signer: PublicKey,
+    call: CallId,
+    unsaved: AtomicU64,
+}
+
+impl Released {
+    pub fn raise_to(&self, worth: Amount) {
+        self.unsaved.fetch_max(worth.0, SeqCst);
+    }
+
+    fn checkpoint(&self) -> Option<Command> {
+        let charge = Amount(self.unsaved.load(SeqCst));
+        (charge > Amount::ZERO).then_some(Command::Checkpoint { call: self.call, charge })
+    }
+}
+
+impl Drop for Released {
+    fn drop(&mut self) {
+        if let Some(checkpoint) = self.checkpoint() {
+            self.shared.run_in_background(self.signer, vec![checkpoint], || ());
+        }
+    }
+}
+
+impl CancelGuard {
+    /// It must come before the command that frees the call's funds.
+    fn last_checkpoint(&self) -> Option<Command> {
+        self.released.as_ref()?.checkpoint()
+    }
+
+    /// It outlasts a failover of the store.
+    async fn run(&self, command: Command, answer: Option<Bytes>) -> Result<Reply, Unavailable> {
+        let deadline = Instant::now() + HUB_TIMEOUT;
+        loop {
+            match self.shared.run_with_answer(self.signer, command.clone(), answer.clone()).await {
+                Err(_) if Instant::now() < deadline => sleep(STORE_RETRY).await,
+                result => return result,
+            }
+        }
+    }
 }
 
 impl Drop for CancelGuard {
@@ -38,7 +95,8 @@ impl Drop for CancelGuard {
             } else {
                 Command::Unstart { call, token }
             };
-            self.shared.run_in_background(self.signer, command, || ());
+            let commands = self.last_checkpoint().into_iter().chain([command]).collect();
+            self.shared.run_in_background(self.signer, commands, || ());
         }
     }
 }
@@ -152,23 +210,41 @@ impl RunningCall {
         async { saving.await.unwrap_or(false) }
     }
 
+    pub fn released(&mut self) -> Arc<Released> {
+        let CancelGuard { ref shared, signer, call, ref mut released, .. } = self.guard;
+        let new = || Released { shared: shared.clone(), signer, call, unsaved: 0.into() }.into();
+        released.get_or_insert_with(new).clone()
+    }
+
+    /// Whether the store can be away while this process lives, or another instance can close the call.
+    pub fn has_shared_store(&self) -> bool {
+        self.guard.shared.store.is_shared()
+    }
+
+    /// Asks the store whether the call's funds are still held. It outlasts a failover.
+    pub async fn holds_funds(&self) -> Result<bool, Unavailable> {
+        let reply = self.guard.run(Command::Read { call: self.id() }, None).await?;
+        Ok(matches!(reply.verdict, Verdict::Running(_)))
+    }
+
     /// Saves the charge and the answer in one commit. It outlasts a failover of the store. After an
     /// error the answer must not leave, and a retry of the order finds out what was saved.
     pub async fn finish(self, work: Work, answer: Option<Bytes>) -> Result<Finished, Unavailable> {
         let mut guard = self.guard;
         let command = Command::Finish { call: guard.call, work, has_answer: answer.is_some() };
-        let deadline = Instant::now() + HUB_TIMEOUT;
-        let reply = loop {
-            match guard.shared.run_with_answer(guard.signer, command.clone(), answer.clone()).await
-            {
-                Err(_) if Instant::now() < deadline => sleep(STORE_RETRY).await,
-                result => break result?,
-            }
-        };
+        let mut reply = guard.run(command.clone(), answer).await?;
+        if matches!(reply.verdict, Verdict::Closed { closed, .. } if closed.ending != Ending::Finished)
+            && let Some(checkpoint) = guard.last_checkpoint()
+        {
+            guard.run(checkpoint, None).await?;
+            // The repeat changes nothing, and gives the new charge and standing.
+            reply = guard.run(command, None).await?;
+        }
         let standing = reply.standing;
         guard.is_armed = matches!(reply.verdict, Verdict::Closed { must_confirm: true, .. });
         Ok(match reply.verdict {
             Verdict::Closed { closed: Closed { ending: Ending::Finished, charge, .. }, .. } => {
+                guard.released.take().inspect(|it| it.unsaved.store(0, SeqCst));
                 Finished::Charged { charge, delivery: Unconfirmed(guard), standing }
             }
             Verdict::Due { funded, cost } => Finished::Due { funded, cost, standing },
@@ -189,8 +265,7 @@ impl Unconfirmed {
         self.0.signer
     }
 
-    /// The answer is leaving, so the charge stands. Call it also if the payer has hung up, which
-    /// would otherwise get work done for nothing.
+    /// The answer is leaving, so the charge stands.
     pub fn confirm(self) {
         self.confirm_then(|| ());
     }
@@ -201,6 +276,13 @@ impl Unconfirmed {
         self.end(Command::Confirm { call }, saved);
     }
 
+    /// The payer's connection ended when only `released` of the answer's worth had left. It calls
+    /// `saved` once the store has that.
+    pub fn break_off_then(self, released: Amount, saved: impl FnOnce() + Send + 'static) {
+        let call = self.id();
+        self.end(Command::BreakOff { call, released }, saved);
+    }
+
     /// The answer will not leave, through no fault of its payer's.
     pub fn take_back(self) {
         let call = self.id();
@@ -209,7 +291,7 @@ impl Unconfirmed {
 
     fn end(mut self, command: Command, saved: impl FnOnce() + Send + 'static) {
         if std::mem::take(&mut self.0.is_armed) {
-            self.0.shared.run_in_background(self.0.signer, command, saved);
+            self.0.shared.run_in_background(self.0.signer, vec![command], saved);
         } else {
             saved();
         }

@@ -20,7 +20,7 @@ mod sweep;
 mod take;
 
 pub use crate::{
-    handles::{Finished, RunningCall, Unconfirmed},
+    handles::{Finished, Released, RunningCall, Unconfirmed},
     outcome::{Accepted, Outcome, Refused},
     processor::{Health, Processor},
     store::{Exposure, HubLimits, Store, Unavailable},

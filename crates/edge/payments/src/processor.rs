@@ -185,12 +185,12 @@ impl Shared {
         }
     }
 
-    /// Runs a command that nobody waits for, until it is saved. Each belongs to a call that the store
-    /// has started, so none is added while the store is down.
+    /// Runs commands that nobody waits for, in order, until they are saved. Each belongs to a call that
+    /// the store has started, so none is added while the store is down.
     pub fn run_in_background(
         self: &Arc<Self>,
         signer: PublicKey,
-        command: Command,
+        commands: Vec<Command>,
         saved: impl FnOnce() + Send + 'static,
     ) {
         // A handle can be dropped while its runtime shuts down. A sweep then ends its call.
@@ -198,8 +198,10 @@ impl Shared {
         self.background.send_modify(|count| *count += 1);
         let shared = self.clone();
         runtime.spawn(async move {
-            while shared.run(signer, command.clone()).await.is_err() {
-                sleep(STORE_RETRY).await;
+            for command in commands {
+                while shared.run(signer, command.clone()).await.is_err() {
+                    sleep(STORE_RETRY).await;
+                }
             }
             saved();
             shared.background.send_modify(|count| *count -= 1);

@@ -341,6 +341,7 @@ impl Request {
             token: *token,
             is_armed,
             has_worked: false,
+            released: None,
         }
     }
 

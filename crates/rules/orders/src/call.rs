@@ -80,6 +80,8 @@ pub struct Job {
     pub reserve: Amount,
     /// What it is charged if its instance dies.
     pub checkpoint: Amount,
+    /// How much of its charge was pledged credit. A refund that its payer can cause pledges that again.
+    pub spent_pledge: Amount,
 }
 
 /// What a running call's payer has done so far, at any instance.
@@ -109,7 +111,7 @@ pub enum Ending {
     Interrupted,
     /// It was due, and was not paid. It is charged nothing.
     Unpaid,
-    /// It finished, but its answer never left, so it is charged only its checkpoint.
+    /// It finished, but its answer did not leave whole, so it is charged only for what is known to have left.
     TakenBack,
     /// Its payer gave it up before it ran.
     Withdrawn,

@@ -41,7 +41,8 @@ pub enum Command {
     Read {
         call: CallId,
     },
-    /// Raises what a running call is charged if its instance dies.
+    /// Output worth `charge` has left. That is what a running call is charged if its instance dies,
+    /// and what one that was interrupted is charged after all.
     Checkpoint {
         call: CallId,
         charge: Amount,
@@ -55,6 +56,12 @@ pub enum Command {
     /// The call's answer has left, so its charge stands whatever its payer says.
     Confirm {
         call: CallId,
+    },
+    /// The payer's connection ended when only `released` of the answer's worth had left. Unless a
+    /// retry can fetch the answer, the rest is refunded.
+    BreakOff {
+        call: CallId,
+        released: Amount,
     },
     /// The call's answer never left. Unless it was confirmed, its charge falls to its checkpoint.
     TakeBack {
@@ -180,6 +187,7 @@ impl Command {
             | Self::Checkpoint { call, .. }
             | Self::Finish { call, .. }
             | Self::Confirm { call }
+            | Self::BreakOff { call, .. }
             | Self::TakeBack { call }
             | Self::Unstart { call, .. }
             | Self::Cancel { call, .. } => vec![*call],

@@ -1,7 +1,13 @@
 //! The one commit that ends a call: its charge, and its answer for a retry.
 //!
-//! The last byte of an answer leaves only when that commit is durable. So whatever stops a call
-//! before then, the payer keeps its money, and a payer that has a whole answer has been charged.
+//! The last byte of an answer waits until that commit is durable. So whatever stops a call before
+//! then, the payer keeps its money. Output that has left earlier is noted in the call's
+//! [`Released`](meterline_payments::Released), which is charged even if the commit fails.
+
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use meterline_orders::{Standing, Work};
@@ -14,6 +20,24 @@ use crate::{
     instance::{Delivery, Instance},
     x402::Need,
 };
+
+/// A store that has not confirmed a write within this time is taken to be away.
+pub const MAX_STORE_DELAY: Duration = Duration::from_secs(1);
+
+/// Tells work that outlives its request whether anyone still waits for the response.
+pub struct Caller(Weak<()>);
+
+impl Caller {
+    /// The request's handler keeps the second value, and so drops it when its connection ends.
+    pub fn new() -> (Self, Arc<()>) {
+        let waiting = Arc::default();
+        (Self(Arc::downgrade(&waiting)), waiting)
+    }
+
+    pub fn has_hung_up(&self) -> bool {
+        self.0.strong_count() == 0
+    }
+}
 
 /// A call that an order has started here. If it is dropped, it is charged only its checkpoint.
 pub struct FundedCall {

@@ -4,6 +4,8 @@
 //! that can cause such a break. Otherwise it could read nearly all of an answer and pay nothing. A
 //! whole request that makes the API fail looks just like a crash.
 //!
+//! If the payer's connection ends first, an answer that no retry can fetch costs the share that has left.
+//!
 //! The API is read ahead of the payer, so a slow payer is to blame only once the spool is full.
 
 use std::{sync::Arc, time::Duration};
@@ -12,6 +14,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Frame, SizeHint};
+use meterline_protocol::Amount;
 use tokio::time::{Instant, timeout};
 
 use super::{
@@ -28,7 +31,7 @@ use crate::http::End;
 const MAX_STALL: Duration = Duration::from_millis(100);
 /// Reading this many bytes makes up for a second of those waits.
 const BYTES_PER_SECOND: u32 = 1 << 20;
-/// For how long an answer is read on after its payer has hung up, so that a retry can have it.
+/// For how long an answer is read on after its payer has hung up, to keep it or to learn its length.
 const READ_ON: Duration = Duration::from_secs(10);
 
 pub struct Download {
@@ -42,6 +45,10 @@ pub struct Download {
     has_begun: bool,
     /// Whether no break makes the price credit, once the answer's body has begun.
     is_firm: bool,
+    is_earned_at_first_byte: bool,
+    received_bytes: u64,
+    /// How many bytes the payer's connection was given.
+    released_bytes: u64,
     /// The time for which the API has waited for the payer, less what reading has made up for.
     stall: Duration,
 }
@@ -53,11 +60,23 @@ impl Download {
         spool: Spool,
         copy: Option<Spool>,
         upload: Arc<Progress>,
-        is_firm: bool,
+        is_earned_at_first_byte: bool,
     ) -> Self {
         let end = answer.is_end_stream().then_some(End::Whole);
         let copy = copy.filter(|_| answer.size_hint().lower() <= MAX_STORED_BYTES as u64);
-        Self { answer, spool, copy, upload, end, has_begun: false, is_firm, stall: Duration::ZERO }
+        Self {
+            answer,
+            spool,
+            copy,
+            upload,
+            end,
+            has_begun: false,
+            is_firm: is_earned_at_first_byte,
+            is_earned_at_first_byte,
+            received_bytes: 0,
+            released_bytes: 0,
+            stall: Duration::ZERO,
+        }
     }
 
     /// Ask before anything is read.
@@ -82,7 +101,7 @@ impl Download {
             if !self.is_earned_after_hang_up(patience).await {
                 return false;
             }
-            let _ = timeout(READ_ON, self.read_on_for_a_retry()).await;
+            let _ = timeout(READ_ON, self.read_on()).await;
         }
         self.is_earned()
     }
@@ -93,7 +112,36 @@ impl Download {
         Some(Vec::from_iter(std::iter::from_fn(|| copy.pop())).concat().into())
     }
 
-    /// Call it once the charge is durable.
+    pub fn has_released(&self) -> bool {
+        self.released_bytes > 0
+    }
+
+    /// Whether the whole price is owed, however little of the answer has left.
+    pub fn is_owed_whole(&self) -> bool {
+        self.is_earned_at_first_byte || self.upload.end.get() == Some(&End::Broken)
+    }
+
+    /// The part of `cost` for the bytes that have left. A feed that has no end costs all of it.
+    pub fn released_share(&self, cost: Amount) -> Amount {
+        match self.whole_length() {
+            _ if self.is_owed_whole() => cost,
+            _ if !self.has_released() => Amount::ZERO,
+            Some(length) => {
+                let share = u128::from(cost.0) * u128::from(self.released_bytes);
+                Amount(share.div_ceil(length.into()) as u64)
+            }
+            None => cost,
+        }
+    }
+
+    fn whole_length(&self) -> Option<u64> {
+        match self.end {
+            Some(End::Whole) => Some(self.received_bytes),
+            Some(End::Broken) => None,
+            None => Some(self.received_bytes.saturating_add(self.answer.size_hint().exact()?)),
+        }
+    }
+
     pub async fn send_the_end(mut self, payer: pieces::Sender) {
         if self.end == Some(End::Whole) {
             let _ = payer.send(Piece::Last(self.spool.pop().unwrap_or_default())).await;
@@ -131,6 +179,7 @@ impl Download {
             let bytes = self.spool.pop().unwrap_or_default();
             let made_up = Duration::from_secs(bytes.len() as u64) / BYTES_PER_SECOND;
             self.stall = self.stall.saturating_sub(made_up);
+            self.released_bytes += bytes.len() as u64;
             ready.send(Piece::More(bytes));
         }
         Ok(())
@@ -148,8 +197,9 @@ impl Download {
         self.is_earned()
     }
 
-    async fn read_on_for_a_retry(&mut self) {
-        while self.end.is_none() && self.copy.is_some() {
+    async fn read_on(&mut self) {
+        let needs_length = self.has_released() && self.whole_length().is_none();
+        while self.end.is_none() && (self.copy.is_some() || needs_length) {
             while self.spool.pop().is_some() {}
             let frame = self.answer.frame().await;
             self.receive(frame);
@@ -190,8 +240,9 @@ impl Download {
             Some(Ok(frame)) => {
                 let bytes = frame.into_data().unwrap_or_default();
                 self.spool.push(&bytes);
+                self.received_bytes += bytes.len() as u64;
                 self.copy.take_if(|copy| {
-                    copy.bytes() + bytes.len() > MAX_STORED_BYTES || !copy.make_room()
+                    self.received_bytes > MAX_STORED_BYTES as u64 || !copy.make_room()
                 });
                 self.copy.iter_mut().for_each(|copy| copy.push(&bytes));
                 self.has_begun = true;

@@ -14,7 +14,7 @@ use tokio::{
 
 use super::{
     Gate, PROMPT_BYTES, busy,
-    charge::{Charged, FundedCall},
+    charge::{Caller, Charged, FundedCall},
     fairness::Place,
     memory::SMALL_BODY,
     model_bill::bill,
@@ -25,7 +25,7 @@ use super::{
     whole_answer::WholeAnswer,
 };
 use crate::{
-    billing::{Call, Endpoint, Outcome, usage_of_answer},
+    billing::{Basis, Call, Endpoint, Outcome, usage_of_answer},
     http::{self, RequestBody, Response},
 };
 
@@ -37,6 +37,7 @@ struct ModelCall {
     gate: Arc<Gate>,
     call: Call,
     funds: FundedCall,
+    caller: Caller,
 }
 
 /// A large prompt, which holds its memory until the model server has read it.
@@ -61,6 +62,7 @@ impl Gate {
         endpoint: &Arc<Endpoint>,
     ) -> Response {
         let _arriving = self.arriving_calls.clone();
+        let (caller, _waiting) = Caller::new();
         let memory = self.unpaid_requests.reserve(None);
         let admit = async {
             let body = self.read_prompt(body, &memory).await?;
@@ -68,7 +70,7 @@ impl Gate {
             let offer = Offer::Call(endpoint, call.quote);
             let item = Item::new(path, Some(&call.model.name));
             let (funds, paid) = self.start_call(&head, payment, &offer, item).await?;
-            Ok((ModelCall { gate: self.clone(), call, funds }, paid, request))
+            Ok((ModelCall { gate: self.clone(), call, funds, caller }, paid, request))
         };
         let admitted = tokio::select! {
             admitted = admit => admitted,
@@ -152,7 +154,9 @@ impl ModelCall {
     /// Charges for the work up to `limit`, and gives its answer. If that is above the call's funds,
     /// the answer waits in the store, and an order at any instance can pay for it.
     async fn sell(self, mut answer: WholeAnswer, done: Outcome, limit: Amount) -> Served {
-        let Self { gate, call, funds } = self;
+        let Self { gate, call, funds, caller } = self;
+        // An estimate is for an answer that was too long, and is owed whether or not its refusal arrives.
+        let is_refundable = done.basis == Basis::Reported;
         let (work, bill) = bill(&call, done, limit, &gate.metrics);
         // A due answer holds no place and no money, so it can wait out an outage of either side.
         let time_to_pay_ms =
@@ -163,6 +167,10 @@ impl ModelCall {
         match funds.finish(&gate.instance, Work { time_to_pay_ms, ..work }, stored).await {
             Ok(Charged { amount, standing, delivery }) => {
                 let room = gate.room_for_answer(signer, answer.body.len()).await;
+                if is_refundable && caller.has_hung_up() {
+                    delivery.break_off(Amount::ZERO);
+                    return answer.into_served(amount).with_standing(standing);
+                }
                 gate.send(answer, amount, delivery, room).with_standing(standing)
             }
             Err(served) => {

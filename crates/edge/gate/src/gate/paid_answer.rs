@@ -3,7 +3,7 @@
 //! A payer chooses how large its answers are and how fast it reads them, so they count against a
 //! budget, and a large one goes out in pieces. When the budget is full a new answer waits, and only
 //! one whose payer has stopped reading, or has had a long time, is cut off to make room. That payer
-//! is charged as if it had hung up, since the part that it has read may be all that it wanted.
+//! stays charged, as does one that hangs up partway: a model's text can be in the answer's first bytes.
 
 use std::time::Duration;
 

@@ -8,12 +8,13 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use bytes::Bytes;
 use hyper::{StatusCode, http::request::Parts};
 use meterline_orders::{Item, Work};
+use meterline_payments::Refused;
 use meterline_protocol::Amount;
 use tokio::time::{Instant, timeout};
 
 use super::{
     Gate, TICK, busy,
-    charge::{Charged, FundedCall},
+    charge::{Caller, Charged, FundedCall, MAX_STORE_DELAY},
     download::Download,
     fairness::Place,
     lines::Answer,
@@ -22,11 +23,13 @@ use super::{
     pieces,
     routes::RequestPrice,
     served::Served,
+    spool::PIECE_BYTES,
     upload::{Progress, Upload},
     upstream::Silence,
     whole_answer::WholeAnswer,
 };
 use crate::{
+    failure::Failure,
     http::{self, Connection, End, RequestBody, Response},
     x402::{Bill, Text},
 };
@@ -64,7 +67,8 @@ impl Gate {
         }
         let place = self.open_requests.take(paid.report.signer).filter(|_| paid.has_place());
         let request = PricedRequest { gate: self.clone(), funds, price: price.clone() };
-        let running = request.run(hyper::Request::from_parts(head, upload), place);
+        let (caller, _waiting) = Caller::new();
+        let running = request.run(hyper::Request::from_parts(head, upload), place, caller);
         let served = self.instance.detach(running).await;
         // A head that leaves before its charge counts what that charge will leave as credit.
         if let (Ok(cost), None, Some(standing)) =
@@ -78,7 +82,12 @@ impl Gate {
 
 impl PricedRequest {
     /// Passes the request on, with both bodies streamed, and settles what it costs.
-    async fn run(mut self, request: hyper::Request<Upload>, place: Option<Place>) -> Served {
+    async fn run(
+        mut self,
+        request: hyper::Request<Upload>,
+        place: Option<Place>,
+        caller: Caller,
+    ) -> Served {
         let upload = request.body().progress.clone();
         if upload.end.get() == Some(&End::Broken) {
             // The call is dropped, so that a retry with the whole body can run it.
@@ -112,9 +121,26 @@ impl PricedRequest {
         let length = download.length();
         // With no body, or a short one, the head is among the last bytes.
         if let Some(body) = download.short_body() {
-            return self.sell(WholeAnswer { body, ..answer }, cost).await;
+            let is_refundable = !download.is_owed_whole();
+            return self
+                .sell(WholeAnswer { body, ..answer }, cost, is_refundable.then_some(caller))
+                .await;
         }
-        let (payer, body) = pieces::channel(length);
+        // Most of this answer will leave before its charge, so it does not begin in an outage.
+        if self.funds.running.has_shared_store()
+            && length.upper().is_none_or(|it| it > PIECE_BYTES as u64)
+        {
+            match self.funds.running.holds_funds().await {
+                Ok(true) => {}
+                Ok(false) => return Failure::Closed(Amount::ZERO).into(),
+                Err(why) => return Failure::Refused(Refused::Store(why)).into(),
+            }
+        }
+        let (payer, mut body) = pieces::channel(length);
+        if caller.has_hung_up() {
+            // That closes the channel, so that no piece counts as having left.
+            body = http::full(Bytes::new());
+        }
         let served = answer.clone().into_served_with(body, cost);
         drop(gate.instance.detach(async move {
             self.sell_in_pieces(answer, cost, download, payer).await;
@@ -123,10 +149,14 @@ impl PricedRequest {
         served
     }
 
-    async fn sell(self, answer: WholeAnswer, cost: Amount) -> Served {
+    /// With no `caller`, the charge stands whether or not the answer can leave.
+    async fn sell(self, answer: WholeAnswer, cost: Amount, caller: Option<Caller>) -> Served {
         match self.charge(cost, Some(&answer)).await {
             Ok(Charged { amount, standing, delivery }) => {
-                delivery.confirm();
+                match caller.is_some_and(|it| it.has_hung_up()) {
+                    true => delivery.break_off(Amount::ZERO),
+                    false => delivery.confirm(),
+                }
                 answer.into_served(amount).with_standing(standing)
             }
             Err(served) => served,
@@ -135,7 +165,7 @@ impl PricedRequest {
 
     /// `head` has left already.
     async fn sell_in_pieces(
-        self,
+        mut self,
         head: WholeAnswer,
         cost: Amount,
         mut download: Download,
@@ -144,17 +174,41 @@ impl PricedRequest {
         let is_earned = download.send_all_but_the_end(&payer, self.gate.upstream.patience).await;
         let answer = download.take_copy().map(|body| WholeAnswer { body, ..head });
         let cost = if is_earned { cost } else { Amount::ZERO };
-        if let Ok(charged) = self.charge(cost, answer.as_ref()).await {
-            charged.delivery.confirm();
-            if is_earned {
-                download.send_the_end(payer).await;
+        let released = self.funds.running.released();
+        let is_ahead =
+            is_earned && download.has_released() && self.funds.running.has_shared_store();
+        let share = download.released_share(cost);
+        let owed_anyway = if is_ahead { share } else { Amount::ZERO };
+        let mut charging = pin!(self.charge(cost, answer.as_ref()));
+        let charged = match timeout(MAX_STORE_DELAY, &mut charging).await {
+            Ok(charged) => charged,
+            // To keep the end back for a whole outage would only spoil an answer that has all but left.
+            Err(_) if is_ahead && !payer.is_closed() => {
+                released.raise_to(cost);
+                let confirm = async { charging.await.map(|it| it.delivery.confirm()).ok() };
+                tokio::join!(confirm, download.send_the_end(payer));
+                return;
             }
+            Err(_) => {
+                released.raise_to(owed_anyway);
+                charging.await
+            }
+        };
+        match charged {
+            Ok(it) if payer.is_closed() => it.delivery.break_off(share),
+            Ok(it) => it.delivery.confirm(),
+            // Another instance has closed the call while this one was cut off.
+            Err(_) if is_ahead && !payer.is_closed() => released.raise_to(cost),
+            Err(_) => return released.raise_to(owed_anyway),
+        }
+        if is_earned {
+            download.send_the_end(payer).await;
         }
     }
 
     async fn fail(self, error: Response, cost: Amount) -> Served {
         let answer = WholeAnswer { bill: self.bill(cost), ..WholeAnswer::of_error(error).await };
-        self.sell(answer, cost).await
+        self.sell(answer, cost, None).await
     }
 
     async fn charge(self, cost: Amount, answer: Option<&WholeAnswer>) -> Result<Charged, Served> {

@@ -12,7 +12,8 @@ use crate::{
 };
 
 /// The largest body that is stored with its charge. One that waits for money is stored at any size.
-pub const MAX_STORED_BYTES: usize = 1 << 20;
+/// It is more than sockets buffer, so a larger answer cannot be lost whole without the gateway seeing that.
+pub const MAX_STORED_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WholeAnswer {

@@ -14,7 +14,7 @@ use futures_util::future::try_join_all;
 use meterline_host::memory;
 use meterline_orders::CallId;
 use meterline_payments::{Processor, Unavailable, Unconfirmed};
-use meterline_protocol::PublicKey;
+use meterline_protocol::{Amount, PublicKey};
 use parking_lot::Mutex;
 
 /// No slot crosses a page, so a kill cannot leave one half written.
@@ -142,11 +142,17 @@ impl Drop for Entry {
 }
 
 impl Delivery {
-    /// The answer's last bytes are leaving, or its payer has hung up, so the charge stands.
+    /// The answer's last bytes are leaving, or its payer is to blame that they are not, so the charge stands.
     pub fn confirm(self) {
         let Self { entry, charge } = self;
         let note = Note { signer: charge.signer(), call: charge.id(), has_left: true };
         entry.list.write(&mut entry.list.slots.lock(), entry.slot, Some(note));
         charge.confirm_then(|| drop(entry));
+    }
+
+    /// The payer's connection has ended. Unless a retry can fetch the answer, it costs only `released`.
+    pub fn break_off(self, released: Amount) {
+        let Self { entry, charge } = self;
+        charge.break_off_then(released, || drop(entry));
     }
 }

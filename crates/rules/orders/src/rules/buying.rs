@@ -108,6 +108,7 @@ impl Transaction<'_> {
             funded,
             reserve: order.reserve.unwrap_or_default(),
             checkpoint: Amount::ZERO,
+            spent_pledge: Amount::ZERO,
         };
         match (&take.purpose, self.call(id).state) {
             (Purpose::Start { item, funds, is_whole }, State::Unfunded { .. }) => {
@@ -124,6 +125,16 @@ impl Transaction<'_> {
             (Purpose::Settle { item, price, keep_ms }, State::Unfunded { .. }) => {
                 self.require(take, payment, *price, self.kept_for_due(payment))?;
                 self.settle(id, job(item, *price), *keep_ms);
+            }
+            // There is no answer to repeat, and the charge may yet fall.
+            (
+                Purpose::Start { .. },
+                State::Closed { job, closed, delivery: Delivery::Pending(sender, _), .. },
+            ) if !closed.has_answer && self.is_alive(sender) => {
+                return Err(Verdict::Running(Progress {
+                    funded: job.funded,
+                    ..Progress::default()
+                }));
             }
             (Purpose::Decline, _) => self.decline(id, order.seq),
             (Purpose::TopUp(_), _) => {

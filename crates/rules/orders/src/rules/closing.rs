@@ -224,10 +224,18 @@ impl Transaction<'_> {
     }
 
     /// The caller has released the call's funds.
-    fn close(&mut self, id: CallId, job: Job, closed: Closed, delivery: Delivery, keep_ms: u64) {
+    fn close(
+        &mut self,
+        id: CallId,
+        mut job: Job,
+        closed: Closed,
+        delivery: Delivery,
+        keep_ms: u64,
+    ) {
         let balance = &mut self.rows.balance;
         balance.unspent -= closed.charge;
-        balance.pledged = balance.pledged.saturating_sub(closed.charge);
+        job.spent_pledge = balance.pledged.min(closed.charge);
+        balance.pledged -= job.spent_pledge;
         let at_ms = self.context.now_ms;
         self.record_sale(&job, at_ms, signed(closed.charge), Amount::ZERO);
         self.leave_queue(id);
@@ -245,17 +253,23 @@ impl Transaction<'_> {
         }
     }
 
-    fn pledge(&mut self, amount: Amount) {
+    pub(super) fn pledge(&mut self, amount: Amount) {
         let balance = &mut self.rows.balance;
         balance.pledged = (balance.pledged + amount).min(balance.unspent);
     }
 
-    fn refund(&mut self, job: &Job, charged_at_ms: u64, amount: Amount) {
+    pub(super) fn refund(&mut self, job: &Job, charged_at_ms: u64, amount: Amount) {
         self.rows.balance.unspent += amount;
         self.record_sale(job, charged_at_ms, -signed(amount), Amount::ZERO);
     }
 
-    fn record_sale(&mut self, job: &Job, unix_ms: u64, charged: i64, written_off: Amount) {
+    pub(super) fn record_sale(
+        &mut self,
+        job: &Job,
+        unix_ms: u64,
+        charged: i64,
+        written_off: Amount,
+    ) {
         if charged != 0 || written_off > Amount::ZERO {
             let (item, account, calls) = (job.item.clone(), job.account, u32::from(charged > 0));
             self.effects.sales.push(Sale { unix_ms, item, account, charged, calls, written_off });
@@ -263,6 +277,6 @@ impl Transaction<'_> {
     }
 }
 
-fn signed(amount: Amount) -> i64 {
+pub(super) fn signed(amount: Amount) -> i64 {
     amount.0.try_into().unwrap_or(i64::MAX)
 }

@@ -2,6 +2,7 @@
 
 mod buying;
 mod closing;
+mod delivery;
 mod paying;
 mod queue;
 mod reserving;
@@ -75,10 +76,12 @@ impl Transaction<'_> {
             }
             Command::Checkpoint { call, charge } => {
                 self.checkpoint(call, charge);
+                self.late_checkpoint(call, charge);
                 return self.outcome(call, None);
             }
             Command::Learn { account, ref findings, .. } => self.learn(account, findings),
             Command::Confirm { call } => self.confirm(call),
+            Command::BreakOff { call, released } => self.break_off(call, released),
             Command::TakeBack { call } => self.take_back(call),
             Command::Cancel { call, token } => self.cancel(call, token),
             Command::Unstart { call, token } => self.unstart(call, token),

@@ -42,7 +42,7 @@ pub struct Flow {
     pub stopped: Option<StreamError>,
     /// Whether it was stopped while its next event waited for money.
     pub is_withheld: bool,
-    /// Whether the store has failed to save a checkpoint. What we released now might never be charged.
+    /// Whether the store has failed to save a checkpoint. What we released now would be lost with this process.
     pub is_store_away: bool,
     /// It is told of each request for money.
     pub has_asked: Arc<Notify>,
@@ -203,11 +203,12 @@ impl Flow {
             self.meter.release(funds, &mut self.out);
         }
         let is_paused = self.meter.is_short_of(funds);
-        if is_paused && !self.is_paused {
+        let lacks_money = self.meter.is_short_of(self.progress.funded);
+        if lacks_money && !self.is_paused {
             self.gate.metrics.pauses.inc();
         }
         self.is_paused = is_paused;
-        if is_paused && self.is_declined && !self.keep_until_report() {
+        if lacks_money && self.is_declined && !self.keep_until_report() {
             self.stop("payment_declined", "its next tokens were not paid for");
         }
     }

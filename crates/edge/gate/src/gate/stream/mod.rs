@@ -27,7 +27,7 @@ use self::{
 };
 use super::{
     Gate, TICK,
-    charge::{Charged, FundedCall},
+    charge::{Charged, FundedCall, MAX_STORE_DELAY},
     fairness::Place,
     lines::Answer,
     model_bill::bill,
@@ -42,8 +42,6 @@ use crate::{
 /// Proxies cut a response that is silent for about a minute, which would count as a hang-up.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
 const KEEP_ALIVE: &[u8] = b": keep-alive\n\n";
-/// Nothing is released while a checkpoint has been unsaved for this long.
-const MAX_CHECKPOINT_DELAY: Duration = Duration::from_secs(5);
 
 /// Starts a stream whose request went to the server at `began`, and returns the payer's body.
 pub fn start(
@@ -84,8 +82,7 @@ impl Stream {
         let Some(payer) = cut_off.unless(self.follow(body_ended)).await else {
             // That is not the payer's doing, so it pays only for what it has had.
             let released = self.flow.lock().meter.released_share();
-            self.funds.running.checkpoint(released).await;
-            return;
+            return self.funds.running.released().raise_to(released);
         };
         if let (Some(ending), Some(payer)) = (cut_off.unless(self.charge()).await, payer) {
             let _ = payer.send(ending);
@@ -124,7 +121,8 @@ impl Stream {
                     self.funds.running.refresh();
                     self.flow.lock().note_orders(&self.funds.running);
                     self.flow.lock().tick();
-                    self.save_checkpoint(STEP_TOKENS);
+                    // The funds of a call that was closed are free, so its last output is charged at once.
+                    self.save_checkpoint(if self.funds.running.is_closed() { 0 } else { STEP_TOKENS });
                 }
             }
         }
@@ -138,7 +136,7 @@ impl Stream {
         if rise >= least && self.saving.is_none() {
             self.checkpoint += rise;
             let saving = self.funds.running.checkpoint(self.checkpoint).boxed();
-            self.saving = Some((saving, Instant::now() + MAX_CHECKPOINT_DELAY));
+            self.saving = Some((saving, Instant::now() + MAX_STORE_DELAY));
         }
     }
 
@@ -156,7 +154,7 @@ impl Stream {
         self.flow.lock().is_store_away = is_late;
     }
 
-    async fn charge(self) -> Ending {
+    async fn charge(mut self) -> Ending {
         let flow = Arc::into_inner(self.flow).expect("the body has let go of it").into_inner();
         let Flow { gate, call, meter, upstream, mut out, stopped, is_withheld, .. } = flow;
         let model = &call.model.name;
@@ -185,6 +183,7 @@ impl Stream {
             // No count shows what the server did in a silence, but it was taken to pass the funds.
             work.written_off = work.written_off.max(self.funds.funded().saturating_sub(work.cost));
         }
+        self.funds.running.released().raise_to(meter.released_share().min(work.cost));
         match self.funds.finish(&gate.instance, Work { is_withheld, ..work }, None).await {
             Ok(Charged { standing, delivery, .. }) => {
                 delivery.confirm();

@@ -1,0 +1,59 @@
+//! Corrects a closed call's charge, once its instance reports how much of the output has left.
+
+use meterline_protocol::Amount;
+
+use super::{Transaction, closing::signed};
+use crate::{CallId, Delivery, Ending, Sale, State};
+
+/// A refund for a lost answer pledges this fraction of itself, which bounds that unpaid work.
+const REFUNDS_PER_PAYMENT: u64 = 10;
+
+impl Transaction<'_> {
+    /// A checkpoint that an outage has delayed until after the call was closed. The call's funds
+    /// have been credit since then, and what its payer has used of them meanwhile is written off.
+    pub(super) fn late_checkpoint(&mut self, id: CallId, released: Amount) {
+        let mut state = self.call(id).state;
+        let State::Closed { job, closed, at_ms, .. } = &mut state else { return };
+        let before = job.checkpoint.max(closed.charge);
+        let most = match closed.ending {
+            Ending::Interrupted | Ending::TakenBack => job.funded,
+            _ => closed.charge,
+        };
+        job.checkpoint = job.checkpoint.max(released.min(most));
+        let (missing, balance) = (job.checkpoint.saturating_sub(before), &mut self.rows.balance);
+        if missing > Amount::ZERO {
+            let more = missing.min((balance.unspent - balance.held).saturating_sub(balance.due));
+            balance.unspent -= more;
+            balance.pledged = balance.pledged.saturating_sub(more);
+            self.effects.sales.push(Sale {
+                unix_ms: *at_ms,
+                item: job.item.clone(),
+                account: job.account,
+                charged: signed(more),
+                calls: u32::from(closed.charge == Amount::ZERO && more > Amount::ZERO),
+                written_off: missing - more,
+            });
+            closed.charge += more;
+        }
+        self.set_state(id, state);
+    }
+
+    /// A payer can break its connection at will, so the same money is refunded only so often.
+    pub(super) fn break_off(&mut self, id: CallId, released: Amount) {
+        let mut state = self.call(id).state;
+        let State::Closed { job, closed, delivery, at_ms, .. } = &mut state else { return };
+        let kept = released.max(job.checkpoint).min(closed.charge);
+        let (refund, balance) = (closed.charge - kept, self.rows.balance);
+        let pledge =
+            job.spent_pledge.saturating_sub(kept) + Amount(refund.0.div_ceil(REFUNDS_PER_PAYMENT));
+        let is_lost = *delivery != Delivery::Sent && !closed.has_answer && refund > Amount::ZERO;
+        if is_lost && balance.pledged + pledge <= balance.unspent + refund {
+            self.refund(job, *at_ms, refund);
+            self.record_sale(job, *at_ms, 0, refund);
+            self.pledge(pledge);
+            (closed.charge, closed.ending) = (kept, Ending::TakenBack);
+        }
+        *delivery = Delivery::Sent;
+        self.set_state(id, state);
+    }
+}

@@ -1,0 +1,59 @@
+use meterline_orders::*;
+use meterline_protocol::Amount;
+
+use crate::store::*;
+
+/// Returns what the call costs in the end.
+fn lose_answer(store: &mut Store, has_answer: bool, released: u64) -> u64 {
+    let (call, before) = (store.new_call(), store.credit());
+    store.buy(call, 0, 100, wholly(100));
+    store.finish(call, 100, has_answer);
+    if !has_answer {
+        assert!(matches!(store.buy(call, 1, 100, wholly(100)), Verdict::Running(_)));
+    }
+    store.run(Command::BreakOff { call, released: Amount(released) });
+    assert!(store.give_up(call));
+    before - store.credit()
+}
+
+#[test]
+fn a_lost_answer_costs_what_has_left_unless_it_is_stored() {
+    for (has_answer, released, charge) in [(false, 0, 0), (false, 30, 30), (true, 0, 100)] {
+        assert_eq!(lose_answer(&mut Store::with_credit(100), has_answer, released), charge);
+    }
+}
+
+#[test]
+fn lost_answers_are_worth_at_most_ten_times_what_was_paid() {
+    for released in [0, 1, 9, 50] {
+        let (mut store, mut unpaid) = (Store::with_credit(1000), 0);
+        while store.credit() >= 100 && unpaid <= 10_000 {
+            unpaid += 100 - lose_answer(&mut store, false, released);
+        }
+        assert!(unpaid <= 10_000, "{released}");
+    }
+}
+
+#[test]
+fn a_late_checkpoint_is_charged_within_the_calls_funds_and_the_free_credit() {
+    for (released, held, credit, written_off) in [(7, 0, 93, 0), (50, 0, 90, 0), (10, 94, 0, 4)] {
+        let mut store = Store::with_credit(100);
+        let call = store.start(10).unwrap();
+        store.run(Command::Checkpoint { call, charge: Amount(4) });
+        store.instance += 1;
+        store.wait(0);
+        store.start(held);
+        let reply = store.run(Command::Checkpoint { call, charge: Amount(released) });
+        assert_eq!((store.credit(), reply.written_off.0), (credit, written_off));
+    }
+}
+
+#[test]
+fn a_late_checkpoint_keeps_a_finished_calls_charge_and_never_raises_it() {
+    let mut store = Store::with_credit(100);
+    let call = store.start(10).unwrap();
+    store.finish(call, 6, false);
+    store.run(Command::Checkpoint { call, charge: Amount(9) });
+    store.instance += 1;
+    assert_eq!((store.give_up(call), store.credit()), (true, 94));
+}

@@ -1,0 +1,57 @@
+# A call's charge follows what has left the gateway
+
+## The problem
+
+[A tester](breaking-orders.md) left two losses. `tests/scenarios/test_deliveries.py` shows both on real processes, and all 17 of its cases failed before.
+
+| Case | Before | After |
+|---|---|---|
+| A payer's connection ends before an answer of 16 MiB | charged 250, and the retry gets 410 | the retry gets the answer |
+| The same with 17 MiB, or with `store_answers = false` and any size | charged 250, or 300 for a model | free |
+| It ends after 100 of 125 MiB | charged 250 | 200 |
+| A stream releases 300 tokens while the database is down, or its instance is cut off | charged 0 | 300 |
+| An answer of 3 MiB is ready during an outage | it begins to leave | 503, and free |
+| The outage begins during that answer | all but 64 KiB leaves, uncharged | all of it leaves, and is charged |
+
+They have one cause. The store decided a charge once, and could not hear afterwards what only the instance knew: how much had left.
+
+## The design
+
+The instance now reports that after the call has been closed, for as long as it takes. A late checkpoint raises the charge of an interrupted call, and a broken connection lowers that of a finished one.
+Only the chosen options were built, and the others were reasoned.
+
+### A lost answer
+
+| Option | Verdict |
+|---|---|
+| Store every answer, in chunks | An answer has no bound on its size, and `store_answers = false` would stay uncured. |
+| Store a large answer only if its payer is seen to hang up | A few MiB fit in the sockets' buffers, so the gateway often sees nothing. |
+| **Store up to 16 MiB** | Chosen. It is more than those buffers hold. It costs a write of each such answer, and they crowd others out of a file's 1 GiB and of the 256 MiB for copies sooner. We did not measure that. |
+| Run the call again for its retry | A request may have effects. |
+| Make every broken answer free | A payer could read all but the last byte. |
+| **Charge the share that left** | Chosen, for an answer that is not stored. A model's answer that has begun is charged whole, since a payer can put its text first and pad the rest. |
+| Pledge the price, as for a withheld answer | Pledged credit still buys fixed prices, so that bounds nothing. To bar those too would leave the payer money that it cannot use. |
+| **Pledge a tenth, and refund only while credit is unpledged** | Chosen. It shares the bound of withheld answers, and needs no new balance. |
+
+No rule can make every lost answer free, leave the refund usable, and bound the unpaid work. So the eleventh loss in a row on the same money is charged.
+
+A charge clears as much of the pledge. Our first sketch forgot that, so each charge and refund would have reset the count. A call's row now keeps what its charge cleared.
+A retry between the charge and the refund would have been told the wrong charge, so it is told that the call still runs.
+
+### An outage
+
+| Option | Verdict |
+|---|---|
+| Charge before the first byte, and take it back after a break | A kill during a long transfer would leave every payer charged that does not list its unanswered calls. |
+| Keep a silent instance's funds held until it reports | The store cannot tell it from a dead one, whose payers would wait for their credit. |
+| Record a debt, if the freed funds were spent | It could lock an honest wallet out, whose ceiling has no room for it. |
+| Charge the share of a fixed price, and keep its end back | The payer would pay 98% for a broken file. |
+| **Begin no large answer without the store, finish one that has begun, and charge late** | Chosen. With PostgreSQL it costs one read for each answer that is over 64 KiB or of unknown length, and is not yet complete when its head comes. |
+
+A stream now pauses when its checkpoint is 1 s late, where it was 5 s. That shrinks what a kill during an outage loses, and makes streams stutter on a store whose commits take longer.
+
+## What is left
+
+- If the instance also ends before the store is back, each of its streams loses 100 tokens and 1.5 s, and each fixed-price answer that had begun loses its price. That answer may now be whole.
+- At most as much is lost if one instance is cut off for longer than its lease, and the payer spends the freed funds first, or the call's row is dropped after ten minutes.
+- Bytes in the network's buffers [count as having left](bug-new-last-bytes-in-doubt.md).

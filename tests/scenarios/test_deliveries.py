@@ -1,0 +1,238 @@
+"""A payer pays for what has left the gateway or can be fetched again, whether its connection or the store fails."""
+
+import base64
+import json
+import socket
+import time
+from contextlib import suppress
+from http.client import HTTPConnection, HTTPException, HTTPResponse
+from queue import Queue
+from typing import Any
+
+import pytest
+
+from callers import Signer
+from fleet import PRICE, Api, Fleet, require, until, within
+from meterline import new_call_id
+from proxies import Proxy
+from shop import Shop
+
+MIB = 1 << 20
+#: A token costs 1, and each call is funded in full.
+MODEL = 'server = "vllm"\nmodel = [{ name = "tiny", input = 0, output = "$1 / 1M", max_output = 1000 }]'
+UNSTORED = "store_answers = false"
+#: Longer than a call waits for its charge.
+LONG_OUTAGE_S = 28
+
+
+class Scripted(Api):
+    """It sends what the test puts into `parts`, up to a None."""
+
+    def do_POST(self) -> None:
+        self.rfile.read(int(self.headers["content-length"] or 0))
+        self.server.calls.put(self.path)
+        for part in iter(self.server.parts.get, None):
+            with suppress(OSError):
+                self.wfile.write(part)
+
+
+def head(length: int | None, kind: str = "application/json") -> bytes:
+    framing = "transfer-encoding: chunked" if length is None else f"content-length: {length}"
+    return f"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-type: {kind}\r\n{framing}\r\n\r\n".encode()
+
+
+def chunk(data: bytes) -> bytes:
+    return b"%x\r\n%s\r\n" % (len(data), data)
+
+
+def report(tokens: int, kind: str | None) -> bytes:
+    choices = [{"index": 0, kind: {"content": "word"}}] if kind else []
+    return json.dumps({"choices": choices, "usage": {"prompt_tokens": 1, "completion_tokens": tokens}}).encode()
+
+
+def event(tokens: int, kind: str | None = "delta") -> bytes:
+    return chunk(b"data: %s\n\n" % report(tokens, kind))
+
+
+class Call:
+    """One call, whose voucher's total is its own price. So any later one spends credit."""
+
+    def __init__(self, fleet: Fleet, gate: str, question: dict[str, Any] | None = None) -> None:
+        self.api, self.address, self.id, self.seq = fleet.api, gate.removeprefix("http://"), new_call_id(), 0
+        self.path = "/v1/chat/completions" if question else "/work"
+        self.body = question and json.dumps({"model": "tiny", "messages": [], **question})
+        self.signer = Signer(fleet, json.load(self.send({}).getresponse())["accepts"][0], gate)
+
+    def send(self, headers: dict[str, bytes]) -> HTTPConnection:
+        connection = HTTPConnection(self.address, timeout=90)
+        connection.request("POST", self.path, self.body, headers)
+        return connection
+
+    def order(self) -> HTTPConnection:
+        self.seq += 1
+        total = int(self.signer.terms["amount"])
+        return self.send({"payment-signature": self.signer.header(total, call=self.id, seq=self.seq)})
+
+    def start(self) -> HTTPConnection:
+        connection = self.order()
+        self.api.calls.get(timeout=60)
+        return connection
+
+    def start_and_hang_up(self) -> None:
+        with self.start().sock as connection:
+            connection.shutdown(socket.SHUT_WR)
+            require(connection.recv(1) == b"", "the gateway closes its side once it has seen the hang-up")
+
+    def answer(self, *parts: bytes | None) -> None:
+        for part in parts:
+            self.api.parts.put(part)
+
+    def retry(self) -> HTTPResponse:
+        return until("the call's end", lambda: (it := self.order().getresponse()).status not in (409, 503) and it)
+
+    def charge(self) -> int:
+        """What a retry is told, if the call has no answer to give."""
+        assert (answer := self.retry()).status == 410
+        return int(json.loads(base64.b64decode(answer.headers["payment-response"]))["extra"]["bill"]["charged"])
+
+
+@pytest.fixture(autouse=True)
+def api(fleet: Fleet, shop: Shop) -> None:
+    fleet.launch()
+    server = shop.serve(Scripted)
+    server.calls, server.parts = Queue(), Queue()
+
+
+@pytest.mark.parametrize("store", ["file", "database"])
+def test_a_large_answer_that_was_lost_is_given_to_its_retry(fleet: Fleet, shop: Shop, store: str) -> None:
+    gate, body = fleet.gate() if store == "file" else shop.start(0), bytes(range(256)) * (16 * MIB // 256)
+    call = Call(fleet, gate)
+    call.start_and_hang_up()
+    call.answer(head(len(body)), body, None)
+    for length in 1000, len(body):
+        with call.retry() as answer:
+            assert (answer.status, answer.read(length) == body[:length]) == (200, True)
+    assert (int(fleet.spent()), fleet.api.calls.qsize()) == (PRICE, 0)
+
+
+@pytest.mark.parametrize("case", ["too large", "not stored", "chunks, not stored", "a model's, not stored"])
+def test_an_answer_that_neither_left_nor_is_kept_is_free(fleet: Fleet, shop: Shop, case: str) -> None:
+    gate = shop.start(0, f"{MODEL}\n{UNSTORED * ('not stored' in case)}")
+    call = Call(fleet, gate, {"stream": False} if "model" in case else None)
+    body = bytes(17 * MIB) if case == "too large" else report(300, "message")
+    call.start_and_hang_up()
+    call.answer(head(None) + chunk(body) + chunk(b"") if "chunks" in case else head(len(body)) + body, None)
+    assert (call.charge(), shop.books()[1]) == (0, 0)
+
+
+@pytest.mark.parametrize("is_chunked", [False, True])
+def test_a_broken_answer_that_is_not_kept_costs_the_share_that_left(fleet: Fleet, shop: Shop, is_chunked: bool) -> None:
+    call, piece = Call(fleet, shop.start(0)), bytes(MIB)
+    connection = call.start()
+    parts = [head(None), *[chunk(piece)] * 125, chunk(b"")] if is_chunked else [head(125 * MIB), *[piece] * 125]
+    call.answer(*parts[:101])
+    with connection.getresponse() as answer:
+        answer.read(100 * MIB)
+        connection.sock.shutdown(socket.SHUT_WR)
+        with suppress(ConnectionResetError):
+            while connection.sock.recv(100):
+                pass
+    call.answer(*parts[101:], None)
+    assert (call.charge(), shop.books()[1]) == (200, 200)
+
+
+def test_the_same_money_pays_for_ten_lost_answers_and_no_more(fleet: Fleet) -> None:
+    gate, charges = fleet.gate(settings=UNSTORED), []
+    for _ in range(11):
+        call = Call(fleet, gate)
+        call.start_and_hang_up()
+        call.answer(head(4) + b"work", None)
+        charges.append(call.charge())
+    assert charges == [0] * 10 + [PRICE]
+
+
+class Outage:
+    """The database crashes, or one instance is cut off from it until the other has closed its calls."""
+
+    def __init__(self, fleet: Fleet, shop: Shop, fault: str) -> None:
+        self.shop, self.is_crash = shop, fault == "crash"
+        self.link = Proxy(address := fleet.address(), shop.database.address)
+        self.gate = shop.start(0, MODEL, shop.database.url().replace(shop.database.address, address))
+        shop.start(1, MODEL)
+
+    def begin(self) -> None:
+        if self.is_crash:
+            self.shop.database.kill()
+        else:
+            self.link.mutes_after = 0
+            until("the cut", lambda: self.shop.readiness(0)[0] == 503)
+
+    def end(self) -> None:
+        if self.is_crash:
+            self.shop.database.start()
+        until("the call's end", lambda: self.shop.database.sql("SELECT count(instance) FROM meterline.call") == "0")
+        self.link.mutes_after = None
+
+
+def read_word(answer: HTTPResponse) -> bool:
+    with suppress(OSError, HTTPException):
+        return any(b"word" in line for line in answer)
+    return False
+
+
+@pytest.mark.parametrize("fault", ["crash", "cut"])
+def test_what_a_stream_released_in_an_outage_is_charged_afterwards(fleet: Fleet, shop: Shop, fault: str) -> None:
+    outage = Outage(fleet, shop, fault)
+    call = Call(fleet, outage.gate, {"stream": True})
+    call.answer(head(None, "text/event-stream"), event(10))
+    require(read_word(answer := call.start().getresponse()))
+    outage.begin()
+    call.answer(event(300) + event(300, None) + chunk(b"data: [DONE]\n\n") + chunk(b""), None)
+    require(read_word(answer) and not read_word(answer))
+    outage.end()
+    assert within(60, lambda: shop.books()[1] == 300), shop.books()
+
+
+def test_a_stream_stops_soon_in_an_outage_so_that_a_kill_loses_little(fleet: Fleet, shop: Shop) -> None:
+    call = Call(fleet, shop.start(0, MODEL), {"stream": True})
+    call.answer(head(None, "text/event-stream"))
+    answer = call.start().getresponse()
+    shop.database.pause()
+    call.answer(event(100))
+    require(read_word(answer))
+    time.sleep(3)  # Twice the bound, for a busy machine.
+    call.answer(event(101))
+    time.sleep(1)
+    shop.kill(0)
+    shop.database.resume()
+    assert not read_word(answer)
+
+
+@pytest.mark.parametrize("fault", ["crash", "cut"])
+def test_a_large_answer_does_not_begin_in_an_outage(fleet: Fleet, shop: Shop, fault: str) -> None:
+    outage = Outage(fleet, shop, fault)
+    connection = (call := Call(fleet, outage.gate)).start()
+    outage.begin()
+    call.answer(head(3 * MIB), bytes(3 * MIB), None)
+    assert connection.getresponse().status == 503
+    outage.end()
+    assert (call.charge(), shop.books()[1]) == (0, 0)
+
+
+@pytest.mark.parametrize(("fault", "is_killed"), [("crash", False), ("cut", False), ("crash", True)])
+def test_a_large_answer_that_an_outage_meets_ends_and_is_charged_unless_its_gateway_dies_too(
+    fleet: Fleet, shop: Shop, fault: str, is_killed: bool
+) -> None:
+    outage = Outage(fleet, shop, fault)
+    call = Call(fleet, outage.gate)
+    call.answer(head(3 * MIB), bytes(MIB))
+    (answer := call.start().getresponse()).read(MIB)
+    outage.begin()
+    call.answer(bytes(2 * MIB), None)
+    assert len(answer.read(2 * MIB)) == 2 * MIB
+    if is_killed:
+        shop.kill(0)
+    elif fault == "crash":
+        time.sleep(LONG_OUTAGE_S)
+    outage.end()
+    assert within(60, lambda: shop.books() == (PRICE, 0 if is_killed else PRICE)), shop.books()
