@@ -29,9 +29,10 @@ class Site(BaseHTTPRequestHandler):
             self.send_header("payment-response", encode_header({"success": True, "transaction": "", **TERMS}))
         else:
             self.send_header("payment-required", encode_header({"x402Version": 2, "accepts": [TERMS]}))
-        self.send_header("content-length", len(self.path))
+        body = self.path.encode().ljust(16 << 20 if self.path == "/large" else 0)
+        self.send_header("content-length", len(body))
         self.end_headers()
-        self.wfile.write(self.path.encode()[: 1 if order and order["seq"] == 1 else None])
+        self.wfile.write(body[: 1 if order and order["seq"] == 1 else None])
 
 
 @pytest.fixture
@@ -66,6 +67,10 @@ def get(request):
 
 def test_an_answer_that_breaks_off_is_fetched_again_under_the_same_call(site, get):
     assert (get(f"{site.url}/work").text, len(site.calls)) == ("/work", 1)
+
+
+def test_the_largest_answer_that_a_gateway_keeps_is_fetched_again(site, get):
+    assert (len(get(f"{site.url}/large").content), len(site.calls)) == (16 << 20, 1)
 
 
 def test_the_proxy_variables_are_followed(site, get, monkeypatch):

@@ -10,7 +10,7 @@ export type Fetch = typeof fetch;
 /** The most that is read of a 402's body, which holds the price table. */
 const MAX_OFFER_BYTES = 4 << 20;
 /** A gateway keeps an answer of up to this size for a retry. So such an answer is read whole before it is passed on. */
-const MAX_KEPT_BYTES = 1 << 20;
+const MAX_KEPT_BYTES = 16 << 20;
 /** A server may wait 25 s for a hub's failover. */
 export const PAYMENT_TIMEOUT_MS = 30_000;
 const ABOUT_THE_BODY = /^(content-|transfer-encoding|expect)/;

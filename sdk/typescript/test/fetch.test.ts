@@ -127,3 +127,13 @@ test("an answer that breaks off is fetched again under the same call", async (co
   });
   assert.deepEqual([await (await newFetch()(`${site}/paid`)).text(), calls.size], ["work", 1]);
 });
+
+test("the largest answer that a gateway keeps is fetched again", async (context) => {
+  const rest = Buffer.alloc((16 << 20) - 1);
+  const site = await serve(context, (request, response) => {
+    const { seq } = JSON.parse(atob(String(request.headers["payment-signature"]))).payload.order;
+    response.setHeader("content-length", 16 << 20);
+    response.write("w", () => (seq === 1 ? response.destroy() : response.end(rest)));
+  });
+  assert.equal((await (await newFetch()(`${site}/paid`)).arrayBuffer()).byteLength, 16 << 20);
+});

@@ -27,7 +27,7 @@ LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
 #: The most that is read of a 402's body, which holds the price table.
 MAX_OFFER_BYTES = 4 << 20
 #: A gateway keeps an answer of up to this size for a retry. So such an answer is read whole before it is passed on.
-MAX_KEPT_BYTES = 1 << 20
+MAX_KEPT_BYTES = 16 << 20
 #: The longest that a stream waits for a payment of its own, however slowly a site answers it. One that goes on
 #: waits twice as long, so that a payment whose reply has timed out can be sent again.
 PAYMENT_WAIT_S = 30
