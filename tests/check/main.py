@@ -154,6 +154,9 @@ def main() -> None:
     print(f"== {time.monotonic() - began:.0f} s in all")
     if left_out := [name for name in failed if not has_run(name)]:
         print("NOT RUN, since a step that they need failed:", *left_out)
+    for name in filter(has_run, passed):
+        for line in report.left_out(read_log(name)):
+            print(line)
     for name in filter(has_run, failed):
         print(f"FAILED: {name}, see {LOGS / name}.log", *report.reasons(read_log(name)), sep="\n    ")
     print(f"steps: {len(passed) - len(failed)} passed, {len(failed)} failed")

@@ -17,6 +17,11 @@ def totals(log: str) -> list[str]:
     return TOTAL.findall(log)
 
 
+def left_out(log: str) -> list[str]:
+    """What a step says that it could not run on this machine."""
+    return [it for it in log.splitlines() if it.startswith("NOT RUN: ")]
+
+
 def reasons(log: str) -> list[str]:
     """Which tests of a failed step failed, and the lines that are likeliest to say why."""
     lines = log.splitlines()

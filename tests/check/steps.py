@@ -36,6 +36,7 @@ STAGES = {
         Step("sdks", "tests/interop/run --sdks", needs=("packages",)),
         Step("alerts", "tests/alerts/run", needs=("packages",)),
         Step("verify", "tests/verify/run", needs=()),
+        Step("solana", "tests/solana/run", needs=()),
         Step("planted-build", prepare("planted")),
         Step("simulations", "nice " + nextest(SIMULATED)),
         Step("few-seeds", '"$METERLINE-sim" run 16'),

@@ -76,7 +76,7 @@ impl Call {
         call
     }
 
-    /// Returns the rent of up to 61 marks and pairs to `payer`, who need not sign.
+    /// Returns the rent of up to 60 marks and pairs to `payer`, who need not sign.
     pub fn sweep(program: Address, payer: Address, accounts: &[Address]) -> Self {
         let mut call = Self { program, accounts: Vec::new(), data: encode(&Instruction::Sweep) };
         call.add(payer, true);
@@ -165,6 +165,7 @@ impl Needs<'_> {
             }
             Action::ReplaceProviderKey { provider, new_key } => self
                 .add([Seed::Provider(provider), Seed::ProviderName(new_key.key)])
+                .add([Seed::Balance(book.admin())])
                 .add(book.provider(provider).map(|old| Seed::ProviderName(old.key))),
             Action::NameStore { .. } | Action::AdvanceStore { .. } => self
                 .add([Seed::ProviderName(sender)])

@@ -46,15 +46,16 @@ pub const fn number(name: &[u8]) -> usize {
     (hash ^ hash >> 16) as usize
 }
 
-/// The VM checks every pointer that a syscall is given.
+/// Makes a syscall. A pointer among the arguments must be good for all that the syscall writes.
 #[macro_export]
 macro_rules! syscall {
-    ($name:literal $(, $arg:expr)*) => { unsafe {
+    ($name:literal $(, $arg:expr)*) => {{
         const AT: usize = $crate::number($name.as_bytes());
-        core::mem::transmute::<usize, extern "C" fn($($crate::syscall!(@ $arg)),*) -> u64>(AT)(
-            $($arg as u64),*
-        )
-    } };
+        type Call = extern "C" fn($($crate::syscall!(@ $arg)),*) -> u64;
+        // SAFETY: SBPF v3 takes a call of this number for the syscall, with arguments in registers.
+        let call = unsafe { core::mem::transmute::<usize, Call>(AT) };
+        call($($arg as u64),*)
+    }};
     (@ $arg:expr) => { u64 };
 }
 

@@ -38,6 +38,8 @@ pub trait Storage {
     fn read(&self, key: Key) -> Option<Vec<u8>>;
     /// `None` removes the row. A new account's [`Key::AccountId`] comes before its other rows.
     fn write(&self, key: Key, value: Option<&[u8]>);
+    /// Whether this account is within reach. If it is not, it may exist all the same.
+    fn reaches(&self, account: AccountId) -> bool;
     /// The least provider that has a [`Key::Reserving`] with this account.
     fn first_reserving(&self, account: AccountId) -> Option<ProviderId>;
 }

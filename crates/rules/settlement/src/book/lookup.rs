@@ -12,6 +12,10 @@ impl Book {
         self.head.ledger
     }
 
+    pub fn admin(&self) -> PublicKey {
+        self.head.admin.expect("the book has been filled")
+    }
+
     pub fn terms(&self) -> Terms {
         self.head.terms
     }

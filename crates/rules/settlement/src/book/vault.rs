@@ -35,7 +35,13 @@ impl Book {
         self.can_pay_fee(&summary.sender, summary.keep)?;
         self.charge_fee(summary.sender)?;
         let outcome = self.execute(summary.sender, operation);
-        let fees = mem::take(&mut self.head.burned);
+        let mut fees = mem::take(&mut self.head.burned);
+        // Other registrations cost their carrier rent. This one need not, so a provider that
+        // carried its own could fill every hub's feed for next to nothing.
+        if let Ok(Effect::ProviderKeyReplaced { .. }) = outcome {
+            fees -= self.head.terms.registration_fee;
+            self.credit(self.admin(), self.head.terms.registration_fee);
+        }
         self.credit(carrier, fees);
         Ok(outcome)
     }

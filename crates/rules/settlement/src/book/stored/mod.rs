@@ -28,7 +28,7 @@ struct Counts {
 }
 
 fn read<V: BorshDeserialize>(storage: &dyn Storage, key: Key) -> Option<V> {
-    if matches!(key, Key::Account(id) if !is_open(storage, id)) {
+    if matches!(key, Key::Account(id) if !storage.reaches(id) && !is_open(storage, id)) {
         return None;
     }
     Some(borsh::from_slice(&storage.read(key)?).expect("a stored row decodes"))
