@@ -141,6 +141,23 @@ async fn a_recovery_waits_if_other_payments_take_its_room_before_it_commits() {
 }
 
 #[tokio::test]
+async fn a_requests_refusal_is_repeated_for_a_day() {
+    let (shop, mut server) = (Shop::start(Terms::default()).await, Server::start());
+    let keeper = open(&shop, &server).await;
+    let Storage::Postgres(database) = keeper.store() else { panic!() };
+    let voucher = serde_json::json!(shop.sign(0, 90));
+    let accept = format!("accept {voucher} --price 90 --request a --receipts {}", server.url);
+    assert_eq!(shop.try_run(&format!("{accept} --cap 10")).await.0, 1);
+    for (hours, expected) in [(24, 1), (26, 0)] {
+        let age = format!("UPDATE meterline.record SET written = now() - interval '{hours} hours'");
+        server.call(&["sql", &age]);
+        database.delete_old_rows().await.unwrap();
+        let (code, said) = shop.try_run(&accept).await;
+        assert_eq!(code, expected, "after {hours} hours: {said}");
+    }
+}
+
+#[tokio::test]
 async fn parallel_payments_under_the_cap_are_all_served_and_a_root_makes_room_for_all() {
     let (shop, server) = (Shop::start(Terms::default()).await, Server::start());
     let keepers = [open(&shop, &server).await, open(&shop, &server).await];
