@@ -42,8 +42,8 @@ async fn should_serve(node: &Node, info: &HubInfo, is_first_listing: bool) -> bo
 fn start(node: &Arc<Node>, info: HubInfo, is_first_listing: bool) {
     let name = format!("hub {}", info.id);
     tracing::info!("serving {name}");
-    let (served, connections) = ServedHub::new(node, info);
+    let served = ServedHub::new(node, info);
     node.hubs.write().insert(served.id, served.clone());
-    let job = hub::run(node.clone(), served, connections, is_first_listing);
+    let job = hub::run(node.clone(), served, is_first_listing);
     node.spawn(&name, Priority::Normal, job);
 }

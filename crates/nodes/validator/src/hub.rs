@@ -2,18 +2,19 @@
 
 use std::{convert::Infallible, mem, sync::Arc};
 
-use meterline_listener::{Place, Runner};
+use meterline_listener::Runner;
 use meterline_protocol::{
     Epoch, Height, HubId, PublicKey,
     ledger::{HubInfo, ValidatorInfo},
     validator::{Refusal, Reply, Request, Stage},
 };
 use meterline_validator_core::HubState;
-use tokio::sync::{Mutex, mpsc, watch};
+use tokio::sync::{Mutex, watch};
 
 use crate::{
     HubCounters, Node,
     connection::{Connection, Failure},
+    handover::Handover,
     hedge::Hedge,
     ledger::retry,
     offer,
@@ -21,14 +22,9 @@ use crate::{
     storage::Storage,
 };
 
-/// The most connections that may wait for a hub's thread: enough for seven replicas and seven
-/// validators, twice over.
-const MAX_WAITING: usize = 32;
 /// How many roots may land after a hub's last call. A hub calls every validator at least every
 /// 4 s, and a root takes a block.
 const ROOTS_PER_CALL: u32 = 4;
-
-type Caller = (Connection, PublicKey, Place);
 
 pub(crate) struct ServedHub {
     pub id: HubId,
@@ -48,7 +44,7 @@ pub(crate) struct ServedHub {
     /// The last epoch whose root may land before the hub must have called, if it is to count as
     /// able to reach this validator.
     pub call_due_by: parking_lot::Mutex<Epoch>,
-    callers: mpsc::Sender<Caller>,
+    pub handover: Handover,
 }
 
 /// The hub's validators, and the one that is about to replace one of them.
@@ -64,9 +60,8 @@ pub(crate) fn is_left_out(node: &Node, info: &HubInfo) -> bool {
 }
 
 impl ServedHub {
-    pub fn new(node: &Node, info: HubInfo) -> (Arc<Self>, mpsc::Receiver<Caller>) {
-        let (callers, connections) = mpsc::channel(MAX_WAITING);
-        let hub = Self {
+    pub fn new(node: &Node, info: HubInfo) -> Arc<Self> {
+        Arc::new(Self {
             id: info.id,
             state: watch::Sender::new(HubState::new(node.ledger.id(), info.id, info.max_pairs)),
             storage: Storage::new(node, info.id),
@@ -77,9 +72,8 @@ impl ServedHub {
             hedge: parking_lot::Mutex::default(),
             refills_given: RefillsGiven::default(),
             counters: parking_lot::Mutex::default(),
-            callers,
-        };
-        (Arc::new(hub), connections)
+            handover: Handover::default(),
+        })
     }
 
     pub fn is_hot_key(&self, key: PublicKey) -> bool {
@@ -88,11 +82,6 @@ impl ServedHub {
 
     pub fn is_validator(&self, key: PublicKey) -> bool {
         validators(&self.info.borrow()).any(|validator| validator.key == key)
-    }
-
-    /// Hands a connection to the hub's thread, or drops it if too many are waiting there.
-    pub fn take_connection(&self, connection: Connection, key: PublicKey, place: Place) {
-        let _ = self.callers.try_send((connection, key, place));
     }
 
     pub async fn until_loaded(&self) {
@@ -119,12 +108,7 @@ impl ServedHub {
 /// Serves the hub until it no longer needs this validator.
 ///
 /// `was_listed_at_start` says that an earlier run of this validator may have signed for the hub.
-pub(crate) async fn run(
-    node: Arc<Node>,
-    hub: Arc<ServedHub>,
-    connections: mpsc::Receiver<Caller>,
-    was_listed_at_start: bool,
-) {
+pub(crate) async fn run(node: Arc<Node>, hub: Arc<ServedHub>, was_listed_at_start: bool) {
     let keep_leaves = async {
         let tip = retry("reach the ledger", || node.ledger.reach(Height(0))).await;
         follow_through(&node, &hub, tip).await;
@@ -152,7 +136,7 @@ pub(crate) async fn run(
         biased;
         () = until_released(&node, &hub) => {}
         () = keep_leaves => {}
-        never = accept(&node, &hub, connections) => match never {},
+        never = accept(&node, &hub) => match never {},
     }
     tracing::info!("hub {} no longer needs this validator", hub.id);
     if !node.config.read_only {
@@ -199,14 +183,10 @@ async fn until_released(node: &Node, hub: &ServedHub) {
     let _ = hub.info.subscribe().wait_for(is_released).await;
 }
 
-async fn accept(
-    node: &Arc<Node>,
-    hub: &Arc<ServedHub>,
-    mut connections: mpsc::Receiver<Caller>,
-) -> Infallible {
+async fn accept(node: &Arc<Node>, hub: &Arc<ServedHub>) -> Infallible {
     let mut runner = Runner::start();
     loop {
-        let (connection, key, place) = connections.recv().await.expect("the hub holds the sender");
+        let (connection, key, place) = hub.handover.next().await;
         runner.spawn(place, converse(node.clone(), hub.clone(), connection, key));
     }
 }

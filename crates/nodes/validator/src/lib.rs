@@ -15,6 +15,7 @@
 mod config;
 mod connection;
 mod discovery;
+mod handover;
 mod hedge;
 mod hub;
 mod ledger;

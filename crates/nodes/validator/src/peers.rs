@@ -32,7 +32,7 @@ async fn greet(node: &Node, incoming: Box<dyn Incoming>, place: Place) {
         Ok((hub, key)) => {
             place.identify(Class::Operator, Caller::Key(key));
             connection.reader.charge_to(place.buffer());
-            hub.take_connection(connection, key, place);
+            hub.handover.push(connection, key, place);
         }
         Err(Failure::Refused(refusal)) => connection.refuse(refusal).await,
         Err(Failure::Connection(_)) => {}

@@ -4,7 +4,7 @@ use std::{
     io,
     path::Path,
     sync::{
-        Arc,
+        Arc, Barrier,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
 };
@@ -13,18 +13,26 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use meterline_host::Host;
 use meterline_validator::{Store, store};
+use parking_lot::Mutex;
 
 /// Its reads fail while `is_unreadable` is set, and its writes while `is_full` is. It loses nothing.
 pub struct Faulty {
     inner: Arc<dyn Store>,
     pub is_unreadable: AtomicBool,
     pub is_full: AtomicBool,
+    /// If it is set, the next listing blocks its thread between two meetings at this barrier.
+    pub stall: Mutex<Option<Arc<Barrier>>>,
 }
 
 impl Faulty {
     pub fn in_folder(folder: &Path) -> Arc<Self> {
         let inner = store::on_disk(&Host::os(folder).unwrap());
-        Arc::new(Self { inner, is_unreadable: false.into(), is_full: false.into() })
+        Arc::new(Self {
+            inner,
+            is_unreadable: false.into(),
+            is_full: false.into(),
+            stall: None.into(),
+        })
     }
 }
 
@@ -45,6 +53,10 @@ impl Store for Faulty {
     }
 
     async fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+        if let Some(barrier) = self.stall.lock().take() {
+            barrier.wait();
+            barrier.wait();
+        }
         self.inner.list(prefix).await
     }
 

@@ -1,6 +1,9 @@
 //! Who may offer a root, and what a signature costs the validator's store first.
 
-use std::{os::unix::fs::PermissionsExt, sync::atomic::Ordering};
+use std::{
+    os::unix::fs::PermissionsExt,
+    sync::{Barrier, atomic::Ordering},
+};
 
 use futures_util::future::join_all;
 use meterline_host::{Net, Tls};
@@ -9,7 +12,7 @@ use meterline_protocol::{
     validator::{FalseRoot, Refusal, Reply, Request},
 };
 use meterline_validator::Store;
-use tokio::{io::AsyncWriteExt, net::TcpStream};
+use tokio::{io::AsyncWriteExt, net::TcpStream, task::spawn_blocking};
 
 use crate::{Fleet, HUB, assert_proves, faulty::Faulty, harness::hot_key, world::signer};
 
@@ -212,4 +215,25 @@ async fn a_hostile_hub_and_idle_strangers_do_not_stop_another_hub() {
     let hostile = &fleet.validators[0].vitals().hubs[1];
     assert!(hostile.counters.bytes_received > 0);
     assert_eq!((hostile.status.signed, hostile.store_bytes), (None, 0));
+}
+
+#[tokio::test]
+async fn a_validators_many_connections_do_not_keep_the_hubs_from_a_busy_thread() {
+    let mut fleet = Fleet::new(2);
+    let folder = tempfile::tempdir().unwrap();
+    let store = Faulty::in_folder(folder.path());
+    let stall = store.stall.lock().insert(Barrier::new(2).into()).clone();
+    fleet.validators[0].store = Some(store);
+    fleet.ledger.0.send_modify(|hubs| hubs.truncate(1));
+    fleet.validators[0].launch(&fleet.ledger).await;
+    let stall = spawn_blocking(|| (stall.wait(), stall).1).await.unwrap();
+
+    let (victim, liar) = (&fleet.validators[0], &fleet.validators[1].key);
+    let _flood = join_all((0..100).map(|_| victim.dial(HUB, liar))).await;
+    let mut hub = victim.dial(HUB, &hot_key(HUB)).await;
+    hub.send(&Request::Status).await;
+    // The peer thread answers this by itself, after it has dealt with the others.
+    assert_eq!(victim.dial(HubId(1), liar).await.reply().await, Err(Refusal::UnknownHub));
+    stall.wait();
+    assert!(matches!(hub.reply().await, Ok(Reply::Status(_))));
 }
