@@ -210,6 +210,23 @@ async fn a_relay_that_has_lost_its_hub_says_so_to_every_ping() {
     }
 }
 
+#[tokio::test]
+async fn a_relay_that_has_passed_on_an_answer_no_longer_says_that_it_is_cut_off() {
+    let rig = rig_with_relays(1, 1, 1).await;
+    let raw = rig.dial(Group::Relays, Some(&rig.providers[0])).await;
+    let mut conversation = Conversation { raw, is_relayed: true };
+    let hello = Request::Hello(rig.hello(Party::Provider(ProviderId(0))));
+    assert_eq!(conversation.call(&[hello]).await, Reply::Welcome);
+    let hub = rig.fleet.members(HUB).next().unwrap();
+    hub.kill();
+    while conversation.call(&[]).await != Reply::CutOff {}
+    let voucher = rig.sign(account(0), 0, 1);
+    let submit = Request::submit(vec![Submission { voucher, attempt: 1.into(), price: None }]);
+    hub.start().unwrap();
+    conversation.answer(&[submit]).await;
+    assert_eq!(conversation.call(&[Request::Ping]).await, Reply::Pong);
+}
+
 /// The relay cannot know whether the copy's sender still waits for it.
 #[tokio::test]
 async fn a_relay_does_not_renew_the_stamp_of_a_copy_that_it_sends_again() {

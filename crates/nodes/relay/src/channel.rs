@@ -146,8 +146,9 @@ impl Conversation {
 
     pub fn answer_ping(&self) -> Reply {
         let is_cut_off = self.sender.link.link.is_cut_off();
-        // A `Pong` would take back the `CutOff` that was sent unasked.
-        if is_cut_off || self.was_told_cut_off {
+        // A `Pong` would take back the `CutOff` that was sent unasked. That flag lags behind the
+        // hub's return, and must not drive away a provider that is being answered again.
+        if is_cut_off || (self.was_told_cut_off && self.upstream.is_unreachable()) {
             Reply::CutOff
         } else if self.channel.unanswered.load(Relaxed) > 0 && self.sender.link.is_busy() {
             Reply::SlowDown
