@@ -35,6 +35,10 @@ pub struct Schedule<T> {
 
 struct Queue<T> {
     credit_ns: i64,
+    /// What the connections that have waited may still spend in this round. Others can run between a
+    /// round's start and their turns. If that were at their cost, a stream of new connections could
+    /// keep them waiting for ever. So the class goes into debt instead.
+    woken_credit_ns: i64,
     /// The credit that the class was given for the current round.
     quantum_ns: i64,
     last_active_round: Option<u64>,
@@ -58,6 +62,7 @@ impl<T> Default for Schedule<T> {
     fn default() -> Self {
         let queue = |_| Queue {
             credit_ns: 0,
+            woken_credit_ns: 0,
             quantum_ns: 0,
             last_active_round: None,
             order: Order::default(),
@@ -86,7 +91,9 @@ impl<T> Schedule<T> {
     pub fn request_turn(&mut self, usage: &mut Usage, waker: impl FnOnce() -> T) -> bool {
         let queue = &mut self.queues[usage.class as usize];
         queue.last_active_round = Some(self.round);
-        let may_run = queue.credit_ns > 0 && queue.order.is_next(&usage.position);
+        let credit_ns =
+            if usage.position.has_waited() { queue.woken_credit_ns } else { queue.credit_ns };
+        let may_run = credit_ns > 0 && queue.order.is_next(&usage.position);
         if !may_run {
             queue.order.wait(&mut usage.position, waker());
         }
@@ -99,6 +106,9 @@ impl<T> Schedule<T> {
         let cost_ns = took_ns.clamp(MIN_TURN_NS, MAX_TURN_NS);
         let queue = &mut self.queues[usage.class as usize];
         queue.credit_ns -= cost_ns as i64;
+        if usage.position.has_waited() {
+            queue.woken_credit_ns -= cost_ns as i64;
+        }
         queue.order.charge(&mut usage.position, cost_ns, weight);
         // Starting a round early spares a class that is within its share from ever queueing.
         queue.credit_ns < queue.quantum_ns / 2
@@ -130,6 +140,7 @@ impl<T> Schedule<T> {
                 queue.quantum_ns *= TRUSTED_FACTOR;
             }
             queue.credit_ns = queue.credit_ns.min(0) + queue.quantum_ns;
+            queue.woken_credit_ns = queue.credit_ns;
             queue.order.begin_round();
             let mut unpromised_ns = queue.credit_ns;
             while unpromised_ns > 0

@@ -194,6 +194,11 @@ impl Waiting {
 }
 
 impl Position {
+    /// Whether it has had to wait since its last turn.
+    pub fn has_waited(&self) -> bool {
+        self.is_active
+    }
+
     /// It takes effect at its next wait.
     pub fn set_weight(&mut self, weight: f64) {
         self.weight = weight;

@@ -280,3 +280,23 @@ fn a_crowd_of_handshakes_is_finished_one_after_another() {
         assert!(100 * finished * TURNS >= 95 * all, "{finished} handshakes in {all} turns");
     }
 }
+
+/// Each round wakes all who wait, since it expects their turns to be short. More long ones than it
+/// can pay for then ask ahead of them.
+#[test]
+fn a_stream_of_new_connections_does_not_take_the_credit_of_those_that_were_woken() {
+    let [honest, flooder] = [0, 1].map(|id| Caller::Provider(ProviderId(id)));
+    for class in Class::ALL {
+        let mut schedule = Schedule::default();
+        let mut woken = schedule.join(class, honest, 1.0);
+        assert!(!schedule.request_turn(&mut woken, || honest));
+        assert_eq!(schedule.next_round(0), [honest]);
+        for _ in 0..10 {
+            let mut new = schedule.join(class, flooder, 1.0);
+            if schedule.request_turn(&mut new, || flooder) {
+                schedule.charge(&mut new, MAX_TURN_NS, 1.0);
+            }
+        }
+        assert!(schedule.request_turn(&mut woken, || honest), "{class:?}");
+    }
+}
