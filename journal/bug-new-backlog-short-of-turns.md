@@ -12,8 +12,8 @@ No answer is wrong, and the hub goes on serving.
 **What was done.** The story first demanded 85%, and that no connection fail from 10 s after the return. Handshakes that were still queueing broke the second demand, so it now concerns providers that have been answered.
 It first had the full load before the blackout too, and slow turns at relays. `backlog` now guards against [the storm of retries](collapse-after-a-blackout.md), with a floor of a quarter that was chosen after these runs. `backlog-at-full-speed` keeps the 85%.
 
-**Seed 15 of `backlog` fails** for another reason, which was not traced. One provider of 1,200, in a fleet with relays, left its connection 90 ms after the hub had returned, although it had been answered. The hub served at its limit.
-The planted bug for the storm is therefore caught by a unit test, since its runner needs seeds that pass.
+**Seed 15 of `backlog` failed** for [another reason](bug-new-cut-off-after-an-answer.md), which is fixed.
+The planted bug for the storm was therefore given to a unit test, since its runner needs seeds that pass.
 
 **What is left to try.** Keep the rates in the checkpoint, and let a turn read more when its connection has waited long.
 

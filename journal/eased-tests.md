@@ -262,7 +262,7 @@ The verdicts come from reading, and the Rust tests were not run. Whatever is mar
 | `test_a_call_can_be_paid_at_the_bound_on_undecided_payments`, and the unit test of a spare place | The later payment may get 503, is sent again, and signs twice the total. The unit test is gone | The product is weaker: a running call has no spare place at the bound. The design does not force that. The call must still be answered |
 | `no_payer_fills_its_hub_and_no_hub_fills_another` | `one_account_cannot_fill_its_hub` holds only the bound of 2,048 | The places that are kept for other accounts, and for other hubs, have no unit test. The attack of a stranger's flood is unchanged |
 | `a_report_below_the_checkpoints_estimate_is_what_is_charged` | It waits 3 s, where it saw the checkpoint | It would pass with no checkpoint. The test of a crash in mid-stream would not, and its 3 s are a tighter limit than before |
-| The new story `backlog` | After it failed, its floor went from 85% to 25%, its rule on connections was narrowed, and its load before the blackout fell. It runs 8 seeds, and seed 15 fails | Fitted to its results. The 85% remains as [an open bug's](bug-new-backlog-short-of-turns.md) test, but no test shows seed 15. `overload` keeps its 85% |
+| The new story `backlog` | After it failed, its floor went from 85% to 25%, its rule on connections was narrowed, and its load before the blackout fell. It runs 8 seeds, and seed 15 failed | Fitted to its results. The 85% remains as [an open bug's](bug-new-backlog-short-of-turns.md) test. Seed 15's cause [is fixed](bug-new-cut-off-after-an-answer.md), and has a test. `overload` keeps its 85% |
 | The new planted `answers-wait-for-a-turn` | A unit test catches it, and not `backlog` | So the check no longer shows that `backlog` can catch the storm that it guards against |
 | The check of the promises: the new `K13` | A refused `accept --request` may be paid when it is repeated | The promise was narrowed to fit the program. No money is at risk, since a paid one stays paid, and `B6` and `G1` count the later payment once. The first form of this change still objected to that very case. The reviewer corrected it, and **added** samples of all four cases |
 | Interop's gateways, and the tests of a leader that dies in mid-stream | They run on PostgreSQL only | As strict there. On the embedded store, only the check of the promises still kills leaders under streams |

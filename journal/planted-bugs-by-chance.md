@@ -1,0 +1,17 @@
+# Planted bugs that a test caught only by chance
+
+**The problem.** One check reported `damaged-layer-kept` as not caught.
+
+**The cause.** The scrub's test rotted each replica's first layer by name, and names are random. The test's machine keeps its three oldest layers, and rewrites the fourth in every checkpoint.
+So if the rot fell on the fourth at all three replicas, which is one run in 64, it went away although damaged layers were kept. The machine's speed played no part, and the scrub was sound.
+
+**The fix.** The test rots the oldest layer. Without the bug there is only one layer at that point, so the test demands the same of a sound replica. It caught the bug in 52 of 52 runs, and passed 12 of 12 without it.
+
+**The others.** Fifteen bugs are caught by tests of rules or single parts, or on a simulated clock. Seven more use real groups of replicas. Each was caught in 12 of 12 runs, with 24 runs at once on two busy cores.
+
+| Bug | What catching it depends on |
+|---|---|
+| `votes-below-the-floor`, `replaced-machine-trusted` | The wrong election must end within 4 s |
+| `read-without-a-quorum` | The leader that was cut off must still think that it leads |
+| `partial-transfer-installed` | The cut must come before the end of a transfer that takes seconds. It was caught in 40 more runs of 40 |
+| `kept-layer-removed`, `last-layers-removed`, `witness-not-updated` | Nothing that we found |
