@@ -11,6 +11,7 @@
 
 mod certifier;
 mod config;
+mod delta;
 mod directory;
 mod duties;
 mod hello;

@@ -9,13 +9,13 @@ use std::{
     },
 };
 
-use meterline_escrow::{Applied, Checked, Checksummed, Command, Escrow, Head, Verdicts};
+use meterline_escrow::{Applied, Checked, Checksummed, Command, Escrow, Head, Sealed, Verdicts};
 use meterline_host::System;
 use meterline_protocol::{ProviderId, feed::Event, hub::Answer};
 use meterline_replica::ChunkReader;
 use tokio::sync::{mpsc, watch};
 
-use crate::{directory::Directory, rates::Load, restore::restore, sealer::Work};
+use crate::{delta, directory::Directory, rates::Load, restore::restore, sealer::Work};
 
 /// Replaying the log of an idle hub yields seals far faster than they are hashed, but empty ones.
 /// What the queue holds is never larger than the log that it came from.
@@ -89,6 +89,16 @@ impl Machine {
         }
     }
 
+    /// Tells the other threads of a state that did not come from commands.
+    fn resume(&self, seals: Vec<Sealed>) {
+        for sealed in seals {
+            self.hand_over(Work::Seal(Box::new(sealed)));
+        }
+        let directory = &self.view.directory;
+        directory.refresh_providers(&self.escrow, (0..directory.provider_count()).map(ProviderId));
+        self.publish_head();
+    }
+
     fn hand_over(&self, work: Work) {
         // The sealer is gone only if the replica is stopping.
         let full = matches!(self.sealer.try_send(work), Err(mpsc::error::TrySendError::Full(_)));
@@ -149,12 +159,13 @@ impl meterline_replica::Machine for Machine {
         self.escrow = Escrow::new(self.salt);
         let (escrow, seals) = restore(&*self.system, self.salt, chunks).await?;
         self.escrow = escrow;
-        for sealed in seals {
-            self.hand_over(Work::Seal(Box::new(sealed)));
-        }
-        let directory = &self.view.directory;
-        directory.refresh_providers(&self.escrow, (0..directory.provider_count()).map(ProviderId));
-        self.publish_head();
+        self.resume(seals);
+        Ok(())
+    }
+
+    async fn apply_delta(&mut self, chunks: ChunkReader) -> io::Result<()> {
+        let seals = delta::apply(&*self.system, &mut self.escrow, chunks).await?;
+        self.resume(seals);
         Ok(())
     }
 }

@@ -91,7 +91,7 @@ impl Default for Tuning {
             checkpoint_floor_bytes: 512 << 20,
             checkpoint_bytes_per_s: 128 << 20,
             scrub_interval_ms: 3_600_000,
-            catch_up_bytes_per_s: 256 << 20,
+            catch_up_bytes_per_s: 1 << 30,
         }
     }
 }

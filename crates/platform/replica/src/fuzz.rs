@@ -12,7 +12,7 @@ use tokio::io::AsyncWriteExt;
 
 use crate::{
     MAX_CHUNK_BYTES,
-    checkpoint::{self, Checkpoint, Folder, Header, Listed, Manifest},
+    checkpoint::{self, Checkpoint, Folder, Header, Listed, Manifest, Stack},
     confirm::Sample,
     lanes::{Item, Sessions},
     log::{
@@ -143,11 +143,10 @@ fn checkpoint(dice: &mut Dice, spoil: fn(&mut Dice, Vec<u8>) -> Vec<u8>) -> [Vec
         let salt = SALT + layer.len() as u64;
         record::put(&mut layer, salt, &(), chunk.as_bytes());
     }
-    let layers = [(0, Listed { id: SALT, bytes: layer.len() as u64 })].into();
+    let layers =
+        Stack::whole([(0, Listed { id: SALT, bytes: layer.len() as u64, written_at: 1 })].into());
     let body = borsh::to_vec(&Manifest { header: dice.value(), layers }).unwrap();
-    let mut manifest = Vec::new();
-    record::put(&mut manifest, 0, &(), &spoil(dice, body));
-    [manifest, layer]
+    [Manifest::file(&spoil(dice, body)), layer]
 }
 
 #[tokio::test]

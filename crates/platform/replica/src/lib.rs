@@ -21,7 +21,7 @@
 //! - `confirm`, `audit`: an answer waits until a majority has the same results, and a replica whose
 //!   results differ stops (R8).
 //! - `leadership`, `timeouts`: a leader that makes no progress is replaced.
-//! - `policy`, `monitor`: when to serve, checkpoint and purge.
+//! - `policy`, `monitor`, `trim`: when to serve, checkpoint and purge.
 
 mod apply;
 mod audit;
@@ -57,6 +57,7 @@ mod scrub;
 mod testing;
 mod threads;
 mod timeouts;
+mod trim;
 mod watermark;
 
 use std::{collections::BTreeSet, io};
@@ -117,4 +118,14 @@ pub trait Machine: Send + 'static {
     /// Damage shows only when its chunk is read. If this fails, a machine that has applied nothing
     /// yet must be as it was, since the replica will then start without the checkpoint.
     fn restore(&mut self, chunks: ChunkReader) -> impl Future<Output = io::Result<()>> + Send;
+
+    /// Brings the state up to a peer's newer checkpoint, given only those of its layers that were
+    /// written after this state, or after an earlier one. So a new layer must hold all that has
+    /// changed since the last checkpoint, in a form that means the same on every replica.
+    ///
+    /// To the machine's own checkpoints this is like any commands, and an unfinished one goes on.
+    /// If it fails, the replica stops. A machine that keeps no layers is never asked.
+    fn apply_delta(&mut self, _: ChunkReader) -> impl Future<Output = io::Result<()>> + Send {
+        async { Err(io::Error::other("this machine's checkpoints are always whole")) }
+    }
 }

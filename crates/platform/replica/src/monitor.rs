@@ -1,8 +1,7 @@
 //! Looks at this replica and its peers once a heartbeat. It publishes the [`Status`], hands over by
-//! the rule in `leadership`, and starts checkpoints and purges by the `policy`.
+//! the rule in `leadership`, and has the log trimmed.
 
 use std::{
-    collections::BTreeMap,
     convert::Infallible,
     sync::{Arc, atomic::Ordering},
     time::Duration,
@@ -33,6 +32,7 @@ use crate::{
     promptness::{Promptness, Work},
     raft::{Raft, next_index},
     rejoin, timeouts,
+    trim::trim,
 };
 
 /// A replica that has had work for this many ticks, and has finished none, stops serving. That is
@@ -341,69 +341,6 @@ fn expects_election(node: &Node) -> bool {
         (report.ballot == node.log.ballot()).then_some(silence)
     });
     policy::expects_election(timeouts, node.config.majority(), node.silence(), peers)
-}
-
-/// The next index that each follower needs. Empty unless we lead.
-fn synced_by_followers(node: &Node, raft: &Raft) -> BTreeMap<ReplicaId, u64> {
-    let replication = raft.metrics().borrow_watched().replication.clone();
-    let followers = replication.into_iter().flatten().filter(|(id, _)| *id != node.config.id);
-    followers.map(|(id, synced)| (id, synced.next_index())).collect()
-}
-
-/// Starts a checkpoint if one is due, and purges what the last one has made needless.
-async fn trim(node: &Node, raft: &Raft) {
-    let checkpoint = node.checkpoints.current();
-    let floor = node.config.tuning.checkpoint_floor_bytes;
-    let state_bytes = checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.bytes());
-    let is_damaged = checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.is_damaged());
-    let covered = next_index(checkpoint.and_then(|checkpoint| checkpoint.header.last));
-    let damaged_below = node.log.damaged_below();
-
-    // Until more than the founding entry is applied, Raft may not know the members to save.
-    let applied = node.progress.applied();
-    let grown = node.log.with_index(|log| log.weight(covered..applied + 1));
-    let peer_is_at_it = node.reports().iter().any(|(_, report)| report.checkpointing);
-    let interval = floor.max(node.checkpoints.usual_bytes_written());
-    let is_due = policy::is_checkpoint_due(node.config.id, grown, interval, peer_is_at_it);
-    let would_repair = is_damaged || (covered < damaged_below && damaged_below <= applied + 1);
-    if applied > 0 && (is_due || would_repair) {
-        // Ignored while one is under way.
-        let _ = raft.trigger().snapshot().await;
-    }
-
-    let keep_from = wanted_by_followers(node, raft, covered, floor.max(state_bytes));
-    let keep_from = keep_from.max(damaged_below.min(covered));
-    let kept_from = node.log.with_index(|log| next_index(log.purged()));
-    // Raft hears of a checkpoint a moment after we do, and would purge less than we asked.
-    let is_known = raft.metrics().borrow_watched().snapshot.next_index() >= covered;
-    if keep_from > kept_from && is_known {
-        let _ = raft.trigger().purge_log(keep_from - 1).await;
-        node.log.want_from(keep_from);
-    }
-}
-
-/// The first index to keep, by the `policy`, when a checkpoint covers everything below `covered`.
-fn wanted_by_followers(node: &Node, raft: &Raft, covered: u64, state_bytes: u64) -> u64 {
-    let mut needs = synced_by_followers(node, raft);
-    for (id, need) in &mut needs {
-        *need = node.peers.checkpoint_sent(*id).unwrap_or(0).max(*need);
-    }
-    let reports = node.reports();
-    let catching_up = reports
-        .iter()
-        .filter(|(id, report)| !report.serving && node.peers.checkpoint_sent(*id).is_some())
-        .filter_map(|(id, _)| needs.get(id).copied());
-    let catching_up = Vec::from_iter(catching_up);
-    // Any replica may lead next and need an absent peer to commit, so each keeps the log for it.
-    // A peer that has just left still seems to serve, so this holds for all peers.
-    // The end of that peer's log may not match ours, but what it has applied does.
-    let peers = node.last_reports().into_iter();
-    let peers = peers.flat_map(|report| [next_index(report.last), report.applied]);
-    node.log.with_index(|log| {
-        let needs = needs.into_values().chain(peers);
-        let usual = policy::keep_from(log, covered, state_bytes, needs);
-        usual.min(policy::keep_for_catching_up(log, covered, catching_up.into_iter()))
-    })
 }
 
 /// Hands over if we lead, and gives our own commands in flight time to be answered.

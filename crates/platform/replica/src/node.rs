@@ -109,6 +109,7 @@ impl Node {
             ballot: self.log.ballot(),
             last: self.log.last(),
             applied: self.progress.applied(),
+            checkpointed: self.checkpoints.current().map_or(0, |it| it.header.index()),
             lost_data: self.barrier.lock().lost_data(),
             leading: self.log.leader() == Some(self.config.id),
             stranded: self.is_stranded.load(Ordering::Relaxed),
@@ -169,8 +170,8 @@ impl Node {
     }
 
     /// Each peer's last report, however old it is.
-    pub fn last_reports(&self) -> Vec<Report> {
-        self.last_reports.lock().values().copied().collect()
+    pub fn last_reports(&self) -> BTreeMap<ReplicaId, Report> {
+        self.last_reports.lock().clone()
     }
 
     /// When this peer was asked for its latest report.

@@ -1,5 +1,5 @@
 //! When to serve, when to checkpoint and how much log to keep. Pure; the
-//! `monitor` acts on it.
+//! `monitor` and `trim` act on it.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -80,26 +80,32 @@ fn is_fit(report: &Report) -> bool {
     report.serving && report.able.contains(Duty::SYNC)
 }
 
-/// `interval` is the larger of the floor and what a checkpoint usually writes, so those checkpoints
-/// at most double what is written. Replicas take turns, so that a majority always has a quiet disk.
+/// By how much the log grows between checkpoints. That is no less than they have usually `written`,
+/// so they at most double what is written.
+///
+/// A peer that is away will need the layers and then all the log after them, perhaps while the group
+/// waits for it. So that log is kept short meanwhile.
+pub fn checkpoint_interval(floor: u64, written: u64, is_a_peer_away: bool) -> u64 {
+    written.max(if is_a_peer_away { floor / 3 } else { floor })
+}
+
+/// Replicas take turns, so that a majority always has a quiet disk.
 pub fn is_checkpoint_due(id: ReplicaId, grown: u64, interval: u64, peer_is_at_it: bool) -> bool {
     let eighths = if peer_is_at_it { 16 } else { 8 + u64::from(id.0) };
     grown > (interval / 8).saturating_mul(eighths)
 }
 
+/// A peer needs the log from this index. If that is over so many bytes, layers serve it better.
+pub struct Need {
+    pub from: u64,
+    pub most_bytes: u64,
+}
+
 /// The first index to keep, when a checkpoint covers everything below `covered`.
-///
-/// Some of what it covers is always kept, for a follower that is a little behind. More is kept for
-/// one that `needs` it, unless it is so far behind that a checkpoint would serve it better.
-/// So both are in proportion to `state_bytes`, which is what a transfer would have to send.
-pub fn keep_from(
-    log: &Index,
-    covered: u64,
-    state_bytes: u64,
-    needs: impl Iterator<Item = u64>,
-) -> u64 {
-    let bound = log.reach_back(covered, state_bytes.saturating_mul(2));
-    needs.filter(|need| *need >= bound).fold(log.reach_back(covered, state_bytes / 8), u64::min)
+/// A `margin` of what it covers is always kept, for a follower that is a little behind.
+pub fn keep_from(log: &Index, covered: u64, margin: u64, needs: impl Iterator<Item = Need>) -> u64 {
+    let met = needs.filter(|need| need.from >= log.reach_back(covered, need.most_bytes));
+    met.map(|need| need.from).fold(log.reach_back(covered, margin), u64::min)
 }
 
 /// The first index to keep for followers that have been sent a checkpoint and are catching up from it.
@@ -217,11 +223,12 @@ mod tests {
             assert!(log.push(head, None, None));
         }
         let interval = log.weight(0..16);
+        let need = |&from: &u64| Need { from, most_bytes: 2 * interval };
         let cases: [(&[u64], u64); 5] =
             [(&[], 88), (&[95], 88), (&[95, 70], 70), (&[58], 58), (&[57, 80], 80)];
         for (needs, kept_from) in cases {
             assert_eq!(
-                keep_from(&log, 90, interval, needs.iter().copied()),
+                keep_from(&log, 90, interval / 8, needs.iter().map(need)),
                 kept_from,
                 "{needs:?}"
             );

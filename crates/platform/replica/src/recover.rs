@@ -61,19 +61,21 @@ pub async fn recover(
     format::check(&names)?;
     identity::check(config, &names, names.iter().any(|name| is_state(name)))?;
     let has = |wanted| names.iter().any(|name| name == wanted);
-    let log = log::scan(disk)?;
-    let usable = if has(DIVERGED) {
-        Err(invalid("this replica's results differed from the majority's"))
-    } else {
-        restore_checkpoint(folder, &log, machine).await
-    };
-    let (mut log, checkpoint, unusable) = match usable {
-        Ok(checkpoint) => (log, checkpoint, None),
-        Err(why) if why.kind() == io::ErrorKind::InvalidData => {
-            (log.emptied(), None, Some(why.to_string()))
+    let scanned = folder.disk.clone();
+    let scan = folder.chores.run(async move { log::scan(&*scanned) });
+    let (log, restored) =
+        tokio::join!(biased; scan, restore_checkpoint(folder, has(DIVERGED), machine));
+    let log = log?;
+    let (checkpoint, unusable) = match restored {
+        Ok(checkpoint) => {
+            let is_whole = log.reaches(checkpoint.as_ref().and_then(|found| found.header.last));
+            let gap = "part of the history is in neither the checkpoint nor the log";
+            (checkpoint, (!is_whole).then(|| gap.into()))
         }
+        Err(why) if why.kind() == io::ErrorKind::InvalidData => (None, Some(why.to_string())),
         Err(error) => return Err(error.into()),
     };
+    let mut log = if unusable.is_some() { log.emptied() } else { log };
     check_members(config, &log, checkpoint.as_deref())?;
 
     let no_log = log.is_empty().then(|| "there is no log".into());
@@ -92,7 +94,9 @@ pub async fn recover(
     }
     let quarantine = Quarantine::new(&names);
     if unusable.is_some() {
-        for name in names.iter().filter(|name| is_state(name)) {
+        // A checkpoint that the machine has restored stays, even if the log does not reach it.
+        let is_in_use = |name: &str| checkpoint.is_some() && !name.starts_with(log::PREFIX);
+        for name in names.iter().filter(|name| is_state(name) && !is_in_use(name)) {
             quarantine.take(disk, name)?;
         }
     } else if log.damage.is_some() {
@@ -112,13 +116,13 @@ pub async fn recover(
 /// Restoring is also the check of the layers, so that gigabytes are read only once.
 async fn restore_checkpoint(
     folder: &Folder,
-    log: &Found,
+    has_diverged: bool,
     machine: &mut impl Machine,
 ) -> io::Result<Option<Arc<Checkpoint>>> {
-    let checkpoint = Checkpoint::find(folder)?;
-    if !log.reaches(checkpoint.as_ref().and_then(|found| found.header.last)) {
-        return Err(invalid("part of the history is in neither the checkpoint nor the log"));
+    if has_diverged {
+        return Err(invalid("this replica's results differed from the majority's"));
     }
+    let checkpoint = Checkpoint::find(folder)?;
     if let Some(checkpoint) = &checkpoint {
         let began = Instant::now();
         checkpoint.restore(machine).await?;

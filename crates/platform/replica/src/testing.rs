@@ -28,4 +28,7 @@ impl Machine for Recorder {
         while chunks.next_chunk()?.is_some() {}
         Ok(())
     }
+    async fn apply_delta(&mut self, chunks: ChunkReader) -> io::Result<()> {
+        self.restore(chunks).await
+    }
 }

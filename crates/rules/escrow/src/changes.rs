@@ -32,6 +32,32 @@ impl<K: Copy, V: Copy> Changes<K, V> {
     pub(crate) fn absorb(&mut self, other: Self) {
         self.0.absorb(other.0);
     }
+
+    /// The lists of so many seals that a delta skips over. The first takes all that is listed here.
+    pub(crate) fn hand_over(&mut self, seals: usize) -> Vec<Self> {
+        (0..seals).map(|_| Self(std::mem::take(&mut self.0))).collect()
+    }
+
+    /// Lists a leaf's `value` at such a seal, if it has changed. Returns the leaf as the seal left it.
+    pub(crate) fn list_sealed(&mut self, key: K, value: V, former: Option<Former<V>>) -> Former<V>
+    where
+        V: PartialEq,
+    {
+        match former {
+            Some(Former { slot: Some(slot), .. }) => self.0[slot].1 = value,
+            Some(former) if former.value == value => {}
+            _ => _ = self.push(key, value),
+        }
+        Former { value, slot: None }
+    }
+}
+
+/// A leaf as it was before a delta replaced it.
+#[derive(Clone, Copy)]
+pub struct Former<V> {
+    value: V,
+    /// Its place in the changes of the epoch that was open.
+    slot: Option<u32>,
 }
 
 /// A leaf's value, which lists itself in the open epoch's [`Changes`] when it is set.
@@ -85,6 +111,24 @@ impl<V: Copy> Tracked<V> {
         match self.changed_in.0.saturating_sub(epoch.0) {
             0 => self.now,
             epochs_later => self.sealed[epochs_later as usize - 1],
+        }
+    }
+
+    pub fn former(&self, open: Epoch) -> Former<V> {
+        Former { value: self.now, slot: (self.changed_in == open).then_some(self.slot) }
+    }
+
+    /// After a delta, takes the `former` leaf's place in the open epoch's changes, or else a new one.
+    pub fn succeed<K: Copy>(
+        &mut self,
+        former: Option<Former<V>>,
+        key: K,
+        open: Epoch,
+        changes: &mut Changes<K, V>,
+    ) {
+        match former.and_then(|former| former.slot) {
+            Some(slot) => (self.slot, changes.0[slot].1) = (slot, self.now),
+            None => self.relist(key, open, changes),
         }
     }
 

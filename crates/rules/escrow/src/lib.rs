@@ -40,7 +40,7 @@ use meterline_protocol::{
 
 pub use self::{
     changes::Changes,
-    checkpoint::{Loaded, Restore, Share},
+    checkpoint::{Delta, Loaded, Piece, Restore, Share},
     checksum::{Checksummed, Guarded},
     command::{Attempt, Checked, Command, Limits, Payment, Terms},
     epochs::{Epochs, Seal, Sealed},

@@ -20,7 +20,7 @@ use crate::{
     checkpoint::{
         Shape,
         layers::{Generation, Layers, NewLayer},
-        row::{Row, malformed},
+        row::{Row, malformed, numbered_rows},
     },
     paged::{PAGE, Paged},
 };
@@ -204,13 +204,12 @@ impl<T: Row + Default> LoadingTable<T> {
         Ok(Self { shape, pages, rows_read: AtomicU64::new(0) })
     }
 
-    pub fn load(&self, generation: Generation, mut piece: &[u8]) -> io::Result<()> {
+    pub fn load(&self, generation: Generation, piece: &[u8]) -> io::Result<()> {
         self.shape.check_has(generation)?;
-        let mut number = 0_u32;
         let mut count = 0;
         let mut locked = None;
-        while !piece.is_empty() {
-            number = number.wrapping_add(u32::take(&mut piece)?);
+        for row in numbered_rows(piece) {
+            let (number, row) = row?;
             if number >= self.shape.len {
                 return Err(malformed("a saved row lies outside its table"));
             }
@@ -220,7 +219,7 @@ impl<T: Row + Default> LoadingTable<T> {
             let (_, page) = locked.get_or_insert_with(|| {
                 (page_number, self.pages[page_number].lock().expect("a panic ends the process"))
             });
-            page.put(number as usize % PAGE, generation, T::take(&mut piece)?);
+            page.put(number as usize % PAGE, generation, row);
             count += 1;
         }
         self.rows_read.fetch_add(count, Relaxed);

@@ -52,9 +52,11 @@ fn every_promise_holds_and_everything_is_tried() {
                     link-with-fewer-streams dead-stream handover-by-silence transfer-failed \
                     damaged-file-removed damaged-file-kept \
                     whole-checkpoint incremental-checkpoint layer-replaced transfer-resumed \
+                    whole-received delta-received delta-applied \
                     scrub-found-layer-damage scrub-found-log-damage";
     // This is the other way to a handover by silence.
     assert!(counts.contains_key("resigned"));
+    assert!(counts.get("delta-restored") >= Some(&5), "too few starts from a delta");
     for kind in [answers, effects, harms, branches, VALIDATOR_HARMS]
         .into_iter()
         .flat_map(str::split_whitespace)

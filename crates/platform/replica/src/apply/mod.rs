@@ -3,6 +3,7 @@
 //! To openraft an entry is applied once it is in that queue, since all that it asks later is
 //! queued behind it. How far the machine really is, the `worker` publishes in [`Progress`].
 
+mod digests;
 mod worker;
 
 use std::{
@@ -23,7 +24,6 @@ use self::worker::{Begun, Job};
 pub use self::worker::{Peek, Progress, Worker};
 use crate::{
     checkpoint::{CHUNKS_AHEAD, Checkpoint, Checkpoints, Chunks, Header},
-    lanes::Sessions,
     raft::{LogId, Types},
     threads::stopping,
 };
@@ -93,7 +93,7 @@ impl RaftStateMachine<Types> for Applier {
             last: self.last.map(Into::into),
             members: self.members.membership().voter_ids().collect(),
             members_since: self.members.log_id().map(Into::into),
-            sessions: Sessions::default(),
+            ..Header::default()
         };
         let parts = Some((header, begun, from_machine));
         Builder { checkpoints: self.checkpoints.clone(), parts }
@@ -107,9 +107,9 @@ impl RaftStateMachine<Types> for Applier {
     ) -> io::Result<()> {
         self.checkpoints.adopt(&checkpoint);
         (self.last, self.members) = (meta.last_log_id, meta.last_membership.clone());
-        let (reply, restored) = oneshot::channel();
-        self.jobs.send(Job::Restore(checkpoint, reply)).await.map_err(|_| stopping())?;
-        restored.await.map_err(|_| stopping())
+        let (reply, taken) = oneshot::channel();
+        self.jobs.send(Job::Install(checkpoint, reply)).await.map_err(|_| stopping())?;
+        taken.await.map_err(|_| stopping())
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
@@ -128,8 +128,9 @@ impl RaftSnapshotBuilder<Types> for Builder {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let (header, begun, chunks) = self.parts.take().expect("a builder is used once");
         self.checkpoints.is_building.store(true, Ordering::Relaxed);
-        let Begun { sessions, kept, on_saved } = begun.await.map_err(|_| stopping())?;
-        let saved = self.checkpoints.save(Header { sessions, ..header }, kept, chunks).await?;
+        let Begun { sessions, digest, kept, on_saved } = begun.await.map_err(|_| stopping())?;
+        let header = Header { sessions, digest: Some(digest), ..header };
+        let saved = self.checkpoints.save(header, kept, chunks).await?;
         if let Some(saved) = &saved {
             let _ = on_saved.send(saved.clone());
         }

@@ -1,24 +1,25 @@
 //! The machine's thread: applies committed commands, and between them answers peeks and hands out
 //! the chunks of a checkpoint.
 
-use std::{collections::VecDeque, io, ops::Range, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use meterline_host::note_rare;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::Instant,
+};
 
-use super::Jobs;
+use super::{Jobs, digests::Digests};
 use crate::{
     MAX_CHUNK_BYTES, Machine,
-    checkpoint::{Checkpoint, ChunkSender, Layers},
+    checkpoint::{Checkpoint, ChunkSender, Header, Layers, apply_deltas},
     confirm::{Outbox, Sample},
     lanes::{Item, Lanes, Sessions, Ticket},
     log::Log,
 };
 
-/// Enough for several seconds at full load: replicas further apart than that are compared later.
-const DIGESTS_KEPT: usize = 16_384;
 /// Peeks answered between two entries, when both are waiting.
 const PEEKS_AT_ONCE: usize = 64;
 
@@ -31,12 +32,14 @@ pub enum Job {
         last: u64,
     },
     Checkpoint(oneshot::Sender<Begun>, ChunkSender),
-    Restore(Arc<Checkpoint>, oneshot::Sender<()>),
+    /// The reply says that no more will be read of the log that the checkpoint covers.
+    Install(Arc<Checkpoint>, oneshot::Sender<()>),
 }
 
 /// A checkpoint that the machine has begun.
 pub struct Begun {
     pub sessions: Sessions,
+    pub digest: u64,
     /// The layers that it shares with the one before.
     pub kept: Layers,
     /// Takes the checkpoint once it is durable, so that the next one can share its layers.
@@ -47,8 +50,7 @@ pub struct Begun {
 #[derive(Default)]
 pub struct Progress {
     applied: watch::Sender<u64>,
-    /// The machine's digest after recent entries, by index.
-    digests: Mutex<VecDeque<(u64, u64)>>,
+    digests: Mutex<Digests>,
     pub outbox: Outbox,
 }
 
@@ -63,8 +65,7 @@ impl Progress {
     }
 
     pub fn newest(&self) -> Sample {
-        let (index, digest) = self.digests.lock().back().copied().unwrap_or_default();
-        Sample { index, digest }
+        self.digests.lock().newest().unwrap_or_default()
     }
 
     pub async fn reach(&self, index: u64) {
@@ -72,21 +73,20 @@ impl Progress {
     }
 
     pub fn digest_at(&self, index: u64) -> Option<u64> {
-        let digests = self.digests.lock();
-        let after = digests.partition_point(|(at, _)| *at <= index);
-        let is_applied = digests.back().is_some_and(|(last, _)| index <= *last);
-        Some(digests[after.checked_sub(1).filter(|_| is_applied)?].1)
+        self.digests.lock().at(index)
+    }
+
+    /// See [`Digests::pin`].
+    pub fn pin_digests(&self, indexes: impl Iterator<Item = u64>) {
+        self.digests.lock().pin(indexes);
     }
 
     fn advance(&self, index: u64, digest: u64) {
         let mut digests = self.digests.lock();
-        if digests.back() == Some(&(index, digest)) {
+        if digests.newest() == Some(Sample { index, digest }) {
             return;
         }
-        if digests.len() == DIGESTS_KEPT {
-            digests.pop_front();
-        }
-        digests.push_back((index, digest));
+        digests.push(Sample { index, digest });
         drop(digests);
         self.applied.send_replace(index);
     }
@@ -129,13 +129,41 @@ impl<M: Machine> Worker<M> {
     /// Carries on from a checkpoint that the machine has just restored.
     pub fn resume_from(&mut self, checkpoint: Arc<Checkpoint>) {
         self.chunks = None;
-        self.progress.outbox.discard();
-        self.sessions = checkpoint.header.sessions.clone();
-        self.follow_session();
-        self.progress.digests.lock().clear();
-        let last = checkpoint.header.last.map_or(0, |last| last.index);
-        self.progress.advance(last, self.machine.digest());
+        *self.progress.digests.lock() = Digests::default();
+        self.skip_to(&checkpoint.header);
         let _ = self.expect_checkpoint().send(checkpoint);
+    }
+
+    fn skip_to(&mut self, header: &Header) {
+        self.progress.outbox.discard();
+        self.sessions = header.sessions.clone();
+        self.follow_session();
+        self.progress.digests.lock().skip();
+        self.progress.advance(header.index(), self.machine.digest());
+    }
+
+    /// Brings the machine up to a peer's checkpoint.
+    ///
+    /// A delta replaces the digest and only some of the state, so it would hide a wrong result (R8).
+    /// Unless the peer had the same results so far, the state is read from the disk instead.
+    async fn install(&mut self, checkpoint: Arc<Checkpoint>) -> io::Result<()> {
+        let (applied, began) = (self.progress.applied(), Instant::now());
+        let theirs = checkpoint.ancestors.get(&applied);
+        let is_ancestor = theirs == Some(&self.machine.digest());
+        if let Some(deltas) = checkpoint.layers.after(applied).filter(|_| is_ancestor) {
+            apply_deltas(&deltas, &mut self.machine).await?;
+            self.skip_to(&checkpoint.header);
+            note_rare("delta-applied");
+            let bytes = checkpoint.bytes_after(applied);
+            tracing::info!(bytes, took = ?began.elapsed(), "applied the layers that had changed");
+            return Ok(());
+        }
+        if theirs.is_some() && !is_ancestor {
+            tracing::error!(applied, "this replica's results were wrong: check its memory");
+        }
+        checkpoint.restore(&mut self.machine).await?;
+        self.resume_from(checkpoint);
+        Ok(())
     }
 
     pub async fn run(&mut self, Jobs(jobs): &mut Jobs) -> io::Result<()> {
@@ -154,28 +182,40 @@ impl<M: Machine> Worker<M> {
 
     async fn work(&mut self, job: Job) -> io::Result<()> {
         match job {
-            Job::Apply { mut batches, last } => {
-                while !batches.is_empty() {
-                    let entries = self.log.read(batches.clone()).await?;
-                    assert!(!entries.is_empty(), "an entry is purged only once it is applied");
-                    for (head, batch) in entries {
-                        assert_eq!(batches.next(), Some(head.position.index));
-                        self.apply(head.position.index, batch)?;
-                        self.progress.advance(head.position.index, self.machine.digest());
-                    }
-                    self.take_a_turn();
-                }
+            Job::Apply { batches, last } => {
+                self.apply_all(batches).await?;
                 self.progress.advance(last, self.machine.digest());
             }
             Job::Checkpoint(reply, chunks) => {
                 self.chunks = Some(chunks);
                 let _ = reply.send(self.begin_checkpoint());
             }
-            Job::Restore(checkpoint, reply) => {
-                checkpoint.restore(&mut self.machine).await?;
-                self.resume_from(checkpoint);
+            Job::Install(checkpoint, reply) => {
+                // The log that follows the checkpoint arrives meanwhile.
                 let _ = reply.send(());
+                self.install(checkpoint).await?;
             }
+        }
+        Ok(())
+    }
+
+    /// Entries that are no longer cached are read from the disk while those before them are applied.
+    async fn apply_all(&mut self, mut batches: Range<u64>) -> io::Result<()> {
+        let log = self.log.clone();
+        let mut entries = log.read(batches.clone()).await?;
+        while !batches.is_empty() {
+            assert!(!entries.is_empty(), "an entry is purged only once it is applied");
+            let read_more = log.read(batches.start + entries.len() as u64..batches.end);
+            let apply = async {
+                for (head, batch) in entries {
+                    assert_eq!(batches.next(), Some(head.position.index));
+                    self.apply(head.position.index, batch)?;
+                    self.progress.advance(head.position.index, self.machine.digest());
+                }
+                self.take_a_turn();
+                Ok(())
+            };
+            (entries, ()) = tokio::try_join!(biased; read_more, apply)?;
         }
         Ok(())
     }
@@ -216,11 +256,12 @@ impl<M: Machine> Worker<M> {
     fn begin_checkpoint(&mut self) -> Begun {
         let last = self.last_checkpoint.try_recv().ok().filter(|last| !last.is_damaged());
         let labels = self.machine.begin_checkpoint(last.is_some());
-        let mut kept = last.map(|last| last.layers.clone()).unwrap_or_default();
+        let mut kept = last.map(|last| last.layers.base.clone()).unwrap_or_default();
         kept.retain(|label, _| labels.contains(label));
         assert_eq!(kept.len(), labels.len(), "the machine keeps a layer that it never saved");
         note_rare(if kept.is_empty() { "whole-checkpoint" } else { "incremental-checkpoint" });
-        Begun { sessions: self.sessions.clone(), kept, on_saved: self.expect_checkpoint() }
+        let (sessions, digest) = (self.sessions.clone(), self.machine.digest());
+        Begun { sessions, digest, kept, on_saved: self.expect_checkpoint() }
     }
 
     fn expect_checkpoint(&mut self) -> oneshot::Sender<Arc<Checkpoint>> {
@@ -265,7 +306,7 @@ mod tests {
     use super::*;
     use crate::{
         Broken, ReplicaId, Tuning,
-        checkpoint::Header,
+        checkpoint::Stack,
         lanes::Origin,
         log::{DiskThreads, Found},
         raft,
@@ -298,8 +339,8 @@ mod tests {
         worker.apply(1, batch.into()).unwrap();
 
         let sessions = worker.sessions.clone();
-        let header = Header { last: None, members: Vec::new(), members_since: None, sessions };
-        worker.resume_from(Checkpoint::new(header, Layers::new()));
+        let header = Header { sessions, ..Header::default() };
+        worker.resume_from(Checkpoint::new(header, Stack::whole([].into()), [].into()));
         worker.progress.outbox.release(2);
         assert_eq!(lane.next().await, Err(Broken));
         threads.join().await;

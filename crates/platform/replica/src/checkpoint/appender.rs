@@ -8,6 +8,8 @@ use tokio::time::{Instant, sleep_until};
 use super::Layer;
 
 const SYNC_BYTES: usize = 2 << 20;
+/// A replica that is being sent layers confirms nothing meanwhile, so nobody waits for its log.
+const UNPACED_SYNC_BYTES: usize = 8 << 20;
 
 pub struct Appender {
     sync_bytes: u64,
@@ -21,9 +23,17 @@ pub struct Appender {
 }
 
 impl Appender {
-    pub fn new(system: &dyn System, bytes_per_s: u64) -> Self {
+    pub fn paced(system: &dyn System, bytes_per_s: u64) -> Self {
+        Self::new(system.threshold(SYNC_BYTES), bytes_per_s)
+    }
+
+    pub fn unpaced(system: &dyn System) -> Self {
+        Self::new(system.threshold(UNPACED_SYNC_BYTES), u64::MAX)
+    }
+
+    fn new(sync_bytes: usize, bytes_per_s: u64) -> Self {
         Self {
-            sync_bytes: system.threshold(SYNC_BYTES) as u64,
+            sync_bytes: sync_bytes as u64,
             bytes_per_s,
             unsynced: None,
             burst_bytes: 0,

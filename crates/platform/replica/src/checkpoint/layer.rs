@@ -17,7 +17,7 @@ use meterline_host::{Disk, File};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::Listed;
+use super::{Listed, manifest::Written};
 use crate::{error::invalid, record, threads::Helper};
 
 pub const LAYER_PREFIX: &str = "checkpoint-";
@@ -44,6 +44,7 @@ pub struct Layer {
     pub source: Option<u64>,
     file: Arc<dyn File>,
     bytes: AtomicU64,
+    written_at: u64,
     stage: Mutex<Stage>,
     is_damaged: AtomicBool,
     folder: Folder,
@@ -63,9 +64,14 @@ fn file_name(id: u64, stage: Stage) -> String {
 }
 
 impl Layer {
-    pub fn create(folder: &Folder, id: u64, source: Option<u64>) -> io::Result<Arc<Self>> {
+    pub fn create(
+        folder: &Folder,
+        id: u64,
+        written_at: u64,
+        source: Option<u64>,
+    ) -> io::Result<Arc<Self>> {
         let file = folder.disk.create(&file_name(id, Stage::Unfinished))?;
-        Ok(Self::new(folder, file, Listed { id, bytes: 0 }, source, Stage::Unfinished))
+        Ok(Self::new(folder, file, Listed { id, bytes: 0, written_at }, source, Stage::Unfinished))
     }
 
     /// `names` lists the folder.
@@ -84,7 +90,7 @@ impl Layer {
     fn new(
         folder: &Folder,
         file: Arc<dyn File>,
-        Listed { id, bytes }: Listed,
+        Listed { id, bytes, written_at }: Listed,
         source: Option<u64>,
         stage: Stage,
     ) -> Arc<Self> {
@@ -93,6 +99,7 @@ impl Layer {
             source,
             file,
             bytes: bytes.into(),
+            written_at,
             stage: stage.into(),
             is_damaged: false.into(),
             folder: folder.clone(),
@@ -108,7 +115,7 @@ impl Layer {
     }
 
     pub fn listed(&self) -> Listed {
-        Listed { id: self.id, bytes: self.bytes() }
+        Listed { id: self.id, bytes: self.bytes(), written_at: self.written_at }
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -194,6 +201,12 @@ impl Layer {
             tracing::error!(%error, "a checkpoint is damaged: check this replica's disk");
         }
         result
+    }
+}
+
+impl Written for Arc<Layer> {
+    fn written_at(&self) -> u64 {
+        self.written_at
     }
 }
 

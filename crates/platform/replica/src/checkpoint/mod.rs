@@ -3,13 +3,18 @@
 //! Successive checkpoints share most of their layers, so each writes only what has changed. The
 //! machine decides what a layer holds and when it is replaced. A checkpoint takes effect when its
 //! manifest is renamed over the last, which happens only after all of its layers are durable.
+//!
+//! A replica that is behind keeps its own layers, and adds a peer's newest ones as a **delta**.
 
 mod appender;
 mod layer;
+mod manifest;
+mod receive;
 mod store;
 
 use std::{
     collections::BTreeMap,
+    convert::Infallible,
     io,
     sync::{
         Arc,
@@ -17,23 +22,21 @@ use std::{
     },
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use meterline_host::Disk;
 use openraft::{Snapshot, SnapshotMeta, StoredMembership, alias};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 pub use self::{
     layer::{Folder, LAYER_PREFIX, Layer, UNFINISHED_PREFIX},
-    store::{Checkpoints, Receiving},
+    manifest::{Header, Listed, Manifest, Stack},
+    receive::Receiving,
+    store::Checkpoints,
 };
 use crate::{
-    Error, Machine, ReplicaId,
+    Error, Machine,
     error::invalid,
-    lanes::Sessions,
-    raft::{self, Position, Types},
-    record,
+    raft::{self, Types},
 };
 
 /// The manifest's file.
@@ -41,54 +44,27 @@ pub const NAME: &str = "checkpoint";
 /// Chunks that may wait between whoever makes them and the disk.
 pub const CHUNKS_AHEAD: usize = 4;
 
-/// All replicated state other than the machine's.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Header {
-    pub last: Option<Position>,
-    pub members: Vec<ReplicaId>,
-    pub members_since: Option<Position>,
-    pub sessions: Sessions,
-}
-
-/// On disk, this is one checksummed record.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Manifest {
-    pub header: Header,
-    /// By the machine's labels.
-    pub layers: BTreeMap<u64, Listed>,
-}
-
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Listed {
-    pub id: u64,
-    pub bytes: u64,
-}
-
-impl Manifest {
-    pub fn read(disk: &dyn Disk) -> io::Result<Self> {
-        let file = disk.open(NAME)?;
-        let length = record::length_at(&*file, NAME, 0, file.size()?)?;
-        raft::take(&mut record::read_at(&*file, NAME, 0, length, 0)?)
-            .map_err(|error| invalid(format!("{NAME} cannot be decoded: {error}")))
-    }
-}
-
 /// By the machine's labels.
 pub type Layers = BTreeMap<u64, Arc<Layer>>;
 /// Chunks with their layers' labels, and then `None`. A channel that closes before that was abandoned.
 pub type Chunks = mpsc::Receiver<Option<(u64, Bytes)>>;
 pub type ChunkSender = mpsc::Sender<Option<(u64, Bytes)>>;
 
+/// Some of a peer's digests, by their entries' indexes.
+pub type Digests = BTreeMap<u64, u64>;
+
 /// A whole, synced checkpoint. It stays readable after a newer one has taken its place.
 pub struct Checkpoint {
     pub header: Header,
-    pub layers: Layers,
+    pub layers: Stack<Arc<Layer>>,
+    /// If it was received: earlier states that are known to lead to it.
+    pub ancestors: Digests,
     pub is_manifest_damaged: AtomicBool,
 }
 
 impl Checkpoint {
-    pub(crate) fn new(header: Header, layers: Layers) -> Arc<Self> {
-        Arc::new(Self { header, layers, is_manifest_damaged: false.into() })
+    pub(crate) fn new(header: Header, layers: Stack<Arc<Layer>>, ancestors: Digests) -> Arc<Self> {
+        Arc::new(Self { header, layers, ancestors, is_manifest_damaged: false.into() })
     }
 
     /// The checkpoint on disk, if any. Its layers are checked only as they are read.
@@ -97,21 +73,24 @@ impl Checkpoint {
         if !names.iter().any(|name| name == NAME) {
             return Ok(None);
         }
-        let Manifest { header, layers: listed } = Manifest::read(&*folder.disk)?;
-        let mut layers = Layers::new();
-        for (label, listed) in listed {
-            layers.insert(label, Layer::open(folder, listed, &names)?);
-        }
-        Ok(Some(Self::new(header, layers)))
+        let Manifest { header, layers } = Manifest::read(&*folder.disk)?;
+        let layers = layers.try_map(|listed| Layer::open(folder, *listed, &names))?;
+        Ok(Some(Self::new(header, layers, Digests::new())))
     }
 
     pub fn manifest(&self) -> Manifest {
-        let layers = self.layers.iter().map(|(label, layer)| (*label, layer.listed()));
-        Manifest { header: self.header.clone(), layers: layers.collect() }
+        let Ok(layers) = self.layers.try_map(|layer| Ok::<_, Infallible>(layer.listed()));
+        Manifest { header: self.header.clone(), layers }
     }
 
     pub fn bytes(&self) -> u64 {
         self.layers.values().map(|layer| layer.bytes()).sum()
+    }
+
+    /// What it takes to send this to a replica that has the state at `index`.
+    pub fn bytes_after(&self, index: u64) -> u64 {
+        let layers = self.layers.values().map(|layer| layer.listed());
+        layers.filter(|layer| layer.written_at > index).map(|layer| layer.bytes).sum()
     }
 
     /// Whether a read of any of its files has failed.
@@ -119,11 +98,16 @@ impl Checkpoint {
         self.is_manifest_damaged.load(Relaxed) || self.layers.values().any(|it| it.is_damaged())
     }
 
-    /// An error of the kind `InvalidData` means that the checkpoint is damaged.
+    /// An error of the kind `InvalidData` means that the checkpoint is damaged, and that a machine
+    /// which had applied nothing is as it was.
     pub async fn restore(&self, machine: &mut impl Machine) -> io::Result<()> {
-        let unread = self.layers.values().rev().map(|layer| (layer.clone(), 0)).collect();
-        match machine.restore(ChunkReader(Arc::new(Mutex::new(unread)))).await {
-            Ok(()) => Ok(()),
+        for delta in &self.layers.deltas {
+            meterline_host::note_rare("delta-restored");
+            let chunks = ChunkReader::new(delta);
+            while chunks.next_chunk()?.is_some() {}
+        }
+        match machine.restore(ChunkReader::new(&self.layers.base)).await {
+            Ok(()) => apply_deltas(&self.layers.deltas, machine).await.map_err(io::Error::other),
             Err(error) if self.is_damaged() => Err(invalid(error.to_string())),
             Err(error) => Err(io::Error::other(Error::Incompatible(error.to_string()))),
         }
@@ -138,6 +122,13 @@ impl Checkpoint {
     }
 }
 
+pub async fn apply_deltas(deltas: &[Layers], machine: &mut impl Machine) -> io::Result<()> {
+    for delta in deltas {
+        machine.apply_delta(ChunkReader::new(delta)).await?;
+    }
+    Ok(())
+}
+
 /// Hands out the chunks of a checkpoint, in the order of their layers' labels and then as they were
 /// written. Its clones share one position, so several threads can divide the chunks between them.
 #[derive(Clone)]
@@ -147,6 +138,10 @@ pub struct ChunkReader(Arc<Mutex<Unread>>);
 type Unread = Vec<(Arc<Layer>, u64)>;
 
 impl ChunkReader {
+    fn new(layers: &Layers) -> Self {
+        Self(Arc::new(Mutex::new(layers.values().rev().map(|layer| (layer.clone(), 0)).collect())))
+    }
+
     /// Blocks on the disk. A chunk has passed its checksum, and `None` is the end.
     pub fn next_chunk(&self) -> io::Result<Option<Bytes>> {
         let mut unread = self.0.lock();

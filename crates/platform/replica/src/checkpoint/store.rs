@@ -1,25 +1,25 @@
-//! Makes checkpoints durable: this replica's own, and those that it receives.
+//! Makes checkpoints durable, and knows which one is in effect.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::btree_map::Entry,
     io,
     sync::{Arc, atomic::AtomicBool},
 };
 
 use meterline_host::{Host, note_rare};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::watch;
 
 use super::{
-    CHUNKS_AHEAD, Checkpoint, ChunkSender, Chunks, Folder, Header, Layer, Layers, Manifest, NAME,
-    UNFINISHED_PREFIX, appender::Appender,
+    Checkpoint, Chunks, Digests, Folder, Header, Layer, Layers, Manifest, NAME, Stack,
+    UNFINISHED_PREFIX, appender::Appender, receive::Transfers,
 };
-use crate::{log::DiskThreads, record, threads::stopping};
+use crate::{log::DiskThreads, threads::stopping};
 
 /// This replica's checkpoints.
 pub struct Checkpoints {
-    host: Host,
-    disk: DiskThreads,
+    pub(super) host: Host,
+    pub(super) disk: DiskThreads,
     bytes_per_s: u64,
     /// The newest entry at which a majority is known to have this replica's results.
     agreed: watch::Receiver<u64>,
@@ -27,22 +27,10 @@ pub struct Checkpoints {
     named: tokio::sync::Mutex<Option<Arc<Checkpoint>>>,
     /// The newest that Raft knows of.
     current: Mutex<Option<Arc<Checkpoint>>>,
-    /// What the last transfer had written when it broke. The transfer under way holds the lock.
-    interrupted: tokio::sync::Mutex<Layers>,
-    /// Changes when a transfer begins, which ends the one before.
-    transfer_began: watch::Sender<()>,
+    pub(super) transfers: Transfers,
     /// The bytes that each of this replica's last two checkpoints wrote.
     written: Mutex<[u64; 2]>,
     pub is_building: AtomicBool,
-}
-
-/// The network's end of a checkpoint that is being received.
-pub struct Receiving {
-    /// By label, how many bytes of each layer this replica has already.
-    pub held: oneshot::Receiver<BTreeMap<u64, u64>>,
-    /// Takes the rest.
-    pub chunks: ChunkSender,
-    pub saved: oneshot::Receiver<Arc<Checkpoint>>,
 }
 
 impl Checkpoints {
@@ -60,8 +48,7 @@ impl Checkpoints {
             agreed,
             named: found.clone().into(),
             current: found.into(),
-            interrupted: Default::default(),
-            transfer_began: Default::default(),
+            transfers: Transfers::default(),
             written: Default::default(),
             is_building: false.into(),
         }
@@ -69,6 +56,11 @@ impl Checkpoints {
 
     pub fn current(&self) -> Option<Arc<Checkpoint>> {
         self.current.lock().clone()
+    }
+
+    /// What a restart would find.
+    pub async fn on_disk(&self) -> Option<Arc<Checkpoint>> {
+        self.named.lock().await.clone()
     }
 
     pub fn adopt(&self, checkpoint: &Arc<Checkpoint>) {
@@ -93,7 +85,8 @@ impl Checkpoints {
     ) -> io::Result<Option<Arc<Checkpoint>>> {
         let this = self.clone();
         let save = async move {
-            let Some(mut layers) = this.write_new_layers(&kept, chunks).await? else {
+            let Some(mut layers) = this.write_new_layers(header.index(), &kept, chunks).await?
+            else {
                 return Ok(None);
             };
             let bytes = layers.values().map(|layer| layer.bytes()).sum();
@@ -102,19 +95,19 @@ impl Checkpoints {
             // it (R8). So none takes effect before a majority has the same results. That is known
             // already if this one repairs another of the same entry, as it may after a restart.
             if this.current().is_none_or(|current| current.header.last != header.last) {
-                let last = header.last.map_or(0, |last| last.index);
                 let mut agreed = this.agreed.clone();
-                agreed.wait_for(|agreed| *agreed >= last).await.map_err(|_| stopping())?;
+                agreed
+                    .wait_for(|agreed| *agreed >= header.index())
+                    .await
+                    .map_err(|_| stopping())?;
             }
-            let checkpoint = Checkpoint::new(header, layers);
+            let checkpoint = Checkpoint::new(header, Stack::whole(layers), Digests::new());
             this.name(&checkpoint).await?;
             tracing::debug!(written = bytes, total = checkpoint.bytes(), "saved a checkpoint");
             let mut written = this.written.lock();
             *written = [bytes, written[0]];
             // This replica is making progress, so nobody will resume an old transfer to it.
-            if let Ok(mut interrupted) = this.interrupted.try_lock() {
-                interrupted.clear();
-            }
+            this.transfers.forget_interrupted();
             Ok(Some(checkpoint))
         };
         self.disk.alarm.check(self.disk.chores.run(save).await)
@@ -122,10 +115,11 @@ impl Checkpoints {
 
     async fn write_new_layers(
         &self,
+        index: u64,
         kept: &Layers,
         mut chunks: Chunks,
     ) -> io::Result<Option<Layers>> {
-        let mut appender = Appender::new(&*self.host.system, self.bytes_per_s);
+        let mut appender = Appender::paced(&*self.host.system, self.bytes_per_s);
         let mut layers = Layers::new();
         while let Some(chunk) = chunks.recv().await {
             let Some((label, chunk)) = chunk else {
@@ -135,100 +129,31 @@ impl Checkpoints {
             assert!(!kept.contains_key(&label), "a new layer needs a label of its own");
             let layer = match layers.entry(label) {
                 Entry::Occupied(layer) => layer.into_mut(),
-                Entry::Vacant(place) => place.insert(self.create_layer(None)?),
+                Entry::Vacant(place) => place.insert(self.create_layer(index, None)?),
             };
             appender.append(layer, &chunk).await?;
         }
         Ok(None)
     }
 
-    /// Begins to copy a peer's checkpoint, from where an earlier transfer of its layers broke off.
-    pub fn receive(self: &Arc<Self>, manifest: Manifest) -> Receiving {
-        let (tell_held, held) = oneshot::channel();
-        let (chunks, from_network) = mpsc::channel(CHUNKS_AHEAD);
-        let (tell_saved, saved) = oneshot::channel();
-        self.transfer_began.send_replace(());
-        let mut next_began = self.transfer_began.subscribe();
-        let this = self.clone();
-        let copy = async move {
-            let mut layers = this.interrupted.lock().await;
-            *layers = this.layers_for(&manifest, &layers).await?;
-            let held = layers.iter().map(|(label, layer)| (*label, layer.bytes()));
-            let _ = tell_held.send(held.collect());
-            if this.fill_layers(&manifest, &layers, from_network, &mut next_began).await? {
-                let checkpoint = Checkpoint::new(manifest.header, std::mem::take(&mut layers));
-                this.name(&checkpoint).await?;
-                let _ = tell_saved.send(checkpoint);
-            }
-            Ok(())
-        };
-        let alarm = self.disk.alarm.clone();
-        self.disk.chores.spawn(async move { drop(alarm.check(copy.await)) });
-        Receiving { held, chunks, saved }
-    }
-
-    /// A layer for each of the peer's. It is empty, unless some or all of it has been copied before.
-    async fn layers_for(&self, manifest: &Manifest, interrupted: &Layers) -> io::Result<Layers> {
-        let named = self.named.lock().await.clone();
-        let finished = named.iter().flat_map(|checkpoint| checkpoint.layers.values());
-        let copies = finished.chain(interrupted.values()).filter(|layer| !layer.is_damaged());
-        let mut copies: BTreeMap<_, _> = copies.map(|layer| (layer.source, layer)).collect();
-        let mut layers = Layers::new();
-        for (label, listed) in &manifest.layers {
-            let layer = match copies.remove(&Some(listed.id)) {
-                Some(copy) => copy.clone(),
-                None => self.create_layer(Some(listed.id))?,
-            };
-            if layer.bytes() > 0 && interrupted.values().any(|it| Arc::ptr_eq(it, &layer)) {
-                note_rare("transfer-resumed");
-            }
-            layers.insert(*label, layer);
-        }
-        Ok(layers)
-    }
-
-    /// Returns whether every layer is whole. Whatever has come is synced either way.
-    ///
-    /// It is not paced: a replica that needs a checkpoint confirms nothing meanwhile, and the sender
-    /// already yields to the group's commits.
-    async fn fill_layers(
+    pub(super) fn create_layer(
         &self,
-        manifest: &Manifest,
-        layers: &Layers,
-        mut chunks: Chunks,
-        next_began: &mut watch::Receiver<()>,
-    ) -> io::Result<bool> {
-        let is_whole = |label: &u64| layers[label].bytes() == manifest.layers[label].bytes;
-        let mut appender = Appender::new(&*self.host.system, u64::MAX);
-        loop {
-            let chunk = tokio::select! {
-                biased;
-                _ = next_began.changed() => None,
-                chunk = chunks.recv() => chunk.flatten(),
-            };
-            let is_wanted = |(label, _): &(u64, _)| layers.contains_key(label) && !is_whole(label);
-            let Some((label, chunk)) = chunk.filter(is_wanted) else { break };
-            appender.append(&layers[&label], &chunk).await?;
-        }
-        appender.sync().await?;
-        Ok(layers.keys().all(is_whole))
-    }
-
-    fn create_layer(&self, source: Option<u64>) -> io::Result<Arc<Layer>> {
+        written_at: u64,
+        source: Option<u64>,
+    ) -> io::Result<Arc<Layer>> {
         let folder = Folder { disk: self.host.disk.clone(), chores: self.disk.chores.clone() };
-        Layer::create(&folder, self.host.system.random(), source)
+        Layer::create(&folder, self.host.system.random(), written_at, source)
     }
 
     /// Makes this the checkpoint that a restart finds, unless that is already a newer one.
-    async fn name(&self, checkpoint: &Arc<Checkpoint>) -> io::Result<()> {
+    pub(super) async fn name(&self, checkpoint: &Arc<Checkpoint>) -> io::Result<()> {
         let mut named = self.named.lock().await;
         if named.as_ref().is_some_and(|named| named.header.last > checkpoint.header.last) {
             return Ok(());
         }
         let disk = &self.host.disk;
         let unfinished = format!("{UNFINISHED_PREFIX}{NAME}");
-        let mut bytes = Vec::new();
-        record::put(&mut bytes, 0, &checkpoint.manifest(), &[]);
+        let bytes = Manifest::file(&borsh::to_vec(&checkpoint.manifest())?);
         let file = disk.create(&unfinished)?;
         file.write_at(&bytes, 0)?;
         file.sync().await?;

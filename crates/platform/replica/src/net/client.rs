@@ -19,6 +19,7 @@ use openraft::{
 use super::{Call, Peers, Reply, append::Pipeline, message::Append, transfer};
 use crate::{
     ReplicaId,
+    apply::Progress,
     checkpoint::Checkpoint,
     log::{DiskThreads, Log},
     raft::{Ballot, Types, Vote},
@@ -31,6 +32,7 @@ pub struct Network {
     pub peers: Arc<Peers>,
     pub log: Log,
     pub disk: DiskThreads,
+    pub progress: Arc<Progress>,
 }
 
 impl RaftNetworkFactory<Types> for Network {

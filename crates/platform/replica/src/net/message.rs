@@ -31,7 +31,7 @@ pub struct Hello {
 }
 
 impl Hello {
-    pub const VERSION: u8 = 18;
+    pub const VERSION: u8 = 19;
     pub const BYTES: usize = 20;
 }
 
@@ -117,6 +117,8 @@ pub struct Report {
     pub ballot: Ballot,
     pub last: Option<Position>,
     pub applied: u64,
+    /// The index of its checkpoint, or 0.
+    pub checkpointed: u64,
     /// Its disk was wiped or damaged, and it has not yet been made whole.
     pub lost_data: bool,
     pub leading: bool,

@@ -139,7 +139,8 @@ async fn a_long_transfer_of_a_checkpoint_does_not_stall() {
     let saved = Arc::new(checkpoints).save(Header::default(), BTreeMap::new(), to_save).await;
 
     let peers = Arc::new(Peers::new(&host, Arc::new(config), keyfile::generate()));
-    let (network, vote) = (Network { peers, log, disk }, Ballot::default().vote(true));
+    let (network, vote) =
+        (Network { peers, log, disk, progress: Default::default() }, Ballot::default().vote(true));
     tokio::spawn(receive_for_long(dialled));
     let sent = transfer::send(&network, ReplicaId(1), vote, saved.unwrap().unwrap()).await;
     assert_eq!(sent.unwrap(), vote);

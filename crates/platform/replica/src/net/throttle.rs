@@ -12,16 +12,18 @@ use tokio::time::Instant;
 
 use crate::{ReplicaId, Tuning};
 
-/// It is at least this fraction of the most, beyond the log's own rate.
-const LEAST: u64 = 16;
-/// At each heartbeat it gains this fraction of the most, or loses a quarter.
-const GAIN: u64 = 64;
+/// The least pace, beyond the log's own rate, is this fraction of the most, or this many bytes a
+/// second if that is less. Even a narrow network must be able to spare it.
+const LEAST: (u64, u64) = (16, 16 << 20);
+/// At each heartbeat the pace gains this fraction of itself, or loses a quarter.
+const GAIN: u64 = 16;
 /// What is usual is the mean over about this many heartbeats. So lateness that has another cause
 /// becomes usual, and no follower is held back for ever.
 const MEMORY: u32 = 200;
 
 pub struct Throttle {
     heartbeat: Duration,
+    least: u64,
     most: u64,
     bytes_per_s: u64,
     /// Since the last heartbeat.
@@ -44,10 +46,12 @@ struct Commits {
 impl Throttle {
     pub fn new(tuning: &Tuning) -> Self {
         let most = tuning.catch_up_bytes_per_s;
+        let least = most.div_ceil(LEAST.0).min(LEAST.1);
         Self {
             heartbeat: tuning.heartbeats(1),
+            least,
             most,
-            bytes_per_s: most.div_ceil(LEAST),
+            bytes_per_s: least,
             commits: Commits::default(),
             log_bytes_per_s: 0,
             usual: None,
@@ -76,12 +80,12 @@ impl Throttle {
         });
         let is_used = self.free_at.is_some_and(|free_at| now < free_at + self.heartbeat);
         let pace = match is_used && !is_late {
-            true => self.bytes_per_s.saturating_add(self.most / GAIN),
+            true => self.bytes_per_s.saturating_add(self.bytes_per_s.max(4 * self.least) / GAIN),
             false => self.bytes_per_s / 4 * 3,
         };
         // They share the pace, and each of them needs the whole log.
         let to_keep_up = self.log_bytes_per_s * stragglers.len().max(1) as u64;
-        self.bytes_per_s = pace.min(self.most).max(to_keep_up + self.most.div_ceil(LEAST));
+        self.bytes_per_s = pace.min(self.most).max(to_keep_up + self.least);
         self.stragglers = stragglers;
     }
 
@@ -131,11 +135,11 @@ mod tests {
     fn a_straggler_gets_the_room_that_commits_leave() {
         type Extra = fn(u64) -> u64;
         let cases: [(_, _, Extra, usize, _); 5] = [
-            ("a wide network", 2000.0, |_| 0, 9, 250..=260),
+            ("a wide network", 2000.0, |_| 0, 3, 990..=1030),
             ("a narrow one", 100.0, |_| 0, 9, 75..=105),
             ("commits turn late, and it still gains", 2000.0, |ms| ms.min(100), 2, 60..=70),
-            ("until that is usual", 2000.0, |ms| ms.min(100), 9, 200..=260),
-            ("commits that are always uneven", 2000.0, |ms| ms / 50 % 3 * 20, 9, 200..=260),
+            ("until that is usual", 2000.0, |ms| ms.min(100), 9, 200..=1030),
+            ("commits that are always uneven", 2000.0, |ms| ms / 50 % 3 * 20, 9, 800..=1030),
         ];
         for (case, room, extra_ms, second, expected) in cases {
             let (sent, longest_ms) = catch_up(room, extra_ms);

@@ -1,40 +1,53 @@
 //! Both ends of the link that carries a checkpoint, a chunk at a time from disk to disk.
 //! The sender yields to the group's commits.
 //!
-//! The sender offers its manifest, and the receiver says how much of each layer it has already. So
-//! a transfer resumes after a break, even if the sender has made a newer checkpoint meanwhile: the
-//! two share their large layers.
+//! The sender offers its manifest, and the receiver asks for the digests that show whether its own
+//! state leads there. It then says which layers it needs, and how much of each it has already. So a
+//! transfer resumes after a break, even if the sender has made a newer checkpoint meanwhile: the two
+//! share their large layers.
 
-use std::{collections::BTreeMap, io, pin::pin, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    pin::pin,
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{Link, Network, Purpose, message::WireVote, within};
 use crate::{
     ReplicaId, Tuning,
-    checkpoint::{Checkpoint, Manifest, Receiving},
+    apply::Progress,
+    checkpoint::{Checkpoint, Digests, Manifest, Receiving},
     error::invalid,
     node::Node,
     raft::{Ballot, Raft, Vote, next_index},
     threads::stopping,
 };
 
-/// What follows the leader's ballot and the manifest.
+/// The receiver's machine stops within so many entries of its log's end: a few are not yet
+/// committed, and a few are still on their way.
+const ENTRIES_IN_DOUBT: u64 = 128;
+
+/// What follows the leader's ballot, the manifest and the digests.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum Sent {
     /// Followed by its bytes.
     Chunk {
-        label: u64,
+        layer: u64,
     },
     End,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum Answer {
-    /// By label, how many bytes of each layer the receiver has.
+    /// The indexes at which the receiver wants the sender's digests.
+    Compare(BTreeSet<u64>),
+    /// The ids of the layers that the receiver needs, and how many bytes of each it has.
     Holds(BTreeMap<u64, u64>),
-    /// Restoring gigabytes takes long, and must not look like a dead link.
+    /// A slow disk or a busy machine must not look like a dead link.
     Working,
     Done(WireVote),
 }
@@ -51,25 +64,32 @@ pub async fn send(
     vote: Vote,
     checkpoint: Arc<Checkpoint>,
 ) -> io::Result<Vote> {
-    let Network { peers, disk, .. } = network;
+    let Network { peers, disk, progress, .. } = network;
     let patience = patience(&peers.config.tuning);
     let Link { mut reader, mut writer } = peers.dial(peer, Purpose::Checkpoint).await?;
     peers.checkpoints_sent.lock().insert(peer, next_index(checkpoint.header.last));
     within(patience, writer.send(&(Ballot::of(&vote), checkpoint.manifest()), &[])).await?;
-    let held = match within(patience, reader.receive()).await?.0 {
-        Answer::Holds(held) => held,
-        Answer::Done(vote) => return Ok(vote.into()),
-        Answer::Working => return Err(invalid("a checkpoint's receiver answered out of turn")),
+    let held = loop {
+        match within(patience, reader.receive()).await?.0 {
+            Answer::Compare(indexes) => {
+                let ancestors = ancestors(progress, &checkpoint, indexes);
+                within(patience, writer.send(&ancestors, &[])).await?;
+            }
+            Answer::Holds(held) => break held,
+            Answer::Done(vote) => return Ok(vote.into()),
+            Answer::Working => return Err(invalid("a checkpoint's receiver answered out of turn")),
+        }
     };
     let write = async {
-        for (&label, layer) in &checkpoint.layers {
-            let mut offset = held.get(&label).copied().unwrap_or(0);
+        for layer in Vec::from_iter(checkpoint.layers.values()) {
+            let id = layer.listed().id;
+            let Some(mut offset) = held.get(&id).copied() else { continue };
             while offset < layer.bytes() {
                 // If the layer is damaged, the monitor has a new checkpoint made for the next attempt.
                 let layer = layer.clone();
                 let (chunk, next) = disk.reader.run(async move { layer.chunk_at(offset) }).await?;
                 let bytes = chunk.len();
-                writer.send(&Sent::Chunk { label }, &[chunk]).await?;
+                writer.send(&Sent::Chunk { layer: id }, &[chunk]).await?;
                 peers.rest(peer, bytes).await;
                 offset = next;
             }
@@ -88,6 +108,23 @@ pub async fn send(
     Ok(tokio::try_join!(biased; write, read)?.1)
 }
 
+/// Digests are rolling, so a majority has confirmed all of ours that lead to the checkpoint. None do
+/// if it came from a peer, and the machine has yet to take it.
+fn ancestors(progress: &Progress, checkpoint: &Checkpoint, indexes: BTreeSet<u64>) -> Digests {
+    let leads_there = progress.applied() >= checkpoint.header.index();
+    let digest = |index| Some((index, progress.digest_at(index).filter(|_| leads_there)?));
+    indexes.into_iter().filter_map(digest).collect()
+}
+
+/// The entry of this replica's checkpoint, and those at which its machine may be when the layers are here.
+async fn own_indexes(node: &Node) -> BTreeSet<u64> {
+    let (applied, end) = (node.progress.applied(), next_index(node.log.last()));
+    let near_end =
+        applied.max(end.saturating_sub(ENTRIES_IN_DOUBT))..end.saturating_add(ENTRIES_IN_DOUBT);
+    let on_disk = node.checkpoints.on_disk().await.map(|checkpoint| checkpoint.header.index());
+    near_end.chain([applied]).chain(on_disk).collect()
+}
+
 pub async fn receive(node: &Node, raft: &Raft, link: Link) -> io::Result<()> {
     let Link { mut reader, mut writer } = link;
     let tuning = &node.config.tuning;
@@ -98,22 +135,27 @@ pub async fn receive(node: &Node, raft: &Raft, link: Link) -> io::Result<()> {
     if let Some(ours) = ours.filter(|ours| Ballot::of(ours) > leader) {
         return writer.send(&Answer::Done(ours.into()), &[]).await;
     }
-    let Receiving { held, chunks, saved } = node.checkpoints.receive(manifest);
-    let held = held.await.map_err(|_| stopping())?;
+    writer.send(&Answer::Compare(own_indexes(node).await), &[]).await?;
+    let (ancestors, _) = within(patience(tuning), reader.receive()).await?;
+    let Receiving { held, chunks, saved } = node.checkpoints.receive(manifest.clone(), ancestors);
+    let (held, began) = (held.await.map_err(|_| stopping())?, Instant::now());
+    let wanted = manifest.layers.values().filter(|layer| held.contains_key(&layer.id));
+    let bytes: u64 = wanted.map(|layer| layer.bytes).sum();
     let resumed_bytes: u64 = held.values().sum();
-    tracing::info!(leader = %leader.candidate, resumed_bytes, "receiving a checkpoint");
+    tracing::info!(leader = %leader.candidate, bytes, resumed_bytes, "receiving a checkpoint");
     meterline_host::note_rare("checkpoint-received");
     writer.send(&Answer::Holds(held), &[]).await?;
 
     let given_up = || io::Error::other("the transfer was displaced, or its chunks did not fit");
     let mut install = pin!(async move {
-        while let (Sent::Chunk { label }, chunk) =
+        while let (Sent::Chunk { layer }, chunk) =
             reader.receive_unless_silent(|| patience(tuning)).await?
         {
-            chunks.send(Some((label, chunk))).await.map_err(|_| given_up())?;
+            chunks.send(Some((layer, chunk))).await.map_err(|_| given_up())?;
         }
         drop(chunks);
         let snapshot = saved.await.map_err(|_| given_up())?.snapshot();
+        tracing::info!(took = ?began.elapsed(), "received a checkpoint");
         raft.install_full_snapshot(leader.vote(true), snapshot).await.map_err(|_| stopping())
     });
     loop {

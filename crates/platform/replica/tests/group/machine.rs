@@ -5,7 +5,7 @@ use std::{
     io,
     ops::Range,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
     thread::sleep,
@@ -37,8 +37,11 @@ pub struct Tape<const CHECKS: bool = true> {
     saving: Range<usize>,
     /// Where each layer of the last checkpoint ends, which is also its label.
     layer_ends: Vec<usize>,
+    /// How many deltas it has taken since it was last restored.
+    pub deltas: usize,
     /// Makes it get the next command wrong, like bad memory.
     pub glitch: Arc<AtomicBool>,
+    on_glitch: OnceLock<Box<dyn FnOnce() + Send>>,
     /// How long it takes over each command.
     pub apply_ms: Arc<AtomicU64>,
     /// How many commands it had applied at its newest publication.
@@ -53,6 +56,11 @@ impl<const CHECKS: bool> Tape<CHECKS> {
     /// The counts of one writer's commands, in the order applied.
     pub fn of(&self, writer: u32) -> Vec<u32> {
         self.ids.iter().filter(|id| *id >> 32 == u64::from(writer)).map(|id| *id as u32).collect()
+    }
+
+    /// Runs before anybody can hear of the wrong result.
+    pub fn on_glitch(&self, action: impl FnOnce() + Send + 'static) {
+        assert!(self.on_glitch.set(Box::new(action)).is_ok());
     }
 
     fn push(&mut self, id: u64) {
@@ -72,7 +80,11 @@ impl<const CHECKS: bool> Machine for Tape<CHECKS> {
     fn apply(&mut self, command: &[u8]) -> u32 {
         sleep(Duration::from_millis(self.apply_ms.load(Ordering::Relaxed)));
         let id = u64::from_le_bytes(*command.last_chunk().unwrap());
-        self.push(id ^ u64::from(self.glitch.swap(false, Ordering::Relaxed)));
+        let is_wrong = self.glitch.swap(false, Ordering::Relaxed);
+        if is_wrong && let Some(action) = self.on_glitch.take() {
+            action();
+        }
+        self.push(id ^ u64::from(is_wrong));
         id as u32
     }
 
@@ -113,12 +125,31 @@ impl<const CHECKS: bool> Machine for Tape<CHECKS> {
         let mut tape =
             Self { glitch, apply_ms, published: self.published.clone(), ..Self::default() };
         while let Some(chunk) = chunks.next_chunk()? {
-            let mut words = chunk.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
-            tape.layer_ends.push(words.next().unwrap() as usize);
-            words.filter(|word| *word != PADDING).for_each(|id| tape.push(id));
+            let (label, ids) = decode(&chunk);
+            tape.layer_ends.push(label);
+            ids.for_each(|id| tape.push(id));
         }
         tape.layer_ends.dedup();
         *self = tape;
         Ok(())
     }
+
+    /// The ids are the end of a tape whose length is the last label.
+    async fn apply_delta(&mut self, chunks: ChunkReader) -> io::Result<()> {
+        let (mut length, mut newest) = (0, Vec::new());
+        while let Some(chunk) = chunks.next_chunk()? {
+            let (label, ids) = decode(&chunk);
+            length = label;
+            newest.extend(ids);
+        }
+        let known = self.ids.len() - (length - newest.len());
+        newest[known..].iter().for_each(|id| self.push(*id));
+        self.deltas += 1;
+        Ok(())
+    }
+}
+
+fn decode(chunk: &[u8]) -> (usize, impl Iterator<Item = u64>) {
+    let mut words = chunk.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
+    (words.next().unwrap() as usize, words.filter(|word| *word != PADDING))
 }

@@ -2,6 +2,7 @@
 
 mod audit;
 mod checkpoints;
+mod deltas;
 mod failover;
 mod faults;
 mod folders;

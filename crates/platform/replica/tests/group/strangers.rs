@@ -9,8 +9,8 @@ use tokio::{
 
 use crate::harness::{Group, soon};
 
-/// Version 18, for calls, link 0, stream 0 of 1. A hash of the group's name follows.
-const HELLO: [u8; 12] = [18, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1];
+/// This version, for calls, link 0, stream 0 of 1. A hash of the group's name follows.
+const HELLO: [u8; 12] = [meterline_replica::PROTOCOL, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1];
 const POLL: [u8; 5] = [1, 0, 0, 0, 0];
 
 /// Whether replica 0 answers, rather than hanging up.

@@ -3,9 +3,11 @@
 //! The state has four sections that grow: providers, accounts, pairs, and the history of statements.
 //! Each is saved as a stack of `layers`. The outline has the rest, and lists those layers.
 //! Indexes, the open epoch's changes and the trees are not saved: `restore` rebuilds them.
+//! An escrow that is only behind needs just the newest layers of a peer's checkpoint (see `delta`).
 //!
 //! A chunk is a body, then its layer's generation, and then one byte that names its section.
 
+mod delta;
 pub mod layers;
 mod restore;
 pub mod row;
@@ -15,7 +17,10 @@ use std::{collections::BTreeSet, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::encode;
 
-pub use self::restore::{Loaded, Restore, Share};
+pub use self::{
+    delta::{Delta, Piece},
+    restore::{Loaded, Restore, Share},
+};
 use self::{
     layers::{Generation, Layers},
     row::malformed,
@@ -38,6 +43,21 @@ struct Outline {
     /// How many statements the history has ever had. The newest of them are the ones in its shape.
     statements: u64,
     voids: SavedVoids,
+}
+
+impl Outline {
+    fn decode(chunk: &[u8]) -> io::Result<Self> {
+        let (OUTLINE, _, body) = split(chunk)? else {
+            return Err(malformed("a checkpoint does not begin with its outline"));
+        };
+        let mut outline: Self = borsh::from_slice(body)?;
+        outline.head.update_checksum();
+        let epochs = &outline.head.epochs;
+        if epochs.seal_before.epoch.min(epochs.seal.epoch).0.saturating_add(2) < epochs.open.0 {
+            return Err(malformed("a checkpoint's seals are not its two newest"));
+        }
+        Ok(outline)
+    }
 }
 
 /// How many rows a section has, and which layers hold them.

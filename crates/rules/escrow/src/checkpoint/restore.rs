@@ -8,7 +8,7 @@ use std::io;
 
 use meterline_protocol::{AccountIndex, Amount, Epoch, ProviderId};
 
-use super::{ACCOUNTS, HISTORY, OUTLINE, Outline, PAIRS, PROVIDERS, row::malformed, split};
+use super::{ACCOUNTS, HISTORY, Outline, PAIRS, PROVIDERS, row::malformed, split};
 use crate::{
     Account, Changes, Escrow, Head, Pair, PairIndex, Provider, Sealed, history::LoadingHistory,
     table::LoadingTable, voids::Voids,
@@ -28,16 +28,8 @@ pub struct Restore {
 impl Restore {
     /// `outline` is the chunk with the lowest label. `salt` is as for [`Escrow::new`].
     pub fn new(salt: u64, outline: &[u8]) -> io::Result<Self> {
-        let (OUTLINE, _, body) = split(outline)? else {
-            return Err(malformed("a checkpoint does not begin with its outline"));
-        };
-        let Outline { mut head, providers, accounts, pairs, history, statements, voids } =
-            borsh::from_slice(body)?;
-        head.update_checksum();
-        let epochs = &head.epochs;
-        if epochs.seal_before.epoch.min(epochs.seal.epoch).0.saturating_add(2) < epochs.open.0 {
-            return Err(malformed("a checkpoint's seals are not its two newest"));
-        }
+        let Outline { head, providers, accounts, pairs, history, statements, voids } =
+            Outline::decode(outline)?;
         Ok(Self {
             salt,
             providers: LoadingTable::new(providers)?,

@@ -26,6 +26,17 @@ pub fn put_borsh(out: &mut Vec<u8>, value: &impl BorshSerialize) {
     value.serialize(out).expect("encoding into memory cannot fail");
 }
 
+/// The rows in a piece of a table. Each one's number is saved as the step from the last.
+pub fn numbered_rows<T: Row>(mut piece: &[u8]) -> impl Iterator<Item = io::Result<(u32, T)>> {
+    let mut number = 0_u32;
+    std::iter::from_fn(move || {
+        (!piece.is_empty()).then(|| {
+            number = number.wrapping_add(u32::take(&mut piece)?);
+            Ok((number, T::take(&mut piece)?))
+        })
+    })
+}
+
 impl Row for u64 {
     fn put(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(encode::u64(*self, &mut encode::u64_buffer()));

@@ -12,8 +12,8 @@ use std::{collections::VecDeque, hash::BuildHasher, mem::replace, sync::Arc};
 use foldhash::fast::FixedState;
 use meterline_protocol::{Amount, AttemptId, Epoch, hub::Step};
 
-pub use self::saved::LoadingHistory;
 use self::saved::Saving;
+pub use self::saved::{LoadingHistory, Run};
 use crate::{Checksummed, checkpoint::layers::Layers, checksum::word, fold};
 
 const PAGE: usize = 8192;

@@ -73,6 +73,51 @@ impl Row for Overtaken {
     }
 }
 
+/// A decoded piece.
+pub struct Run {
+    first: u64,
+    statements: Vec<Overtaken>,
+}
+
+impl Run {
+    pub fn decode(mut piece: &[u8]) -> io::Result<Self> {
+        let first = u64::take(&mut piece)?;
+        let mut statements = Vec::with_capacity(PAGE.min(piece.len()));
+        while !piece.is_empty() {
+            statements.push(Overtaken::take(&mut piece)?);
+        }
+        Ok(Self { first, statements })
+    }
+}
+
+impl History {
+    /// Starts afresh if a delta's `first` run goes back to the `oldest` statement that is to be kept.
+    /// It always does after a change of the horizon, which gives the statements other numbers.
+    pub fn begin_delta(&mut self, first: &Run, oldest: u64, horizon: u32) {
+        if first.first > oldest {
+            return;
+        }
+        let saving = self.saving.take();
+        *self = Self { saving, ..Self::with_hasher(self.hasher.clone(), horizon) };
+        // A statement's place in its page follows from its number.
+        self.pushed = oldest - oldest % PAGE as u64;
+        (self.pushed..oldest).for_each(|_| self.push(Overtaken::default()));
+        (self.kept, self.saved) = (0, oldest);
+    }
+
+    /// Pushes those statements of the run that it lacks.
+    pub fn extend(&mut self, Run { first, statements }: Run) -> io::Result<()> {
+        let known = self.pushed.checked_sub(first);
+        let known = known.ok_or_else(|| malformed("a delta skips some statements"))?;
+        statements.into_iter().skip(known as usize).for_each(|statement| self.push(statement));
+        Ok(())
+    }
+
+    pub fn matches(&self, pushed: u64, kept: u32, horizon: u32) -> bool {
+        (self.pushed, self.kept, self.horizon) == (pushed, kept, horizon)
+    }
+}
+
 /// A history that is being restored. It takes pieces in any order, and from several threads at once.
 pub struct LoadingHistory {
     shape: Shape,

@@ -56,11 +56,11 @@ pub fn set_horizon(hub: &mut Hub, retry_horizon: u32) {
     hub.escrow.apply(&Command::Terms(terms));
 }
 
-const ACCOUNTS: u32 = 5000;
+pub const ACCOUNTS: u32 = 5000;
 const PAIRS: u32 = ACCOUNTS * PROVIDERS;
 
 /// Raises some scattered pairs to `total`.
-fn pay(hub: &mut Hub, pairs: std::ops::Range<u32>, total: u64) {
+pub fn pay(hub: &mut Hub, pairs: std::ops::Range<u32>, total: u64) {
     for n in pairs.map(|n| n * 7919 % PAIRS) {
         hub.pay(payment(n / PROVIDERS, n % PROVIDERS, total, total));
     }

@@ -1,6 +1,7 @@
 //! The hub's rules, as tables and against a simple model.
 
 mod checkpoints;
+mod deltas;
 mod epochs;
 mod format;
 mod model;

@@ -18,7 +18,7 @@ use crate::{
 };
 
 #[derive(Clone, Copy, Debug)]
-enum Op {
+pub enum Op {
     Pay(Payment),
     Open(u64),
     Deposit(u32, u64),
@@ -26,7 +26,16 @@ enum Op {
     Seal,
 }
 
-fn op() -> impl Strategy<Value = Op> {
+impl Op {
+    pub fn raised_by(self, rise: u64) -> Self {
+        match self {
+            Self::Pay(it) => Self::Pay(Payment { total: it.total + Amount(rise), ..it }),
+            other => other,
+        }
+    }
+}
+
+pub fn op() -> impl Strategy<Value = Op> {
     let pay = (0..4u32, 0..=PROVIDERS, 0..40u64, 0..3u64, proptest::option::weighted(0.2, 0..9u64));
     prop_oneof![
         20 => pay.prop_map(|(account, provider, total, attempt, price)| {
@@ -119,13 +128,13 @@ impl Model {
 }
 
 #[derive(Debug, PartialEq)]
-enum Seen {
+pub enum Seen {
     Answer(Answer),
     Trees((Node, Node)),
     Nothing,
 }
 
-fn run(hub: &mut Hub, op: Op, roots: &mut Vec<Root>) -> Seen {
+pub fn run(hub: &mut Hub, op: Op, roots: &mut Vec<Root>) -> Seen {
     let event = match op {
         Op::Pay(new) => return Seen::Answer(hub.pay(new)),
         Op::Open(deposit) => opened(hub.escrow.account_count(), deposit),

@@ -2,6 +2,11 @@
 //!
 //! It is the name of an empty file, so it can be neither torn nor damaged. It is looked at before
 //! anything else, since what another version wrote would pass for damage and be thrown away.
+//!
+//! A start marks a folder of an older version as its own, by one rename, before it writes anything
+//! new. The modules here read the files of older versions until those are replaced.
+
+pub mod v13;
 
 use std::io;
 
@@ -12,17 +17,21 @@ use crate::Error;
 const PREFIX: &str = "format-";
 /// Raise it, and the version in `Hello`, when a test that pins bytes has to change, or when an old
 /// log would replay to another state.
-pub const NAME: &str = "format-13";
+pub const NAME: &str = "format-14";
 
 pub fn check(names: &[String]) -> Result<(), Error> {
-    let other = names.iter().find(|name| name.starts_with(PREFIX) && *name != NAME);
+    let other = names
+        .iter()
+        .find(|name| name.starts_with(PREFIX) && ![NAME, v13::NAME].contains(&name.as_str()));
     other.map_or(Ok(()), |other| Err(Error::Format { found: other.clone(), known: NAME }))
 }
 
 /// Says whether it had to make the file. The caller syncs the folder.
 pub fn mark(disk: &dyn Disk, names: &[String]) -> io::Result<bool> {
     let is_missing = !names.iter().any(|name| name == NAME);
-    if is_missing {
+    if names.iter().any(|name| name == v13::NAME) {
+        disk.rename(v13::NAME, NAME)?;
+    } else if is_missing {
         disk.create(NAME)?;
     }
     Ok(is_missing)
@@ -35,7 +44,7 @@ mod tests {
     use super::*;
     use crate::{
         ReplicaId,
-        checkpoint::{Header, Listed, Manifest},
+        checkpoint::{Header, Listed, Manifest, Stack},
         lanes::{Item, Origin, Sessions, Ticket},
         log::segment::Record,
         raft::{self, Ballot, Head, Kind, Position},
@@ -69,13 +78,23 @@ mod tests {
         let mut sessions = Sessions::default();
         sessions.open(origin, 11);
         assert!(sessions.admit(origin, ticket));
-        let header =
-            Header { last: Some(position), members: vec![replica], members_since: None, sessions };
-        let layers = [(13, Listed { id: 14, bytes: 15 })].into();
-        record::put(&mut bytes, 0, &Manifest { header, layers }, &[]);
+        let header = (Some(position), vec![replica], None::<Position>, sessions);
+        let old = borsh::to_vec(&(header, vec![[13_u64, 14, 15]])).unwrap();
+        record::put(&mut bytes, v13::MANIFEST_SALT, &(), &old);
+        assert_eq!(
+            (v13::NAME, &*Hash::of(&[&bytes]).to_string()),
+            ("format-13", "e4c48ae4dff8f7ccddd61d36dea8eea68048736df8212a827ec1fc43f81bc7d2")
+        );
+
+        let Manifest { header, layers: Stack { base, .. } } = v13::manifest(old.into()).unwrap();
+        assert_eq!(base, [(13, Listed { id: 14, bytes: 15, written_at: position.index })].into());
+        let deltas = vec![[(16, Listed { id: 17, bytes: 18, written_at: 19 })].into()];
+        let header = Header { digest: Some(20), ..header };
+        let manifest = Manifest { header, layers: Stack { base, deltas } };
+        bytes.extend(Manifest::file(&borsh::to_vec(&manifest).unwrap()));
         assert_eq!(
             (NAME, &*Hash::of(&[&bytes]).to_string()),
-            ("format-13", "e4c48ae4dff8f7ccddd61d36dea8eea68048736df8212a827ec1fc43f81bc7d2")
+            ("format-14", "7c3059647f1dde63c6e9fb041570d734a4dcf7f0d8f45418f535ac8000c5ca73")
         );
     }
 }

@@ -1,0 +1,103 @@
+//! Starts checkpoints and purges the log, by the `policy`.
+//!
+//! Raft sends a follower the log if that still reaches it, and otherwise the checkpoint. So what is
+//! purged here decides how a follower catches up.
+
+use std::collections::BTreeMap;
+
+use openraft::{LogIdOptionExt, async_runtime::watch::WatchReceiver};
+
+use crate::{
+    ReplicaId,
+    checkpoint::Checkpoint,
+    node::Node,
+    policy::{self, Need},
+    raft::{Raft, next_index},
+};
+
+/// A transfer opens a link, syncs several files and breaks its receiver's lanes. That is reckoned
+/// as this many bytes more.
+const TRANSFER_OVERHEAD: usize = 32 << 20;
+
+/// Starts a checkpoint if one is due, and purges what the last one has made needless.
+pub async fn trim(node: &Node, raft: &Raft) {
+    // A peer can keep its checkpoint only if we know the digest there, however long it is away.
+    node.progress.pin_digests(node.last_reports().values().map(|report| report.checkpointed));
+    let checkpoint = node.checkpoints.current();
+    let is_damaged = checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.is_damaged());
+    let covered = next_index(checkpoint.as_ref().and_then(|checkpoint| checkpoint.header.last));
+    let damaged_below = node.log.damaged_below();
+
+    // Until more than the founding entry is applied, Raft may not know the members to save.
+    let applied = node.progress.applied();
+    let grown = node.log.with_index(|log| log.weight(covered..applied + 1));
+    let would_repair = is_damaged || (covered < damaged_below && damaged_below <= applied + 1);
+    if applied > 0 && (is_checkpoint_due(node, grown) || would_repair) {
+        // Ignored while one is under way.
+        let _ = raft.trigger().snapshot().await;
+    }
+
+    let Some(checkpoint) = checkpoint else { return };
+    let keep_from = wanted_by_peers(node, raft, &checkpoint).max(damaged_below.min(covered));
+    let kept_from = node.log.with_index(|log| next_index(log.purged()));
+    // Raft hears of a checkpoint a moment after we do, and would purge less than we asked.
+    let is_known = raft.metrics().borrow_watched().snapshot.next_index() >= covered;
+    if keep_from > kept_from && is_known {
+        let _ = raft.trigger().purge_log(keep_from - 1).await;
+        node.log.want_from(keep_from);
+    }
+}
+
+fn is_checkpoint_due(node: &Node, grown: u64) -> bool {
+    let reports = node.reports();
+    let serving = reports.iter().filter(|(_, report)| report.serving).count();
+    let is_one_away = serving < node.config.others().count() && node.report().serving;
+    let floor = node.config.tuning.checkpoint_floor_bytes;
+    let interval =
+        policy::checkpoint_interval(floor, node.checkpoints.usual_bytes_written(), is_one_away);
+    let peer_is_at_it = reports.iter().any(|(_, report)| report.checkpointing);
+    policy::is_checkpoint_due(node.config.id, grown, interval, peer_is_at_it)
+}
+
+/// The next index that each follower needs, once it has what it is being sent. Empty unless we lead.
+fn needed_by_followers(node: &Node, raft: &Raft) -> BTreeMap<ReplicaId, u64> {
+    let replication = raft.metrics().borrow_watched().replication.clone();
+    let followers = replication.into_iter().flatten().filter(|(id, _)| *id != node.config.id);
+    let sent = |id| node.peers.checkpoint_sent(id).unwrap_or(0);
+    followers.map(|(id, synced)| (id, synced.next_index().max(sent(id)))).collect()
+}
+
+/// The first index to keep.
+fn wanted_by_peers(node: &Node, raft: &Raft, checkpoint: &Checkpoint) -> u64 {
+    let (followers, peers) = (needed_by_followers(node, raft), node.last_reports());
+    let reports = node.reports();
+    let catching_up = reports
+        .iter()
+        .filter(|(id, report)| !report.serving && node.peers.checkpoint_sent(*id).is_some())
+        .filter_map(|(id, _)| followers.get(id).copied());
+    let catching_up = Vec::from_iter(catching_up);
+
+    let floor = node.config.tuning.checkpoint_floor_bytes;
+    let state_bytes = floor.max(checkpoint.bytes());
+    let overhead = node.host.system.threshold(TRANSFER_OVERHEAD) as u64;
+    let need = |(id, from)| {
+        let theirs = peers.get(&id).map(|report| report.checkpointed);
+        let shared = theirs.filter(|index| node.progress.digest_at(*index).is_some());
+        let transfer = checkpoint.bytes_after(shared.unwrap_or(0)) + overhead;
+        Need { from, most_bytes: transfer.min(state_bytes.saturating_mul(2)) }
+    };
+    // Any replica may lead next and need an absent peer to commit, so each keeps the log for it.
+    // A peer that has just left still seems to serve, so this holds for all peers.
+    // The end of that peer's log may not match ours, but what it has applied does.
+    let reported =
+        peers.iter().flat_map(|(id, it)| [(*id, next_index(it.last)), (*id, it.applied)]);
+    let needs = Vec::from_iter(followers.into_iter().chain(reported).map(need));
+    // A peer that we have never heard from might have to be sent the whole state.
+    let knows_all = peers.len() == node.config.others().count();
+    let margin = if knows_all { floor } else { state_bytes } / 8;
+    let covered = next_index(checkpoint.header.last);
+    node.log.with_index(|log| {
+        let usual = policy::keep_from(log, covered, margin, needs.into_iter());
+        usual.min(policy::keep_for_catching_up(log, covered, catching_up.into_iter()))
+    })
+}
