@@ -43,7 +43,7 @@ For 3, not charging a stream that is left before its first event would let a pay
 
 ## What is left
 
-- With several wallets on one account, each with parallel calls, a ceiling of exactly the price fails 5% of calls, uncharged. Probably one call pays for another wallet's place from the room of its sibling. Budgets that are exactly enough fail 1 or 2 calls of 80.
+- With several wallets on one account, each with parallel calls, a ceiling of exactly the price fails 5% of calls, uncharged. Probably one call pays for another wallet's place from the room of its sibling. Budgets that are exactly enough fail 1 or 2 calls of 80. [That was the cause](wallet-orders.md#paying-for-the-calls-ahead) for the ceiling.
 - Wallets on one account take turns slowly: 40 of them made two calls a second through a facilitator.
 - Twenty streams on a deposit for four were all cut short or refused, and 60,612 was charged for the parts. The server [now queues them](short-deposit.md).
 - In a long outage of the database, an answer of 3 MB at a fixed price left but for its last 20 to 50 KB, uncharged. This and the next have [since been cured](undelivered-answers.md).

@@ -33,6 +33,8 @@ So the store, which sees all of a signer's wallets, keeps the sum of what their 
 The deposit is looked up only for a call that overlaps a stream, so a lone call costs nothing more.
 The wallet states the reserve, since only it knows its ceiling. It leaves the field out to pass a stream that its own program has stopped reading, which would otherwise be a deadlock.
 
+The wallets' rule for budgets had two holes of the same kind. It counted only the streams at one provider, and a stream that had waited a minute started regardless. Both are closed.
+
 ## What is left
 
 - A stream with none beside it starts even if the deposit could not pay its whole limit, as under a ceiling or a budget. To refuse it would refuse nearly every framework's default call on a small deposit. So one stream can be cut short.

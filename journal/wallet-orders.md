@@ -65,3 +65,16 @@ A request that may have arrived is now repeated for a minute. So a site that is 
 ## A price too many
 
 The test of old data failed by chance, with 250 more paid than was due. A short answer at a fixed price has no bill, yet its standing includes its charge. A wallet whose first calls were paid from credit was never short, so it kept a base that was one price too high, and left that much as credit. It now takes the price off the first such standing. If that was wrong, one short order corrects it.
+
+## Paying for the calls ahead
+
+A short call signed `need` whenever the wallet's open limits covered it. But the calls ahead may be another wallet's, which signs for them too, so a sibling's limit was wasted.
+Eight processes with five calls at once, and ceilings and budgets of exactly the price, failed 4 calls of 80. A wallet that may not guess now signs only the parts of the total that it knows to be its own.
+
+| It signs | Failures of the eight | A lone wallet's 40 calls at once, with no room (five runs, on a busy machine) |
+|---|---|---|
+| Whatever its open limits cover | 4 of 80 | 0.25 to 0.42 s, 80 to 120 requests |
+| Only this call's part | 0 of 480 | 0.62 to 3.37 s, 148 to 475 requests |
+| **The parts of all its short calls** | 0 of 400 | 0.20 to 0.33 s, 80 to 125 requests |
+
+The second was slow because replies come out of order, and each call then polled until the one ahead had signed.

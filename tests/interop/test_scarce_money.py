@@ -140,3 +140,14 @@ def test_eight_processes_on_one_account_fail_no_call(world, eight_agents, accoun
     print(f"{style}, ceiling {per_call}: paid {paid}, counted {counted}")
     assert (paid - world.credit(account), world.work(tag)["calls"]) == (80 * PRICE, 80)
     assert paid <= counted <= (80 * PRICE if per_call else 5 * 80 * PRICE)
+
+
+def test_parallel_calls_of_eight_processes_need_no_room_under_their_ceilings(world, eight_agents, account, tag):
+    def work(agent):
+        agent.begin(account, per_call=PRICE, budget=10 * PRICE)
+        return [result for _ in range(2) for result in agent.get(*[f"{world.gate}/work?tag={tag}"] * 5)]
+
+    with ThreadPoolExecutor(8) as threads:
+        results = [result for part in threads.map(work, eight_agents) for result in part]
+    assert [it.complaint for it in results if not it.served] == []
+    assert (world.charged(account), world.work(tag)["calls"]) == (80 * PRICE, 80)

@@ -216,10 +216,9 @@ export class Call {
     if (terms.price > purchase.limit) await payer.approve(terms.price);
     if (purchase.limit || terms.price === purchase.most || !this.#asksForStream()) {
       purchase.setLimit(terms.price);
-    } else if (!purchase.startStream(true)) {
+    } else if (!purchase.startStream() && !(yield* payer.waitUntil(() => purchase.startStream(), undefined, true))) {
       // Streams that shared too little money would all be cut short.
-      yield* payer.waitUntil(() => purchase.startStream(true));
-      purchase.startStream(false);
+      throw new PaymentError("budget_spent", "the streams under way may need the rest of the budget");
     }
     return payer;
   }

@@ -243,8 +243,10 @@ export class Payer {
 
     // The calls ahead are their own wallets' to pay for, unless those are slow and this call has room to spare.
     const extra = purchase.extraFor(need);
-    const paysForOthers = waitedMs > PAY_FOR_OTHERS_AFTER_MS && purchase.canSpare(extra);
-    const isOurTurn = !ahead || ((!extra || paysForOthers) && !obstacleTo(need));
+    const forOthers = max(extra, purchase.beyondOwnParts(need));
+    const paysForOthers = waitedMs > PAY_FOR_OTHERS_AFTER_MS && purchase.canSpare(forOthers);
+    const mayPay = !forOthers || (!extra && purchase.mayGuess(forOthers)) || paysForOthers;
+    const isOurTurn = !ahead || (mayPay && !obstacleTo(need));
     if (isOurTurn) await this.approve(extra);
     if (!(isOurTurn && purchase.cover(need, extra))) yield pollPause(since);
   }

@@ -23,6 +23,8 @@ export interface Limits {
   readonly perCall: bigint;
   readonly exclusive: boolean;
   spent: bigint;
+  /** The streams that have a limit and have not ended, at all providers. */
+  readonly streams: Set<Purchase>;
 }
 
 /** A pair, and its calls that have not ended. */
@@ -66,12 +68,15 @@ export class Purchase {
   readonly #openedAt = performance.now();
   readonly #spentAtStart: bigint;
   #highestLimit = 0n;
+  /** While it is short, its part of the total ends at `#need`, and is as large as its limit's last rise. */
+  #need = 0n;
+  #lastRise = 0n;
   /** How far it has raised `allowed` beyond the open calls' limits. */
   #extra = 0n;
   #highestNeed = 0n;
   #seq = 0;
   #releasesSeen: number;
-  #goesFirst = false;
+  #rank = 0;
   #isStream = false;
   #hasEnded = false;
 
@@ -113,18 +118,30 @@ export class Purchase {
     if (error) throw error;
     this.limit = limit;
     this.#highestLimit = max(limit, this.#highestLimit);
+    if (rise > 0n) this.#lastRise = rise;
     pair.limits += rise;
     pair.room += rise;
     pair.active.add(this);
     const wanted = pair.wanted(this.#site) ?? 0n;
     const guess = min(wanted - pair.allowed, pair.room);
-    if (rise > 0n && guess > 0n && this.#mayGuess(rise) && !this.#overBudget(guess)) this.#count(guess);
+    if (rise > 0n && guess > 0n && this.mayGuess(rise) && !this.#overBudget(guess)) this.#count(guess);
     this.total = min(wanted, pair.allowed);
   }
 
   /** How far that total is beyond what the open calls' limits pay for. */
   extraFor(total: bigint): bigint {
     return total > this.#pair.allowed ? max(0n, total - this.#pair.allowed - this.#pair.room) : 0n;
+  }
+
+  /** How much of the rise to that total is not known to be for this wallet's own calls. */
+  beyondOwnParts(total: bigint): bigint {
+    let [reached, beyond] = [this.#pair.allowed, 0n];
+    const short = [...this.#pair.active].filter((it) => reached < it.#need && it.#need <= total);
+    for (const it of short.toSorted((a, b) => Number(a.#need - b.#need))) {
+      beyond += max(0n, it.#need - it.#lastRise - reached);
+      reached = it.#need;
+    }
+    return beyond + max(0n, total - reached);
   }
 
   /** Why the call may not sign that total, if so. */
@@ -187,6 +204,7 @@ export class Purchase {
     const mayBeCharged = site.base === undefined && !error && !billsByUsage(this.terms);
     const billed = mayBeCharged && !bill ? this.limit : (whole(bill?.charged) ?? 0n);
     site.hear(report, order.billed + min(billed, this.#highestLimit), order.version);
+    this.#need = report.need ?? 0n;
     for (const call of report.ended) site.unanswered.delete(call);
   }
 
@@ -221,6 +239,7 @@ export class Purchase {
     const pair = this.#pair;
     if (this.#hasEnded) return;
     this.#hasEnded = true;
+    this.#limits.streams.delete(this);
     pair.active.delete(this);
     pair.limits -= this.limit;
     pair.room = pair.limits ? min(pair.room, pair.limits) : 0n;
@@ -230,16 +249,20 @@ export class Purchase {
     if (charge === undefined) this.#site.replaceBase();
   }
 
-  /** Sets its first limit. With `mustFit`, only if the budgets can finish it and the streams under way. */
-  startStream(mustFit: boolean): boolean {
-    const pair = this.#pair;
-    const streams = [...pair.active].filter((it) => it.#isStream);
-    if (mustFit && streams.length > 0) {
-      const wanted = pair.wanted(this.#site);
-      const unpaid = wanted === undefined ? pair.room : wanted - pair.allowed;
-      const rest = [this, ...streams].reduce((sum, it) => sum + min(it.most, this.#limits.perCall) - it.limit, 0n);
-      if (this.#overBudget(unpaid + rest)) return false;
+  /** Sets its first limit, unless it shares a budget with streams under way that could not finish them all. */
+  startStream(): boolean {
+    const [limits, pair] = [this.#limits, this.#pair];
+    const wanted = pair.wanted(this.#site);
+    const unpaid = wanted === undefined ? pair.room : wanted - pair.allowed;
+    for (const [streams, left] of [
+      [Array.from(limits.streams), limits.budget - limits.spent],
+      [[...limits.streams].filter((it) => it.#pair === pair), limits.perProvider - pair.spent],
+    ] as const) {
+      let rest = streams.reduce((sum, it) => sum + it.reserve - it.limit, min(this.most, limits.perCall));
+      for (const other of new Set(streams.map((it) => it.#pair))) if (other !== pair) rest += other.room;
+      if (unpaid + rest > max(0n, left) && !streams.every((it) => it.#isUnread())) return false;
     }
+    limits.streams.add(this);
     this.#isStream = true;
     this.setLimit(this.terms.price);
     return true;
@@ -247,10 +270,10 @@ export class Purchase {
 
   joinQueue(hasBegun: boolean): void {
     const { active, waiting } = this.#pair;
-    this.#goesFirst = hasBegun;
+    this.#rank = Number(hasBegun) + Number(this.limit > 0n);
     active.delete(this);
     waiting.push(this);
-    waiting.sort((a, b) => Number(b.#goesFirst) - Number(a.#goesFirst) || a.#openedAt - b.#openedAt);
+    waiting.sort((a, b) => b.#rank - a.#rank || a.#openedAt - b.#openedAt);
   }
 
   leaveQueue(): void {
@@ -270,8 +293,7 @@ export class Purchase {
 
   /** Whether no other call is making progress, so that to wait is of no use. */
   isAlone(): boolean {
-    const now = performance.now();
-    return [...this.#pair.active].every((it) => it === this || now - it.unreadSince > UNREAD_MS);
+    return [...this.#pair.active].every((it) => it === this || it.#isUnread());
   }
 
   /** Whether there are other calls under way, and all are streams that nobody reads. */
@@ -280,8 +302,12 @@ export class Purchase {
   }
 
   /** A guess that another wallet has overtaken is wasted, and still counts. Asking first costs one request. */
-  #mayGuess(rise: bigint): boolean {
+  mayGuess(rise: bigint): boolean {
     return this.#limits.exclusive || (!this.#pair.sharedFor && this.canSpare(rise));
+  }
+
+  #isUnread(): boolean {
+    return performance.now() - this.unreadSince > UNREAD_MS;
   }
 
   #count(rise: bigint): void {

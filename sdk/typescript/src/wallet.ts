@@ -52,6 +52,7 @@ export class Wallet implements Limits {
   perCall: bigint;
   /** The most that this wallet can have cost so far. A refused voucher counts: it stays spendable. */
   spent = 0n;
+  readonly streams = new Set<Purchase>();
   readonly origins?: ReadonlySet<string>;
   readonly network?: string;
   readonly exclusive: boolean;

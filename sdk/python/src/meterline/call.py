@@ -203,10 +203,9 @@ class Call:
         payer.approve(terms.price if terms.price > purchase.limit else 0)
         if purchase.limit or terms.price == purchase.most or parse_json(self._body).get("stream") is not True:
             purchase.set_limit(terms.price)
-        elif not purchase.start_stream(must_fit=True):
+        elif not (purchase.start_stream() or (yield from payer.wait_until(purchase.start_stream, even_alone=True))):
             # Streams that shared too little money would all be cut short.
-            yield from payer.wait_until(lambda: purchase.start_stream(must_fit=True))
-            purchase.start_stream(must_fit=False)
+            raise PaymentError("budget_spent", "the streams under way may need the rest of the budget")
         return payer
 
     def _read_offer(self, reply: Reply) -> Terms:

@@ -228,8 +228,10 @@ class Payer:
 
         # The calls ahead are their own wallets' to pay for, unless those are slow and this call has room to spare.
         extra = purchase.extra_for(report.need)
-        pays_for_others = waited_s > PAY_FOR_OTHERS_AFTER_S and purchase.can_spare(extra)
-        is_our_turn = not report.ahead or ((not extra or pays_for_others) and not obstacle_to(report.need))
+        for_others = max(extra, purchase.beyond_own_parts(report.need))
+        pays_for_others = waited_s > PAY_FOR_OTHERS_AFTER_S and purchase.can_spare(for_others)
+        may_pay = not for_others or (not extra and purchase.may_guess(for_others)) or pays_for_others
+        is_our_turn = not report.ahead or (may_pay and not obstacle_to(report.need))
         if is_our_turn:
             self.approve(extra)
         if not (is_our_turn and purchase.cover(report.need, extra)):

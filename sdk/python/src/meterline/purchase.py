@@ -32,6 +32,8 @@ class Limits:
     exclusive: bool
     #: The most that the wallet can have cost so far. A refused voucher counts: it stays spendable.
     spent: int = 0
+    #: The streams that have a limit and have not ended, at all providers.
+    streams: set["Purchase"] = field(default_factory=set, repr=False)
     lock: threading.RLock = field(default_factory=threading.RLock, repr=False)
 
 
@@ -82,6 +84,9 @@ class Purchase:
         self._opened_at = time.monotonic()
         self._spent_at_start = pair.spent
         self._highest_limit = 0
+        #: While it is short, its part of the total ends at `_need`, and is as large as its limit's last rise.
+        self._need = 0
+        self._last_rise = 0
         #: How far it has raised `allowed` beyond the open calls' limits.
         self._extra = 0
         self._highest_need = 0
@@ -115,18 +120,30 @@ class Purchase:
             if rise > 0 and (error := self._over_ceiling(limit)):
                 raise error
             self.limit, self._highest_limit = limit, max(limit, self._highest_limit)
+            self._last_rise = rise if rise > 0 else self._last_rise
             pair.limits += rise
             pair.room += rise
             pair.active.add(self)
             wanted = pair.wanted(self._site) or 0
             guess = min(wanted - pair.allowed, pair.room)
-            if rise > 0 and guess > 0 and self._may_guess(rise) and not self._over_budget(guess):
+            if rise > 0 and guess > 0 and self.may_guess(rise) and not self._over_budget(guess):
                 self._count(guess)
             self.total = min(wanted, pair.allowed)
 
     def extra_for(self, total: int) -> int:
         """How far that total is beyond what the open calls' limits pay for."""
         return max(0, total - self._pair.allowed - self._pair.room) if total > self._pair.allowed else 0
+
+    def beyond_own_parts(self, total: int) -> int:
+        """How much of the rise to that total is not known to be for this wallet's own calls."""
+        with self._limits.lock:
+            reached, beyond = self._pair.allowed, 0
+            for need, rise in sorted(
+                (it._need, it._last_rise) for it in self._pair.active if reached < it._need <= total
+            ):
+                beyond += max(0, need - rise - reached)
+                reached = need
+            return beyond + max(0, total - reached)
 
     def obstacle_to(self, total: int) -> PaymentError | None:
         """Why the call may not sign that total, if so."""
@@ -191,6 +208,7 @@ class Purchase:
             may_be_charged = site.base is None and not settlement.error and not terms.bills_by_usage
             billed = self.limit if may_be_charged and not settlement.bill else settlement.billed
             site.hear(report, order.billed + min(billed, self._highest_limit), order.version)
+            self._need = report.need or 0
             for call in report.ended:
                 site.unanswered.pop(call, None)
 
@@ -228,6 +246,7 @@ class Purchase:
             if self._has_ended:
                 return
             self._has_ended = True
+            self._limits.streams.discard(self)
             pair.active.discard(self)
             pair.limits -= self.limit
             pair.room = min(pair.room, pair.limits) if pair.limits else 0
@@ -237,23 +256,28 @@ class Purchase:
             if charge is None:
                 self._site.replace_base(None)
 
-    def start_stream(self, must_fit: bool) -> bool:
-        """Sets its first limit. With `must_fit`, only if the budgets can finish it and the streams under way."""
+    def start_stream(self) -> bool:
+        """Sets its first limit, unless it shares a budget with streams under way that could not finish them all."""
         with self._limits.lock:
-            pair = self._pair
-            if must_fit and (streams := [it for it in pair.active if it._is_stream]):
-                wanted = pair.wanted(self._site)
-                unpaid = pair.room if wanted is None else wanted - pair.allowed
-                rest = sum(min(it.most, self._limits.per_call) - it.limit for it in [self, *streams])
-                if self._over_budget(unpaid + rest):
+            limits, pair = self._limits, self._pair
+            wanted = pair.wanted(self._site)
+            unpaid = pair.room if wanted is None else wanted - pair.allowed
+            for streams, left in (
+                (limits.streams, limits.budget - limits.spent),
+                ({it for it in limits.streams if it._pair is pair}, limits.per_provider - pair.spent),
+            ):
+                rest = min(self.most, limits.per_call) + sum(it.reserve - it.limit for it in streams)
+                rest += sum({id(it._pair): it._pair.room for it in streams if it._pair is not pair}.values())
+                if unpaid + rest > max(0, left) and not all(it._is_unread() for it in streams):
                     return False
+            limits.streams.add(self)
             self._is_stream = True
             self.set_limit(self.terms.price)
             return True
 
     def join_queue(self, has_begun: bool) -> None:
         with self._limits.lock:
-            self._turn = (not has_begun, self._opened_at)
+            self._turn = (not has_begun, not self.limit, self._opened_at)
             self._pair.active.discard(self)
             insort(self._pair.waiting, self, key=lambda it: it._turn)
 
@@ -273,17 +297,19 @@ class Purchase:
     def is_alone(self) -> bool:
         """Whether no other call is making progress, so that to wait is of no use."""
         with self._limits.lock:
-            now = time.monotonic()
-            return all(it is self or now - it.unread_since > UNREAD_S for it in self._pair.active)
+            return all(it is self or it._is_unread() for it in self._pair.active)
 
     def waits_for_unread(self) -> bool:
         """Whether there are other calls under way, and all are streams that nobody reads."""
         with self._limits.lock:
             return bool(self._pair.active) and self.is_alone()
 
-    def _may_guess(self, rise: int) -> bool:
+    def may_guess(self, rise: int) -> bool:
         """A guess that another wallet has overtaken is wasted, and still counts. Asking first costs one request."""
         return self._limits.exclusive or (not self._pair.shared_for and self.can_spare(rise))
+
+    def _is_unread(self) -> bool:
+        return time.monotonic() - self.unread_since > UNREAD_S
 
     def _count(self, rise: int) -> None:
         self._pair.allowed += rise
