@@ -284,7 +284,9 @@ export class Payer {
       this.#untold = undefined;
       this.#tell(paidBy(receipt), "paid", code, receipt);
     } else if (!this.#untold && this.purchase.settled < order.total) {
-      this.#tell(order.amount, code ? "refused" : "unknown", code);
+      // These two speak only of the call. Its voucher may still be waiting at the hub.
+      const isRefused = code && code !== "meterline_closed" && code !== "meterline_running";
+      this.#tell(order.amount, isRefused ? "refused" : "unknown", code);
     }
   }
 

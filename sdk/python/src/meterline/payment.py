@@ -268,7 +268,9 @@ class Payer:
             self._untold = None
             self._tell(settlement.paid, "paid", code, settlement.receipt)
         elif not self._untold and self.purchase.settled < order.total:
-            self._tell(order.amount, "refused" if code else "unknown", code)
+            # These two speak only of the call. Its voucher may still be waiting at the hub.
+            is_refused = code not in (None, "meterline_closed", "meterline_running")
+            self._tell(order.amount, "refused" if is_refused else "unknown", code)
 
     def _tell_unknown(self) -> None:
         order, self._untold = self._untold, None
