@@ -48,10 +48,14 @@ A retry between the charge and the refund would have been told the wrong charge,
 | Charge the share of a fixed price, and keep its end back | The payer would pay 98% for a broken file. |
 | **Begin no large answer without the store, finish one that has begun, and charge late** | Chosen. With PostgreSQL it costs one read for each answer that is over 64 KiB or of unknown length, and is not yet complete when its head comes. |
 
-A stream now pauses when its checkpoint is 1 s late, where it was 5 s. That shrinks what a kill during an outage loses, and makes streams stutter on a store whose commits take longer.
+### How far a stream runs ahead
+
+A stream saved a checkpoint four times a second, and paused when one was 5 s late. We first only lowered that to 1 s. Then `test_failover.py` failed in one run, in which one call of 873 had broken at a kill. It allows a stream 100 tokens, and its stand-in model sends 300 at once, so a bound in time bounds nothing there.
+
+A stream now releases no text while it is 100 tokens ahead of its saved checkpoint, and begins the next checkpoint at 80. The bound needs no clock. The cost is one commit for each 80 to 100 tokens at any speed, so a stream cannot pass 100 tokens for each commit's delay. It also waits for one commit after a first event whose prompt is worth more than those tokens. We did not measure that.
 
 ## What is left
 
-- If the instance also ends before the store is back, each of its streams loses 100 tokens and 1.5 s, and each fixed-price answer that had begun loses its price. That answer may now be whole.
+- If the instance also ends before the store is back, each of its streams loses 100 tokens and one event, and each fixed-price answer that had begun loses its price. That answer may now be whole.
 - At most as much is lost if one instance is cut off for longer than its lease, and the payer spends the freed funds first, or the call's row is dropped after ten minutes.
 - Bytes in the network's buffers [count as having left](bug-new-last-bytes-in-doubt.md).

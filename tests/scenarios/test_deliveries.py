@@ -193,15 +193,13 @@ def test_what_a_stream_released_in_an_outage_is_charged_afterwards(fleet: Fleet,
     assert within(60, lambda: shop.books()[1] == 300), shop.books()
 
 
-def test_a_stream_stops_soon_in_an_outage_so_that_a_kill_loses_little(fleet: Fleet, shop: Shop) -> None:
+def test_a_stream_stops_100_tokens_ahead_of_its_store_so_that_a_kill_loses_no_more(fleet: Fleet, shop: Shop) -> None:
     call = Call(fleet, shop.start(0, MODEL), {"stream": True})
     call.answer(head(None, "text/event-stream"))
     answer = call.start().getresponse()
     shop.database.pause()
-    call.answer(event(100))
-    require(read_word(answer))
-    time.sleep(3)  # Twice the bound, for a busy machine.
-    call.answer(event(101))
+    call.answer(b"".join(map(event, range(1, 1001))))
+    require(all(read_word(answer) for _ in range(100)))
     time.sleep(1)
     shop.kill(0)
     shop.database.resume()

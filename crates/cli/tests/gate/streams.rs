@@ -25,7 +25,7 @@ use crate::{
 
 /// What `docs/guarantees.md` allows a failover.
 const FAILOVER: Duration = Duration::from_secs(10);
-/// A stream saves its checkpoint within a quarter of a second, and nothing outside shows when.
+/// A stream saves its checkpoint in the background, and nothing outside shows when.
 const CHECKPOINT_TIME: Duration = Duration::from_secs(3);
 
 fn prompt(tokens: u64) -> Prompt {

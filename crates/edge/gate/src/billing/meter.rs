@@ -34,6 +34,9 @@ const MAX_EVENTS_WITHOUT_COUNT: usize = 64;
 /// Events are released only while fewer bytes than this wait for the payer to read them.
 pub const MAX_BUFFERED: usize = 1 << 20;
 
+/// A checkpoint is due this many tokens before the stream would have to wait for it.
+const CHECKPOINT_AHEAD_TOKENS: u64 = 20;
+
 /// How the server's stream ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum End {
@@ -163,11 +166,13 @@ impl Meter {
         }
     }
 
-    /// Appends to `out` the events that `funds` cover, until it has [`MAX_BUFFERED`] bytes.
-    pub fn release(&mut self, funds: Amount, out: &mut Vec<u8>) {
+    /// Appends to `out` the events that `funds` cover, until it has [`MAX_BUFFERED`] bytes, or the
+    /// text is [`STEP_TOKENS`] ahead of its `saved` checkpoint. That bounds what a crash can lose.
+    pub fn release(&mut self, funds: Amount, saved: Amount, out: &mut Vec<u8>) {
         let mut length = 0;
         while out.len() + length < MAX_BUFFERED
             && let Some(&event) = self.next_covered().filter(|event| event.cover <= funds)
+            && (event.text == self.released.text || !self.is_ahead_of(saved, STEP_TOKENS))
         {
             self.held.pop_front();
             self.released = event;
@@ -177,6 +182,15 @@ impl Meter {
         }
         out.extend_from_slice(&self.held_bytes[..length]);
         self.held_bytes.advance(length);
+    }
+
+    pub fn wants_checkpoint(&self, saved: Amount) -> bool {
+        self.is_ahead_of(saved, STEP_TOKENS - CHECKPOINT_AHEAD_TOKENS)
+    }
+
+    fn is_ahead_of(&self, saved: Amount, tokens: u64) -> bool {
+        let unsaved = self.released_share().saturating_sub(saved);
+        unsaved >= self.call.model.price_of_output(tokens).max(Amount(1))
     }
 
     /// The funds that would release every event whose cover is known.

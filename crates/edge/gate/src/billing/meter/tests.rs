@@ -52,7 +52,7 @@ fn counted(content: &str, output: u64) -> Value {
 
 fn release(meter: &mut Meter, funds: u64) -> String {
     let mut out = Vec::new();
-    meter.release(Amount(funds), &mut out);
+    meter.release(Amount(funds), Amount::MAX, &mut out);
     String::from_utf8(out).unwrap()
 }
 

@@ -42,10 +42,12 @@ pub struct Flow {
     pub stopped: Option<StreamError>,
     /// Whether it was stopped while its next event waited for money.
     pub is_withheld: bool,
-    /// Whether the store has failed to save a checkpoint. What we released now would be lost with this process.
+    /// What the call is charged if this instance dies.
+    pub checkpoint: Amount,
+    /// Whether the next checkpoint has failed or is late. The stream then waits as it would for money.
     pub is_store_away: bool,
-    /// It is told of each request for money.
-    pub has_asked: Arc<Notify>,
+    /// It is told of each request for money, and when a checkpoint is due.
+    pub needs_store: Arc<Notify>,
     id: CallId,
     signer: PublicKey,
     path: String,
@@ -91,7 +93,8 @@ impl Flow {
             stopped: None,
             is_withheld: false,
             is_store_away: false,
-            has_asked: Arc::default(),
+            checkpoint: Amount::ZERO,
+            needs_store: Arc::default(),
             id: funds.running.id(),
             signer: funds.running.signer(),
             path: funds.path.clone(),
@@ -143,6 +146,13 @@ impl Flow {
             self.stop("hung_up", "the payer gave it up");
         }
         if self.progress != before {
+            self.waker.wake_by_ref();
+        }
+    }
+
+    pub fn note_saved(&mut self, checkpoint: Amount) {
+        (self.checkpoint, self.is_store_away) = (checkpoint, false);
+        if self.meter.waiting_since().is_some() {
             self.waker.wake_by_ref();
         }
     }
@@ -200,7 +210,10 @@ impl Flow {
                 self.asked = Amount::ZERO;
             }
             self.ask_for(cover);
-            self.meter.release(funds, &mut self.out);
+            self.meter.release(funds, self.checkpoint, &mut self.out);
+            if self.meter.wants_checkpoint(self.checkpoint) && !self.is_store_away {
+                self.needs_store.notify_one();
+            }
         }
         let is_paused = self.meter.is_short_of(funds);
         let lacks_money = self.meter.is_short_of(self.progress.funded);
@@ -241,7 +254,7 @@ impl Flow {
         self.asked = with_tokens(ahead + STEP_TOKENS);
         self.asked_at = self.began.elapsed();
         Note::Need(Need::new(&self.path, self.id, funded, self.asked)).write(&mut self.out);
-        self.has_asked.notify_one();
+        self.needs_store.notify_one();
     }
 
     /// Releases nothing more. The stream goes on until the server's next report.

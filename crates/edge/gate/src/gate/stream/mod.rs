@@ -10,7 +10,10 @@ mod slow_start;
 
 use std::{future::poll_fn, sync::Arc, task::Poll, time::Duration};
 
-use futures_util::{FutureExt, future::BoxFuture};
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, OptionFuture},
+};
 use http_body_util::BodyExt;
 use meterline_orders::Work;
 use meterline_protocol::Amount;
@@ -33,7 +36,7 @@ use super::{
     model_bill::bill,
 };
 use crate::{
-    billing::{Call, End, STEP_TOKENS},
+    billing::{Call, End},
     http::Body,
     instance::CutOff,
     x402::{Bill, Note, StreamError, Text},
@@ -57,7 +60,7 @@ pub fn start(
     let flow = Flow::new(gate.clone(), call, &funds, upstream, began, turn.waker().clone());
     let flow = Arc::new(Mutex::new(flow));
     let (end, body_ended) = oneshot::channel();
-    let stream = Stream { flow: flow.clone(), funds, checkpoint: Amount::ZERO, saving: None };
+    let stream = Stream { flow: flow.clone(), funds, saving: None };
     tokio::spawn(async move {
         stream.run(body_ended, cut_off).await;
         gate.metrics.streams.dec();
@@ -71,10 +74,8 @@ type Payer = oneshot::Sender<Ending>;
 struct Stream {
     flow: Arc<Mutex<Flow>>,
     funds: FundedCall,
-    /// What the call is charged if this instance dies.
-    checkpoint: Amount,
-    /// The checkpoint that is on its way to the store, and when the stream must start to wait for it.
-    saving: Option<(BoxFuture<'static, bool>, Instant)>,
+    /// The checkpoint that is on its way to the store, and when it is late. It gives `None` if it fails.
+    saving: Option<(BoxFuture<'static, Option<Amount>>, Instant)>,
 }
 
 impl Stream {
@@ -91,7 +92,7 @@ impl Stream {
 
     /// Goes on until the stream has ended. Returns its payer, unless that has hung up.
     async fn follow(&mut self, mut body_ended: oneshot::Receiver<Payer>) -> Option<Payer> {
-        let has_asked = self.flow.lock().has_asked.clone();
+        let needs_store = self.flow.lock().needs_store.clone();
         let mut ticks = interval_at(Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut has_hung_up = false;
@@ -109,49 +110,44 @@ impl Stream {
                     }
                     has_hung_up = true;
                     self.flow.lock().hang_up();
-                    self.save_checkpoint(0);
+                    self.save_checkpoint(true);
                 }
                 () = read_to_report, if has_hung_up => return None,
-                () = has_asked.notified() => {}
+                () = needs_store.notified() => self.save_checkpoint(false),
+                Some(saved) = OptionFuture::from(self.saving.as_mut().map(|it| &mut it.0)) => {
+                    self.saving = None;
+                    match saved {
+                        Some(checkpoint) => self.flow.lock().note_saved(checkpoint),
+                        None => self.flow.lock().is_store_away = true,
+                    }
+                }
                 _ = self.funds.running.changed(), if expects_order => {
                     self.flow.lock().note_orders(&self.funds.running);
                 }
                 _ = ticks.tick() => {
-                    self.follow_checkpoint();
+                    let is_late = self.saving.as_ref().is_some_and(|it| it.1 <= Instant::now());
+                    self.flow.lock().is_store_away |= is_late;
                     self.funds.running.refresh();
                     self.flow.lock().note_orders(&self.funds.running);
                     self.flow.lock().tick();
                     // The funds of a call that was closed are free, so its last output is charged at once.
-                    self.save_checkpoint(if self.funds.running.is_closed() { 0 } else { STEP_TOKENS });
+                    let has_failed = self.flow.lock().is_store_away;
+                    self.save_checkpoint(has_failed || self.funds.running.is_closed());
                 }
             }
         }
     }
 
-    /// Saves the cost of what was released, if that has risen by the price of so many tokens.
-    fn save_checkpoint(&mut self, least_tokens: u64) {
-        let Flow { meter, call, .. } = &*self.flow.lock();
-        let rise = meter.released_share().saturating_sub(self.checkpoint);
-        let least = call.model.price_of_output(least_tokens).max(Amount(1));
-        if rise >= least && self.saving.is_none() {
-            self.checkpoint += rise;
-            let saving = self.funds.running.checkpoint(self.checkpoint).boxed();
+    /// Saves the cost of what was released, if that is due, or `is_urgent` and anything is unsaved.
+    fn save_checkpoint(&mut self, is_urgent: bool) {
+        let Flow { ref meter, checkpoint, is_store_away, .. } = *self.flow.lock();
+        let released = meter.released_share().max(checkpoint);
+        let is_urgent = is_urgent && (released > checkpoint || is_store_away);
+        if (is_urgent || meter.wants_checkpoint(checkpoint)) && self.saving.is_none() {
+            let saving = self.funds.running.checkpoint(released);
+            let saving = saving.map(move |is_saved| is_saved.then_some(released)).boxed();
             self.saving = Some((saving, Instant::now() + MAX_STORE_DELAY));
         }
-    }
-
-    /// A checkpoint that failed is sent again. Its success also shows whether the call was closed.
-    fn follow_checkpoint(&mut self) {
-        match self.saving.as_mut().and_then(|(saving, _)| saving.now_or_never()) {
-            Some(true) => self.saving = None,
-            Some(false) => {
-                let again = self.funds.running.checkpoint(self.checkpoint).boxed();
-                self.saving = Some((again, Instant::now()));
-            }
-            None => {}
-        }
-        let is_late = self.saving.as_ref().is_some_and(|(_, limit)| *limit <= Instant::now());
-        self.flow.lock().is_store_away = is_late;
     }
 
     async fn charge(mut self) -> Ending {
