@@ -15,7 +15,7 @@ Cost: A replica of the ledger keeps its state twice, and applies every command a
 **The fix** has two rules. A state is shown only once a majority has computed it alike. And what is read from it is checked against a second record in the same replica, which stops if the two differ. A restart rebuilds the state from the disk.
 
 - A machine can hand a *publication* to its replica, which holds it like an answer. The ledger publishes its blocks in this way. A verdict that intake takes from a newer block waits for that block too.
-- The ledger is small, so its second record is a whole copy that shares no memory with the first (`ledger::mirror`). That covers every table, and rows that are missing, with no change to the rules.
+- The ledger is small, so its second record is a whole copy that shares no memory with the first (`ledger::copies`). That covers every table, and rows that are missing, with no change to the rules.
 - A hub is too large for that, and has checksums: of its head, its rules, each key and each account's index. The copies of the head and the keys that other threads read carry theirs with them. The flag of a refused provider is a byte in which any flipped bit shows.
 
 No format or protocol changes.

@@ -15,7 +15,6 @@ use meterline_protocol::{
         wire::{Goodbye, MAX_REQUEST, MAX_UNANSWERED, Query, Reply, Request},
     },
 };
-use meterline_replica::{Replica, ReplicaId};
 use meterline_settlement::Chain;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
@@ -24,8 +23,8 @@ use tokio::{
 };
 
 use crate::{
-    intake::Intake,
-    machine::{Mock, Verdict, View},
+    machine::{Verdict, View},
+    server::{Backend, Standing},
 };
 
 /// How long a client may take over its greeting, or over reading one batch of replies.
@@ -42,8 +41,6 @@ const BATCH: usize = 16 << 10;
 /// validator, or one stolen hot key, could make every hub's root wait behind thousands of its own.
 /// This is enough for each replica of a hub of five, with room for connections that it has abandoned.
 const MAX_CONNECTIONS_PER_KEY: usize = 16;
-/// About how much memory a request takes while it waits for its answer.
-const UNANSWERED_BYTES: usize = 512;
 
 /// Whom a listener serves.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,21 +51,22 @@ pub enum Audience {
 }
 
 /// What one listener's connections share.
-pub struct Node {
+pub struct Node<B> {
     pub audience: Audience,
-    pub id: ReplicaId,
     pub ledger: LedgerId,
-    pub replica: Replica<Mock>,
     pub view: View,
-    pub intake: Intake,
+    pub backend: B,
 }
+
+/// A verdict that is to come. `None` means that the outcome is unknown.
+pub type Decision = BoxFuture<'static, Option<Verdict>>;
 
 /// A request that is ready to be answered.
 enum Ready {
     Submit { id: u32, verdict: Option<Verdict> },
     Ask { id: u32, query: Option<Query> },
     Status { id: u32 },
-    Waiting { id: u32 },
+    Waiting { id: u32, rest: Option<Decision> },
 }
 
 /// Why a connection ends, and so its last words.
@@ -90,7 +88,7 @@ impl From<frame::Error> for End {
 }
 
 /// Serves one connection to its end.
-pub async fn serve(incoming: Box<dyn Incoming>, node: Arc<Node>, place: Place) {
+pub async fn serve(incoming: Box<dyn Incoming>, node: Arc<Node<impl Backend>>, place: Place) {
     let Ok(Ok((stream, key))) = timeout(PATIENCE, incoming.secure()).await else { return };
     let (from, to) = tokio::io::split::<Stream>(stream);
     let mut ear = Ear { from, frames: place.frames(MAX_REQUEST) };
@@ -109,7 +107,7 @@ pub async fn serve(incoming: Box<dyn Incoming>, node: Arc<Node>, place: Place) {
     }
 }
 
-impl Node {
+impl<B: Backend> Node<B> {
     async fn converse(
         &self,
         key: Option<PublicKey>,
@@ -121,7 +119,7 @@ impl Node {
             let is_admitted = |key: &_| self.view.latest().read(|it| it.book().is_admitted(key));
             let Some(key) = key.filter(is_admitted) else {
                 // A replica that is not serving may not have heard of the admission yet.
-                let serving = self.replica.status().borrow().serving;
+                let serving = self.backend.standing().serving;
                 return Err(if serving { Goodbye::NotAdmitted } else { Goodbye::Elsewhere }.into());
             };
             place.identify(Class::Operator, Caller::Key(key));
@@ -130,10 +128,9 @@ impl Node {
         timeout(PATIENCE, self.greet(ear)).await.map_err(|_| End(None))??;
         frame::put(&mut mouth.bytes, &Reply::Welcome { height: self.view.height() });
         let (requests, mut waiting) = mpsc::channel(READ_AHEAD);
-        let mut status = self.replica.status();
         tokio::select! {
             biased;
-            _ = status.wait_for(|status| !status.serving) => Err(Goodbye::Elsewhere.into()),
+            () = self.backend.stops_serving() => Err(Goodbye::Elsewhere.into()),
             ended = self.listen(ear, requests) => ended,
             ended = self.speak(mouth, &mut waiting, place.buffer()) => ended,
         }
@@ -151,9 +148,8 @@ impl Node {
                 Goodbye::WrongLedger { ledger: self.ledger }
             }
             Request::Hello { .. } => {
-                // The read is a barrier: a new client sees whatever an earlier one did.
-                let serving = self.replica.status().borrow().serving;
-                if serving && self.replica.read(|_| ()).await.is_ok() {
+                // A new client sees whatever an earlier one did.
+                if self.backend.standing().serving && self.backend.catch_up().await {
                     return Ok(());
                 }
                 Goodbye::Elsewhere
@@ -173,11 +169,10 @@ impl Node {
             room.send(match ear.next().await? {
                 Request::Hello { .. } => Err(Goodbye::Malformed("say hello only once".into()))?,
                 Request::Submit { id, transaction } => {
-                    let notice = || std::future::ready(Ready::Waiting { id }).boxed();
+                    let notice = || std::future::ready(Ready::Waiting { id, rest: None }).boxed();
                     let still_waiting = || drop(requests.try_send(notice()));
-                    let decided = self.intake.offer(transaction, still_waiting).await;
-                    let confirmed = confirmed(self.view.clone(), decided);
-                    confirmed.map(move |verdict| Ready::Submit { id, verdict }).boxed()
+                    let decided = self.backend.offer(transaction, still_waiting).await;
+                    Self::await_verdict(id, confirmed(self.view.clone(), decided).boxed())
                 }
                 Request::Ask { id, at_least, query } => {
                     let needed = match query {
@@ -193,6 +188,18 @@ impl Node {
         }
     }
 
+    fn await_verdict(id: u32, mut decision: Decision) -> BoxFuture<'static, Ready> {
+        let Some(every) = B::WAITING_EVERY else {
+            return decision.map(move |verdict| Ready::Submit { id, verdict }).boxed();
+        };
+        Box::pin(async move {
+            match timeout(every, &mut decision).await {
+                Ok(verdict) => Ready::Submit { id, verdict },
+                Err(_) => Ready::Waiting { id, rest: Some(decision) },
+            }
+        })
+    }
+
     async fn speak(
         &self,
         mouth: &mut Mouth<impl AsyncWrite + Unpin>,
@@ -203,13 +210,18 @@ impl Node {
         let mut heartbeat = interval(HEARTBEAT);
         heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            held.set(unanswered.len() * UNANSWERED_BYTES);
+            held.set(unanswered.len() * B::UNANSWERED_BYTES);
             let room = unanswered.len() < MAX_UNANSWERED;
             let reply = tokio::select! {
                 biased;
                 _ = heartbeat.tick() => Reply::Tip { height: self.view.height() },
                 Ok(()) = tip.changed() => Reply::Tip { height: self.view.height() },
-                Some(ready) = unanswered.next() => self.answer(ready)?,
+                Some(mut ready) = unanswered.next() => {
+                    if let Ready::Waiting { id, rest } = &mut ready {
+                        unanswered.extend(rest.take().map(|rest| Self::await_verdict(*id, rest)));
+                    }
+                    self.answer(ready)?
+                }
                 Some(request) = waiting.recv(), if room => {
                     unanswered.push(request);
                     continue;
@@ -242,17 +254,18 @@ impl Node {
                 }
             }
             Ready::Status { id } => Reply::Status { id, status: self.status() },
-            Ready::Waiting { id } => Reply::Waiting { id },
+            Ready::Waiting { id, .. } => Reply::Waiting { id },
         })
     }
 
     pub fn status(&self) -> Status {
-        let (raft, chain) = (self.replica.status().borrow().clone(), self.view.chain());
+        let Standing { replica, leader, serving, waiting_for } = self.backend.standing();
+        let chain = self.view.chain();
         Status {
-            replica: self.id.0,
-            leader: raft.leader.map(|leader| leader.0),
-            serving: raft.serving,
-            waiting_for: raft.waiting_for.iter().map(|replica| replica.0).collect(),
+            replica,
+            leader,
+            serving,
+            waiting_for,
             newest: chain.read(Chain::newest),
             queued: self.view.latest().read(Chain::queued),
             providers: chain.read(|chain| chain.book().provider_count()),
@@ -262,7 +275,7 @@ impl Node {
 }
 
 /// Intake may have taken a verdict from a block that no majority has confirmed yet (R8).
-async fn confirmed(view: View, decided: BoxFuture<'static, Option<Verdict>>) -> Option<Verdict> {
+async fn confirmed(view: View, decided: Decision) -> Option<Verdict> {
     let verdict = decided.await?;
     let height = view.latest().height();
     reach(view, height).await.then_some(verdict)

@@ -12,26 +12,24 @@
 
 mod config;
 mod connection;
+mod copies;
 mod intake;
 mod machine;
-mod mirror;
 mod pacer;
+mod replicated;
+pub mod server;
 
-use std::{io, sync::Arc};
+use std::io;
 
-use meterline_host::{Host, Priority, Probe};
-use meterline_listener::{Class, Listener, Listening};
+use meterline_host::{Host, Probe};
+use meterline_listener::Listening;
 use meterline_protocol::ledger::{BadGenesis, Genesis, Status};
 use meterline_replica::Replica;
 use meterline_settlement::Chain;
 use tokio::sync::oneshot;
 
 pub use crate::config::{Config, Identity};
-use crate::{
-    connection::{Audience, Node},
-    intake::Intake,
-    machine::Mock,
-};
+use crate::{intake::Intake, machine::Mock, replicated::Replicated, server::Server};
 
 /// The most threads that verify the public's transactions.
 const MAX_INTAKE_THREADS: usize = 4;
@@ -69,54 +67,23 @@ pub async fn run_with(
     let (machine, view) = Mock::new(Chain::new(&genesis)?);
     drop(genesis);
     let (id, ledger) = (config.replica.id, view.chain().read(|chain| chain.book().ledger()));
-    let public_socket = host.net.listen(&config.listen, &identity.key).await?;
-    let admitted_socket = host.net.listen(&config.admitted_listen, &identity.key).await?;
+    let addresses = [&*config.listen, &*config.admitted_listen];
+    let server = Server::bind(&host, addresses, &identity.key, config.listener).await?;
     let group = config.replica.of_ledger(ledger);
     let replica = Replica::start(host.clone(), group, identity.replica_key, machine).await?;
     tracing::info!(%ledger, listen = config.listen, "the ledger replica has started");
 
-    let node = |audience, threads| {
+    let backends = [host.system.cores().clamp(1, MAX_INTAKE_THREADS), 1].map(|threads| {
         let intake = Intake::start(&host, &replica, &view, threads);
-        Arc::new(Node {
-            audience,
-            id,
-            ledger,
-            replica: replica.clone(),
-            view: view.clone(),
-            intake,
-        })
-    };
-    let public = node(Audience::Anyone, host.system.cores().clamp(1, MAX_INTAKE_THREADS));
-    let admitted = node(Audience::Admitted, 1);
-    let probed = admitted.clone();
-    let descriptors = host.system.descriptors();
-    let public_listener = Listener::public(config.listener, descriptors);
-    let admitted_listener = Listener::private(&public_listener, descriptors, Class::Anonymous);
-    let listeners = [public_listener.clone(), admitted_listener.clone()];
-    probe.attach(move || Listening {
-        node: probed.status(),
-        listeners: listeners.iter().map(Listener::report).collect(),
+        Replicated { id, replica: replica.clone(), intake }
     });
-    let serve =
-        |node: Arc<Node>| move |incoming, place| connection::serve(incoming, node.clone(), place);
-    let serve_public = public_listener.serve(public_socket, serve(public));
-
-    // The public gets a thread of its own, so that a flood of it cannot delay the pacer either.
-    let (running, stopped) = oneshot::channel::<()>();
-    host.spawn("public", Priority::Foreground, async move {
-        tokio::select! {
-            biased;
-            _ = stopped => {}
-            never = serve_public => match never {},
-        }
-    });
+    let serving = server.start(&host, &view, backends, &probe);
     let result = tokio::select! {
         () = shutdown => Ok(()),
         error = replica.failed() => Err(error.into()),
         () = pacer::run(&replica, view, &*host.system) => Ok(()),
-        never = admitted_listener.serve(admitted_socket, serve(admitted)) => match never {},
+        never = serving => match never {},
     };
-    drop(running);
     replica.stop().await;
     result
 }

@@ -11,7 +11,7 @@ use meterline_replica::{ChunkReader, Machine, Publication};
 use meterline_settlement::{Chain, Checked, Chunks};
 use tokio::{sync::watch, time::Instant};
 
-use crate::mirror::Mirror;
+use crate::copies::Copies;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Command {
@@ -25,14 +25,14 @@ pub type Verdict = Result<Admitted, Rejection>;
 
 /// The chain as of a block.
 pub struct Tip {
-    pub chain: Arc<Mirror>,
+    pub chain: Arc<Copies>,
     pub height: Height,
     /// When this replica came to that block, which is never before it was committed.
     pub reached: Instant,
 }
 
 impl Tip {
-    fn of(chain: &Mirror, reached: Instant) -> Self {
+    fn of(chain: &Copies, reached: Instant) -> Self {
         Self { chain: Arc::new(chain.clone()), height: chain.height(), reached }
     }
 
@@ -53,15 +53,36 @@ pub struct View {
     /// The newest block that a majority has computed alike (R8).
     pub tip: watch::Receiver<Tip>,
     /// The chain as of the newest log entry, with all that came since the tip.
-    latest: watch::Receiver<Arc<Mirror>>,
+    latest: watch::Receiver<Arc<Copies>>,
+}
+
+/// Shows blocks that are final, and has nothing newer than those.
+pub struct Publisher {
+    tip: watch::Sender<Tip>,
+    latest: watch::Sender<Arc<Copies>>,
+}
+
+impl Publisher {
+    pub fn new(chain: &Copies) -> (Self, View) {
+        let tip = watch::Sender::new(Tip::of(chain, Instant::now()));
+        let latest = watch::Sender::new(Arc::new(chain.clone()));
+        let view = View { tip: tip.subscribe(), latest: latest.subscribe() };
+        (Self { tip, latest }, view)
+    }
+
+    pub fn publish(&self, chain: &Copies) {
+        let tip = Tip::of(chain, Instant::now());
+        self.latest.send_replace(tip.chain.clone());
+        tip.publish(&self.tip);
+    }
 }
 
 impl View {
-    pub fn chain(&self) -> Arc<Mirror> {
+    pub fn chain(&self) -> Arc<Copies> {
         self.tip.borrow().chain.clone()
     }
 
-    pub fn latest(&self) -> Arc<Mirror> {
+    pub fn latest(&self) -> Arc<Copies> {
         self.latest.borrow().clone()
     }
 
@@ -71,20 +92,18 @@ impl View {
 }
 
 pub struct Mock {
-    chain: Mirror,
+    chain: Copies,
     saving: Option<Chunks>,
     /// The block that the last command made.
     made: Option<Tip>,
     tip: watch::Sender<Tip>,
-    latest: watch::Sender<Arc<Mirror>>,
+    latest: watch::Sender<Arc<Copies>>,
 }
 
 impl Mock {
     pub fn new(chain: Chain) -> (Self, View) {
-        let chain = Mirror::of(chain);
-        let tip = watch::Sender::new(Tip::of(&chain, Instant::now()));
-        let latest = watch::Sender::new(Arc::new(chain.clone()));
-        let view = View { tip: tip.subscribe(), latest: latest.subscribe() };
+        let chain = Copies::of(chain);
+        let (Publisher { tip, latest }, view) = Publisher::new(&chain);
         (Self { chain, saving: None, made: None, tip, latest }, view)
     }
 
@@ -138,7 +157,7 @@ impl Machine for Mock {
     }
 
     async fn restore(&mut self, chunks: ChunkReader) -> io::Result<()> {
-        let mut chain = Mirror::default();
+        let mut chain = Copies::default();
         while let Some(chunk) = chunks.next_chunk()? {
             chain.load(&chunk)?;
         }

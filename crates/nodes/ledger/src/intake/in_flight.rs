@@ -9,7 +9,7 @@ use meterline_protocol::{PublicKey, ledger::TransactionId};
 use meterline_settlement::Envelope;
 use tokio::sync::oneshot;
 
-use crate::{machine::Verdict, mirror::Mirror};
+use crate::{copies::Copies, machine::Verdict};
 
 type Asker = oneshot::Sender<Verdict>;
 
@@ -23,7 +23,7 @@ pub struct InFlight {
 impl InFlight {
     /// Returns whether the caller is to verify the transaction, and to [`Self::finish`] it. If not,
     /// `asker` has its answer, or gets that of the first copy. The signature must be verified.
-    pub fn begin(&mut self, chain: &Mirror, envelope: &Envelope, asker: Asker) -> bool {
+    pub fn begin(&mut self, chain: &Copies, envelope: &Envelope, asker: Asker) -> bool {
         let (id, sender) = (envelope.id(), envelope.sender());
         if let Some((_, askers)) = self.transactions.get_mut(&id) {
             if askers.len() == askers.capacity() {
@@ -85,7 +85,7 @@ mod tests {
         let mut in_flight = InFlight::default();
         let mut begin = |chain: &Chain, nonce| {
             let (asker, verdict) = oneshot::channel();
-            (in_flight.begin(&Mirror::of(chain.clone()), &envelope(nonce), asker), verdict)
+            (in_flight.begin(&Copies::of(chain.clone()), &envelope(nonce), asker), verdict)
         };
         assert!(begin(&chain, 0).0);
         let (is_verified_again, mut repeat) = begin(&chain, 0);

@@ -11,9 +11,9 @@ use meterline_settlement::{Chain, Chunks};
 
 /// A clone takes constant time, and keeps the state as it is now.
 #[derive(Clone, Default)]
-pub struct Mirror([Chain; 2]);
+pub struct Copies([Chain; 2]);
 
-impl Mirror {
+impl Copies {
     pub fn of(chain: Chain) -> Self {
         // A clone would share its rows with the original.
         let mut copy = Chain::default();
@@ -66,16 +66,16 @@ mod tests {
             let balances = vec![(key, Amount(balance))];
             Chain::new(&Genesis { balances, ..Genesis::empty(key) }).unwrap()
         };
-        let actions: [&dyn Fn(&Mirror); 2] =
+        let actions: [&dyn Fn(&Copies); 2] =
             [&|it| _ = it.read(|chain| chain.find(Query::Balance(key))), &|it| {
                 _ = it.save().count()
             }];
         for action in actions {
-            action(&Mirror::of(chain(10)));
+            action(&Copies::of(chain(10)));
             for copy in 0..2 {
-                let mut mirror = Mirror::of(chain(10));
-                mirror.0[copy] = chain(10 ^ 32);
-                assert!(catch_unwind(AssertUnwindSafe(|| action(&mirror))).is_err());
+                let mut copies = Copies::of(chain(10));
+                copies.0[copy] = chain(10 ^ 32);
+                assert!(catch_unwind(AssertUnwindSafe(|| action(&copies))).is_err());
             }
         }
     }

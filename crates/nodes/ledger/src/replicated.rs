@@ -1,0 +1,49 @@
+//! The mock's backend: a replica, and the intake of one listener.
+
+use std::time::Duration;
+
+use meterline_replica::{Replica, ReplicaId};
+
+use crate::{
+    intake::Intake,
+    machine::Mock,
+    server::{Backend, Decision, Standing},
+};
+
+pub struct Replicated {
+    pub id: ReplicaId,
+    pub replica: Replica<Mock>,
+    pub intake: Intake,
+}
+
+impl Backend for Replicated {
+    const UNANSWERED_BYTES: usize = 512;
+    /// A decision takes one commit. A sender that waits longer does well to try another replica.
+    const WAITING_EVERY: Option<Duration> = None;
+
+    fn standing(&self) -> Standing {
+        let raft = self.replica.status().borrow().clone();
+        Standing {
+            replica: self.id.0,
+            leader: raft.leader.map(|leader| leader.0),
+            serving: raft.serving,
+            waiting_for: raft.waiting_for.iter().map(|replica| replica.0).collect(),
+        }
+    }
+
+    async fn stops_serving(&self) {
+        let _ = self.replica.status().wait_for(|status| !status.serving).await;
+    }
+
+    async fn catch_up(&self) -> bool {
+        self.replica.read(|_| ()).await.is_ok()
+    }
+
+    async fn offer(
+        &self,
+        transaction: Vec<u8>,
+        still_waiting: impl Fn() + Send + Sync,
+    ) -> Decision {
+        self.intake.offer(transaction, still_waiting).await
+    }
+}
