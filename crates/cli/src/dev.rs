@@ -17,7 +17,7 @@ use meterline_protocol::{
     ledger::{GenesisAccount, GenesisProvider},
 };
 
-use crate::{process, report::units, serve};
+use crate::{commands::solana::TestLedger, process, report::units, serve};
 
 const FOLDER: &str = ".meterline";
 pub const NETWORK: &str = ".meterline/network.toml";
@@ -45,6 +45,8 @@ pub struct Args {
     /// Where to serve the status page. Port 0 takes any that is free
     #[arg(long, default_value = "127.0.0.1:0", value_name = "ADDRESS")]
     page: String,
+    #[command(flatten)]
+    solana: TestLedger,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -79,8 +81,8 @@ async fn keep_running(args: &Args) -> Result<()> {
         for node in fleet.nodes() {
             if let Err(error) = node.crashed() {
                 node.kill();
-                let (kind, config) = (node.id.group.kind(), node.config.display());
-                eprintln!("{error}\nTo bring it back: {} {kind} run {config}", program());
+                let (command, config) = (node.subcommand().join(" "), node.config.display());
+                eprintln!("{error}\nTo bring it back: {} {command} {config}", program());
             }
         }
     }
@@ -101,7 +103,18 @@ async fn lay_out(args: &Args) -> Result<Layout> {
         deposit: DEPOSIT,
         pairs: plan.terms.opening_pairs,
     }];
-    let layout = plan.write(&args.folder).await?;
+    let wallet = keyfile::generate();
+    let layout = match args.solana.prepare(&wallet).await? {
+        None => plan.write(&args.folder).await?,
+        Some(solana) => {
+            let layout =
+                solana.found(plan, &args.folder, &[payer.clone(), provider.clone()]).await?;
+            let file = args.folder.join("wallet.key");
+            keyfile::write(&file, &wallet)?;
+            println!("The program is {}. {} has SOL and tokens.", solana.address(), file.display());
+            layout
+        }
+    };
     let names = ["payer.key", "provider.key", "payee.key", "spare.key"];
     for (name, key) in names.into_iter().zip([payer, provider, payee, spare]) {
         keyfile::write(&args.folder.join(name), &key)?;

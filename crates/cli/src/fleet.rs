@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Subcommand;
 use meterline_client::{Client, Network};
-use meterline_cluster::{FleetFile, Group, NodeId, Plan, RelaySite};
+use meterline_cluster::{FleetFile, Group, Layout, NodeId, Plan, RelaySite};
 use meterline_host::keyfile;
 use meterline_protocol::{
     Amount, HubId, PublicKey, SecretKey,
@@ -68,7 +68,7 @@ pub struct AddHub {
 impl Command {
     pub async fn run(self, network: &Whereabouts) -> Result<()> {
         let (nodes, folder) = match self {
-            Self::Write { file, folder } => (write(&file, &folder).await?, folder),
+            Self::Write { file, folder } => (write(&file, &folder, Plan::write).await?, folder),
             Self::AddHub(args) => {
                 let plan = Plan::read(&args.file)?;
                 let key = keyfile::read(&args.key)?;
@@ -91,7 +91,11 @@ impl Command {
     }
 }
 
-async fn write(file: &Path, folder: &Path) -> Result<Vec<NodeId>> {
+pub async fn write(
+    file: &Path,
+    folder: &Path,
+    lay_out: impl AsyncFnOnce(Plan, &Path) -> Result<Layout>,
+) -> Result<Vec<NodeId>> {
     let (plan, mut text) = (Plan::read(file)?, FleetFile::read(file)?);
     let copy = folder.join("fleet.toml");
     ensure!(
@@ -101,7 +105,7 @@ async fn write(file: &Path, folder: &Path) -> Result<Vec<NodeId>> {
         "{} would be overwritten: choose another folder",
         copy.display()
     );
-    let layout = plan.write(folder).await?;
+    let layout = lay_out(plan, folder).await?;
     for (node, validator) in
         Group::Validators.nodes(layout.validators.len()).zip(&layout.validators)
     {

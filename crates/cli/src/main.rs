@@ -23,7 +23,7 @@ use tokio::runtime::Builder;
 
 use crate::{
     commands::{
-        accept, exit, keys, operator, overload, payer, provider, statement, status, verify,
+        accept, exit, keys, operator, overload, payer, provider, solana, statement, status, verify,
     },
     log::LogFormat,
     report::Report,
@@ -56,6 +56,8 @@ enum Command {
         /// Play another story instead
         #[arg(long)]
         scenario: Option<demo::Scenario>,
+        #[command(flatten)]
+        solana: solana::TestLedger,
     },
     /// Keep a local cluster running, with funded keys to try the other commands with
     Dev(dev::Args),
@@ -128,9 +130,11 @@ enum Command {
     /// Run a relay, which holds providers' connections for the hubs
     #[command(subcommand)]
     Relay(node::Relay),
-    /// Found or run one replica of the ledger
+    /// Found or run one replica of the mock ledger, or run a mirror of a ledger on Solana
     #[command(subcommand)]
-    Ledger(node::Command),
+    Ledger(node::Ledger),
+    /// Put a ledger on a local Solana network, and move tokens into it and out of it
+    Solana(Reported<solana::Args>),
     #[cfg(feature = "devtools")]
     #[command(subcommand, hide = true)]
     FaultyNode(node::Faulty),
@@ -210,7 +214,7 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
     let done = |()| ExitCode::SUCCESS;
     match command {
         #[cfg(feature = "devtools")]
-        Command::Demo { scenario } => demo::run(scenario).await.map(done),
+        Command::Demo { scenario, solana } => demo::run(scenario, &solana).await.map(done),
         Command::Dev(args) => dev::run(args).await.map(done),
         #[cfg(feature = "devtools")]
         Command::Bench(options) => bench(move || meterline_bench::bench(&options)).await,
@@ -252,7 +256,8 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
         }
         Command::Validator(ValidatorCommand::Approve(it)) => it.run(async |args| args.run()).await,
         Command::Relay(command) => command.run(Host::os).await.map(done),
-        Command::Ledger(command) => command.ledger(Host::os).await.map(done),
+        Command::Ledger(command) => command.run().await.map(done),
+        Command::Solana(it) => it.run(async |args| args.run(network).await).await,
         #[cfg(feature = "devtools")]
         Command::FaultyNode(node) => node.run().await.map(done),
     }

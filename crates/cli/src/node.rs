@@ -1,4 +1,4 @@
-//! One validator, one relay, or one replica of a hub or of the ledger, from its TOML file.
+//! One validator, one relay, one mirror, or one replica of a hub or of the ledger, from its TOML file.
 
 use std::{
     env, fs, io,
@@ -46,6 +46,14 @@ pub enum Command {
         #[command(flatten)]
         http: serve::Exposure,
     },
+}
+
+#[derive(Subcommand)]
+pub enum Ledger {
+    #[command(flatten)]
+    Mock(Command),
+    /// Follow the ledger's program on Solana, and serve it to hubs, validators and clients
+    Mirror(RunArgs),
 }
 
 #[derive(Subcommand)]
@@ -139,6 +147,18 @@ impl Command {
     fn enter<C: DeserializeOwned>(&self) -> Result<C> {
         let (Self::Found { file } | Self::Run { file, .. }) = self;
         enter(file, matches!(self, Self::Run { tethered: true, .. }))
+    }
+}
+
+impl Ledger {
+    pub async fn run(self) -> Result<()> {
+        let RunArgs { file, tethered, http } = match self {
+            Self::Mock(command) => return command.ledger(Host::os).await,
+            Self::Mirror(args) => args,
+        };
+        let config: meterline_mirror::Config = enter(&file, tethered)?;
+        let (probe, host) = (http.open(&config.folder).await?, Host::os(&config.folder)?);
+        Ok(meterline_mirror::run(host, config, probe, process::interrupted()?).await?)
     }
 }
 

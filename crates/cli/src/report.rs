@@ -45,6 +45,7 @@ impl Report {
         let undecided = error.chain().find_map(|cause| cause.downcast_ref::<Box<Undecided>>());
         let is_unknown = undecided.is_some()
             || error.is::<Unfinished>()
+            || matches!(error.downcast_ref(), Some(meterline_mirror::solana::Error::Undecided(_)))
             || error.downcast_ref().is_some_and(meterline_client::Error::is_unknown);
         let mut message = format!("{error:#}");
         if let Some(transaction) = undecided.map(|undecided| &undecided.transaction) {

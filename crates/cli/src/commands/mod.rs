@@ -10,6 +10,7 @@ pub mod payer;
 pub mod provider;
 pub mod resend;
 pub mod sales;
+pub mod solana;
 pub mod statement;
 pub mod status;
 pub mod verify;

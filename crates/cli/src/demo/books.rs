@@ -7,7 +7,7 @@ use console::style;
 use meterline_client::Client;
 use meterline_cluster::Plan;
 use meterline_host::keyfile;
-use meterline_protocol::{Amount, Height, PublicKey, SecretKey, ledger::Effect};
+use meterline_protocol::{Amount, Height, HubId, PublicKey, SecretKey, ledger::Effect};
 
 use super::{Actor, FUNDS};
 use crate::report::units;
@@ -31,6 +31,8 @@ pub struct Row {
 pub struct Keys {
     pub agents: [SecretKey; 2],
     pub sellers: [SecretKey; 2],
+    /// The providers' cold keys, which begin with nothing.
+    pub payees: [SecretKey; 2],
 }
 
 impl Keys {
@@ -40,7 +42,14 @@ impl Keys {
             plan.balances.push((key.public(), amount));
             key
         };
-        Self { agents: [FUNDS; 2].map(&mut funded), sellers: [FEE_MONEY; 2].map(funded) }
+        let (agents, sellers) = ([FUNDS; 2].map(&mut funded), [FEE_MONEY; 2].map(funded));
+        Self { agents, sellers, payees: [(); 2].map(|()| keyfile::generate()) }
+    }
+
+    /// Who holds the agents' money in the end.
+    pub fn holders(&self) -> [(&'static str, &SecretKey); 4] {
+        let ([alice, bob], [search, tokens]) = (&self.agents, &self.payees);
+        [("Alice", alice), ("Bob", bob), ("Search", search), ("Tokens", tokens)]
     }
 }
 
@@ -99,7 +108,9 @@ pub async fn show(client: &Client, rows: &[Row]) -> Result<()> {
 async fn fees_by_sender(client: &Client) -> Result<BTreeMap<PublicKey, Amount>> {
     let terms = client.terms().await?;
     let mut fees = BTreeMap::<PublicKey, Amount>::new();
-    for height in (1..=client.ledger().reach(Height(0)).await?.0).map(Height) {
+    // On Solana, what genesis would hold is paid for by the founder, in the blocks up to this one.
+    let founded = client.hub(HubId(0)).await?.admitted;
+    for height in (founded.0 + 1..=client.ledger().reach(Height(0)).await?.0).map(Height) {
         let block = client.ledger().block(height).await?.context("the ledger has lost a block")?;
         for entry in block.entries {
             *fees.entry(entry.sender).or_default() += match entry.outcome {

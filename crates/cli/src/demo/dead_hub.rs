@@ -7,7 +7,6 @@ use console::style;
 use futures_util::future::try_join_all;
 use meterline_client::{Client, Outcome, Payer, Provider, Reason};
 use meterline_cluster::{Fleet, Group, Launch, Plan};
-use meterline_host::keyfile;
 use meterline_keeper::{Keeper, Policy};
 use meterline_protocol::{
     Amount, Height, HubId, Refusal, Voucher,
@@ -19,6 +18,7 @@ use super::{
     Actor, PAIRS, PRICE,
     books::{self, Keys},
     story::{Story, blow, seen},
+    venue::Venue,
 };
 use crate::report::{grouped, units};
 
@@ -36,7 +36,7 @@ struct Cast {
     dead: Cell<bool>,
 }
 
-pub async fn play(folder: &Path) -> Result<()> {
+pub async fn play(folder: &Path, venue: &Venue) -> Result<()> {
     let mut story = Story::default();
     println!("{} A hub dies for good, and nobody loses a unit.", style("Meterline.").bold());
 
@@ -45,8 +45,10 @@ pub async fn play(folder: &Path) -> Result<()> {
     let keys = Keys::fund(&mut plan);
     plan.epoch_ms = 10_000;
     plan.terms = Terms { lease_s: 20, silence: 10, backlog: 2, presentation: 12, ..plan.terms };
-    let fleet = Fleet::start(plan.write(folder).await?, Launch::this_program()?).await?;
-    let cast = Cast::gather(fleet.client(), keys, folder).await?;
+    venue.stretch(&mut plan);
+    let fleet =
+        Fleet::start(venue.found(plan, folder, &[]).await?, Launch::this_program()?).await?;
+    let cast = Cast::gather(fleet.client(), &keys, folder).await?;
 
     tokio::select! {
         played = cast.play(&mut story, &fleet) => played?,
@@ -54,11 +56,12 @@ pub async fn play(folder: &Path) -> Result<()> {
     }
 
     story.chapter("Reconcile", "Each balance as receipts and fees predict it, and on the ledger.");
-    books::reconcile(&cast.client, &cast.agents, &cast.sellers, &cast.served).await
+    books::reconcile(&cast.client, &cast.agents, &cast.sellers, &cast.served).await?;
+    venue.cash_out(&mut story, &fleet, &keys.holders()).await
 }
 
 impl Cast {
-    async fn gather(client: &Client, keys: Keys, folder: &Path) -> Result<Self> {
+    async fn gather(client: &Client, keys: &Keys, folder: &Path) -> Result<Self> {
         let agent = async |name, index: usize| {
             let key = keys.agents[index].clone();
             let acts = Payer::open(client, key.clone(), HUB, DEPOSIT).await?;
@@ -66,7 +69,7 @@ impl Cast {
         };
         let seller = async |name: &'static str, index: usize| {
             let key = keys.sellers[index].clone();
-            let payee = keyfile::generate().public();
+            let payee = keys.payees[index].public();
             let provider = Provider::register(client, key.clone(), payee).await?;
             let provider = provider.with_patience(Duration::from_secs(2));
             let policy = Policy { threshold: Amount(1), ..Policy::default() };
@@ -94,7 +97,9 @@ impl Cast {
         let load = try_join_all(PAIRS.map(|pair| self.keep_buying(pair)));
         let (topped_up, _) = try_join!(self.strike(fleet), load)?;
 
-        story.chapter("Freeze", "After 10 blocks of silence anyone may, and the watcher does.");
+        let silence = self.client.terms().await?.silence;
+        let aside = format!("After {silence} blocks of silence anyone may, and the watcher does.");
+        story.chapter("Freeze", &aside);
         let freeze = self.await_freeze(topped_up).await?;
 
         story.chapter("Present", "Proofs come from the validators. No hub is running.");

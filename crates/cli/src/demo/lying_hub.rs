@@ -21,6 +21,7 @@ use super::{
     FUNDS,
     books::{self, Row},
     story::{Story, blow, seen},
+    venue::Venue,
 };
 use crate::report::units;
 
@@ -41,7 +42,7 @@ struct Cast {
     kept: Vec<(Voucher, Receipt)>,
 }
 
-pub async fn play(folder: &Path) -> Result<()> {
+pub async fn play(folder: &Path, venue: &Venue) -> Result<()> {
     let mut story = Story::default();
     println!("{} A hub's key is stolen, and nobody loses a unit.", style("Meterline.").bold());
 
@@ -52,7 +53,8 @@ pub async fn play(folder: &Path) -> Result<()> {
     plan.balances = [&alice, &search, &friend].map(|key| (key.public(), FUNDS)).into();
     let provider = |key: &SecretKey| GenesisProvider { key: key.public(), payee: key.public() };
     plan.providers = vec![provider(&search), provider(&friend)];
-    let mut layout = plan.write(folder).await?;
+    venue.stretch(&mut plan);
+    let mut layout = venue.found(plan, folder, &[search.clone(), friend.clone()]).await?;
     let replica = NodeId { group: Group::Hub(HUB), replica: 0 };
     let hot_key = keyfile::read(&layout.folder_of(replica).join("hub.key"))?;
     layout.nodes.retain(|node| *node != replica);
@@ -96,6 +98,7 @@ pub async fn play(folder: &Path) -> Result<()> {
         row("the friend", &friend, Amount::ZERO, Amount::ZERO),
     ];
     books::show(fleet.client(), &rows).await?;
+    venue.cash_out(&mut story, &fleet, &[("Alice", &alice), ("Search", &search)]).await?;
     fleet.crashed()
 }
 

@@ -5,6 +5,7 @@ mod dead_hub;
 mod lying_hub;
 mod retire;
 mod story;
+mod venue;
 
 use std::{cell::Cell, path::Path, time::Duration};
 
@@ -13,7 +14,6 @@ use console::style;
 use futures_util::future::try_join_all;
 use meterline_client::{Client, Outcome, Payer, Provider, Reason};
 use meterline_cluster::{Fleet, Group, Launch, Plan};
-use meterline_host::keyfile;
 use meterline_protocol::{Amount, HubId, Receipt, Refusal, SecretKey, Voucher};
 use tokio::{
     time::{Instant, sleep, timeout},
@@ -23,8 +23,10 @@ use tokio::{
 use self::{
     books::Keys,
     story::{Story, blow, seen},
+    venue::Venue,
 };
 use crate::{
+    commands::solana::TestLedger,
     process,
     report::{grouped, units},
 };
@@ -61,22 +63,24 @@ pub enum Scenario {
     Retire,
 }
 
-pub async fn run(scenario: Option<Scenario>) -> Result<()> {
+pub async fn run(scenario: Option<Scenario>, solana: &TestLedger) -> Result<()> {
     let (began, folder) =
         (Instant::now(), tempfile::Builder::new().prefix("meterline-").tempdir()?);
+    let venue = &Venue::prepare(solana).await?;
+    let limit = LIMIT * venue.slowness();
     let story = async {
         match scenario {
-            None => play(folder.path()).await,
-            Some(Scenario::LyingHub) => lying_hub::play(folder.path()).await,
-            Some(Scenario::Retire) => retire::play(folder.path()).await,
-            Some(Scenario::DeadHub) => dead_hub::play(folder.path()).await,
+            None => play(folder.path(), venue).await,
+            Some(Scenario::LyingHub) => lying_hub::play(folder.path(), venue).await,
+            Some(Scenario::Retire) => retire::play(folder.path(), venue).await,
+            Some(Scenario::DeadHub) => dead_hub::play(folder.path(), venue).await,
         }
     };
     let played = tokio::select! {
-        played = timeout(LIMIT, story) => played,
+        played = timeout(limit, story) => played,
         () = process::interrupted()? => bail!("interrupted"),
     };
-    if let Err(error) = played.unwrap_or_else(|_| Err(anyhow!("not done after {LIMIT:?}"))) {
+    if let Err(error) = played.unwrap_or_else(|_| Err(anyhow!("not done after {limit:?}"))) {
         bail!("{error:#}\nThe nodes' logs are kept in {}", folder.keep().display());
     }
     let seconds = began.elapsed().as_secs();
@@ -84,7 +88,7 @@ pub async fn run(scenario: Option<Scenario>) -> Result<()> {
     Ok(())
 }
 
-async fn play(folder: &Path) -> Result<()> {
+async fn play(folder: &Path, venue: &Venue) -> Result<()> {
     let mut story = Story::default();
     println!(
         "{} Agents pay per request; providers claim later, with proofs.",
@@ -97,14 +101,15 @@ async fn play(folder: &Path) -> Result<()> {
     );
     let mut plan = Plan::local(2, 3)?;
     let keys = Keys::fund(&mut plan);
-    let fleet = Fleet::start(plan.write(folder).await?, Launch::this_program()?).await?;
+    let fleet =
+        Fleet::start(venue.found(plan, folder, &[]).await?, Launch::this_program()?).await?;
     seen("a ledger and two hubs, of three replicas each, and four validators are serving");
 
     story.chapter(
         "Deposit",
         "The ledger makes a block every 2 s: too slow to pay on, fine to lock money on.",
     );
-    let cast = Cast::gather(fleet.client(), keys, [HubId(0), HubId(1)]).await?;
+    let cast = Cast::gather(fleet.client(), &keys, [HubId(0), HubId(1)]).await?;
 
     story.chapter(
         "Pay",
@@ -122,7 +127,7 @@ async fn play(folder: &Path) -> Result<()> {
     cast.prove().await?;
 
     story.chapter("Claim", "One transaction for each provider covers every payer at every hub.");
-    cast.claim().await?;
+    try_join!(cast.claim(), venue.kill_mirrors(&fleet))?;
 
     story.chapter(
         "Withdraw",
@@ -132,11 +137,12 @@ async fn play(folder: &Path) -> Result<()> {
 
     story.chapter("Reconcile", "Each balance as receipts and fees predict it, and on the ledger.");
     fleet.crashed()?;
-    books::reconcile(&cast.client, &cast.agents, &cast.sellers, &cast.receipted).await
+    books::reconcile(&cast.client, &cast.agents, &cast.sellers, &cast.receipted).await?;
+    venue.cash_out(&mut story, &fleet, &keys.holders()).await
 }
 
 impl Cast {
-    async fn gather(client: &Client, keys: Keys, hubs: [HubId; 2]) -> Result<Self> {
+    async fn gather(client: &Client, keys: &Keys, hubs: [HubId; 2]) -> Result<Self> {
         let agent = async |name, index: usize| {
             let key = keys.agents[index].clone();
             let acts = Payer::open(client, key.clone(), hubs[index], DEPOSITS[index]).await?;
@@ -144,8 +150,7 @@ impl Cast {
         };
         let seller = async |name, index: usize| {
             let key = keys.sellers[index].clone();
-            let acts =
-                Provider::register(client, key.clone(), keyfile::generate().public()).await?;
+            let acts = Provider::register(client, key.clone(), keys.payees[index].public()).await?;
             anyhow::Ok(Actor { name, key, acts })
         };
         let (alice, bob, search, tokens) = try_join!(

@@ -18,6 +18,7 @@ use super::{
     Cast, PAIRS, PRICE,
     books::{self, Keys},
     story::{Story, blow, seen},
+    venue::Venue,
 };
 use crate::{fleet::NewHub, report::units};
 
@@ -25,7 +26,7 @@ const OLD: HubId = HubId(0);
 const NEW: HubId = HubId(1);
 const PAYMENTS: usize = 400;
 
-pub async fn play(folder: &Path) -> Result<()> {
+pub async fn play(folder: &Path, venue: &Venue) -> Result<()> {
     let mut story = Story::default();
     println!("{} A hub is retired, and its payers move on.", style("Meterline.").bold());
 
@@ -35,10 +36,12 @@ pub async fn play(folder: &Path) -> Result<()> {
     plan.terms = Terms { lease_s: 20, backlog: 1, presentation: 11, ..plan.terms };
     plan.hubs.iter_mut().for_each(|hub| hub.owner = Some(owner.public()));
     let keys = Keys::fund(&mut plan);
+    venue.stretch(&mut plan);
     let mut first = plan.clone();
     first.hubs.truncate(1);
-    let fleet = Fleet::start(first.write(folder).await?, Launch::this_program()?).await?;
-    let mut cast = Cast::gather(fleet.client(), keys, [OLD, OLD]).await?;
+    let fleet =
+        Fleet::start(venue.found(first, folder, &[]).await?, Launch::this_program()?).await?;
+    let mut cast = Cast::gather(fleet.client(), &keys, [OLD, OLD]).await?;
     cast.pay_many().await?;
 
     story.chapter("Admit a successor", "Only the ledger's admin key can admit a hub.");
@@ -72,7 +75,8 @@ pub async fn play(folder: &Path) -> Result<()> {
     }
     fleet.crashed()?;
     successor.crashed()?;
-    books::reconcile(&cast.client, &cast.agents, &cast.sellers, &cast.receipted).await
+    books::reconcile(&cast.client, &cast.agents, &cast.sellers, &cast.receipted).await?;
+    venue.cash_out(&mut story, &fleet, &keys.holders()).await
 }
 
 /// Admits the plan's second hub, as `meterline fleet add-hub` does, and starts its replicas.

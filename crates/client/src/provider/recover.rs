@@ -251,9 +251,8 @@ impl Provider {
         let rows = self.unpresented_rows(hub.id, kept).await?;
         let reserved = BTreeMap::from_iter(self.client.ledger().reserved(hub.id, self.id).await?);
         let rows = Vec::from_iter(rows.into_iter().map(|it| it.0));
-        let mut actions = self.reservations(hub, &rows, &reserved);
-        actions.truncate(self.spare_fees().await?.0);
-        self.send_receipts(actions).await.map(drop)
+        let actions = self.reservations(hub, &rows, &reserved);
+        self.send_at_most(actions, self.spare_fees().await?.0).await.map(drop)
     }
 
     /// How many fees the hot key has beyond the kept ones, and what the kept ones come to.
@@ -421,12 +420,13 @@ impl Provider {
 
     /// Sends actions that have receipts paid, all at once. Returns what they paid.
     async fn send_receipts(&self, actions: Vec<Action>) -> Result<Amount, Error> {
-        let sent = actions.into_iter().map(|it| self.client.ledger().execute(&self.key, it));
+        self.send_at_most(actions, usize::MAX).await
+    }
+
+    /// The same, for no more than `fees` fees.
+    async fn send_at_most(&self, actions: Vec<Action>, fees: usize) -> Result<Amount, Error> {
         let mut sum = Amount::ZERO;
-        let mut effects = join_all(sent).await;
-        // An unknown outcome goes first, so that no other transaction's failure hides it.
-        effects.sort_by_key(|effect| !matches!(effect, Err(ledger::Error::Undecided(_))));
-        for effect in effects {
+        for (_, effect) in self.execute_all(actions, fees).await {
             let Effect::Presented { paid, bad_rows, .. } = effect? else {
                 return Err(ledger::Error::Nonsense.into());
             };

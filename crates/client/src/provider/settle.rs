@@ -86,18 +86,20 @@ impl Provider {
         anyone_earned && hub.pool > Amount::ZERO && !self.paid_off.lock().contains(&hub.id)
     }
 
-    /// Sends one transaction, and adds its outcome to `claim`.
+    /// Sends one claim, and adds its outcome to `claim`.
     async fn send_claim(&self, rows: Vec<ClaimRow>, claim: &mut Claim) -> Result<(), Error> {
         let hubs = Vec::from_iter(rows.iter().map(|row| row.hub));
-        let action = Action::Claim { provider: self.id, rows };
-        let effect = self.client.ledger().execute(&self.key, action).await?;
-        let Effect::Claimed { paid, bad_rows, .. } = effect else {
-            return Err(ledger::Error::Nonsense.into());
-        };
-        claim.paid += paid;
-        for (place, row) in bad_rows {
-            let hub = *hubs.get(usize::from(place)).ok_or(ledger::Error::Nonsense)?;
-            claim.missed.push((hub, Error::Ledger(Failure::Row { row }.into())));
+        for (first, effect) in
+            self.execute_all(vec![Action::Claim { provider: self.id, rows }], usize::MAX).await
+        {
+            let Effect::Claimed { paid, bad_rows, .. } = effect? else {
+                return Err(ledger::Error::Nonsense.into());
+            };
+            claim.paid += paid;
+            for (place, row) in bad_rows {
+                let hub = *hubs.get(first + usize::from(place)).ok_or(ledger::Error::Nonsense)?;
+                claim.missed.push((hub, Error::Ledger(Failure::Row { row }.into())));
+            }
         }
         Ok(())
     }

@@ -26,7 +26,6 @@ use meterline_listener::Listening;
 use meterline_protocol::ledger::{BadGenesis, Genesis, Status};
 use meterline_replica::Replica;
 use meterline_settlement::Chain;
-use tokio::sync::oneshot;
 
 pub use crate::config::{Config, Identity};
 use crate::{intake::Intake, machine::Mock, replicated::Replicated, server::Server};

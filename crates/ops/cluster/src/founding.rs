@@ -29,7 +29,7 @@ use crate::{
 pub struct Founding {
     pub network: Network,
     pub genesis: Genesis,
-    plan: Plan,
+    pub(crate) plan: Plan,
     groups: BTreeMap<Group, ReplicaGroup>,
     /// The validators' and the relays' keys. One is `None` if its operator holds it.
     validator_keys: Vec<Option<SecretKey>>,
@@ -64,15 +64,10 @@ impl Plan {
     pub async fn write(self, folder: &Path) -> Result<Layout> {
         let write = async {
             let founding = self.with_keys(|_| keyfile::generate())?;
-            let network = founding.network.clone();
-            let layout = Layout::new(std::path::absolute(folder)?, network, &founding.genesis);
-            ensure!(!layout.network_file().exists(), "it holds one already: choose another folder");
+            let layout = founding.lay_out(folder)?;
             founding.write(folder, &layout.nodes).await?;
-            fs::create_dir_all(folder.join(COLD_KEYS))?;
-            for (name, key) in &founding.cold_keys {
-                keyfile::write(&folder.join(COLD_KEYS).join(format!("{name}.key")), key)?;
-            }
-            Ok(layout)
+            founding.write_cold_keys(folder)?;
+            anyhow::Ok(layout)
         };
         write.await.with_context(|| format!("cannot lay out a fleet in {}", folder.display()))
     }
@@ -310,12 +305,35 @@ impl Plan {
 }
 
 /// What a node binds to in order to be reached at `address`.
-fn bound(host: Option<IpAddr>, address: &str) -> Result<String> {
+pub(crate) fn bound(host: Option<IpAddr>, address: &str) -> Result<String> {
     let Some(host) = host else { return Ok(address.into()) };
     Ok(SocketAddr::new(host, port(address)?).to_string())
 }
 
 impl Founding {
+    pub(crate) fn lay_out(&self, folder: &Path) -> Result<Layout> {
+        let layout = Layout::new(std::path::absolute(folder)?, self.network.clone(), &self.genesis);
+        ensure!(!layout.network_file().exists(), "it holds one already: choose another folder");
+        Ok(layout)
+    }
+
+    pub(crate) fn write_cold_keys(&self, folder: &Path) -> Result<()> {
+        fs::create_dir_all(folder.join(COLD_KEYS))?;
+        for (name, key) in &self.cold_keys {
+            keyfile::write(&folder.join(COLD_KEYS).join(format!("{name}.key")), key)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn ledger_key(&self) -> &SecretKey {
+        &self.groups[&Group::Ledger].key
+    }
+
+    /// The admin's, the owners' and the validators' keys, as far as they were made here.
+    pub(crate) fn operators(&self) -> impl Iterator<Item = &SecretKey> {
+        self.cold_keys.iter().map(|(_, key)| key).chain(self.validator_keys.iter().flatten())
+    }
+
     /// Writes the network file and the folders of `nodes` into `folder`.
     pub async fn write(&self, folder: &Path, nodes: &[NodeId]) -> Result<()> {
         fs::create_dir_all(folder)?;
@@ -356,7 +374,7 @@ pub(crate) fn write_synced(path: &Path, bytes: &[u8]) -> Result<()> {
     written.with_context(|| format!("cannot write {}", path.display()))
 }
 
-fn merge(into: &mut Table, from: &Table) {
+pub(crate) fn merge(into: &mut Table, from: &Table) {
     for (key, value) in from {
         match (into.get_mut(key), value) {
             (Some(Value::Table(into)), Value::Table(from)) => merge(into, from),

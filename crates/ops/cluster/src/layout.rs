@@ -15,6 +15,9 @@ use meterline_protocol::{
 };
 
 pub(crate) const CONFIG: &str = "node.toml";
+/// A node of the ledger that has this in place of [`CONFIG`] is a mirror.
+pub(crate) const MIRROR_CONFIG: &str = "mirror.toml";
+pub(crate) const WALLET: &str = "wallet.key";
 pub(crate) const DATA: &str = "data";
 pub(crate) const NETWORK: &str = "network.toml";
 pub(crate) const GENESIS: &str = "genesis.bin";
@@ -105,10 +108,16 @@ impl Layout {
     pub fn read(folder: &Path) -> Result<Self> {
         let folder = std::path::absolute(folder)?;
         let network = Network::read(folder.join(NETWORK))?;
+        let genesis = Self::read_genesis(&folder)?;
+        Ok(Self::new(folder, network, &genesis))
+    }
+
+    /// What the fleet in `folder` began with.
+    pub fn read_genesis(folder: &Path) -> Result<Genesis> {
         let path =
             folder.join(NodeId { group: Group::Ledger, replica: 0 }.to_string()).join(GENESIS);
         let genesis = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(Self::new(folder, network, &Genesis::from_bytes(&genesis)?))
+        Ok(Genesis::from_bytes(&genesis)?)
     }
 
     pub(crate) fn new(folder: PathBuf, network: Network, genesis: &Genesis) -> Self {
@@ -133,6 +142,11 @@ impl Layout {
     /// The file of a hub's owner key, unless the fleet file named that key.
     pub fn owner_key_file(&self, hub: HubId) -> PathBuf {
         self.folder.join(COLD_KEYS).join(format!("{}-owner.key", Group::Hub(hub)))
+    }
+
+    /// The file of the key with which a mirror pays on Solana, and earns the ledger's fees.
+    pub fn wallet_file(&self, mirror: NodeId) -> PathBuf {
+        self.folder_of(mirror).join(WALLET)
     }
 
     pub fn network_file(&self) -> PathBuf {

@@ -17,6 +17,7 @@ mod founding;
 mod layout;
 mod node;
 mod plan;
+mod solana;
 
 pub use fleet::Fleet;
 pub use fleet_file::FleetFile;
@@ -26,3 +27,4 @@ pub use node::{Launch, Node};
 pub use plan::{
     HubPlan, LEDGER_REPLICAS, LedgerSite, Plan, RelaySite, Site, VALIDATORS, ValidatorSite,
 };
+pub use solana::Solana;

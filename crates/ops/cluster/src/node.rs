@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Group, Layout, NodeId,
-    layout::{CONFIG, DATA},
+    layout::{CONFIG, DATA, MIRROR_CONFIG},
     plan::free_addresses,
 };
 
@@ -84,8 +84,14 @@ pub struct Node {
 impl Node {
     pub(crate) fn new(id: NodeId, layout: &Layout, launch: Launch) -> Self {
         let folder = layout.folder_of(id);
-        let [data, config, log] = [DATA, CONFIG, "log"].map(|name| folder.join(name));
+        let config = if folder.join(MIRROR_CONFIG).exists() { MIRROR_CONFIG } else { CONFIG };
+        let [data, config, log] = [DATA, config, "log"].map(|name| folder.join(name));
         Self { id, folder, data, config, log, launch, child: None.into() }
+    }
+
+    /// The words of the command line that runs it, before its configuration.
+    pub fn subcommand(&self) -> [&'static str; 2] {
+        [self.id.group.kind(), if self.config.ends_with(MIRROR_CONFIG) { "mirror" } else { "run" }]
     }
 
     /// Starts the process, and does not wait for it to serve.
@@ -94,7 +100,7 @@ impl Node {
         ensure!(child.is_none(), "{} is started already", self.id);
         let log = fs::File::options().create(true).append(true).open(&self.log)?;
         let mut command = Command::new(&self.launch.program);
-        command.args(&self.launch.leading_args).args([self.id.group.kind(), "run"]);
+        command.args(&self.launch.leading_args).args(self.subcommand());
         command.arg(&self.config).arg("--tethered").process_group(0);
         if let Some(address) = self.http() {
             command.args(["--http", address]);

@@ -1,4 +1,5 @@
-//! Secret keys at rest: 64 hex digits in a file that only its owner can read.
+//! Secret keys at rest: 64 hex digits in a file that only its owner can read. Solana's key files
+//! are read too.
 
 use std::{
     fs,
@@ -31,11 +32,22 @@ pub fn read(path: &Path) -> io::Result<SecretKey> {
         if fs::metadata(path)?.permissions().mode() & 0o077 != 0 {
             return Err(io::Error::other("others can read it: run chmod 600 on it"));
         }
-        let seed = hex::FromHex::from_hex(crate::text::decode(&fs::read(path)?).trim());
-        // The parser's own message would quote part of the secret.
-        seed.map(SecretKey::from_seed).map_err(|_| io::Error::other("it must hold 64 hex digits"))
+        // A parser's own message would quote part of the secret.
+        parse(crate::text::decode(&fs::read(path)?).trim())
+            .ok_or_else(|| io::Error::other("it must hold 64 hex digits, or a Solana key pair"))
     };
     read().map_err(|error| about(path, error))
+}
+
+/// Solana writes a JSON array of 64 bytes: the seed, and then the public key.
+fn parse(text: &str) -> Option<SecretKey> {
+    let Some(list) = text.strip_prefix('[') else {
+        return hex::FromHex::from_hex(text).ok().map(SecretKey::from_seed);
+    };
+    let bytes = list.strip_suffix(']')?.split(',').map(|byte| byte.trim().parse().ok());
+    let bytes: Vec<u8> = bytes.collect::<Option<_>>()?;
+    let (seed, public) = bytes.split_first_chunk()?;
+    Some(SecretKey::from_seed(*seed)).filter(|key| key.public().0 == public)
 }
 
 fn about(path: &Path, error: io::Error) -> io::Error {
@@ -45,4 +57,17 @@ fn about(path: &Path, error: io::Error) -> io::Error {
         _ => "",
     };
     io::Error::new(error.kind(), format!("key file {}: {error}{advice}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_solana_key_pair_is_read_only_if_its_halves_match() {
+        let public = SecretKey::from_seed([7; 32]).public();
+        let read = |half: &[u8]| parse(&format!("{:?}", [&[7; 32], half].concat()));
+        assert_eq!(read(&public.0).unwrap().public(), public);
+        assert!(read(&[7; 32]).is_none() && read(&[]).is_none());
+    }
 }

@@ -1,0 +1,49 @@
+//! One mirror's TOML file.
+
+use std::path::PathBuf;
+
+use meterline_protocol::{LedgerId, SecretKey};
+use meterline_solana_layout::Address;
+use serde::{Deserialize, Deserializer, de};
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Where it keeps its checkpoint. Losing that costs only time.
+    pub folder: PathBuf,
+    /// Where it takes clients: `host:port`.
+    pub listen: String,
+    /// Where it accepts only admitted hubs and their validators: `host:port`.
+    pub admitted_listen: String,
+    /// The file of [`Identity::key`].
+    pub key_file: PathBuf,
+    /// The file of [`Identity::wallet`].
+    pub wallet_file: PathBuf,
+    /// The URLs of Solana's RPC nodes. It follows one at a time, and trusts each to invent nothing.
+    pub rpc: Vec<String>,
+    #[serde(deserialize_with = "address")]
+    pub program: Address,
+    /// It stops if the program holds any other.
+    pub ledger: LedgerId,
+    /// For how many accounts an hour each listener may pay rent that no fee covers.
+    #[serde(default = "default_free_accounts")]
+    pub free_accounts_per_hour: u32,
+    #[serde(default)]
+    pub listener: meterline_listener::Settings,
+}
+
+#[derive(Clone, Debug)]
+pub struct Identity {
+    /// The TLS key that it shows to clients.
+    pub key: SecretKey,
+    /// It pays Solana's fees and rent, and earns the ledger's fees.
+    pub wallet: SecretKey,
+}
+
+fn default_free_accounts() -> u32 {
+    100
+}
+
+fn address<'a, D: Deserializer<'a>>(from: D) -> Result<Address, D::Error> {
+    String::deserialize(from)?.parse().map_err(de::Error::custom)
+}

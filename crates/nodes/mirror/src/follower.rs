@@ -1,0 +1,139 @@
+//! Reads the program's finalized instructions from one RPC node.
+//!
+//! The node's list of transactions is only a hint. The program numbers its instructions, and a
+//! block is finished only when the numbers show that it lacks none: either the head has no higher
+//! number, or the next number is in a later slot.
+
+use std::collections::BTreeMap;
+
+use futures_util::{StreamExt, stream};
+use meterline_host::System;
+use meterline_solana_layout::{Address, Head, Seed};
+
+use crate::{
+    replay::{Diverged, Replay, Step, constants},
+    solana::{self, Commitment::Finalized, Listed, Rpc},
+};
+
+/// The most that a node lists at once.
+const PAGE: usize = 1000;
+/// Room in the first page for transactions that took no number, and for one that is known.
+const SPARE: usize = 16;
+const FETCHES_AT_ONCE: usize = 16;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Trouble {
+    #[error(transparent)]
+    Rpc(#[from] solana::Error),
+    #[error("the node does not show instruction {0}: if that lasts, check that it keeps history")]
+    Gap(u64),
+    #[error("the node is behind the mirror, or behind another node")]
+    Behind,
+    #[error("the node has another ledger at the program's address")]
+    OtherLedger,
+    #[error("the node lists the same transactions again and again")]
+    Endless,
+    /// The only one that no other node can cure.
+    #[error(transparent)]
+    Diverged(#[from] Diverged),
+}
+
+/// A node's finalized slot, and the program's head as of that slot or a later one.
+pub async fn look(rpc: &dyn Rpc, program: Address, ours: &Head) -> Result<(u64, Head), Trouble> {
+    // In this order, since some nodes read accounts at their newest slot, whatever is asked.
+    let finalized = rpc.finalized_slot().await?;
+    let (read_at, head) = rpc.head(program, Finalized).await?;
+    if constants(&head) != constants(ours) {
+        return Err(Trouble::OtherLedger);
+    }
+    Ok((finalized.min(read_at), head))
+}
+
+pub struct Follower<'a> {
+    pub program: Address,
+    pub rpc: &'a dyn Rpc,
+    pub system: &'a dyn System,
+    pub replay: &'a mut Replay,
+}
+
+/// Instructions that were fetched before their turn, by number. They are all of one slot.
+type Early = BTreeMap<u64, Step>;
+
+impl Follower<'_> {
+    /// Replays all that is final at the node, and returns its finalized slot. What was applied
+    /// before an error stands.
+    pub async fn catch_up(&mut self) -> Result<u64, Trouble> {
+        let (finalized, head) = look(self.rpc, self.program, self.replay.head()).await?;
+        let lacking = head.sequence.checked_sub(self.replay.sequence());
+        let lacking = lacking.filter(|_| finalized + 1 >= self.replay.open_slot());
+        if let lacking @ 1.. = lacking.ok_or(Trouble::Behind)? {
+            let is_next_later = self.read_history(lacking, finalized).await?;
+            if !is_next_later && self.replay.sequence() < head.sequence {
+                return Err(self.gap());
+            }
+        }
+        self.replay.advance(finalized + 1, self.system.unix_ms());
+        Ok(finalized)
+    }
+
+    /// Applies what the node lists, and says whether the next instruction is beyond `finalized`.
+    ///
+    /// History is listed backwards and replayed forwards. So this keeps only where each page
+    /// begins, and lists the pages between the two ends twice.
+    async fn read_history(&mut self, lacking: u64, finalized: u64) -> Result<bool, Trouble> {
+        let (rpc, head) = (self.rpc, Seed::Head.address(&self.program));
+        let newest = rpc.history(head, None, PAGE.min(lacking as usize + SPARE)).await?;
+        let (mut page, mut starts) = (newest.clone(), Vec::new());
+        while let Some(oldest) = page.last().filter(|it| it.slot >= self.replay.open_slot()) {
+            if starts.contains(&oldest.signature) {
+                return Err(Trouble::Endless);
+            }
+            starts.push(oldest.signature);
+            page = rpc.history(head, Some(oldest.signature), PAGE).await?;
+        }
+        let mut early = Early::new();
+        while !self.read_page(page, finalized, &mut early).await? {
+            page = match (starts.pop(), starts.last()) {
+                (None, _) => return Ok(false),
+                (_, None) => newest.clone(),
+                (_, Some(&start)) => rpc.history(head, Some(start), PAGE).await?,
+            };
+        }
+        Ok(true)
+    }
+
+    async fn read_page(
+        &mut self,
+        mut page: Vec<Listed>,
+        finalized: u64,
+        early: &mut Early,
+    ) -> Result<bool, Trouble> {
+        page.retain(|listed| !listed.has_failed && listed.slot >= self.replay.open_slot());
+        let rpc = self.rpc;
+        let fetch = move |listed: Listed| rpc.transaction(listed.signature, Finalized);
+        let fetches = Vec::from_iter(page.into_iter().rev().map(fetch));
+        let mut fetched = stream::iter(fetches).buffered(FETCHES_AT_ONCE);
+        while let Some(landed) = fetched.next().await {
+            let step = landed?.and_then(|landed| Step::of(self.program, landed));
+            let Some(step) = step.filter(|it| it.report.sequence > self.replay.sequence()) else {
+                continue;
+            };
+            // A node may list one slot in any order, but what a whole slot lacks will not come.
+            if early.values().next().is_some_and(|waiting| waiting.slot < step.slot) {
+                return Err(self.gap());
+            }
+            early.insert(step.report.sequence, step);
+            while let Some(next) = early.remove(&(self.replay.sequence() + 1)) {
+                if next.slot > finalized {
+                    return Ok(true);
+                }
+                self.replay.apply(&next, self.system.unix_ms())?;
+            }
+        }
+        Ok(false)
+    }
+
+    fn gap(&self) -> Trouble {
+        Trouble::Gap(self.replay.sequence() + 1)
+    }
+}

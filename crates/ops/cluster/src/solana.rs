@@ -1,0 +1,120 @@
+//! A fleet whose ledger is a program on Solana. Each of the plan's ledger sites gets a mirror.
+
+use std::{fs, path::Path};
+
+use anyhow::{Context, Result, bail, ensure};
+use meterline_host::keyfile;
+use meterline_mirror::{
+    Founder,
+    solana::{Address, Head, Rpc, Setup, Wallet, address_of, token_account_of},
+};
+use meterline_protocol::{Amount, SecretKey, ledger::BLOCK_INTERVAL};
+use toml::toml;
+
+use crate::{
+    Founding, Group, Layout, NodeId, Plan,
+    founding::{bound, merge, write_synced},
+    layout::{DATA, GENESIS, MIRROR_CONFIG, WALLET},
+};
+
+/// Ten SOL. A mirror lends about a thousandth of one to each transaction, for six minutes.
+const MIRROR_LAMPORTS: u64 = 10_000_000_000;
+
+/// Where and how a ledger is to be deployed.
+pub struct Solana {
+    /// It pays for everything, provides the plan's money, and may upgrade the program.
+    pub wallet: Wallet,
+    /// The URLs of the RPC nodes that the mirrors are to follow.
+    pub rpc: Vec<String>,
+    pub code: Vec<u8>,
+    /// The key of the program's address. It has no power once the ledger is founded.
+    pub program: SecretKey,
+    pub mint: Address,
+    pub slots_per_height: u32,
+}
+
+impl Solana {
+    pub fn address(&self) -> Address {
+        address_of(&self.program)
+    }
+
+    /// As [`Plan::write`], and then deploys the program and founds the ledger. `keys` are those
+    /// that the plan only names, and that must sign: see [`Founder::new`].
+    pub async fn found(&self, plan: Plan, folder: &Path, keys: &[SecretKey]) -> Result<Layout> {
+        let &Self { ref wallet, mint, slots_per_height, .. } = self;
+        let mut founding = plan.with_keys(|_| keyfile::generate())?;
+        let (admin, terms) = (founding.genesis.admin, founding.genesis.terms);
+        let cluster = wallet.rpc.genesis().await?;
+        let setup = Setup { cluster, mint, admin, terms, slots_per_height };
+        founding.network.ledger = Head::new(&self.address(), &setup, 0).ledger;
+        let keys = Vec::from_iter(founding.operators().chain(keys));
+        let founder = Founder::new(&founding.genesis, &keys)?;
+        let held = wallet.rpc.token_account(token_account_of(wallet.address(), mint)).await?;
+        let (held, needed) = (held.map_or(Amount::ZERO, |it| it.amount), founder.tokens());
+        ensure!(
+            held >= needed,
+            "the fleet needs {needed} units of the token, and the wallet has {held}: lower `fee_money`"
+        );
+
+        self.check_pace().await?;
+
+        // Every key is on disk before it is given anything.
+        let layout = founding.lay_out(folder)?;
+        let (mirrors, others): (Vec<NodeId>, Vec<_>) =
+            layout.nodes.iter().partition(|node| node.group == Group::Ledger);
+        founding.write(folder, &others).await?;
+        founding.write_cold_keys(folder)?;
+        let endow =
+            |&node| Ok(wallet.endow(self.write_mirror(&founding, &layout, node)?, MIRROR_LAMPORTS));
+        let endowments = mirrors.iter().map(endow).collect::<Result<Vec<_>>>()?;
+        let found = async {
+            wallet.send(&endowments, &[]).await?;
+            wallet.deploy(&self.program, &self.code).await?;
+            founder.found(wallet, &self.program, setup).await
+        };
+        let shown = folder.display();
+        found.await.with_context(|| {
+            format!("begin again in another folder, and keep {shown}, whose keys may hold money")
+        })?;
+        Ok(layout)
+    }
+
+    /// Windows count blocks, so faster blocks could end one before a hub's lease does (R14).
+    async fn check_pace(&self) -> Result<()> {
+        let mut slots = 0;
+        // A node that was held up makes its slots in a burst, so one look is not enough to refuse.
+        for _ in 0..3 {
+            slots = self.wallet.slots_in(BLOCK_INTERVAL).await?;
+            if slots <= self.slots_per_height.into() {
+                return Ok(());
+            }
+        }
+        bail!(
+            "a block must take {BLOCK_INTERVAL:?}, which is over {slots} slots here: raise --slots-per-block"
+        )
+    }
+
+    /// Writes a mirror's folder, and returns its wallet's address.
+    fn write_mirror(&self, founding: &Founding, layout: &Layout, node: NodeId) -> Result<Address> {
+        let (plan, folder, wallet) = (&founding.plan, layout.folder_of(node), keyfile::generate());
+        let site = &plan.ledger[usize::from(node.replica)];
+        fs::create_dir_all(folder.join(DATA))?;
+        keyfile::write(&folder.join("ledger.key"), founding.ledger_key())?;
+        keyfile::write(&layout.wallet_file(node), &wallet)?;
+        let mut config = toml! {
+            folder = DATA
+            listen = (bound(plan.listen, &site.clients)?)
+            admitted_listen = (bound(plan.listen_private, &site.admitted)?)
+            key_file = "ledger.key"
+            wallet_file = WALLET
+            rpc = (self.rpc.clone())
+            program = (self.address().to_string())
+            ledger = (layout.network.ledger.to_string())
+        };
+        merge(&mut config, &plan.ledger_tuning);
+        write_synced(&folder.join(MIRROR_CONFIG), toml::to_string_pretty(&config)?.as_bytes())?;
+        // The mirror does not read this. It is how `Layout::read` finds the fleet's members.
+        write_synced(&folder.join(GENESIS), &founding.genesis.to_bytes())?;
+        Ok(address_of(&wallet))
+    }
+}
