@@ -25,7 +25,7 @@ So a rule can only choose who bears the doubt.
 
 **The one way out is to give the same answer again,** which gives nothing away. The gateway now [stores answers](gateway-on-orders.md) of up to 16 MiB with their charges, which closes cases 1 and 2 for a payer that retries. It cannot close the rest. An answer is of use only to the call that asked for it, and a call that has failed or whose wallet has gone fetches nothing. A priced route's answer also has no bound on its size, so not all of them can be kept. One that is not kept [costs only what has left the gateway](undelivered-answers.md), so the doubt is about the bytes in the network's buffers.
 
-Our wallets read an answer of up to that size whole before they pass it on, and so fetch it again if it breaks off. They pass on one with no `Content-Length` as it comes, since it may be a feed. If that breaks off it is stored and charged, but they do not fetch it. They could, by skipping the bytes that they have passed on, and that is not built.
+Our wallets read an answer of up to that size whole before they pass it on, and so fetch it again if it breaks off. They pass on one with no `Content-Length` as it comes, since it may be a feed. If that breaks off they ask for the stored copy, compare a hash of its start with what they have passed on, and go on from there. Without the hash, a proxy that compresses the copy differently would have two answers joined.
 
 What was built and run is the payer's word after a loss of power, which closes that case for a wallet that lives on.
 

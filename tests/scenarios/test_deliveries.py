@@ -13,7 +13,7 @@ import pytest
 
 from callers import Signer
 from fleet import PRICE, Api, Fleet, require, until, within
-from meterline import new_call_id
+from meterline import Wallet, new_call_id, paying_client
 from proxies import Proxy
 from shop import Shop
 
@@ -113,6 +113,19 @@ def test_a_large_answer_that_was_lost_is_given_to_its_retry(fleet: Fleet, shop: 
         with call.retry() as answer:
             assert (answer.status, answer.read(length) == body[:length]) == (200, True)
     assert (int(fleet.spent()), fleet.api.calls.qsize()) == (PRICE, 0)
+
+
+def test_a_wallet_gets_the_rest_of_an_answer_of_unknown_length_that_broke_off(fleet: Fleet) -> None:
+    gate, parts = fleet.gate(), fleet.api.parts
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=PRICE)
+    parts.put(head(None) + chunk(b"a" * MIB))
+    with paying_client(wallet) as client, client.stream("POST", f"{gate}/work") as answer:
+        first = next(pieces := answer.iter_bytes())
+        answer.extensions["network_stream"].get_extra_info("socket").shutdown(socket.SHUT_RDWR)
+        parts.put(chunk(b"b" * MIB) + chunk(b""))
+        parts.put(None)
+        assert first + b"".join(pieces) == b"a" * MIB + b"b" * MIB
+    assert (int(fleet.spent()), fleet.api.calls.qsize()) == (PRICE, 1)
 
 
 @pytest.mark.parametrize("case", ["too large", "not stored", "chunks, not stored", "a model's, not stored"])

@@ -5,6 +5,7 @@ import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import httpx
+import httpx2
 import pytest
 import requests
 from x402 import x402Client, x402ClientSync
@@ -16,6 +17,12 @@ from meterline.x402 import ANY_LEDGER, ClientScheme
 
 TERMS = {"scheme": "batch-settlement", "network": "mline:" + "0" * 16, "asset": "meterline"}
 TERMS |= {"amount": "10", "payTo": "0", "maxTimeoutSeconds": 30}
+#: The chunks of each try's answer. One that lacks the empty chunk breaks off.
+CHUNKED = {
+    "/chunks": [[b"wo"], [b"w"], [b"w", b"or"], [b"work", b""]],
+    "/changed": [[b"wo"], [b"walk", b""]],
+    "/shorter": [[b"wo"], [b"w", b""]],
+}
 
 
 class Site(BaseHTTPRequestHandler):
@@ -29,10 +36,17 @@ class Site(BaseHTTPRequestHandler):
             self.send_header("payment-response", encode_header({"success": True, "transaction": "", **TERMS}))
         else:
             self.send_header("payment-required", encode_header({"x402Version": 2, "accepts": [TERMS]}))
+        if order and self.path in CHUNKED:
+            return self.send_chunks(CHUNKED[self.path][order["seq"] - 1])
         body = self.path.encode().ljust(16 << 20 if self.path == "/large" else 0)
         self.send_header("content-length", len(body))
         self.end_headers()
         self.wfile.write(body[: 1 if order and order["seq"] == 1 else None])
+
+    def send_chunks(self, chunks):
+        self.send_header("transfer-encoding", "chunked")
+        self.end_headers()
+        self.wfile.write(b"".join(b"%x\r\n%s\r\n" % (len(it), it) for it in chunks))
 
 
 @pytest.fixture
@@ -71,6 +85,16 @@ def test_an_answer_that_breaks_off_is_fetched_again_under_the_same_call(site, ge
 
 def test_the_largest_answer_that_a_gateway_keeps_is_fetched_again(site, get):
     assert (len(get(f"{site.url}/large").content), len(site.calls)) == (16 << 20, 1)
+
+
+def test_an_answer_of_unknown_length_goes_on_where_it_broke_off(site, get):
+    assert (get(f"{site.url}/chunks").text, len(site.calls)) == ("work", 1)
+
+
+@pytest.mark.parametrize("path", ["/changed", "/shorter"])
+def test_another_answer_is_never_joined_to_one_that_broke_off(site, get, path):
+    with pytest.raises((httpx.TransportError, httpx2.TransportError, requests.ConnectionError)):
+        get(site.url + path)
 
 
 def test_the_proxy_variables_are_followed(site, get, monkeypatch):

@@ -127,6 +127,10 @@ export class Call {
     this.#payer!.purchase.unreadSince = isReading ? Infinity : performance.now();
   }
 
+  fetchAgain(): Flow<void> {
+    return this.#payer!.fetchAgain();
+  }
+
   /** The answer broke off. If its gateway died before it had left, the charge will be credit. */
   noteUnanswered(): void {
     this.#payer!.purchase.giveUp();

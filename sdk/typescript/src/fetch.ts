@@ -6,6 +6,7 @@
 
 import { setImmediate } from "node:timers/promises";
 
+import { AnswerProgress } from "./answer.js";
 import { type Buyer, Call } from "./call.js";
 import { withItems } from "./items.js";
 import { type Need, PaymentError } from "./messages.js";
@@ -36,9 +37,10 @@ export async function payFor(
   const options = { ...init, method, headers, body, signal, redirect };
 
   const call = new Call(payer, method, url, body ?? new Uint8Array());
+  const sender = new Sender(payer.inner, url, () => options);
   let response: Response;
   try {
-    response = await new Sender(payer.inner, url, () => options).run(call.start());
+    response = await sender.run(call.start());
     const next = redirectOf(response, url, options);
     if (next) {
       call.close();
@@ -53,7 +55,7 @@ export async function payFor(
     // That call was paid for, and the provider lost its answer. Clients try again after a 502.
     return Response.json(error, { status: error.code === "meterline_closed" ? 502 : 402 });
   }
-  if (call.isPaidAnswer) return watchedResponse(response, call);
+  if (call.isPaidAnswer) return watchedResponse(response, call, sender, signal);
   if (!call.isMeteredStream) return response;
 
   // A payment does not take the caller's signal, so that `onPayment` is told how it ended.
@@ -65,22 +67,43 @@ export async function payFor(
   return meteredResponse(response, call, payments, new ReadAhead(headers), signal);
 }
 
-/** A paid answer whose body tells its call if it breaks off. */
-function watchedResponse(response: Response, call: Call): Response {
+/** A paid answer. If it breaks off it is fetched again, and if that fails its call is told. */
+function watchedResponse(response: Response, call: Call, sender: Sender, signal?: AbortSignal): Response {
   // No Response can be made with a higher status, and such an answer is credit anyway.
   if (!response.body || response.status > 599) return response;
-  const source = response.body.getReader();
+  const progress = new AnswerProgress();
+  let source = response.body.getReader();
+  let failure: unknown;
+
+  /** The next bytes, of which there is at least one, or undefined at the end. */
+  async function read(): Promise<Uint8Array | undefined> {
+    while (!progress.differs) {
+      try {
+        const chunk = await source.read();
+        if (chunk.done) break;
+        const part = progress.newPart(chunk.value);
+        if (part.length > 0) return part;
+      } catch (error) {
+        failure = error;
+        if (signal?.aborted || !progress.restart()) throw error;
+        const copy = await sender.run(call.fetchAgain()).catch(() => signal?.throwIfAborted());
+        if (!copy?.body) throw error;
+        source = copy.body.getReader();
+      }
+    }
+    if (!progress.isLevel) throw failure;
+    return undefined;
+  }
+
   async function pull(controller: ReadableByteStreamController): Promise<void> {
-    const chunk = await source.read().catch((error) => {
+    const part = await read().catch((error) => {
       call.noteUnanswered();
       throw error;
     });
-    if (chunk.done) {
-      controller.close();
-      return controller.byobRequest?.respond(0);
-    }
-    // A stream of bytes takes no empty chunk. It takes over a chunk's buffer, which may hold other data too.
-    return chunk.value.length > 0 ? controller.enqueue(new Uint8Array(chunk.value)) : pull(controller);
+    // A stream of bytes takes over a chunk's buffer, which may hold other data too.
+    if (part) return controller.enqueue(new Uint8Array(part));
+    controller.close();
+    controller.byobRequest?.respond(0);
   }
   const body = new ReadableStream({ type: "bytes", pull, cancel: (reason) => source.cancel(reason) });
   return withSource(new Response(body, response), response);

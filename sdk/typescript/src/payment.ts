@@ -136,6 +136,19 @@ export class Payer {
     yield { path, method: "DELETE", payment: this.#header(this.purchase.sign(false)) };
   }
 
+  /** Asks for the stored answer of a call that has ended. The last response has it, unless this throws. */
+  async *fetchAgain(): Flow<void> {
+    const since = performance.now();
+    while (this.#isRemembered() && performance.now() < since + TIME_TO_PAY_MS) {
+      const reply = yield { payment: this.#header(this.purchase.sign()) };
+      if (reply.settlement && !reply.code) return;
+      const isUndecided = SEND_AGAIN.has(reply.code) || reply.code === "meterline_running" || isLost({}, reply);
+      if (reply.failure?.isTimeout || !isUndecided) break;
+      yield BACKOFF_MS + pollPause(since);
+    }
+    throw new PaymentError("meterline_closed", "the answer broke off, and the provider did not repeat it");
+  }
+
   /** Returns a success, new terms, `meterline_closed`, or a response that ignores the order. Else it throws. */
   async *pay(send: Send): Flow<Reply> {
     try {

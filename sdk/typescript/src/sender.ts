@@ -2,6 +2,7 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { MAX_KEPT_BYTES } from "./answer.js";
 import { fields, PaymentError } from "./messages.js";
 import { type Flow, Reply, type Send } from "./payment.js";
 
@@ -9,8 +10,6 @@ export type Fetch = typeof fetch;
 
 /** The most that is read of a 402's body, which holds the price table. */
 const MAX_OFFER_BYTES = 4 << 20;
-/** A gateway keeps an answer of up to this size for a retry. So such an answer is read whole before it is passed on. */
-const MAX_KEPT_BYTES = 16 << 20;
 /** A server may wait 25 s for a hub's failover. */
 export const PAYMENT_TIMEOUT_MS = 30_000;
 const ABOUT_THE_BODY = /^(content-|transfer-encoding|expect)/;
@@ -59,6 +58,7 @@ export class Sender {
       const reply = new Reply(status, headers);
       if (response.redirected) refuseToPay(response);
       if (reply.namesTerms) return [response, new Reply(status, headers, await read(response, MAX_OFFER_BYTES))];
+      // An answer of unknown length may be a feed, so it is passed on as it comes.
       const isKept = reply.settlement && Number(headers.get("content-length") ?? Infinity) <= MAX_KEPT_BYTES;
       if (isKept) await read(response.clone(), MAX_KEPT_BYTES);
       return [response, reply];

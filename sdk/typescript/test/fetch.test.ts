@@ -7,6 +7,7 @@ import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 
+import { AnswerProgress } from "../src/answer.js";
 import { payingFetch, Signer, Wallet } from "../src/index.js";
 import { encodeHeader } from "../src/messages.js";
 
@@ -136,4 +137,26 @@ test("the largest answer that a gateway keeps is fetched again", async (context)
     response.write("w", () => (seq === 1 ? response.destroy() : response.end(rest)));
   });
   assert.equal((await (await newFetch()(`${site}/paid`)).arrayBuffer()).byteLength, 16 << 20);
+});
+
+/** Answers each try with the next text, in chunks. All but the last break off. */
+function serveChunks(context: TestContext, texts: string[]): Promise<string> {
+  return serve(context, (request, response) => {
+    const { seq } = JSON.parse(atob(String(request.headers["payment-signature"]))).payload.order;
+    response.write(texts[seq - 1], () => (seq < texts.length ? response.destroy() : response.end()));
+  });
+}
+
+test("an answer of unknown length goes on where it broke off", async (context) => {
+  const site = await serveChunks(context, ["wo", "w", "wor", "work"]);
+  assert.equal(await (await newFetch()(`${site}/paid`)).text(), "work");
+});
+
+test("another answer is never joined to one that broke off", () => {
+  for (const other of ["walk", "w"]) {
+    const progress = new AnswerProgress();
+    progress.newPart(Buffer.from("wo"));
+    progress.restart();
+    assert.deepEqual([progress.newPart(Buffer.from(other)).length, progress.isLevel], [0, false]);
+  }
 });

@@ -7,6 +7,7 @@ from typing import Any
 
 import httpx2
 
+from .answer import AnswerProgress
 from .call import Call
 from .messages import Need, PaymentError, Terms
 from .payment import Flow, Reply, Send
@@ -54,7 +55,7 @@ class AsyncPayingTransport(TransportBase, httpx2.AsyncBaseTransport):
         if call.is_metered_stream:
             response = self._with_body(response, self._stream(call, request, response))
         elif call.is_paid_answer:
-            response.stream = self._answer(call, response.stream)
+            response.stream = self._answer(call, request, response.stream)
         return response
 
     async def run(self, flow: Flow[Any], request: httpx2.Request) -> httpx2.Response:
@@ -96,26 +97,46 @@ class AsyncPayingTransport(TransportBase, httpx2.AsyncBaseTransport):
     def _stream(self, call: Call, request: httpx2.Request, response: httpx2.Response) -> object:
         return AsyncStream(self, call, request, response)
 
-    def _answer(self, call: Call, body: object) -> Any:
-        return AsyncAnswer(call, body)
+    def _answer(self, call: Call, request: httpx2.Request, body: object) -> Any:
+        return AsyncAnswer(self, call, request, body)
 
     async def aclose(self) -> None:
         await self._inner.aclose()
 
 
 class AsyncAnswer(httpx2.AsyncByteStream):
-    """A paid answer's body, which tells its call if it breaks off."""
+    """A paid answer's body. If it breaks off it is fetched again, and if that fails its call is told."""
 
-    def __init__(self, call: Call, body: Any) -> None:
+    def __init__(self, transport: AsyncPayingTransport, call: Call, request: httpx2.Request, body: Any) -> None:
+        self._transport = transport
         self._call = call
+        self._request = request
         self._body = body
 
     async def __aiter__(self) -> AsyncIterator[bytes]:
         try:
-            async for chunk in self._body:
+            async for chunk in self._rest(AnswerProgress()):
                 yield chunk
         except (Exception, asyncio.CancelledError):
             self._call.note_unanswered()
+            raise
+
+    async def _rest(self, progress: AnswerProgress) -> AsyncIterator[bytes]:
+        try:
+            async for chunk in self._body:
+                yield progress.new_part(chunk)
+                if progress.differs:
+                    return
+        except self._transport.httpx.TransportError as error:
+            if isinstance(error, self._transport.httpx.TimeoutException) or not progress.restart():
+                raise
+            await self.aclose()
+            with suppress(PaymentError):
+                self._body = (await self._transport.run(self._call.fetch_again(), self._request)).stream
+                async for chunk in self._rest(progress):
+                    yield chunk
+                if progress.is_level:
+                    return
             raise
 
     async def aclose(self) -> None:

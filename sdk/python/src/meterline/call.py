@@ -123,6 +123,10 @@ class Call:
         assert self._payer
         self._payer.purchase.unread_since = math.inf if is_reading else time.monotonic()
 
+    def fetch_again(self) -> Flow[None]:
+        assert self._payer
+        return self._payer.fetch_again()
+
     def note_unanswered(self) -> None:
         """The answer broke off. If its gateway died before it had left, the charge will be credit."""
         assert self._payer

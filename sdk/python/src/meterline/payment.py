@@ -30,6 +30,8 @@ POLL_S = 0.01
 MAX_POLL_S = 1.0
 #: How long it leaves the calls ahead of it to their own wallets.
 PAY_FOR_OTHERS_AFTER_S = 1.0
+#: These decide nothing about the call.
+SEND_AGAIN = ("settlement_pending", "meterline_busy", "meterline_replay")
 
 
 @dataclass(frozen=True)
@@ -125,6 +127,19 @@ class Payer:
     def decline(self, path: str) -> Flow[None]:
         """If this is lost, the gateway ends the call at its timeout."""
         yield Send(path, "DELETE", self._header(self.purchase.sign(pays=False)))
+
+    def fetch_again(self) -> Flow[None]:
+        """Asks for the stored answer of a call that has ended. The last response has it, unless this raises."""
+        since = time.monotonic()
+        while self._is_remembered() and time.monotonic() < since + self._patience_s:
+            reply = yield Send(payment=self._header(self.purchase.sign()))
+            if reply.settlement and not reply.code:
+                return
+            is_undecided = reply.code in (*SEND_AGAIN, "meterline_running") or _is_lost(Send(), reply)
+            if reply.is_timeout or not is_undecided:
+                break
+            yield BACKOFF_S + _poll_pause(since)
+        raise PaymentError("meterline_closed", "the answer broke off, and the provider did not repeat it")
 
     def pay(self, send: Send) -> Flow[Reply]:
         """Returns a success, new terms, `meterline_closed`, or a response that ignores the order. Else it raises."""
@@ -242,7 +257,7 @@ class Payer:
             return not self.has_begun and (self._is_remembered() or not self.is_in_doubt)
         if reply.error and not send.method:
             return self.is_in_doubt and not reply.is_timeout
-        return _is_lost(send, reply) or reply.code in ("settlement_pending", "meterline_busy", "meterline_replay")
+        return _is_lost(send, reply) or reply.code in SEND_AGAIN
 
     def _is_remembered(self) -> bool:
         return time.time() < self._started_at + RETRY_FOR_S

@@ -13,6 +13,7 @@ from typing import Any, ClassVar
 
 import httpx2
 
+from .answer import MAX_KEPT_BYTES, AnswerProgress
 from .call import Call
 from .messages import Need, PaymentError, Terms, whole
 from .offers import OfferCache
@@ -26,8 +27,6 @@ TIMEOUT = httpx2.Timeout(600, connect=5)
 LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
 #: The most that is read of a 402's body, which holds the price table.
 MAX_OFFER_BYTES = 4 << 20
-#: A gateway keeps an answer of up to this size for a retry. So such an answer is read whole before it is passed on.
-MAX_KEPT_BYTES = 16 << 20
 #: The longest that a stream waits for a payment of its own, however slowly a site answers it. One that goes on
 #: waits twice as long, so that a payment whose reply has timed out can be sent again.
 PAYMENT_WAIT_S = 30
@@ -143,7 +142,7 @@ class PayingTransport(TransportBase, httpx2.BaseTransport):
         if call.is_metered_stream:
             response = self._with_body(response, _Stream(self, call, request, response))
         elif call.is_paid_answer:
-            response.stream = _Answer(call, response.stream)
+            response.stream = _Answer(self, call, request, response.stream)
         return response
 
     def run(self, flow: Flow[Any], request: httpx2.Request) -> httpx2.Response:
@@ -187,17 +186,36 @@ class PayingTransport(TransportBase, httpx2.BaseTransport):
 
 
 class _Answer(httpx2.SyncByteStream):
-    """A paid answer's body, which tells its call if it breaks off."""
+    """A paid answer's body. If it breaks off it is fetched again, and if that fails its call is told."""
 
-    def __init__(self, call: Call, body: Any) -> None:
+    def __init__(self, transport: PayingTransport, call: Call, request: httpx2.Request, body: Any) -> None:
+        self._transport = transport
         self._call = call
+        self._request = request
         self._body = body
 
     def __iter__(self) -> Iterator[bytes]:
         try:
-            yield from self._body
+            yield from self._rest(AnswerProgress())
         except Exception:
             self._call.note_unanswered()
+            raise
+
+    def _rest(self, progress: AnswerProgress) -> Iterator[bytes]:
+        try:
+            for chunk in self._body:
+                yield progress.new_part(chunk)
+                if progress.differs:
+                    return
+        except httpx2.TransportError as error:
+            if isinstance(error, httpx2.TimeoutException) or not progress.restart():
+                raise
+            self.close()
+            with suppress(PaymentError):
+                self._body = self._transport.run(self._call.fetch_again(), self._request).stream
+                yield from self._rest(progress)
+                if progress.is_level:
+                    return
             raise
 
     def close(self) -> None:
@@ -270,7 +288,10 @@ def payment_wait_s(call: Call) -> float:
 
 
 def is_kept(response: httpx2.Response) -> bool:
-    """Whether this is the reply to an order, with an unread body that a retry could fetch again."""
+    """Whether this is the reply to an order, with an unread body that a retry could fetch again.
+
+    It is read whole before it is passed on. One of unknown length is not, since it may be a feed.
+    """
     length = None if "transfer-encoding" in response.headers else whole(response.headers.get("content-length"))
     is_small = length is not None and length <= MAX_KEPT_BYTES
     return is_small and "payment-response" in response.headers and not response.is_stream_consumed
