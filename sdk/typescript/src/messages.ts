@@ -113,6 +113,8 @@ export interface Settlement {
   readonly report?: Report;
   /** The server's clock, or 0. It comes even without a report. */
   readonly nowMs: number;
+  /** Whether the refusal is for a fault, which a failover or another instance may soon end. */
+  readonly isOutage: boolean;
   /** The hub's receipt for the order's voucher, in hex. */
   readonly receipt?: string;
   /** What must still be paid before the gateway hands over the answer. */
@@ -133,6 +135,7 @@ export function parseSettlement(body: Json): Settlement | undefined {
     amount: whole(body.amount),
     report: parseReport(extra, code),
     nowMs: Number(whole(extra.now) ?? 0n),
+    isOutage: Boolean(extra.outage),
     receipt: /^([0-9a-f]{2}){34,}$/.exec(text(extra.receipt))?.[0],
     due: extra.due ? fields(extra.due) : undefined,
     bill: extra.bill ? fields(extra.bill) : undefined,

@@ -175,7 +175,9 @@ export class Payer {
         // A service that has lost a `success` cancels it, and the call can then be settled again.
         isCancelling ||= code === "settlement_pending";
         // The answer may be stored, and a client's own retry would be charged as a new call.
-        if (this.hasBegun || isLost(send, reply)) deadline ||= performance.now() + TIME_TO_PAY_MS;
+        if (this.hasBegun || isLost(send, reply) || settlement?.isOutage) {
+          deadline ||= performance.now() + TIME_TO_PAY_MS;
+        }
         if (++tries >= MAX_TRIES && performance.now() >= deadline) return this.#giveUp(send, reply);
         if (code === "meterline_expired") this.purchase.renewId();
         else if (code !== "meterline_replay" || tries > 1) yield BACKOFF_MS * Math.min(tries, MAX_TRIES);

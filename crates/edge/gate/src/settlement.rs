@@ -66,8 +66,9 @@ pub fn refusal(ledger: LedgerId, report: Option<&OrderReport>, failure: &Failure
         network: x402::network(ledger),
         ..Settlement::default()
     };
-    let Some(report) = report else { return settlement };
-    let mut extra = report.extra();
+    let mut extra = report.map(OrderReport::extra).unwrap_or_default();
+    extra.outage = matches!(failure, Failure::Refused(Refused::Store(_))).then(|| "store".into());
+    let Some(report) = report else { return Settlement { extra, ..settlement } };
     match failure {
         // The x402 middlewares retry a pending settlement only if it names a transaction.
         Failure::Refused(Refused::Pending(_)) => settlement.transaction = report.voucher.id(),

@@ -236,6 +236,9 @@ pub struct Standing {
     /// The server's clock in Unix milliseconds, for the ids of calls.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub now: Option<u64>,
+    /// What this instance cannot reach. A failover or another instance may soon serve the call.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub outage: Option<String>,
     /// Those of the order's unanswered calls that have ended.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ended: Vec<CallId>,

@@ -137,6 +137,8 @@ class Settlement:
     report: Report | None
     #: The server's clock, or 0. It comes even without a report.
     now_ms: int
+    #: Whether the refusal is for a fault, which a failover or another instance may soon end.
+    is_outage: bool
     #: The hub's receipt for the order's voucher, in hex.
     receipt: str | None
     #: What must still be paid before the gateway hands over the answer. It is empty if nothing is due.
@@ -168,6 +170,7 @@ class Settlement:
             amount=whole(body.get("amount")),
             report=Report.parse(extra, code),
             now_ms=whole(extra.get("now")) or 0,
+            is_outage=bool(extra.get("outage")),
             receipt=receipt if re.fullmatch("([0-9a-f]{2}){34,}", receipt) else None,
             due=fields(extra.get("due")),
             bill=fields(extra.get("bill")),

@@ -167,7 +167,7 @@ class Payer:
                 # A service that has lost a `success` cancels it, and the call can then be settled again.
                 is_cancelling |= code == "settlement_pending"
                 tries += 1
-                if self.has_begun or _is_lost(send, reply):
+                if self.has_begun or _is_lost(send, reply) or (settlement and settlement.is_outage):
                     # The answer may be stored, and a client's own retry would be charged as a new call.
                     deadline = deadline or time.monotonic() + (TIME_TO_PAY_S if self.has_begun else self._patience_s)
                 if tries >= MAX_TRIES and time.monotonic() >= deadline:
