@@ -38,14 +38,19 @@ struct Session {
     followed: Wishes,
 }
 
-/// One run of a driver: whom to wake for the next, and what may have happened since the last.
-pub struct Turn<'a> {
+/// Whom to wake when the socket has news, and when a search for endpoints has.
+#[derive(Clone, Copy)]
+pub struct Wakers<'a> {
     pub socket: &'a Waker,
     pub search: &'a Waker,
-    pub has_socket_woken: bool,
-    pub has_search_woken: bool,
-    /// Whether the time that the last run asked for has come.
-    pub is_due: bool,
+}
+
+/// Which of those may have been woken since the last run, and whether its deadline has come.
+#[derive(Clone, Copy, Default)]
+pub struct Causes {
+    pub socket: bool,
+    pub search: bool,
+    pub deadline: bool,
 }
 
 enum Step {
@@ -63,24 +68,27 @@ impl<T, Q: Access<Token = T>> Driver<Q> {
     }
 
     /// Does all that can be done now, and says when it is next due.
-    pub fn run(&mut self, mut turn: Turn<'_>, sink: &mut impl Sink<Token = T>) -> Option<Instant> {
+    pub fn run(
+        &mut self,
+        wakers: Wakers<'_>,
+        mut causes: Causes,
+        sink: &mut impl Sink<Token = T>,
+    ) -> Option<Instant> {
         let mut now = Instant::now();
-        if turn.is_due {
+        if causes.deadline {
             self.machine.take_resends(sink, now);
         }
         let due = loop {
             if let Some(session) = &mut self.session {
-                match session.converse(&mut self.machine, &mut turn, sink, &mut now) {
+                match session.converse(&mut self.machine, wakers, &mut causes, sink, &mut now) {
                     Ok(Step::Wait(due)) => break due,
                     Ok(Step::Move(other)) => self.leave(Ok(other), sink, now),
                     Err(trouble) => self.leave(Err(trouble), sink, now),
                 }
-            } else if !turn.has_search_woken
-                || self.poll_connect(turn.search, sink, now).is_pending()
-            {
+            } else if !causes.search || self.poll_connect(wakers.search, sink, now).is_pending() {
                 break None;
             }
-            (turn.has_socket_woken, turn.has_search_woken) = (true, true);
+            (causes.socket, causes.search) = (true, true);
         };
         earlier(due, sink.next_resend(now))
     }
@@ -151,22 +159,23 @@ impl Session {
     fn converse<S: Sink>(
         &mut self,
         machine: &mut Machine<impl Access<Token = S::Token>>,
-        turn: &mut Turn<'_>,
+        wakers: Wakers<'_>,
+        causes: &mut Causes,
         sink: &mut S,
         now: &mut Instant,
     ) -> Result<Step, Trouble> {
-        let cx = &mut Context::from_waker(turn.socket);
+        let cx = &mut Context::from_waker(wakers.socket);
         loop {
             let Connection { stream, reader, write_clock, .. } = &mut self.connection;
             while let Some(reply) = reader.buffered()? {
                 machine.receive(reply, sink, *now)?;
             }
-            let has_more = turn.has_socket_woken && pin!(reader.fill(stream)).poll(cx)?.is_ready();
+            let has_more = causes.socket && pin!(reader.fill(stream)).poll(cx)?.is_ready();
             if has_more {
                 machine.heard();
             }
-            if turn.has_search_woken
-                && self.errands.poll_homecoming(&mut Context::from_waker(turn.search))
+            if causes.search
+                && self.errands.poll_homecoming(&mut Context::from_waker(wakers.search))
             {
                 machine.found_successor(*now);
             }
@@ -175,7 +184,7 @@ impl Session {
             }
             let last_write = || write_clock.as_ref().map(|clock| clock.poll_last_write(cx));
             let due = machine.advance(&mut self.out, sink, last_write, *now)?;
-            if let Some(other) = self.seek_other(&mut machine.wishes, turn, sink) {
+            if let Some(other) = self.seek_other(&mut machine.wishes, wakers, causes, sink) {
                 return Ok(Step::Move(other));
             }
             let _ = self.poll_write(cx)?;
@@ -189,15 +198,16 @@ impl Session {
     fn seek_other(
         &mut self,
         wishes: &mut Wishes,
-        turn: &mut Turn<'_>,
+        wakers: Wakers<'_>,
+        causes: &mut Causes,
         sink: &mut impl Sink,
     ) -> Option<Connection> {
-        if !take(&mut turn.has_search_woken) && *wishes == self.followed {
+        if !take(&mut causes.search) && *wishes == self.followed {
             return None;
         }
         self.followed = Wishes { is_pressed: false, ..*wishes };
         self.errands.follow(replace(wishes, self.followed));
-        match self.errands.poll_other(&mut Context::from_waker(turn.search))? {
+        match self.errands.poll_other(&mut Context::from_waker(wakers.search))? {
             Found::Escape(other) => {
                 sink.trouble(&Trouble::Silent);
                 Some(other)

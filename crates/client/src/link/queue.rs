@@ -60,6 +60,19 @@ impl<T> Queue<T> {
         self.push((submission, stamp, token), 0, now)
     }
 
+    /// See [`super::Link::submit_all`].
+    pub fn submit_all(
+        &mut self,
+        submissions: impl ExactSizeIterator<Item = (Submission, Stamp, T)>,
+        now: impl Fn() -> Instant,
+    ) -> usize {
+        if self.backlog() >= self.limit {
+            return 0;
+        }
+        let count = submissions.len();
+        submissions.map_while(|it| self.push(it, count, &now).ok()).count()
+    }
+
     /// Takes a submission if there is room for it, or would be with `extra_room`.
     pub fn push(
         &mut self,
@@ -83,10 +96,6 @@ impl<T> Queue<T> {
 
     pub fn backlog(&self) -> usize {
         self.waiting.len() + self.holds.waiting()
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.backlog() >= self.limit
     }
 
     /// Whether the caller must have the link run. It says so once for each time that the link ran.

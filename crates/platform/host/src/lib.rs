@@ -7,6 +7,7 @@
 pub mod address;
 pub mod cores;
 mod count;
+pub mod deadlines;
 mod disk;
 pub mod frame;
 mod intercept;
@@ -14,6 +15,7 @@ pub mod keyfile;
 pub mod memory;
 mod net;
 mod probe;
+pub mod ready;
 mod system;
 pub mod text;
 pub mod thread;

@@ -1,68 +1,156 @@
-//! How one sender reaches the hubs: through the client library, with connections of its own.
+//! How a shard's senders reach the hubs: through the client library's links, each with connections of
+//! its own, and with the lobby in which a provider's early vouchers wait.
 
-use std::{sync::Arc, time::Duration};
-
-use anyhow::Result;
-use futures_util::future::try_join_all;
-use meterline_client::{
-    Client, Error, Identity, Outcome, Provider, Trouble,
-    link::{Limits, Link, Sink},
+use std::{
+    ops::Range,
+    task::{Context, Poll},
 };
-use meterline_protocol::{HubId, Submission, hub::Party};
-use tokio::time::sleep;
+
+use meterline_client::{
+    Identity, Trouble,
+    link::{Decision, Full, LAST_TRY, Limits, Links, Lobby, Sent, Sink, Verified, Waiter},
+};
+use meterline_protocol::{
+    HubId, Refusal, Statement, Submission,
+    hub::{Party, Stamp},
+};
+use tokio::time::Instant;
 
 use super::{Shared, shard::Token};
-use crate::plan::{Providers, Sender, Share};
+use crate::{
+    check::{Promise, Violations},
+    plan::{Providers, Sender, Share},
+    time::Clock,
+};
 
-/// How long a provider waits for a hub. Its link resends a voucher meanwhile, as a caller would.
-const HUB_TIMEOUT: Duration = Duration::from_secs(7 * 86_400);
-const POLL: Duration = Duration::from_millis(1);
-
-pub enum Outlet {
-    /// The library's lowest level, by hub. A sender uses it if none of its vouchers is priced.
-    Links(Vec<Link<Token>>),
-    /// What a provider's own code uses: one for each of these providers, on shared connections.
-    Providers(Providers, Vec<Arc<Provider>>),
+#[derive(Default)]
+pub struct Outlets {
+    links: Links<Waiter<Token>>,
+    /// By link.
+    lobbies: Vec<Lobby<Token>>,
+    batch: Vec<usize>,
+    pub inbox: Inbox,
 }
 
-impl Outlet {
-    /// Returns once the sender can reach every hub.
-    pub async fn open(
-        shared: &Shared,
-        sender: &Sender,
-        sink: impl Sink<Token = Token> + Clone + Send + 'static,
-    ) -> Result<Self> {
+/// What the links have told.
+#[derive(Default)]
+pub struct Inbox {
+    /// In the order in which they came.
+    pub answers: Vec<Answered>,
+    pub reconnections: u64,
+    pub slow_downs: u64,
+    pub violations: Violations,
+}
+
+pub struct Answered {
+    pub submission: Submission,
+    pub token: Token,
+    /// A statement has been verified.
+    pub answer: Result<Statement, Refusal>,
+    pub is_inconclusive: bool,
+}
+
+impl Outlets {
+    /// Starts connecting a sender, and returns its links, which are by hub.
+    pub fn open(&mut self, shared: &Shared, sender: &Sender) -> Range<usize> {
         let client = shared.client.preferring_relay(first_relay(&shared.manner.share));
-        let streams = &shared.scene.workload.streams;
-        if sender.sources.iter().any(|source| streams[source.stream].priced) {
-            return Self::open_providers(shared, &client, sender.providers).await;
-        }
-        let identity = identity(shared, sender.providers);
-        let mut links = Vec::new();
+        let (identity, first) = (identity(shared, sender.providers), self.lobbies.len());
         for hub in &shared.hubs {
-            let limits = limits(shared, sender, hub.id);
-            links.push(Link::open(client.route_to(hub), identity.clone(), limits, sink.clone()));
+            self.links.add(client.route_to(hub), identity.clone(), limits(shared, sender, hub.id));
+            self.lobbies.push(Lobby::default());
         }
-        while links.iter().any(|link| link.connection().is_err()) {
-            sleep(POLL).await;
-        }
-        Ok(Self::Links(links))
+        first..self.lobbies.len()
     }
 
-    async fn open_providers(shared: &Shared, client: &Client, ids: Providers) -> Result<Self> {
-        let mut providers: Vec<Arc<Provider>> = Vec::new();
-        for id in ids.iter() {
-            let key = shared.scene.keys.provider(id).clone();
-            providers.push(Arc::new(match providers.first() {
-                Some(first) => first.sibling(id, key),
-                None => Provider::new(client, id, key).with_patience(HUB_TIMEOUT),
-            }));
+    pub fn links(&self) -> usize {
+        self.lobbies.len()
+    }
+
+    pub fn are_connected(&self, mut links: Range<usize>) -> bool {
+        links.all(|link| self.links.connection(link).is_ok())
+    }
+
+    /// Returns false if the voucher is shed.
+    pub fn submit(&mut self, link: usize, submission: Submission, token: Token) -> bool {
+        self.links.submit(link, submission, Waiter::Caller(token)).is_ok()
+    }
+
+    pub fn poll_ready(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        self.links.poll_ready(cx)
+    }
+
+    /// Runs a few of the links that have work. Returns false if there were none.
+    pub fn run_some(&mut self, clock: Option<Clock>) -> bool {
+        let Self { links, lobbies, batch, inbox } = self;
+        links.take_ready(batch);
+        for &link in &*batch {
+            links.run(link, &mut Outlet { lobby: &mut lobbies[link], inbox, clock });
         }
-        for hub in &shared.hubs {
-            client.route_to(hub);
+        !batch.is_empty()
+    }
+}
+
+impl Inbox {
+    fn push(&mut self, submission: Submission, token: Token, decision: Decision<'_>) {
+        let (answer, is_inconclusive) = match decision {
+            Decision::Receipted(verified) => (Ok(verified.statement), false),
+            Decision::Refused(refusal) => (Err(refusal), false),
+            Decision::Inconclusive(refusal) => (Err(refusal), true),
+        };
+        self.answers.push(Answered { submission, token, answer, is_inconclusive });
+    }
+}
+
+/// One link's sink. Its callers wait for ever.
+struct Outlet<'a> {
+    lobby: &'a mut Lobby<Token>,
+    inbox: &'a mut Inbox,
+    clock: Option<Clock>,
+}
+
+impl Sink for Outlet<'_> {
+    type Token = Waiter<Token>;
+
+    fn deliver(&mut self, sent: Sent<Self::Token>, outcome: Result<Verified<'_>, Refusal>) {
+        let submission = sent.submission;
+        let last_try = |token: &Token| {
+            self.clock.map_or_else(Instant::now, |clock| clock.instant(token.planned)) + LAST_TRY
+        };
+        if let Some((token, decision)) = self.lobby.hear(sent, outcome, Instant::now, last_try) {
+            self.inbox.push(submission, token, decision);
         }
-        try_join_all(shared.hubs.iter().map(|hub| providers[0].connect(hub.id))).await?;
-        Ok(Self::Providers(ids, providers))
+    }
+
+    fn next_resend(&mut self, now: Instant) -> Option<Instant> {
+        self.lobby.tidy(
+            now,
+            |_| true,
+            |sent, token, decision| self.inbox.push(sent, token, decision),
+        )
+    }
+
+    fn resend(
+        &mut self,
+        now: Instant,
+        stamp: Stamp,
+        mut submit: impl FnMut(Submission, Stamp, Self::Token) -> Result<(), Full<Self::Token>>,
+    ) {
+        self.lobby.send(now, |_| true, |copy, waiter| submit(copy, stamp, waiter).is_ok());
+    }
+
+    fn wants(&self, waiter: &Self::Token) -> bool {
+        self.lobby.caller(waiter).is_some()
+    }
+
+    fn trouble(&mut self, trouble: &Trouble) {
+        self.inbox.reconnections += 1;
+        if trouble.is_misconduct() {
+            self.inbox.violations.add(Promise::ReceiptsVerify, trouble);
+        }
+    }
+
+    fn slow_down(&mut self) {
+        self.inbox.slow_downs += 1;
     }
 }
 
@@ -84,56 +172,16 @@ fn identity(shared: &Shared, providers: Providers) -> Identity {
     identity
 }
 
-/// A dedicated sender is one client, and sheds what the library would. Any other stands for many,
+/// A sender of priced vouchers has a `Provider`'s limits. Of the others, a dedicated sender is one
+/// client, and sheds what the library would. Any other stands for many,
 /// so it has room for what they would queue through the longest outage that is promised.
 fn limits(shared: &Shared, sender: &Sender, hub: HubId) -> Limits {
+    if sender.sources.iter().any(|source| shared.scene.workload.streams[source.stream].priced) {
+        return Limits::of_provider();
+    }
     let Limits { window, queue } = Limits::default();
     let sources = sender.sources.iter().filter(|source| source.hub == hub && !sender.is_dedicated);
     let rate = sources.map(|source| source.traffic.rate()).sum::<f64>() as usize;
     let window = shared.manner.window.unwrap_or(window);
     Limits { window: window.max(rate / 20), queue: queue.max(rate * 12) }
-}
-
-/// A call of [`Provider::accept`], taken apart into its two steps so that the checker can know the
-/// attempt id.
-pub struct Call {
-    pub provider: Arc<Provider>,
-    pub submission: Submission,
-    pub token: Token,
-}
-
-/// How a [`Call`] ended.
-pub struct Return {
-    pub submission: Submission,
-    pub token: Token,
-    /// It is unknown only if the voucher was shed, or if the hub's refusal was inconclusive.
-    pub outcome: Outcome,
-}
-
-impl Call {
-    pub async fn make(self) -> Return {
-        let mut resent = false;
-        loop {
-            let outcome = match resent {
-                false => self.provider.submit_new(self.submission).await,
-                true => self.provider.submit(self.submission).await,
-            };
-            if let Some(outcome) = if_final(outcome, resent) {
-                return Return { submission: self.submission, token: self.token, outcome };
-            }
-            resent = true;
-            sleep(POLL).await;
-        }
-    }
-}
-
-/// Keeps an outcome that ends a call. An unknown one does only if the voucher never left, or if
-/// the hub will never be able to tell.
-fn if_final(outcome: Outcome, resent: bool) -> Option<Outcome> {
-    let is_final = match &outcome {
-        Outcome::Unknown { why: Error::Hub { trouble: Trouble::Backlog, .. }, .. } => !resent,
-        Outcome::Unknown { why, .. } => matches!(why, Error::Inconclusive { .. }),
-        Outcome::Paid(_) | Outcome::Refused(_) => true,
-    };
-    is_final.then_some(outcome)
 }

@@ -1,36 +1,21 @@
 //! A shard's life: connect, make the resident pairs, keep the pace, wait for the last answers.
 
 use std::{
-    convert::Infallible,
+    cell::RefCell,
     future::poll_fn,
     sync::{Arc, atomic::Ordering::Relaxed},
-    task::Poll,
     time::Duration,
 };
 
 use anyhow::Result;
-use futures_util::{
-    StreamExt,
-    stream::{self, FuturesUnordered},
-};
-use meterline_client::{
-    Trouble,
-    link::{Sent, Sink, Verified},
-};
 use meterline_host::Priority;
-use meterline_protocol::Refusal;
-use parking_lot::Mutex;
 use tokio::{
     sync::oneshot,
     task::coop::unconstrained,
     time::{Instant, sleep},
 };
 
-use super::{
-    Harvest, Shared,
-    outlet::{Call, Outlet},
-    shard::{Shard, Token},
-};
+use super::{Harvest, Shared, shard::Shard};
 use crate::{
     alarm::Alarm,
     machine::Seat,
@@ -63,17 +48,16 @@ pub fn spawn(
             meterline_host::cores::pin(&cores).expect("these cores were allowed");
         }
         let harvest = meterline_host::thread::run(Priority::Coalesced(BEAT), async {
-            let shard = Arc::new(Mutex::new(Shard::new(shared.clone())));
+            let shard = RefCell::new(Shard::new(shared.clone()));
             let ran = tokio::select! {
-                // In this order, the calls that `run` has prepared are made in the same poll.
+                // In this order, what `run` has submitted is sent in the same poll.
                 biased;
                 ran = run(&shared, &shard, senders, ready) => ran,
-                never = make_calls(&shard) => match never {},
+                // Tokio's cooperative budget is for one socket's task, and not for thousands of sockets.
+                never = unconstrained(poll_fn(|cx| shard.borrow_mut().run_links(cx))) => match never {},
                 () = done.closed() => Ok(()),
             };
-            // This also drops the links, whose sinks hold the shard.
-            let harvest = shard.lock().harvest();
-            ran.map(|()| harvest)
+            ran.map(|()| shard.into_inner().harvest())
         });
         let _ = done.send(harvest);
     };
@@ -83,21 +67,21 @@ pub fn spawn(
 
 async fn run(
     shared: &Shared,
-    shard: &Arc<Mutex<Shard>>,
+    shard: &RefCell<Shard>,
     senders: Vec<Sender>,
     ready: oneshot::Sender<()>,
 ) -> Result<()> {
     let mut alarm = Alarm::new()?;
-    connect(shared, shard, senders).await?;
-    while shard.lock().make_residents(RESIDENT_WINDOW) {
+    connect(shared, shard, senders).await;
+    while shard.borrow_mut().make_residents(RESIDENT_WINDOW) {
         sleep(POLL).await;
     }
     let _ = ready.send(());
     let start = shared.news.clone().wait_for(|news| news.start.is_some()).await?.start;
     let clock = Clock::starting_at(start.expect("the start was waited for"));
-    shard.lock().begin(clock);
+    shard.borrow_mut().begin(clock);
     loop {
-        let (sent, Some(due)) = shard.lock().send_due() else { break };
+        let (sent, Some(due)) = shard.borrow_mut().send_due() else { break };
         if sent >= BUSY {
             alarm.next_beat().await?;
             continue;
@@ -107,7 +91,7 @@ async fn run(
     }
     // A shard that is done early stays, since closing its connections would disturb the others.
     let end = clock.instant(shared.scene.workload.measured().end);
-    while (shard.lock().is_waiting() || Instant::now() < end)
+    while (shard.borrow_mut().is_waiting() || Instant::now() < end)
         && Instant::now() < end + shared.drain()
     {
         sleep(POLL).await;
@@ -115,55 +99,16 @@ async fn run(
     Ok(())
 }
 
-async fn connect(shared: &Shared, shard: &Arc<Mutex<Shard>>, senders: Vec<Sender>) -> Result<()> {
-    let open = async |sender: Sender| {
-        let outlet = Outlet::open(shared, &sender, Inbox(shard.clone())).await?;
-        anyhow::Ok((outlet, sender))
-    };
-    let mut opening = stream::iter(senders).map(open).buffer_unordered(HANDSHAKES);
-    while let Some(opened) = opening.next().await {
-        let (outlet, sender) = opened?;
-        shard.lock().adopt(outlet, sender.sources);
-        shared.progress.connected.fetch_add(1, Relaxed);
-    }
-    Ok(())
-}
-
-/// Makes the calls that the shard has prepared, and hands it their outcomes.
-///
-/// `FuturesUnordered` polls in the order of waking, so the checker sees answers in the order in
-/// which they arrived. Tokio's cooperative budget would upset that order, so it is turned off.
-async fn make_calls(shard: &Mutex<Shard>) -> Infallible {
-    let mut calls = FuturesUnordered::new();
-    let poll = poll_fn(|cx| {
-        let mut shard = shard.lock();
-        loop {
-            calls.extend(shard.calls.drain(..).map(Call::make));
-            match calls.poll_next_unpin(cx) {
-                Poll::Ready(Some(returned)) => shard.finish_call(returned),
-                Poll::Ready(None) | Poll::Pending => return Poll::Pending,
-            }
+async fn connect(shared: &Shared, shard: &RefCell<Shard>, senders: Vec<Sender>) {
+    let (mut senders, mut opening) = (senders.into_iter(), Vec::new());
+    loop {
+        let next = senders.by_ref().take(HANDSHAKES - opening.len());
+        opening.extend(next.map(|sender| shard.borrow_mut().adopt(sender)));
+        if opening.is_empty() {
+            return;
         }
-    });
-    unconstrained(poll).await
-}
-
-/// The lock is never contended: a shard's links run on its own thread.
-#[derive(Clone)]
-struct Inbox(Arc<Mutex<Shard>>);
-
-impl Sink for Inbox {
-    type Token = Token;
-
-    fn deliver(&mut self, sent: Sent<Token>, outcome: Result<Verified<'_>, Refusal>) {
-        self.0.lock().receive(&sent, outcome.map(|verified| verified.statement));
-    }
-
-    fn trouble(&mut self, trouble: &Trouble) {
-        self.0.lock().trouble(trouble);
-    }
-
-    fn slow_down(&mut self) {
-        self.0.lock().slow_downs += 1;
+        sleep(POLL).await;
+        let opened = opening.extract_if(.., |links| shard.borrow().are_connected(links.clone()));
+        shared.progress.connected.fetch_add(opened.count() as u64, Relaxed);
     }
 }

@@ -37,11 +37,6 @@ impl Providers {
     pub fn iter(self) -> impl Iterator<Item = ProviderId> {
         (0..self.count).map(move |place| ProviderId(self.first + place * self.step))
     }
-
-    /// The place of one of these providers in [`Self::iter`].
-    pub fn place_of(self, provider: ProviderId) -> usize {
-        ((provider.0 - self.first) / self.step) as usize
-    }
 }
 
 /// The connections that carry a stream, and the set of providers that it pays.

@@ -98,7 +98,7 @@ fn own_connections_pay_and_prove_a_second_set_of_providers() {
         let proved = Vec::from_iter(sender.providers.iter());
         assert_eq!(proved, Vec::from_iter((first..100).step_by(2).map(ProviderId)));
         for Pair { provider, .. } in &sender.sources[0].pairs {
-            assert_eq!(proved[sender.providers.place_of(*provider)], *provider);
+            assert!(proved.contains(provider));
         }
     }
 }

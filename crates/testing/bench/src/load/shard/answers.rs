@@ -1,50 +1,27 @@
 //! What a shard does with an answer: it has the answer judged, counts it, and lets the pair go on.
 
-use meterline_client::{Error, Outcome, Reason, Trouble, link::Sent};
-use meterline_protocol::{Amount, Refusal, Statement, Submission};
+use std::mem::take;
+
+use meterline_client::link::is_paid;
+use meterline_protocol::{Amount, Refusal};
 
 use super::{BEFORE, Flow, Shard, Token};
 use crate::{
-    check::{self, Promise, Verdict},
-    load::{outlet::Return, wallet::Failure},
+    check::{self, Verdict},
+    load::{outlet::Answered, wallet::Failure},
+    time::Micros,
     traffic::Kind,
 };
 
 impl Shard {
-    /// Takes an answer from a link.
-    pub fn receive(&mut self, sent: &Sent<Token>, answer: Result<Statement, Refusal>) {
-        let is_inconclusive = answer.is_err_and(|refusal| sent.is_inconclusive(refusal));
-        self.judge(&sent.submission, sent.token, is_inconclusive, None, answer);
-        self.close(sent.token);
-    }
-
-    /// Takes the outcome of a provider's call.
-    pub fn finish_call(&mut self, Return { submission, token, outcome }: Return) {
-        let is_inconclusive = matches!(outcome, Outcome::Unknown { .. });
-        let mut judge = |is_paid, answer| {
-            self.judge(&submission, token, is_inconclusive, Some(is_paid), answer);
-        };
-        match outcome {
-            Outcome::Paid(receipt) => judge(true, Ok(receipt.statement)),
-            Outcome::Refused(Reason::Replay(receipt)) => judge(false, Ok(receipt.statement)),
-            Outcome::Refused(Reason::Hub(refusal))
-            | Outcome::Unknown { why: Error::Inconclusive { refusal, .. }, .. } => {
-                judge(false, Err(refusal))
-            }
-            Outcome::Refused(reason) => {
-                let evidence = format_args!("{submission:?} was refused unasked: {reason}");
-                self.violations.add(Promise::RefusalsAreJustified, evidence);
-            }
-            Outcome::Unknown { .. } => self.shed(token),
+    pub(super) fn judge_answers(&mut self) {
+        let (mut answers, now) = (take(&mut self.outlets.inbox.answers), self.now());
+        for answered in &answers {
+            self.judge(answered, now);
+            self.close(answered.token, now);
         }
-        self.close(token);
-    }
-
-    pub fn trouble(&mut self, trouble: &Trouble) {
-        self.reconnections += 1;
-        if trouble.is_misconduct() {
-            self.violations.add(Promise::ReceiptsVerify, trouble);
-        }
+        answers.clear();
+        self.outlets.inbox.answers = answers;
     }
 
     /// Counts a voucher that found its sender's queue full.
@@ -58,23 +35,17 @@ impl Shard {
         self.start_again(token, Verdict::Nothing, Amount::ZERO);
     }
 
-    fn judge(
-        &mut self,
-        submission: &Submission,
-        token: Token,
-        is_inconclusive: bool,
-        is_paid: Option<bool>,
-        answer: Result<Statement, Refusal>,
-    ) {
+    fn judge(&mut self, answered: &Answered, now: Micros) {
+        let &Answered { ref submission, token, answer, is_inconclusive } = answered;
         let place = self.place(token);
         let sent = check::Sent {
             submission,
             forged: token.kind == Kind::Forged,
             is_inconclusive,
-            is_paid,
+            is_paid: Some(answer.is_ok_and(|statement| is_paid(submission, &statement))),
             receipted_before: token.receipted_before,
             planned: token.planned,
-            answered: self.now(),
+            answered: now,
         };
         let pair = &mut self.flows[token.flow as usize].source.pairs[token.pair as usize];
         let verdict = self.checkers[place.hub].judge(pair, sent, answer);
@@ -121,11 +92,11 @@ impl Shard {
         restarts.fail(&failure, self.next_serial)
     }
 
-    fn close(&mut self, token: Token) {
+    fn close(&mut self, token: Token, now: Micros) {
         self.in_flight -= 1;
         self.answered += 1;
         if self.flows[token.flow as usize].held.is_some() {
-            self.release(token.flow, token.pair, self.now());
+            self.release(token.flow, token.pair, now);
         }
     }
 }

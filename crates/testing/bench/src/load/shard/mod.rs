@@ -6,26 +6,27 @@ mod vouchers;
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, VecDeque, binary_heap::PeekMut},
+    convert::Infallible,
     hint::black_box,
-    mem::{replace, take},
+    mem::take,
     ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
+    task::{Context, Poll, ready},
 };
 
 use foldhash::HashMap;
-use meterline_client::LinkCounts;
 use meterline_protocol::{AccountId, Amount, Epoch};
 use tokio::sync::watch;
 
 use self::vouchers::{Earlier, Order};
 use super::{
     Harvest, News, Shared,
-    outlet::{Call, Outlet},
+    outlet::Outlets,
     wallet::{Restarts, Serial},
 };
 use crate::{
-    check::{Checker, Pair, Promise, Violations},
-    plan::Source,
+    check::{Checker, Pair},
+    plan::{Sender, Source},
     seed::Draws,
     tally::{Place, Tally},
     time::{Clock, Micros},
@@ -36,6 +37,8 @@ use crate::{
 const BATCH: usize = 32;
 /// How many resident pairs go out on one connection together.
 const RESIDENT_BATCH: usize = 128;
+/// A link may ask to run again at once. After so many rounds, the thread looks for other work first.
+const ROUNDS: usize = 4;
 /// The time of everything before the warm-up.
 const BEFORE: Micros = -1;
 
@@ -44,7 +47,7 @@ const BEFORE: Micros = -1;
 pub struct Token {
     flow: u32,
     pair: u32,
-    planned: Micros,
+    pub planned: Micros,
     kind: Kind,
     serial: Serial,
     /// See [`crate::check::Sent::receipted_before`].
@@ -53,8 +56,8 @@ pub struct Token {
 
 /// A source, as it is being played.
 struct Flow {
-    /// Its sender's place among the shard's outlets.
-    outlet: usize,
+    /// Its sender's link to its hub.
+    link: usize,
     source: Source,
     is_priced: bool,
     earlier: Vec<Earlier>,
@@ -76,32 +79,24 @@ pub struct Shard {
     seals: Vec<Vec<Range<Micros>>>,
     clock: Option<Clock>,
     draws: Draws,
-    /// One for each sender.
-    outlets: Vec<Outlet>,
+    outlets: Outlets,
     flows: Vec<Flow>,
     /// Flows, by when their next voucher is due.
     agenda: BinaryHeap<Reverse<(Micros, u32)>>,
     /// These two are only kept for their capacity.
     due_flows: Vec<u32>,
     batch: Vec<(u32, Arrival)>,
-    /// The calls to providers that the shard's thread has yet to make.
-    pub calls: Vec<Call>,
     next_serial: Serial,
     /// Flows with pairs left to make resident, and the first of those pairs.
     residents: VecDeque<(u32, usize)>,
     /// By hub.
     checkers: Vec<Checker>,
     epochs: Vec<Epoch>,
-    violations: Violations,
     tally: Tally,
     in_flight: u64,
     /// Since they were last shown.
     sent: u64,
     answered: u64,
-    reconnections: u64,
-    pub slow_downs: u64,
-    /// What the providers' links had counted when the warm-up began.
-    counted_before: LinkCounts,
 }
 
 impl Shard {
@@ -115,9 +110,8 @@ impl Shard {
             clock: None,
             // Attempt ids must differ between shards, and need not be the same in the next run.
             draws: rand::make_rng(),
-            outlets: Vec::new(),
+            outlets: Outlets::default(),
             flows: Vec::new(),
-            calls: Vec::new(),
             next_serial: 0,
             agenda: BinaryHeap::new(),
             due_flows: Vec::new(),
@@ -125,26 +119,24 @@ impl Shard {
             residents: VecDeque::new(),
             checkers: hubs.map(|(payers, top_ups)| Checker::new(payers.clone(), top_ups)).collect(),
             epochs: vec![Epoch(0); scene.payers.len()],
-            violations: Violations::default(),
             tally: Tally::new(&scene.workload),
             in_flight: 0,
             sent: 0,
             answered: 0,
-            reconnections: 0,
-            slow_downs: 0,
-            counted_before: LinkCounts::default(),
             shared,
         }
     }
 
-    pub fn adopt(&mut self, outlet: Outlet, sources: Vec<Source>) {
-        for source in sources {
+    /// Returns the links that the sender has begun to connect.
+    pub fn adopt(&mut self, sender: Sender) -> Range<usize> {
+        let links = self.outlets.open(&self.shared, &sender);
+        for source in sender.sources {
             let index = self.flows.len() as u32;
             self.agenda.extend(source.traffic.due().map(|due| Reverse((due, index))));
             self.residents.push_back((index, 0));
             let stream = &self.shared.scene.workload.streams[source.stream];
             self.flows.push(Flow {
-                outlet: self.outlets.len(),
+                link: links.start + usize::from(source.hub.0),
                 source,
                 is_priced: stream.priced,
                 earlier: Vec::new(),
@@ -152,7 +144,11 @@ impl Shard {
                 held: stream.stop_and_wait.then(HashMap::default),
             });
         }
-        self.outlets.push(outlet);
+        links
+    }
+
+    pub fn are_connected(&self, links: Range<usize>) -> bool {
+        self.outlets.are_connected(links)
     }
 
     /// Sends resident pairs' vouchers until `window` are out. False once all are answered.
@@ -179,20 +175,20 @@ impl Shard {
 
     pub fn begin(&mut self, clock: Clock) {
         self.clock = Some(clock);
-        self.reconnections = 0;
-        self.slow_downs = 0;
-        self.counted_before = self.link_counts();
+        self.outlets.inbox.reconnections = 0;
+        self.outlets.inbox.slow_downs = 0;
     }
 
-    /// What the links of all the shard's providers have counted. Bare links call their sink instead.
-    fn link_counts(&self) -> LinkCounts {
-        let mut counts = LinkCounts::default();
-        for outlet in &self.outlets {
-            if let Outlet::Providers(_, providers) = outlet {
-                counts += providers[0].link_counts();
+    /// Has the links write what was submitted and read what has arrived, and judges the answers.
+    pub fn run_links(&mut self, cx: &mut Context<'_>) -> Poll<Infallible> {
+        for _ in 0..ROUNDS {
+            ready!(self.outlets.poll_ready(cx));
+            while self.outlets.run_some(self.clock) {
+                self.judge_answers();
             }
         }
-        counts
+        cx.waker().wake_by_ref();
+        Poll::Pending
     }
 
     /// Sends all that is due, and says how many that was, and when more is.
@@ -217,14 +213,11 @@ impl Shard {
         (count, self.agenda.peek().map(|Reverse((due, _))| *due))
     }
 
-    /// Reads each voucher's pair, provider and key ahead, in a loop so short that the cache misses overlap.
+    /// Reads each voucher's pair and key ahead, in a loop so short that the cache misses overlap.
     fn warm(&self, batch: &[(u32, Arrival)]) {
         for (flow, arrival) in batch {
-            let Flow { source, outlet, .. } = &self.flows[*flow as usize];
-            let Pair { account: index, provider, .. } = source.pairs[arrival.pair as usize];
-            if let Outlet::Providers(ids, providers) = &self.outlets[*outlet] {
-                black_box(providers[ids.place_of(provider)].id());
-            }
+            let source = &self.flows[*flow as usize].source;
+            let Pair { account: index, .. } = source.pairs[arrival.pair as usize];
             black_box(self.shared.scene.keys.signer(AccountId { hub: source.hub, index }).public());
         }
     }
@@ -260,14 +253,10 @@ impl Shard {
         self.in_flight > 0
     }
 
-    /// Closes the connections, and leaves the shard empty.
-    pub fn harvest(&mut self) -> Harvest {
-        let counted = self.link_counts();
-        if counted.misconduct > 0 {
-            let evidence = "a provider's link was sent a bad receipt, or broke off over nonsense";
-            self.violations.add_many(Promise::ReceiptsVerify, counted.misconduct, evidence);
-        }
-        let senders = take(&mut self.outlets).len();
+    /// Closes the connections.
+    pub fn harvest(mut self) -> Harvest {
+        let senders = self.outlets.links() / self.checkers.len();
+        let inbox = self.outlets.inbox;
         let mut receipted = Amount::ZERO;
         for Flow { source, .. } in take(&mut self.flows) {
             for pair in &source.pairs {
@@ -276,15 +265,15 @@ impl Shard {
             }
         }
         let mut records: Vec<_> = self.checkers.drain(..).map(Checker::finish).collect();
-        records[0].violations.merge(take(&mut self.violations));
+        records[0].violations.merge(inbox.violations);
         Harvest {
-            tally: replace(&mut self.tally, Tally::new(&self.shared.scene.workload)),
+            tally: self.tally,
             records,
-            epochs: take(&mut self.epochs),
+            epochs: self.epochs,
             receipted,
             unanswered: self.in_flight,
-            reconnections: self.reconnections + counted.failures - self.counted_before.failures,
-            slow_downs: self.slow_downs + counted.slow_downs - self.counted_before.slow_downs,
+            reconnections: inbox.reconnections,
+            slow_downs: inbox.slow_downs,
             threads: 1,
             senders,
             sockets: None,

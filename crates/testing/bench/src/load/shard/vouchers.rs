@@ -7,7 +7,6 @@ use rand::{Rng, RngExt};
 
 use super::{BEFORE, Flow, Shard, Token};
 use crate::{
-    load::outlet::{Call, Outlet},
     time::Micros,
     traffic::{Arrival, Kind},
 };
@@ -76,7 +75,7 @@ impl Shard {
     pub(super) fn send(&mut self, index: u32, order: Order) -> bool {
         let Arrival { at, pair: place, kind, amount } = order.arrival;
         let total = self.total(index, order);
-        let Flow { outlet, source, is_priced, .. } = &self.flows[index as usize];
+        let Flow { link, source, is_priced, .. } = &self.flows[index as usize];
         let pair = &source.pairs[place as usize];
         let account = AccountId { hub: source.hub, index: pair.account };
         let signer = &self.shared.signer;
@@ -96,19 +95,8 @@ impl Shard {
         };
         self.next_serial += 1;
 
-        let is_sent = match &self.outlets[*outlet] {
-            Outlet::Links(links) => {
-                let attempt = self.draws.next_u64().into();
-                let link = &links[usize::from(account.hub.0)];
-                link.submit(Submission { voucher, attempt, price }, token).is_ok()
-            }
-            Outlet::Providers(ids, providers) => {
-                let provider = providers[ids.place_of(pair.provider)].clone();
-                let submission = provider.attempt(voucher, price);
-                self.calls.push(Call { provider, submission, token });
-                true
-            }
-        };
+        let submission = Submission { voucher, attempt: self.draws.next_u64().into(), price };
+        let is_sent = self.outlets.submit(*link, submission, token);
         self.count(token, price.is_some());
         if is_sent {
             self.in_flight += 1;
