@@ -44,7 +44,9 @@ pub struct Rates {
 
 #[derive(Default)]
 struct Rate {
-    served_this_period: AtomicU32,
+    /// These two wrap. Each has one writer, so counting needs no locked instruction.
+    served: AtomicU32,
+    served_before_this_period: AtomicU32,
     served_last_period: AtomicU32,
     scaled_averages: [AtomicU64; 2],
     /// Whether the operator has fixed its rate, which is then `weight`.
@@ -171,10 +173,10 @@ impl Rates {
         Allowances { rates: self, now_ns }
     }
 
-    /// Counts a voucher that raised a total.
+    /// Counts a voucher that raised a total. Only one thread may call it.
     pub fn count_served(&self, provider: ProviderId) {
         if let Some(rate) = self.get(provider) {
-            rate.served_this_period.fetch_add(1, Relaxed);
+            rate.served.store(rate.served.load(Relaxed).wrapping_add(1), Relaxed);
         }
     }
 
@@ -191,7 +193,8 @@ impl Rates {
         let counts = !is_overloaded && !was_overloaded;
         let mut total = 0;
         for (_, rate) in &self.by_provider {
-            let newest = rate.served_this_period.swap(0, Relaxed);
+            let ever = rate.served.load(Relaxed);
+            let newest = ever.wrapping_sub(rate.served_before_this_period.swap(ever, Relaxed));
             let served = rate.served_last_period.swap(newest, Relaxed);
             if counts {
                 rate.average_in(served);

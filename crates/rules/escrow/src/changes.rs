@@ -141,7 +141,7 @@ impl<V: Copy> Tracked<V> {
 
     /// Brings into the cache what [`Self::set`] is likely to write.
     pub fn warm<K: Copy>(&self, changes: &Changes<K, V>) {
-        std::hint::black_box(changes.0.get(self.slot).map(|change| change.1));
+        changes.0.get(self.slot).inspect(|change| crate::prefetch(&change.1));
     }
 }
 

@@ -24,14 +24,20 @@ pub trait Checksummed: Sized {
     }
 }
 
+/// A row is hashed as a few short chains, which the processor works on side by side.
+fn fold_all<const N: usize>(words: [u64; N]) -> u64 {
+    words.iter().copied().fold(0, fold)
+}
+
 impl Checksummed for Pair {
     fn computed(&self) -> u64 {
         let totals = self.total.values().map(|total| total.0);
         let (epoch, attempt) =
             (self.total.changed_in().0.into(), u64::from_le_bytes(self.attempt.0));
         let rest = [self.previous.0, epoch, attempt, word(self.account.0, self.provider.0)];
-        let signature = self.signature.0.as_chunks().0.iter().copied().map(u64::from_le_bytes);
-        totals.into_iter().chain(rest).chain(signature).fold(0, fold)
+        let words = self.signature.0.as_chunks().0;
+        let half = |first: usize| [0, 1, 2, 3].map(|i| u64::from_le_bytes(words[first + i]));
+        fold_all([fold_all(totals), fold_all(rest), fold_all(half(0)), fold_all(half(4))])
     }
 
     fn stored(&self) -> u64 {
@@ -41,11 +47,11 @@ impl Checksummed for Pair {
 
 impl Checksummed for Account {
     fn computed(&self) -> u64 {
-        let add = |checksum, AccountLeaf { deposited, spent, released }| {
-            [deposited.0, spent.0, released.0].into_iter().fold(checksum, fold)
-        };
-        let rest = fold(0, word(self.leaf.changed_in().0, self.allowance));
-        self.leaf.values().into_iter().fold(rest, add)
+        let [now, newer, older] =
+            self.leaf.values().map(|AccountLeaf { deposited, spent, released }| {
+                fold_all([deposited.0, spent.0, released.0])
+            });
+        fold_all([word(self.leaf.changed_in().0, self.allowance), older, newer, now])
     }
 
     fn stored(&self) -> u64 {

@@ -62,6 +62,7 @@ pub struct Escrow {
     changed_accounts: Changes<AccountIndex, AccountLeaf>,
     changed_pairs: Changes<(ProviderId, AccountIndex), Amount>,
     saving: Option<Saving>,
+    salt: u64,
 }
 
 /// The small part of the state.
@@ -107,7 +108,7 @@ struct Provider {
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-#[repr(C)] // What a voucher reads comes first, so that it shares cache lines.
+#[repr(C, align(64))] // What a voucher reads comes first, so that it shares cache lines.
 struct Account {
     /// A table for each account keeps every table small, so none stalls the hub when it grows.
     #[borsh(skip)]
@@ -124,7 +125,7 @@ struct Account {
 
 /// A pair's newest statement, and the payer's signature that earned it.
 #[derive(Default)]
-#[repr(C)]
+#[repr(C, align(64))]
 struct Pair {
     total: Tracked<Amount>,
     previous: Amount,
@@ -155,7 +156,7 @@ pub enum Applied {
 }
 
 impl Escrow {
-    /// A hub that has seen nothing. `salt` must be secret, since it scatters a hash table whose
+    /// A hub that has seen nothing. `salt` must be secret, since it scatters hash tables whose
     /// keys payers choose. No result depends on it.
     pub fn new(salt: u64) -> Self {
         let mut head = Head::default();
@@ -170,6 +171,7 @@ impl Escrow {
             changed_accounts: Changes::default(),
             changed_pairs: Changes::default(),
             saving: None,
+            salt,
         }
     }
 
@@ -276,6 +278,11 @@ impl Head {
 
 fn fold(hash: u64, word: u64) -> u64 {
     (hash.rotate_left(23) ^ word).wrapping_mul(GOLDEN)
+}
+
+/// Unlike a read, this does not hold up later instructions while the line is fetched.
+fn prefetch<T>(value: &T) {
+    prefetch_index::prefetch_index(std::slice::from_ref(value), 0);
 }
 
 /// 2^64 divided by the golden ratio: odd, and it spreads neighbouring numbers apart.

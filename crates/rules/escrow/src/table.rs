@@ -112,7 +112,7 @@ impl<T: Row> Table<T> {
 
     /// Brings into the cache what [`Self::change`] will touch besides the row.
     pub fn warm(&self, number: u32) {
-        std::hint::black_box(self.stamps[number]);
+        crate::prefetch(&self.stamps[number]);
     }
 
     /// Fixes the rows of a new layer, and returns the table's shape with that layer.

@@ -1,7 +1,5 @@
 //! The verdict on a voucher.
 
-use std::hint::black_box;
-
 use meterline_protocol::{
     AccountLeaf, Amount, Refusal,
     hub::{Answer, Step},
@@ -9,6 +7,7 @@ use meterline_protocol::{
 
 use crate::{
     Attempt, Checked, Escrow, Pair, Payment, Verdicts, checksum::Checksummed, history::Overtaken,
+    prefetch,
 };
 
 /// How many vouchers have their memory fetched together. About what fits the nearest cache.
@@ -142,7 +141,7 @@ impl Escrow {
                 pair
             }
             None => {
-                account.pairs.insert(provider, self.pairs.len());
+                account.pairs.insert(provider, self.pairs.len(), self.salt);
                 self.pairs.push(Pair { account: index, provider, ..Pair::default() })
             }
         };
@@ -154,27 +153,32 @@ impl Escrow {
         pair.step()
     }
 
-    /// Reads what the verdicts will need, a level at a time. The reads of one level do not depend
-    /// on each other, so their cache misses overlap instead of adding up.
+    /// Fetches what the verdicts will need, a level at a time. The addresses of one level do not
+    /// depend on each other, so their cache misses overlap instead of adding up.
     fn warm(&self, stride: &[Checked]) {
-        let mut accounts = [None; STRIDE];
-        for (found, checked) in accounts.iter_mut().zip(stride) {
-            if let Checked::Signed(payment) = checked {
-                *found =
-                    self.accounts.get(payment.account.0).map(|account| (account, payment.provider));
-                black_box(
-                    found.map(|(account, _)| (account.pairs.len(), account.leaf.changed_in())),
-                );
-            }
+        let known = stride.iter().filter_map(|checked| match checked {
+            Checked::Signed(payment) => Some((self.accounts.get(payment.account.0)?, payment)),
+            _ => None,
+        });
+        for (account, payment) in known.clone() {
+            prefetch(&account.pairs);
+            prefetch(&account.checksum);
+            self.accounts.warm(payment.account.0);
         }
-        let rows =
-            accounts.map(|found| found.and_then(|(account, provider)| account.row_of(provider)));
-        for pair in rows.iter().flatten().map(|row| &self.pairs[*row]) {
-            black_box((pair.total.now(), pair.provider, pair.signature.0[63]));
+        for (account, payment) in known.clone() {
+            account.pairs.warm(payment.provider);
+            account.leaf.warm(&self.changed_accounts);
         }
-        for &row in rows.iter().flatten() {
-            let total = &self.pairs[row].total;
+        let (mut rows, mut count) = ([0; STRIDE], 0);
+        for row in known.filter_map(|(account, payment)| account.row_of(payment.provider)) {
+            prefetch(&self.pairs[row].total);
+            prefetch(&self.pairs[row].checksum);
             self.pairs.warm(row);
+            rows[count] = row;
+            count += 1;
+        }
+        for &row in &rows[..count] {
+            let total = &self.pairs[row].total;
             self.history.warm(row, total.now());
             total.warm(&self.changed_pairs);
         }

@@ -188,7 +188,11 @@ impl Escrow {
             check_epoch(pair.total.changed_in(), open)?;
             if former.is_none() {
                 existing(&self.accounts, pair.account.0)?;
-                self.accounts.change_derived(pair.account.0).pairs.insert(pair.provider, number);
+                self.accounts.change_derived(pair.account.0).pairs.insert(
+                    pair.provider,
+                    number,
+                    self.salt,
+                );
             }
             let (key, mut former) = ((pair.provider, pair.account), former);
             for (seal, changes) in missed.iter().zip(&mut sealed) {

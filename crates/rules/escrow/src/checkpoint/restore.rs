@@ -80,6 +80,7 @@ impl Restore {
             changed_accounts: Changes::default(),
             changed_pairs: Changes::default(),
             saving: None,
+            salt: self.salt,
         }))
     }
 }
@@ -112,7 +113,7 @@ impl Loaded {
             let index = found.indexes.get_mut((pair.account.0 / of) as usize);
             let index =
                 index.ok_or_else(|| malformed("a checkpoint has a pair without an account"))?;
-            index.insert(pair.provider, row);
+            index.insert(pair.provider, row, self.0.salt);
             if pair.total.changed_in() > epochs.open {
                 return Err(malformed("a checkpoint has a pair from a later epoch"));
             }

@@ -165,7 +165,7 @@ impl History {
 
     /// Brings into the cache what pushing this statement will touch.
     pub fn warm(&self, row: u32, total: Amount) {
-        std::hint::black_box(self.heads[self.chain(row, total)]);
+        crate::prefetch(&self.heads[self.chain(row, total)]);
     }
 
     pub fn pushed(&self) -> u64 {
