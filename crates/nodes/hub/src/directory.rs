@@ -46,6 +46,10 @@ impl Account {
         }
         self.signer.wait().as_ref()
     }
+
+    pub fn prepared_signer(&self) -> Option<&Key> {
+        self.signer.get()?.as_ref()
+    }
 }
 
 impl Directory {

@@ -9,6 +9,7 @@
 //!  ledger <------> steward: follows blocks, calls seals, and posts each certified root
 //! ```
 
+mod busy_keys;
 mod certifier;
 mod config;
 mod delta;
@@ -159,6 +160,8 @@ pub async fn run_with(
             directory::prepare_ahead(&view.directory, view.head.subscribe()).await;
         });
     }
+    let view = hub.view.clone();
+    hub.spawn("keys", Priority::Background, async move { busy_keys::run(&view.directory).await });
     let result = tokio::select! {
         biased;
         error = hub.replica.failed() => Err(error.into()),

@@ -16,6 +16,15 @@ const BATCHES: [usize; 8] = [1, 4, 8, 16, 24, 64, 128, 512];
 /// A figure is the tenth percentile of many short passes, to see through other work on the machine.
 const PASSES: usize = 40;
 const PASS: usize = 512;
+const LARGE_KEYS: usize = 8192;
+/// A name, the percentage that is forged, and how many keys have large tables.
+const ROWS: [(&str, u32, usize); 5] = [
+    ("0% forged", 0, 0),
+    ("1% forged", 1, 0),
+    ("50% forged", 50, 0),
+    ("large base", 0, 1),
+    ("large keys", 0, LARGE_KEYS),
+];
 /// As long as a voucher's.
 const MESSAGE: &[u8; 31] = b"\x04MLv1 a voucher of just 31 byte";
 const ALTERED: &[u8; 31] = b"\x04MLv1 a voucher of just 32 byte";
@@ -48,7 +57,14 @@ fn measure(mut verifier: Verifier, signed: &[([u8; 32], [u8; 64])], rng: &mut Ch
     checks.shuffle(rng);
 
     println!("{:<12}{}", "batch", BATCHES.map(|batch| format!("{batch:>7}")).concat());
-    for percent in [0, 1, 50] {
+    let large = Vec::from_iter(checks.iter().take(LARGE_KEYS).map(|check| check.key));
+    for (name, percent, large_keys) in ROWS {
+        if large_keys > 0 {
+            verifier.enlarge(&large[..large_keys.min(large.len())]);
+        }
+        if large_keys == LARGE_KEYS {
+            checks.truncate(LARGE_KEYS);
+        }
         for check in &mut checks {
             check.message = if rng.random_ratio(percent, 100) { ALTERED } else { MESSAGE };
         }
@@ -60,7 +76,7 @@ fn measure(mut verifier: Verifier, signed: &[([u8; 32], [u8; 64])], rng: &mut Ch
             times.sort_by(f64::total_cmp);
             format!("{:>7.2}", times[PASSES / 10])
         });
-        println!("{:<12}{}", format!("{percent}% forged"), figures.concat());
+        println!("{name:<12}{}", figures.concat());
     }
 }
 

@@ -23,7 +23,7 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 /// make each key with [`Key::registered`], and ask [`Verifier::all_hold`].
 pub struct Key {
     bytes: [u8; 32],
-    table: lanes::LazyTable,
+    tables: lanes::KeyTables,
 }
 
 impl Key {
@@ -40,11 +40,21 @@ impl Key {
     ///
     /// Verdicts are those of ZIP-215 for any bytes at all, but under a weak key they prove little.
     pub fn registered(bytes: &[u8; 32]) -> Key {
-        Key { bytes: *bytes, table: lanes::LazyTable::new() }
+        Key { bytes: *bytes, tables: lanes::KeyTables::default() }
     }
 
     pub fn bytes(&self) -> &[u8; 32] {
         &self.bytes
+    }
+
+    /// About how many checks it has had since the last call.
+    pub fn take_uses(&self) -> u32 {
+        self.tables.take_uses()
+    }
+
+    /// Undoes [`Verifier::enlarge`].
+    pub fn shrink(&self) {
+        self.tables.set_large(None);
     }
 }
 
@@ -68,6 +78,7 @@ struct Routines {
     /// Sets the verdicts of the checks that hold.
     verify: fn(&[Check], &mut [bool]),
     all_hold: fn(&[Check]) -> bool,
+    enlarge: fn(&[&Key]),
 }
 
 /// Checks signatures.
@@ -112,6 +123,12 @@ impl Verifier {
         // This scalar is out of range, so the checks end once they have their tables.
         let check = |&key| Check { key, message: &[], signature: &[0xff; 64] };
         self.verify(&Vec::from_iter(keys.iter().map(check)), &mut Vec::new());
+    }
+
+    /// Gives each key a further table of 48 KiB, which takes about a third off its checks, and costs
+    /// as much as dozens of them. Other threads may check under these keys meanwhile.
+    pub fn enlarge(&mut self, keys: &[&Key]) {
+        (self.routines.enlarge)(keys);
     }
 
     /// Replaces `verdicts` with one for each check, in order.

@@ -7,7 +7,7 @@ use sha2::{Digest, Sha256};
 
 use crate::{Check, Routines};
 
-pub(crate) const ROUTINES: Routines = Routines { verify, all_hold };
+pub(crate) const ROUTINES: Routines = Routines { verify, all_hold, enlarge: |_| {} };
 
 /// Below this many signatures the equation costs more than it saves.
 const SMALLEST_BATCH: usize = 3;

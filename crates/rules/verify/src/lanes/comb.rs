@@ -1,51 +1,35 @@
 //! Multiplying points that are known in advance, by signed combs (Hamburg, 2012).
 //!
-//! An odd number below 2^260 is a sum of 260 terms, +2^i or -2^i. Lay them out in 20 rows of 13
+//! An odd number below 2^m is a sum of m terms, +2^i or -2^i. Lay them out in rows and
 //! columns, and deal the rows out to a few blocks; a block's rows are its teeth. A table holds,
 //! for each block, every signed sum of its teeth's points. A column then costs one addition for
 //! each block, and one doubling. Half the sums are negatives of the others, and are not stored.
 
 use bytemuck::must_cast as cast;
+use prefetch_index::prefetch_index;
 
-use super::field::{Field, MAX_LANES, Mask, ONE, Serial, Words, ZERO, each_lane, mask};
+use super::field::{Field, Mask, ONE, Serial, Words, ZERO, each_lane, mask};
 use super::point::{Addend, Affine, Point};
 
-const ROWS: usize = 20;
-const COLUMNS: usize = 13;
-const KEY_BLOCKS: usize = 4;
-const BASE_BLOCKS: usize = 2;
-
-/// 64 addends: 6 KiB.
-pub type KeyTable = Table<KEY_BLOCKS>;
-/// 1,024 addends: 96 KiB.
-pub type BaseTable = Table<BASE_BLOCKS>;
+const MAX_BLOCKS: usize = 4;
+const MAX_COLUMNS: usize = 16;
+/// Tables are rarely in cache, so addends are fetched this many additions before they are needed.
+const FETCH_AHEAD: usize = 4;
 
 /// Multiples of one point. Row r is tooth r / BLOCKS of block r % BLOCKS.
-pub struct Table<const BLOCKS: usize>(Box<[Addend]>);
+pub struct Table<const BLOCKS: usize, const TEETH: usize>(Box<[Addend]>);
 
 /// What a block contributes to a column: twice the place of an addend in its table, plus one if it
 /// is to be subtracted.
-type Pick = u16;
+type Pick = u32;
 
 /// A scalar times a table's point, as the addends that make it up.
-pub struct Multiple<'a, const BLOCKS: usize> {
+pub struct Multiple<'a> {
     addends: &'a [Addend],
-    /// By block and column. With three columns to spare, a block's picks are one vector.
-    picks: [[Pick; 16]; BLOCKS],
-}
-
-/// An odd scalar as rows of signs: bit c of a row is set if its term in column c is a plus.
-#[inline(always)]
-fn signs(&[w0, w1, w2, w3]: &Words) -> [u16; ROWS] {
-    // With b = (n + 2^260 - 1) / 2, n is the sum of (2 b_i - 1) 2^i. For an odd n that b is
-    // n + 2^260, shifted right by one.
-    let words = [w0, w1, w2, w3, 1 << (ROWS * COLUMNS - 256)].map(u128::from);
-    let mut rows = [0; ROWS];
-    for (r, row) in rows.iter_mut().enumerate() {
-        let (word, bit) = ((r * COLUMNS + 1) / 64, (r * COLUMNS + 1) % 64);
-        *row = ((words[word + 1] << 64 | words[word]) >> bit) as u16;
-    }
-    rows
+    blocks: usize,
+    columns: usize,
+    /// By block and column. A block's picks are one vector.
+    picks: [[Pick; MAX_COLUMNS]; MAX_BLOCKS],
 }
 
 /// Shifts bit c of `row` into the pick of column c. Looking the bits up, a byte at a time, is what
@@ -66,22 +50,23 @@ fn append_bits(picks: &mut [Pick; 16], row: u16) {
     }
 }
 
-impl<const BLOCKS: usize> Table<BLOCKS> {
-    const TEETH: usize = ROWS / BLOCKS;
+impl<const BLOCKS: usize, const TEETH: usize> Table<BLOCKS, TEETH> {
+    const ROWS: usize = BLOCKS * TEETH;
+    const COLUMNS: usize = 256_usize.div_ceil(Self::ROWS);
     /// In every stored sum the last tooth is a plus. Bit t of its place is the sign of tooth t.
-    const SUMS: usize = 1 << (Self::TEETH - 1);
+    const SUMS: usize = 1 << (TEETH - 1);
 
     /// A table for each of the first `count` lanes.
     pub fn build<F: Field>(mut point: Point<F>, count: usize) -> Vec<Self> {
-        let mut rows = [point; ROWS];
+        let mut rows = vec![point; Self::ROWS];
         for row in &mut rows[1..] {
-            (0..COLUMNS).for_each(|_| point.double());
+            (0..Self::COLUMNS).for_each(|_| point.double());
             *row = point;
         }
         let mut sums = Vec::with_capacity(BLOCKS * Self::SUMS);
         for block in 0..BLOCKS {
-            let teeth = (0..Self::TEETH - 1).map(|tooth| rows[tooth * BLOCKS + block]);
-            let last = rows[ROWS - BLOCKS + block];
+            let teeth = (0..TEETH - 1).map(|tooth| rows[tooth * BLOCKS + block]);
+            let last = rows[Self::ROWS - BLOCKS + block];
             sums.push(teeth.clone().fold(last, |sum, tooth| sum.plus(&tooth.negate(Mask::MAX))));
             // Turning a tooth from minus to plus adds it twice.
             for mut tooth in teeth {
@@ -106,111 +91,119 @@ impl<const BLOCKS: usize> Table<BLOCKS> {
 
     /// The scalar must be odd.
     #[inline(always)]
-    pub fn times(&self, scalar: &Words) -> Multiple<'_, BLOCKS> {
-        let rows = signs(scalar);
-        let mut picks = [[0; 16]; BLOCKS];
-        for (block, picks) in picks.iter_mut().enumerate() {
-            *picks = [block as Pick; 16];
-            let minus = !rows[ROWS - BLOCKS + block];
-            for tooth in (0..Self::TEETH - 1).rev() {
+    pub fn times(&self, &[w0, w1, w2, w3]: &Words) -> Multiple<'_> {
+        const { assert!(BLOCKS <= MAX_BLOCKS && Self::COLUMNS <= MAX_COLUMNS) };
+        // With b = (n + 2^m - 1) / 2, n is the sum of (2 b_i - 1) 2^i. For an odd n that b is
+        // n + 2^m, shifted right by one.
+        let words = [w0, w1, w2, w3, 1 << (Self::ROWS * Self::COLUMNS - 256)].map(u128::from);
+        // Bit c is set if the row's term in column c is a plus.
+        let signs = |row: usize| {
+            let (word, bit) = ((row * Self::COLUMNS + 1) / 64, (row * Self::COLUMNS + 1) % 64);
+            ((words[word + 1] << 64 | words[word]) >> bit) as u16
+        };
+        let mut picks = [[0; MAX_COLUMNS]; MAX_BLOCKS];
+        for (block, picks) in picks[..BLOCKS].iter_mut().enumerate() {
+            picks.fill(block as Pick);
+            let minus = !signs(Self::ROWS - BLOCKS + block);
+            for tooth in (0..TEETH - 1).rev() {
                 // Subtracting a sum turns all its signs.
-                append_bits(picks, rows[tooth * BLOCKS + block] ^ minus);
+                append_bits(picks, signs(tooth * BLOCKS + block) ^ minus);
             }
             append_bits(picks, minus);
         }
-        Multiple { addends: &self.0, picks }
-    }
-}
-
-impl<const BLOCKS: usize> Multiple<'_, BLOCKS> {
-    #[inline(always)]
-    fn addend(&self, block: usize, column: usize) -> &Addend {
-        &self.addends[usize::from(self.picks[block][column] >> 1)]
-    }
-
-    #[inline(always)]
-    fn is_negative(&self, block: usize, column: usize) -> bool {
-        self.picks[block][column] & 1 == 1
-    }
-
-    #[inline(always)]
-    fn add_to<F: Field>(
-        sum: &mut Point<F>,
-        lanes: &[&Self; MAX_LANES],
-        block: usize,
-        column: usize,
-    ) {
-        let addends = each_lane::<F, _>(|lane| lanes[lane].addend(block, column));
-        sum.add(&addends, mask::<F>(|lane| lanes[lane].is_negative(block, column)));
+        Multiple { addends: &self.0, blocks: BLOCKS, columns: Self::COLUMNS, picks }
     }
 }
 
 /// A multiple of the base point and a multiple of a key.
-pub type Terms<'a> = (Multiple<'a, BASE_BLOCKS>, Multiple<'a, KEY_BLOCKS>);
+pub type Terms<'a> = [Multiple<'a>; 2];
 
-/// The sum of each lane's terms.
-pub fn combine<F: Field>(terms: &[Terms]) -> Point<F> {
-    // Spare lanes repeat the first.
-    let terms = each_lane::<F, _>(|lane| terms.get(lane).unwrap_or(&terms[0]));
-    let (bases, keys) = (terms.map(|term| &term.0), terms.map(|term| &term.1));
-    // A key's table is rarely in cache, so its addends are fetched a column ahead.
-    let fetch = |block, column| {
-        keys[..F::LANES].iter().for_each(|key| prefetch(key.addend(block, column)));
-    };
-    (0..KEY_BLOCKS).for_each(|block| fetch(block, COLUMNS - 1));
-    let mut sum = Point::identity();
-    for column in (0..COLUMNS).rev() {
-        for block in 0..BASE_BLOCKS {
-            Multiple::add_to(&mut sum, &bases, block, column);
-        }
-        for block in 0..KEY_BLOCKS {
-            if column > 0 {
-                fetch(block, column - 1);
-            }
-            Multiple::add_to(&mut sum, &keys, block, column);
-        }
-        if column > 0 {
-            sum.double();
+/// One addition.
+#[derive(Clone, Copy)]
+struct Step {
+    term: usize,
+    block: usize,
+    column: usize,
+}
+
+impl Step {
+    /// The addend, and whether it is to be subtracted.
+    #[inline(always)]
+    fn of<'a>(self, terms: &Terms<'a>) -> (&'a Addend, bool) {
+        let Multiple { addends, picks, .. } = &terms[self.term];
+        let pick = picks[self.block][self.column];
+        (&addends[(pick >> 1) as usize], pick & 1 == 1)
+    }
+}
+
+/// The additions that sum any terms whose tables have these sizes, highest column first.
+fn steps(terms: &Terms) -> Vec<Step> {
+    let mut steps = Vec::with_capacity(terms.iter().map(|it| it.blocks * it.columns).sum());
+    for column in (0..MAX_COLUMNS).rev() {
+        for term in (0..terms.len()).filter(|&term| column < terms[term].columns) {
+            steps.extend((0..terms[term].blocks).map(|block| Step { term, block, column }));
         }
     }
-    sum
+    steps
+}
+
+/// The sum of each lane's terms, for each group. All must have tables of the same sizes.
+pub fn combine<'a, F: Field>(groups: impl Iterator<Item = Vec<Terms<'a>>>) -> Vec<Point<F>> {
+    let mut groups = groups.peekable();
+    let Some(first) = groups.peek() else { return Vec::new() };
+    let steps = steps(&first[0]);
+    let fetch = |group: &[Terms], step: Step| group.iter().for_each(|it| prefetch(step.of(it).0));
+    steps[..FETCH_AHEAD].iter().for_each(|&step| fetch(first, step));
+    let mut sums = Vec::with_capacity(groups.size_hint().0);
+    while let Some(group) = groups.next() {
+        let next = groups.peek().map_or(&[][..], |next| next);
+        // Spare lanes repeat the first.
+        let lanes = each_lane::<F, _>(|lane| group.get(lane).unwrap_or(&group[0]));
+        let mut sum = Point::identity();
+        for (place, step) in steps.iter().enumerate() {
+            match steps.get(place + FETCH_AHEAD) {
+                Some(&coming) => fetch(&group, coming),
+                None => fetch(next, steps[place + FETCH_AHEAD - steps.len()]),
+            }
+            if step.column < steps[place.saturating_sub(1)].column {
+                sum.double();
+            }
+            add(&mut sum, |lane| step.of(lanes[lane]));
+        }
+        sums.push(sum);
+    }
+    sums
 }
 
 /// The sum of one check's terms. Empty lanes cost as much as full ones, so its blocks are dealt out
 /// to the lanes, whose sums are added at the end.
-pub fn combine_alone<F: Field>((base, key): &Terms) -> Point<Serial> {
-    const BLOCKS: usize = KEY_BLOCKS + BASE_BLOCKS;
-    let pick = |block: usize, column| match block {
-        ..KEY_BLOCKS => (key.addend(block, column), key.is_negative(block, column)),
-        KEY_BLOCKS..BLOCKS => {
-            (base.addend(block - KEY_BLOCKS, column), base.is_negative(block - KEY_BLOCKS, column))
-        }
-        // The identity.
-        _ => (&[ONE, ONE, ZERO], false),
-    };
+pub fn combine_alone<F: Field>(terms: &Terms) -> Point<Serial> {
+    const IDENTITY: (&Addend, bool) = (&[ONE, ONE, ZERO], false);
+    let steps = steps(terms);
+    steps.iter().for_each(|step| prefetch(step.of(terms).0));
     let mut sum = Point::<F>::identity();
-    for column in (0..COLUMNS).rev() {
-        (0..BLOCKS).for_each(|block| prefetch(pick(block, column.saturating_sub(1)).0));
-        for first in (0..BLOCKS).step_by(F::LANES) {
-            let picks = each_lane::<F, _>(|lane| pick(first + lane, column));
-            sum.add(&picks.map(|(addend, _)| addend), mask::<F>(|lane| picks[lane].1));
+    for column in steps.chunk_by(|a, b| a.column == b.column) {
+        for steps in column.chunks(F::LANES) {
+            add(&mut sum, |lane| steps.get(lane).map_or(IDENTITY, |step| step.of(terms)));
         }
-        if column > 0 {
+        if column[0].column > 0 {
             sum.double();
         }
     }
-    (1..F::LANES.min(BLOCKS)).fold(sum.lane(0), |total, lane| total.plus(&sum.lane(lane)))
+    let lanes = F::LANES.min(terms.iter().map(|term| term.blocks).sum());
+    (1..lanes).fold(sum.lane(0), |total, lane| total.plus(&sum.lane(lane)))
 }
 
-/// An addend lies across two cache lines. Stable Rust has no such hint for other processors.
 #[inline(always)]
-#[cfg_attr(target_arch = "x86_64", expect(unsafe_code))]
-#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+fn add<'a, F: Field>(sum: &mut Point<F>, pick: impl Fn(usize) -> (&'a Addend, bool)) {
+    let picks = each_lane::<F, _>(pick);
+    sum.add(&picks.map(|(addend, _)| addend), mask::<F>(|lane| picks[lane].1));
+}
+
+/// An addend lies across two cache lines.
+#[inline(always)]
 pub fn prefetch(addend: &Addend) {
-    #[cfg(target_arch = "x86_64")]
-    for word in [&addend[0][0], &addend[2][3]] {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: every x86-64 processor has SSE.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>((&raw const *word).cast()) }
-    }
+    let words = addend.as_flattened();
+    prefetch_index(words, 0);
+    prefetch_index(words, words.len() - 1);
 }

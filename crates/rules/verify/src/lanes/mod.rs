@@ -13,30 +13,26 @@ mod comb;
 mod field;
 mod point;
 mod scalar;
+mod sha512;
+mod tables;
 #[cfg(test)]
 mod tests;
 
-use std::sync::{LazyLock, OnceLock};
-
 use bytemuck::must_cast as cast;
-use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use sha2::{Digest, Sha512};
 
-use self::comb::{BaseTable, KeyTable, Table, Terms};
+use self::comb::{Table, Terms};
 use self::field::{Field, MAX_LANES, Mask, Serial, Words, ZERO, each_lane, has};
 #[cfg(target_arch = "x86_64")]
 pub use self::field::{avx2, ifma};
 use self::point::{Affine, Point};
 use self::scalar::{is_below_order, made_odd, reduced};
-use crate::{Check, Key, Routines, portable};
+pub use self::tables::KeyTables;
+use self::tables::{LARGE_BASE, LargeBaseTable, SMALL_BASE};
+use crate::{Check, Routines, portable};
 
-/// Multiples of -A, built at the key's first check. `None` if the key is not a point.
-pub type LazyTable = OnceLock<Option<KeyTable>>;
-
-static BASE: LazyLock<BaseTable> = LazyLock::new(|| {
-    let (base, _) = Point::<Serial>::decode(&[cast(ED25519_BASEPOINT_COMPRESSED.0)]);
-    Table::build(base, 1).remove(0)
-});
+/// The place of a check that may hold, and a table of its key.
+type Candidate<'a, const BLOCKS: usize, const TEETH: usize> = (usize, &'a Table<BLOCKS, TEETH>);
 
 /// One lane, for any processor with 64-bit words in the order of a signature's bytes.
 pub fn serial() -> Option<Routines> {
@@ -44,34 +40,68 @@ pub fn serial() -> Option<Routines> {
 }
 
 fn routines<F: Field>() -> Routines {
-    Routines { verify: verify::<F>, all_hold: batch::all_hold::<F> }
+    Routines { verify: verify::<F>, all_hold: batch::all_hold::<F>, enlarge: tables::enlarge::<F> }
 }
 
 /// Sets the verdicts of the checks that hold.
 fn verify<F: Field>(checks: &[Check], verdicts: &mut [bool]) {
-    build_missing_tables::<F>(checks);
-    let candidates = Vec::from_iter((0..checks.len()).filter(|&i| {
-        let s = halves(&checks[i])[1];
-        table(checks[i].key).is_some() && is_below_order(&s)
-    }));
-    if let [only] = candidates[..] {
-        let point = comb::combine_alone::<F>(&terms::<F>(&checks[only]));
-        return judge(checks, &candidates, &[point], verdicts);
+    tables::build_missing::<F>(checks.iter().map(|check| check.key));
+    let (mut small, mut guards) =
+        (Vec::with_capacity(checks.len()), Vec::with_capacity(checks.len()));
+    for (i, check) in checks.iter().enumerate().filter(|(_, it)| is_below_order(&halves(it)[1])) {
+        let tables = &check.key.tables;
+        tables.count_use();
+        match tables.large() {
+            Some(guard) => guards.push((i, guard)),
+            None => small.extend(tables.small().map(|table| (i, table))),
+        }
     }
-    let points = Vec::from_iter(candidates.chunks(F::LANES).map(|group| {
-        comb::combine::<F>(&Vec::from_iter(group.iter().map(|&i| terms::<F>(&checks[i]))))
-    }));
-    judge(checks, &candidates, &points, verdicts);
+    // A group has tables of one size, so those left over take the small ones' spare lanes if they fit.
+    let left_over = guards.len() % F::LANES;
+    if small.len() + left_over <= small.len().next_multiple_of(F::LANES) {
+        let moved = guards.drain(guards.len() - left_over..);
+        small.extend(moved.filter_map(|(i, _)| Some((i, checks[i].key.tables.small()?))));
+    }
+    let large = Vec::from_iter(guards.iter().filter_map(|(i, guard)| Some((*i, guard.as_ref()?))));
+    match (&small[..], &large[..]) {
+        ([only], []) => verify_alone::<F, _, _>(checks, *only, verdicts),
+        ([], [only]) => verify_alone::<F, _, _>(checks, *only, verdicts),
+        _ => {
+            let (small, mut points) = sums::<F, _, _>(checks, &small);
+            let (large, more) = sums::<F, _, _>(checks, &large);
+            points.extend(more);
+            judge(checks, small.chunks(F::LANES).chain(large.chunks(F::LANES)), &points, verdicts);
+        }
+    }
 }
 
-/// Compares R with s B - k A, which `points` holds for the checks whose places are in `candidates`.
-fn judge<F: Field>(
+fn verify_alone<F: Field, const BLOCKS: usize, const TEETH: usize>(
     checks: &[Check],
-    candidates: &[usize],
+    only: Candidate<BLOCKS, TEETH>,
+    verdicts: &mut [bool],
+) {
+    let point = comb::combine_alone::<F>(&terms::<F, _, _>(checks, &[only], LARGE_BASE.get())[0]);
+    judge(checks, [only.0].chunks(1), &[point], verdicts);
+}
+
+/// The candidates' places, and s B - k A for each group of them.
+fn sums<F: Field, const BLOCKS: usize, const TEETH: usize>(
+    checks: &[Check],
+    candidates: &[Candidate<BLOCKS, TEETH>],
+) -> (Vec<usize>, Vec<Point<F>>) {
+    // It is read once, since all groups need the same size, and another thread may be building it.
+    let base = LARGE_BASE.get();
+    let groups = candidates.chunks(F::LANES).map(|group| terms::<F, _, _>(checks, group, base));
+    (candidates.iter().map(|(i, _)| *i).collect(), comb::combine(groups))
+}
+
+/// Compares R with s B - k A, which `points` holds for the checks whose places are in `groups`.
+fn judge<'a, F: Field>(
+    checks: &[Check],
+    groups: impl Iterator<Item = &'a [usize]>,
     points: &[Point<F>],
     verdicts: &mut [bool],
 ) {
-    let groups = candidates.chunks(F::LANES);
     for ((group, point), affine) in groups.zip(points).zip(Affine::all(points)) {
         let claimed = fill::<F, _>(group, |&i| halves(&checks[i])[0]);
         let mut holds = Mask::MAX;
@@ -93,45 +123,45 @@ fn judge<F: Field>(
     }
 }
 
-/// s B and -k A.
-fn terms<'a, F: Field>(check: &Check<'a>) -> Terms<'a> {
-    let key = table(check.key).expect("a candidate's key is a point");
-    let (s, k) = (made_odd(halves(check)[1]), made_odd(challenge(check)));
-    F::with_features(
-        #[inline(always)]
-        || (BASE.times(&s), key.times(&k)),
-    )
-}
-
-fn build_missing_tables<F: Field>(checks: &[Check]) {
-    let keys = checks.iter().map(|check| check.key);
-    let mut missing = Vec::from_iter(keys.filter(|key| key.table.get().is_none()));
-    missing.sort_unstable_by_key(|&key| &raw const *key);
-    missing.dedup_by_key(|key| &raw const **key);
-    for group in missing.chunks(F::LANES) {
-        match group {
-            [_] => build_tables::<Serial>(group),
-            _ => build_tables::<F>(group),
-        }
+/// s B and -k A, for each of a group.
+fn terms<'a, F: Field, const BLOCKS: usize, const TEETH: usize>(
+    checks: &[Check],
+    group: &[Candidate<'a, BLOCKS, TEETH>],
+    base: Option<&'a LargeBaseTable>,
+) -> Vec<Terms<'a>> {
+    let challenges = challenges::<F>(group.iter().map(|(i, _)| &checks[*i]));
+    let mut terms = Vec::with_capacity(group.len());
+    for (&(i, key), k) in group.iter().zip(challenges) {
+        let (s, k) = (made_odd(halves(&checks[i])[1]), made_odd(k));
+        F::with_features(
+            #[inline(always)]
+            || match base {
+                Some(large) => terms.push([large.times(&s), key.times(&k)]),
+                None => terms.push([SMALL_BASE.times(&s), key.times(&k)]),
+            },
+        );
     }
-}
-
-fn build_tables<F: Field>(keys: &[&Key]) {
-    let (points, is_point) = Point::<F>::decode(&fill::<F, _>(keys, |key| cast(key.bytes)));
-    let tables = Table::build(points.negate(Mask::MAX), keys.len());
-    for (lane, (key, table)) in keys.iter().zip(tables).enumerate() {
-        // Another thread may have got there first, with the same table.
-        key.table.get_or_init(|| has(is_point, lane).then_some(table));
-    }
-}
-
-fn table(key: &Key) -> Option<&KeyTable> {
-    key.table.get().expect("tables are built first").as_ref()
+    terms
 }
 
 /// R and s.
 fn halves(check: &Check) -> [Words; 2] {
     cast(*check.signature)
+}
+
+/// The [`challenge`] of each check of a group.
+fn challenges<'a, F: Field>(
+    group: impl ExactSizeIterator<Item = &'a Check<'a>> + Clone,
+) -> [Words; MAX_LANES] {
+    let mut challenges = [ZERO; MAX_LANES];
+    let lanes = challenges.iter_mut().take(group.len());
+    if group.len() > 1 && group.clone().all(|check| 64 + check.message.len() <= sha512::MAX_BYTES) {
+        let inputs = group.map(|check| [&check.signature[..32], &check.key.bytes, check.message]);
+        lanes.zip(sha512::digests::<F>(inputs)).for_each(|(k, digest)| *k = reduced(cast(digest)));
+    } else {
+        lanes.zip(group).for_each(|(k, check)| *k = challenge(check));
+    }
+    challenges
 }
 
 /// k, modulo L.

@@ -7,8 +7,8 @@ use ed25519_zebra::{SigningKey, VerificationKeyBytes};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::{batch::*, field::Loose, point::Addend, *};
-use crate::Verifier;
+use super::{batch::*, field::Loose, point::Addend, tables::*, *};
+use crate::{Key, Verifier};
 
 fn key(seed: u8) -> Key {
     Key::registered(&VerificationKeyBytes::from(&SigningKey::from([seed; 32])).into())
@@ -22,9 +22,52 @@ type Damage = fn(&mut [Addend]);
 
 fn damaged_key(seed: u8, damage: Damage) -> Key {
     let mut key = key(seed);
-    build_tables::<Serial>(&[&key]);
-    damage(key.table.get_mut().unwrap().as_mut().unwrap().addends_mut());
+    build_missing::<Serial>([&key].into_iter());
+    damage(key.tables.small.get_mut().unwrap().as_mut().unwrap().addends_mut());
     key
+}
+
+fn damaged_large_key(seed: u8, damage: Damage) -> Key {
+    let mut key = key(seed);
+    enlarge::<Serial>(&[&key]);
+    damage(key.tables.large.get_mut().unwrap().as_mut().unwrap().addends_mut());
+    key
+}
+
+/// Batches of every size, in which tables of both sizes, forgeries and long messages are mixed.
+#[test]
+fn the_sizes_of_tables_and_of_messages_change_no_verdict() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(3);
+    let keys = Vec::from_iter((0..6).map(key));
+    let text: [u8; 49] = rng.random();
+    for mut verifier in Verifier::all() {
+        for size in (0..40).chain(0..4).chain(0..4) {
+            let signed = Vec::from_iter((0..size).map(|_| {
+                let (seed, is_honest) = (rng.random_range(0..6), rng.random_ratio(3, 4));
+                let message = &text[..rng.random_range(0..=text.len())];
+                (seed, message, sign(seed + u8::from(!is_honest), message), is_honest)
+            }));
+            let checks = Vec::from_iter(signed.iter().map(|(seed, message, signature, _)| Check {
+                key: &keys[usize::from(*seed)],
+                message,
+                signature,
+            }));
+            let mut verdicts = Vec::new();
+            verifier.verify(&checks, &mut verdicts);
+            assert!(verdicts.into_iter().eq(signed.iter().map(|it| it.3)), "{size}, {verifier:?}");
+            keys.iter().for_each(Key::shrink);
+            verifier.enlarge(&Vec::from_iter(keys.iter().filter(|_| rng.random())));
+        }
+    }
+}
+
+#[test]
+fn a_check_does_not_wait_for_a_table_that_is_being_replaced() {
+    let (key, mut verdicts) = (&key(1), Vec::new());
+    let _replacing = key.tables.large.write().unwrap();
+    let check = Check { key, message: b"paid", signature: &sign(1, b"paid") };
+    Verifier::new().verify(&[check], &mut verdicts);
+    assert_eq!(verdicts, [true]);
 }
 
 #[test]
@@ -40,8 +83,9 @@ fn a_damaged_table_changes_no_verdict() {
     let messages = Vec::from_iter((0..100u32).map(u32::to_le_bytes));
     let honest = Vec::from_iter(messages.iter().map(|message| sign(1, message)));
     let forged = sign(2, b"another message");
-    for (name, damage) in damages {
-        let key = &damaged_key(1, damage);
+    let both =
+        |(name, damage)| [(name, damaged_key(1, damage)), (name, damaged_large_key(1, damage))];
+    for (name, key) in &Vec::from_iter(damages.into_iter().flat_map(both)) {
         let mut checks = Vec::new();
         for (message, honest) in messages.iter().zip(&honest) {
             let signatures = [honest, &forged, &[0; 64]];
@@ -94,20 +138,20 @@ fn is_zero_looks_at_every_bit() {
 fn every_bit_of_r_is_compared() {
     let signature = sign(1, b"paid");
     let good = Check { key: &key(1), message: b"paid", signature: &signature };
-    build_missing_tables::<Serial>(&[good]);
-    let sum = comb::combine::<Serial>(&[terms::<Serial>(&good)]);
+    build_missing::<Serial>([good.key].into_iter());
+    let (places, sum) = sums::<Serial, _, _>(&[good], &[(0, good.key.tables.small().unwrap())]);
     for bit in 0..256 {
         let mut altered = signature;
         altered[bit / 8] ^= 1 << (bit % 8);
         let mut verdicts = [true];
-        judge(&[Check { signature: &altered, ..good }], &[0], &[sum], &mut verdicts);
+        judge(&[Check { signature: &altered, ..good }], places.chunks(1), &sum, &mut verdicts);
         assert_eq!(verdicts, [false], "bit {bit}");
     }
 }
 
 /// Mostly runs of zeros and of ones, which end at the edges of limbs, words or a comb's rows.
 fn extreme_bytes(rng: &mut ChaCha8Rng) -> [u8; 32] {
-    let run_length = *[1, 13, 51, 52, 64].choose(rng).unwrap();
+    let run_length = *[1, 8, 13, 51, 52, 64].choose(rng).unwrap();
     let mut bytes = [0; 32];
     let mut run_is_ones = false;
     for bit in 0..256 {
@@ -134,23 +178,34 @@ pub fn check_chosen_scalars_and_points<F: Field>() {
     let rng = &mut ChaCha8Rng::seed_from_u64(1);
     let times_eight =
         |words: Words| CompressedEdwardsY(cast(words)).decompress().unwrap().mul_by_cofactor();
-    for _ in 0..300 {
+    for round in 0..900 {
         let keys = Vec::from_iter((0..rng.random_range(1..=F::LANES)).map(|_| extreme_point(rng)));
-        build_tables::<F>(&Vec::from_iter(keys.iter().map(|(key, _)| key)));
+        let (has_large_base, has_large_keys) = (round >= 300, round >= 800);
+        build_missing::<F>(keys.iter().map(|(key, _)| key));
+        enlarge::<F>(&Vec::from_iter(keys.iter().filter(|_| has_large_keys).map(|(key, _)| key)));
+        let large = Vec::from_iter(keys.iter().map(|(key, _)| key.tables.large.read().unwrap()));
         let mut terms = Vec::new();
         let mut expected = Vec::new();
-        for (key, point) in &keys {
+        for ((key, point), large) in keys.iter().zip(&large) {
             let s = Scalar::from_bytes_mod_order(extreme_bytes(rng));
             let hash =
                 [extreme_bytes(rng), if rng.random() { extreme_bytes(rng) } else { [0; 32] }];
             let k = Scalar::from_bytes_mod_order_wide(&cast(hash));
-            let base_term = BASE.times(&made_odd(cast(s.to_bytes())));
-            terms.push((base_term, table(key).unwrap().times(&made_odd(reduced(cast(hash))))));
+            let (odd_s, odd_k) = (made_odd(cast(s.to_bytes())), made_odd(reduced(cast(hash))));
+            let small = key.tables.small().unwrap();
+            terms.push([
+                LARGE_BASE
+                    .get()
+                    .filter(|_| has_large_base)
+                    .map_or(SMALL_BASE.times(&odd_s), |it| it.times(&odd_s)),
+                large.as_ref().map_or(small.times(&odd_k), |it| it.times(&odd_k)),
+            ]);
             expected.push((EdwardsPoint::mul_base(&s) - point * k).mul_by_cofactor());
         }
-        let together = Affine::all(&[comb::combine::<F>(&terms)]).next().unwrap();
+        let alone = Vec::from_iter(terms.iter().map(comb::combine_alone::<F>));
+        let together = Affine::all(&comb::combine::<F>([terms].into_iter())).next().unwrap();
         for (lane, expected) in expected.into_iter().enumerate() {
-            let alone = Affine::all(&[comb::combine_alone::<F>(&terms[lane])]).next().unwrap();
+            let alone = Affine::all(&[alone[lane]]).next().unwrap();
             assert_eq!(times_eight(together.encode(lane)), expected);
             assert_eq!(times_eight(alone.encode(0)), expected);
             assert!(has(together.is_on_curve(), lane));
@@ -262,12 +317,12 @@ impl Loose for Counted {
 fn no_formula_sums_more_than_four_products() {
     let key = key(1);
     let signature = sign(1, b"paid");
-    KeyTable::build(Point::<Counted>::decode(&[cast(key.bytes)]).0, 1);
+    SmallKeyTable::build(Point::<Counted>::decode(&[cast(key.bytes)]).0, 1);
     let checks =
         [b"paid", b"owed"].map(|message| Check { key: &key, message, signature: &signature });
     let mut verdicts = [false; 2];
     verify::<Counted>(&checks, &mut verdicts);
-    comb::combine_alone::<Counted>(&terms::<Counted>(&checks[0]));
+    verify::<Counted>(&checks[..1], &mut verdicts);
     assert_eq!(verdicts, [true, false]);
     assert!(all_hold::<Counted>(&checks[..1]));
     assert_eq!(MOST_PRODUCTS.get(), 4);
