@@ -44,6 +44,9 @@ Both were found by reasoning, after the first tests had passed, and each now has
 - A mirror without SOL, or whose nodes drop sends, said `Waiting` for ever, so its clients never tried another. It now gives up after 45 s.
 - A node that lagged but kept moving was never left, so a restarted mirror could serve old blocks beside a good node. All nodes are now asked for their slots every 2 s.
 
+Nine checks were then switched off, one at a time, and the tests on the model failed for each: those two, the gap, the bound by the finalized slot,
+the comparison of outcomes, rejections after a send, the checkpoint's hash, the renewal of the blockhash, and the demand that a node's slot moves.
+
 ## Measured
 
 Surfpool 1.6.0 without optimisation, a debug build of Meterline, and two cores of a busy machine for all processes. Each figure is one run.
