@@ -3,8 +3,11 @@
 //! Nothing that a validator says is trusted. Every proof is verified against a root that is on the
 //! ledger, so one honest validator is enough. Requests are hedged: if one validator is slow, fails
 //! or lies, the next is asked.
+//!
+//! Every provider asks for its own leaf all day, so that must take one connection. A client stays
+//! with the validator that last answered it, and such queries go one after another.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, pin::pin, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use meterline_host::{Stream, frame};
@@ -21,7 +24,7 @@ use meterline_sumtree::Leaf;
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use crate::{Client, Error, PATIENCE, ledger::ProofSource};
@@ -32,6 +35,10 @@ const HEDGE_DELAY: Duration = Duration::from_millis(250);
 const REQUEST_TIMEOUT: Duration = MAX_WAIT.saturating_add(Duration::from_secs(3));
 /// The most queries that one client has under way, and the most idle connections that it keeps.
 const MAX_CONNECTIONS: usize = 32;
+/// A validator closes a connection that has been idle for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// When no validator has answered, the pause before the next try doubles up to this.
+const MAX_PAUSE: Duration = Duration::from_secs(2);
 
 /// Leaves under one root that is on the ledger, in the order in which they were asked for.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,8 +67,10 @@ pub struct ProvenPair {
 /// Connections to validators that are kept between queries.
 pub(crate) struct ConnectionPool {
     queries: Semaphore,
-    /// The most recently used is last.
-    idle: Mutex<VecDeque<Connection>>,
+    /// Queries for one provider's leaf wait here.
+    turn: tokio::sync::Mutex<()>,
+    /// Each with when it was last used. The most recent is last.
+    idle: Mutex<VecDeque<(Connection, Instant)>>,
 }
 
 struct Connection {
@@ -74,23 +83,45 @@ struct Connection {
 
 impl Default for ConnectionPool {
     fn default() -> Self {
-        Self { queries: Semaphore::new(MAX_CONNECTIONS), idle: Mutex::default() }
+        Self {
+            queries: Semaphore::new(MAX_CONNECTIONS),
+            turn: tokio::sync::Mutex::default(),
+            idle: Mutex::default(),
+        }
     }
 }
 
 impl ConnectionPool {
     fn take(&self, source: &ProofSource, ours: Option<PublicKey>) -> Option<Connection> {
         let mut idle = self.idle.lock();
-        let found = idle.iter().rposition(|it| it.source == *source && it.ours == ours)?;
-        idle.remove(found)
+        let found = idle.iter().rposition(|(it, _)| it.source == *source && it.ours == ours)?;
+        idle.remove(found).map(|(connection, _)| connection)
     }
 
     fn put_back(&self, connection: Connection) {
         let mut idle = self.idle.lock();
+        idle.retain(|(_, used)| used.elapsed() < IDLE_TIMEOUT);
         if idle.len() == MAX_CONNECTIONS {
             idle.pop_front();
         }
-        idle.push_back(connection);
+        idle.push_back((connection, Instant::now()));
+    }
+
+    /// Which of the `sources` was the last to answer on a connection that is idle now.
+    fn last_used(&self, sources: &[ProofSource]) -> Option<usize> {
+        let idle = self.idle.lock();
+        idle.iter().rev().find_map(|(kept, _)| sources.iter().position(|it| *it == kept.source))
+    }
+
+    /// Runs `query` after those that came before it, so that it finds their connection idle. One that
+    /// is slow holds up the next for no longer than [`HEDGE_DELAY`].
+    async fn in_turn<T>(&self, query: impl Future<Output = T>) -> T {
+        let (turn, mut query) = (self.turn.lock().await, pin!(query));
+        if let Ok(answer) = timeout(HEDGE_DELAY, &mut query).await {
+            return answer;
+        }
+        drop(turn);
+        query.await
     }
 }
 
@@ -173,10 +204,10 @@ impl Client {
         verify: impl Fn(Finding) -> Option<Proven<T>>,
     ) -> Result<Proven<T>, Error> {
         let known = hub.newest.ok_or(Error::NoRoot(hub.id))?.root;
+        let takes_turns = matches!(&query, Query::Providers(providers) if providers.len() == 1);
         let ledger = self.ledger().id();
         let request =
             Request { version: VERSION, ledger, hub: hub.id, at_least: known.epoch, query };
-        let sources = self.proof_sources(hub);
         let _permit = self.connections.queries.acquire().await;
 
         let ask = async |source: &ProofSource| {
@@ -190,26 +221,34 @@ impl Client {
             let asked = asked.unwrap_or_else(|_| Err("it does not answer".into()));
             asked.map_err(|why| format!("{}: {why}", source.address))
         };
-        let deadline = Instant::now() + PATIENCE;
+        let (deadline, mut pause) = (Instant::now() + PATIENCE, HEDGE_DELAY);
         loop {
-            match hedge(sources.iter().map(&attempt)).await {
+            let ask_all = async {
+                let sources = self.proof_sources(hub);
+                hedge(sources.iter().map(&attempt)).await
+            };
+            let asked =
+                if takes_turns { self.connections.in_turn(ask_all).await } else { ask_all.await };
+            pause = MAX_PAUSE.min(2 * pause);
+            match asked {
                 Ok(proven) => return Ok(proven),
                 Err(why) if Instant::now() >= deadline => {
                     return Err(Error::NoProof { hub: hub.id, why: why.join("; ") });
                 }
-                Err(_) => sleep(2 * HEDGE_DELAY).await,
+                Err(_) => sleep_until(deadline.min(Instant::now() + pause)).await,
             }
         }
     }
 
-    /// The network file's sources, and then the hub's validators. Those start at a random one, so
-    /// that clients spread over them.
+    /// The network file's sources, and then the hub's validators. The one that we are connected to
+    /// comes first. The others start at a random one, so that clients spread over them.
     fn proof_sources(&self, hub: &HubInfo) -> Vec<ProofSource> {
-        let incoming = hub.pending_replacement.as_ref().map(|pending| &pending.new);
-        let mut validators = Vec::from_iter(&hub.validators);
-        let first = self.system.random() as usize % validators.len().max(1);
-        validators.rotate_left(first);
-        let listed = validators.into_iter().chain(incoming).map(ProofSource::from);
+        let incoming = hub.pending_replacement.as_ref().map(|pending| (&pending.new).into());
+        let mut others = Vec::from_iter(hub.validators.iter().map(ProofSource::from));
+        let connected = self.connections.last_used(&others).map(|place| others.remove(place));
+        let first = self.system.random() as usize % others.len().max(1);
+        others.rotate_left(first);
+        let listed = connected.into_iter().chain(others).chain(incoming);
         self.extra_proof_sources.iter().cloned().chain(listed).collect()
     }
 
@@ -301,29 +340,4 @@ async fn hedge<T, E>(
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_hedged_request_waits_only_for_the_first_success() {
-        /// How many milliseconds an attempt takes, and whether it succeeds.
-        type Attempt = (u64, bool);
-        let cases: [(&[Attempt], Option<usize>, u64); 5] = [
-            (&[(10, true), (1, true)], Some(0), 10),
-            (&[(10, false), (5, true)], Some(1), 15),
-            (&[(9000, true), (5, true)], Some(1), 255),
-            (&[(400, true), (9000, true), (1, true)], Some(0), 400),
-            (&[(300, false), (10, false)], None, 300),
-        ];
-        for (attempts, winner, took_ms) in cases {
-            let began = Instant::now();
-            let attempt = async |(index, &(ms, succeeds)): (usize, &Attempt)| {
-                sleep(Duration::from_millis(ms)).await;
-                if succeeds { Ok(index) } else { Err(index) }
-            };
-            let result = hedge(attempts.iter().enumerate().map(&attempt)).await;
-            assert_eq!(result.ok(), winner, "{attempts:?}");
-            assert_eq!(began.elapsed(), Duration::from_millis(took_ms), "{attempts:?}");
-        }
-    }
-}
+mod tests;

@@ -4,21 +4,34 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use meterline_client::{Error as ClientError, Exit};
+use meterline_host::{Os, System};
 use meterline_protocol::{
     Amount, Height, HubId,
     ledger::{BLOCK_INTERVAL, Freeze, HubInfo, Terms},
 };
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::{
     Error, Keeper,
     hubs::{Hub, Hubs},
+    pace::Slots,
     standing::Standing,
 };
 
-/// A hub that has owed us a root for this many blocks, or for a quarter of the ledger's `silence`,
-/// may be frozen at the root that it has. So we fetch the proofs that presenting would need (S4).
+/// A hub whose newest root is this many blocks old, or a quarter of the ledger's `silence`, may be
+/// frozen at that root. So we fetch the proofs that presenting would need (S4).
 const LATE_ROOT_BLOCKS: u64 = 150;
+/// At how many hubs we fetch them in that time.
+const FETCHES_AN_INTERVAL: u64 = 4;
+
+fn late_interval(terms: &Terms) -> u64 {
+    LATE_ROOT_BLOCKS.min(u64::from(terms.silence) / 4)
+}
+
+fn is_late(info: &HubInfo, now: Height, terms: &Terms) -> bool {
+    info.newest.is_some_and(|newest| now.0 >= newest.posted.0 + late_interval(terms))
+}
 
 impl Keeper {
     /// As [`meterline_client::Provider::exit`], with the receipts and proofs in the store.
@@ -115,6 +128,7 @@ pub struct Guard {
     hubs: Arc<Hubs>,
     hub: Arc<Hub>,
     terms: Terms,
+    slots: Arc<Mutex<Slots>>,
     /// The block of the hub's newest root, and the block at which we next fetch proofs under it.
     prefetch: Option<(Height, Height)>,
     freeze: Option<Freeze>,
@@ -126,11 +140,17 @@ pub struct Guard {
 }
 
 impl Guard {
-    pub fn new(hubs: Arc<Hubs>, hub: Arc<Hub>, terms: Terms) -> Self {
+    /// What all the guards of one watcher share.
+    pub fn slots(terms: &Terms) -> Arc<Mutex<Slots>> {
+        Arc::new(Slots::new(late_interval(terms) / FETCHES_AN_INTERVAL, Os.random()).into())
+    }
+
+    pub fn new(hubs: Arc<Hubs>, hub: Arc<Hub>, terms: Terms, slots: Arc<Mutex<Slots>>) -> Self {
         Self {
             hubs,
             hub,
             terms,
+            slots,
             prefetch: None,
             freeze: None,
             presented: None,
@@ -139,10 +159,12 @@ impl Guard {
         }
     }
 
-    pub fn has_work(standing: &Standing) -> bool {
-        let is_frozen = standing.info.frozen.is_some();
-        let is_open = standing.takings.is_open() || (standing.is_suspect() && standing.has_covered);
-        standing.is_counted && !standing.is_retired && (is_frozen || is_open)
+    pub fn has_work(standing: &Standing, now: Height, terms: &Terms) -> bool {
+        let Standing { info, takings, .. } = standing;
+        let is_overdue = is_late(info, now, terms) || now >= info.silent_from(terms);
+        let must_compare = standing.is_suspect() && (takings.is_open() || standing.has_covered);
+        let has_work = info.frozen.is_some() || must_compare || (is_overdue && takings.is_open());
+        standing.is_counted && !standing.is_retired && has_work
     }
 
     pub async fn look_after(&mut self) -> Result<(), Error> {
@@ -166,27 +188,27 @@ impl Guard {
     }
 
     async fn prefetch_if_late(&mut self, info: &HubInfo, now: Height) -> Result<(), Error> {
-        let Some(newest) = info.newest else { return Ok(()) };
-        let interval = LATE_ROOT_BLOCKS.min(u64::from(self.terms.silence) / 4);
-        let next = Height(now.0 + interval);
-        match self.prefetch {
-            Some((posted, due)) if posted == newest.posted && now < due => return Ok(()),
-            Some((posted, _)) if posted == newest.posted => self.prefetch = Some((posted, next)),
-            _ => {
-                self.prefetch = Some((newest.posted, next));
-                return Ok(());
-            }
+        let Some(newest) = info.newest.filter(|_| is_late(info, now, &self.terms)) else {
+            return Ok(());
+        };
+        let book = |from| (newest.posted, self.slots.lock().book(info.id, from));
+        self.prefetch.take_if(|(posted, _)| *posted != newest.posted);
+        if now < self.prefetch.get_or_insert_with(|| book(now)).1 {
+            return Ok(());
         }
+        self.prefetch = Some(book(Height(now.0 + late_interval(&self.terms))));
         // A freeze starts a deadline, so it must not go unnoticed while no validator answers.
         tokio::select! {
             saved = self.hubs.save_exit_proofs(info) => saved.map(drop),
-            () = self.frozen() => Ok(()),
+            () = self.moves_on(info) => Ok(()),
         }
     }
 
-    /// Resolves when the ledger shows the hub frozen.
-    async fn frozen(&self) {
-        while !self.hubs.look_up(self.hub.id).await.is_ok_and(|hub| hub.is_frozen()) {
+    /// Resolves when the ledger shows the hub frozen, or with a newer root.
+    async fn moves_on(&self, from: &HubInfo) {
+        let has_moved =
+            |hub: Arc<Hub>| hub.is_frozen() || hub.standing.lock().rooted() > from.newest_epoch();
+        while !self.hubs.look_up(self.hub.id).await.is_ok_and(has_moved) {
             sleep(BLOCK_INTERVAL / 2).await;
         }
     }

@@ -1,23 +1,29 @@
 //! Keeps each hub's [`Standing`] up to date, from the ledger and the store.
 //!
 //! Only hubs at which we have open receipts or unanswered payments are followed, and of each root
-//! only our own leaf is read. A payment waits for none of it, except for the first payment at a hub.
+//! only our own leaf is read. Those hubs take [turns](crate::pace), unless one is
+//! [urgent](Standing::is_urgent). Only the first payment at a hub waits for a leaf.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use meterline_client::Provider;
 use meterline_host::{Os, System};
 use meterline_protocol::{
-    Amount, Epoch, Height, HubId,
-    ledger::{BLOCK_INTERVAL, HubInfo},
+    Amount, Epoch, HubId,
+    ledger::{BLOCK_INTERVAL, HubInfo, Terms},
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Error, Storage,
-    exposure::{Checked, Earnings, RootCheck},
+    exposure::{Checked, Earnings, RootCheck, Takings},
     line::Lines,
+    pace::RoundRobin,
     recovery::Recovery,
     standing::Standing,
     store::HubView,
@@ -56,6 +62,8 @@ pub struct Hubs {
     /// Payments that need the name take turns, so that one transaction serves many.
     pub naming: tokio::sync::Mutex<()>,
     known: RwLock<BTreeMap<HubId, Arc<Hub>>>,
+    /// They are read with the first lookup, since [`Self::follow`] must not wait for the ledger.
+    terms: OnceLock<Terms>,
 }
 
 impl Hubs {
@@ -69,6 +77,7 @@ impl Hubs {
             named: Mutex::default(),
             naming: tokio::sync::Mutex::default(),
             known: RwLock::default(),
+            terms: OnceLock::new(),
         }
     }
 
@@ -164,6 +173,7 @@ impl Hubs {
     /// without a watcher, which may be in another process, because the cap depends on it.
     pub async fn follow(self: Arc<Self>) -> Result<(), Error> {
         let mut tasks = HubTasks::new("follow a hub");
+        let mut turns = RoundRobin::new(Instant::now());
         loop {
             let stored = match self.store.takings().await {
                 Ok(stored) => stored,
@@ -172,20 +182,7 @@ impl Hubs {
                     continue;
                 }
             };
-            let mut due = Vec::new();
-            for hub in self.all() {
-                let standing = hub.standing.lock();
-                let has_changed = stored.get(&hub.id).is_some_and(|it| *it != standing.takings);
-                // A dead hub cannot say that it is frozen.
-                let is_silent = standing.expects_an_answer() && !self.provider.is_answering(hub.id);
-                let is_waiting = standing.takings.is_open() || standing.is_behind() || is_silent;
-                if standing.is_wanted || (!standing.is_retired && (has_changed || is_waiting)) {
-                    due.push(hub.id);
-                }
-            }
-            let is_new = |id: &HubId| !self.known.read().contains_key(id);
-            due.extend(stored.iter().filter(|(id, it)| it.is_open() && is_new(id)).map(|it| *it.0));
-            for id in due {
+            for id in self.due(&stored, &mut turns) {
                 let hubs = self.clone();
                 tasks.start(id, async move { hubs.refresh(id).await });
             }
@@ -194,40 +191,82 @@ impl Hubs {
         }
     }
 
+    /// Returns the hubs that need a recount, and marks those that need news first.
+    fn due(&self, stored: &BTreeMap<HubId, Takings>, turns: &mut RoundRobin) -> Vec<HubId> {
+        let known = self.known.read();
+        let (mut due, mut waiting, mut live) = (Vec::new(), Vec::new(), 0);
+        for (&id, hub) in known.iter() {
+            let mut standing = hub.standing.lock();
+            let mut has_changed = false;
+            if !standing.is_retired {
+                live += 1;
+                if let Some(takings) = stored.get(&id) {
+                    standing.note_used(takings.total);
+                    has_changed = *takings != standing.takings;
+                }
+                // A dead hub cannot say that it is frozen.
+                let is_silent = || standing.expects_an_answer() && !self.provider.is_answering(id);
+                if standing.used > standing.takings.checked || standing.is_behind() || is_silent() {
+                    match standing.is_urgent() {
+                        true => standing.want_news(),
+                        false => waiting.push(id),
+                    }
+                }
+            }
+            if standing.is_wanted || has_changed {
+                due.push(id);
+            }
+        }
+        for id in turns.due(Instant::now(), RoundRobin::interval(live, self.terms.get()), &waiting)
+        {
+            known[&id].standing.lock().want_news();
+            due.push(id);
+        }
+        let unknown = stored.iter().filter(|(id, it)| it.is_open() && !known.contains_key(id));
+        due.extend(unknown.map(|(&id, _)| id));
+        due
+    }
+
     async fn refresh(&self, id: HubId) -> Result<(), Error> {
         let hub = self.get(id).await?;
-        if hub.standing.lock().is_retired {
-            return self.look_up_if_due(&hub).await;
-        }
-        let news = timeout(LOOKUP_TIMEOUT, self.look_up_if_due(&hub)).await;
-        let leaf = match news {
-            Ok(Ok(())) => timeout(LOOKUP_TIMEOUT, self.read_leaf(&hub)).await,
-            unanswered => {
-                hub.standing.lock().note_no_news();
-                unanswered
-            }
+        let (is_wanted, is_retired) = {
+            let mut standing = hub.standing.lock();
+            (std::mem::take(&mut standing.is_wanted), standing.is_retired)
         };
+        // It is boxed, or its state would be part of every recount.
+        let news = if is_wanted { Box::pin(self.read_news(&hub)).await } else { Ok(()) };
+        if is_retired {
+            return news;
+        }
         let _turn = hub.counting.lock().await;
         // If the count has been restarted meanwhile, the next payment must wait for its first root.
         if hub.standing.lock().is_counted {
             self.recount(&hub).await?;
         }
-        leaf.unwrap_or(Ok(()))
+        news
     }
 
-    async fn look_up_if_due(&self, hub: &Hub) -> Result<(), Error> {
-        let ledger = self.provider.client().ledger();
-        let now = ledger.reach(Height(0)).await?;
-        let (was_wanted, is_due) = {
-            let mut standing = hub.standing.lock();
-            let is_due = standing.info.frozen.is_none() && now >= standing.quiet_until;
-            (std::mem::take(&mut standing.is_wanted), is_due)
+    /// Looks the hub up, and reads our leaf if it has a new root.
+    async fn read_news(&self, hub: &Hub) -> Result<(), Error> {
+        let read = match timeout(LOOKUP_TIMEOUT, self.read_ledger(hub)).await {
+            Ok(Ok(())) => timeout(LOOKUP_TIMEOUT, self.read_leaf(hub)).await,
+            unanswered => {
+                hub.standing.lock().note_no_news();
+                unanswered
+            }
         };
-        if is_due {
+        read.unwrap_or(Ok(()))
+    }
+
+    async fn read_ledger(&self, hub: &Hub) -> Result<(), Error> {
+        let client = self.provider.client();
+        let terms = client.terms().await?;
+        self.terms.get_or_init(|| terms);
+        if !hub.is_frozen() {
             self.look_up(hub.id).await?;
         }
-        if was_wanted && hub.is_frozen() {
-            let presented = ledger.recovered(hub.id, self.provider.id()).await?;
+        if hub.is_frozen() {
+            let presented = client.ledger().recovered(hub.id, self.provider.id()).await?;
             hub.standing.lock().presented = presented;
         }
         Ok(())

@@ -30,6 +30,7 @@ mod location;
 mod migration;
 mod naming;
 mod outage;
+mod pace;
 pub mod postgres;
 mod predecessor;
 mod recovery;

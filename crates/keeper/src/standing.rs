@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use meterline_protocol::{
-    Amount, Epoch, Height,
+    Amount, Epoch,
     ledger::{BLOCK_INTERVAL, HubInfo},
 };
 use tokio::time::Instant;
@@ -18,8 +18,10 @@ use crate::{
 /// How far a receipt's epoch may be ahead of the newest root. One epoch may be sealed and one
 /// open, and two more allow for our view of the ledger being a little old.
 const MAX_EPOCHS_AHEAD: u32 = 4;
-/// The longest that we go without looking up a hub at which we have open receipts, in blocks.
-const MAX_LOOKUP_GAP: u64 = 15;
+/// A hub is followed closely once this fraction of its cap is in use. So roots that we have not read
+/// never take up more room than that, which is 30 s of the default cap's ten minutes. It would be too
+/// late to read them once the validators have gone.
+const URGENT_FRACTION: u64 = 20;
 /// A payment counts as under way for this long after it was offered. That is longer than a gateway
 /// takes to try an unanswered one again.
 const PAYMENT_LIFETIME: Duration = Duration::from_secs(60);
@@ -47,9 +49,7 @@ pub struct Standing {
     pub is_retired: bool,
     /// Whether the store may have receipts that only a root's sum has covered.
     pub has_covered: bool,
-    /// The block before which no new root is expected, so a lookup would be wasted.
-    pub quiet_until: Height,
-    /// Somebody is waiting for room, so the hub should be looked up even with no open receipts.
+    /// The hub is to be looked up, because its turn has come or somebody is waiting for room.
     pub is_wanted: bool,
 }
 
@@ -68,26 +68,16 @@ impl Standing {
             is_counted: false,
             is_retired: false,
             has_covered: false,
-            quiet_until: Height(0),
             is_wanted: false,
         }
     }
 
-    /// Takes newer news of the hub. While we take payments steadily, its next root is expected as
-    /// long after this one as this one came after the last.
+    /// Takes newer news of the hub.
     pub fn learn(&mut self, info: HubInfo) {
         let progress =
             |info: &HubInfo| (info.frozen.is_some(), info.newest.map(|it| it.root.epoch));
         if progress(&info) < progress(&self.info) {
             return;
-        }
-        if let (Some(old), Some(new)) = (self.info.newest, info.newest)
-            && new.root.epoch == old.root.epoch.next()
-            && self.takings.due(old.root.epoch) < self.takings.due(new.root.epoch)
-            && self.takings.due(new.root.epoch) < self.takings.total
-        {
-            let gap = (new.posted.0 - old.posted.0).min(MAX_LOOKUP_GAP);
-            self.quiet_until = Height(new.posted.0 + gap);
         }
         self.info = info;
         self.learned = Instant::now();
@@ -118,6 +108,14 @@ impl Standing {
     /// Whether we have yet to read our leaf in the newest root.
     pub fn is_behind(&self) -> bool {
         self.earnings.is_none_or(|earnings| earnings.epoch < self.rooted())
+    }
+
+    /// Whether a root that we have not read would matter too much to wait for the hub's turn.
+    pub fn is_urgent(&self) -> bool {
+        if self.info.frozen.is_some() {
+            return self.is_behind();
+        }
+        self.room() == Amount::ZERO || self.exposure().0 > self.allowance.cap.0 / URGENT_FRACTION
     }
 
     /// Whether the store's receipts must be compared with their pairs' leaves.
@@ -167,6 +165,24 @@ impl Standing {
 
     pub fn want_news(&mut self) {
         self.is_wanted = true;
-        self.quiet_until = Height(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use borsh::BorshDeserialize;
+
+    use super::*;
+
+    #[test]
+    fn a_hub_is_urgent_until_it_has_room_and_once_a_twentieth_of_its_cap_is_in_use() {
+        let mut standing = Standing::new(HubInfo::deserialize(&mut &[0; 1024][..]).unwrap());
+        standing.allowance.cap = Amount(2000);
+        assert!(standing.is_urgent(), "a new count has no room before its first root");
+        standing.allowance.limit = Amount(2000);
+        for (used, is_urgent) in [(0, false), (100, false), (101, true), (1000, true)] {
+            standing.note_used(Amount(used));
+            assert_eq!(standing.is_urgent(), is_urgent, "{used}");
+        }
     }
 }

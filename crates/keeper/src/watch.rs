@@ -13,7 +13,7 @@ use std::{
 use meterline_client::{Error as ClientError, KEPT_FEES, STRAGGLERS};
 use meterline_host::{Os, System};
 use meterline_protocol::{
-    Amount, HubId,
+    Amount, Height, HubId,
     ledger::{BLOCK_INTERVAL, ProviderInfo},
 };
 use tokio::{
@@ -145,13 +145,16 @@ impl Keeper {
                 Err(error) => outlast("read the ledger's terms", Err(error.into())).await?,
             }
         };
-        let mut guards = BTreeMap::new();
+        let (mut guards, slots) = (BTreeMap::new(), Guard::slots(&terms));
         let mut tasks = HubTasks::new("look after a hub");
+        let mut now = Height(0);
         loop {
+            now = self.client().ledger().reach(now).await.unwrap_or(now);
             for hub in self.hubs.all() {
-                if Guard::has_work(&hub.standing.lock()) {
-                    let new = || Mutex::new(Guard::new(self.hubs.clone(), hub.clone(), terms));
-                    let guard = guards.entry(hub.id).or_insert_with(|| Arc::new(new())).clone();
+                if Guard::has_work(&hub.standing.lock(), now, &terms) {
+                    let new = || Guard::new(self.hubs.clone(), hub.clone(), terms, slots.clone());
+                    let guard = guards.entry(hub.id).or_insert_with(|| Arc::new(Mutex::new(new())));
+                    let guard = guard.clone();
                     tasks.start(hub.id, async move { guard.lock().await.look_after().await });
                 }
             }
@@ -170,11 +173,13 @@ impl Keeper {
 
     async fn claim_if_due(&self, claims: &mut Claims) -> Result<(), Error> {
         let mut earned = BTreeMap::new();
-        let mut is_expecting_more = false;
+        let mut open = BTreeSet::new();
         let mut has_heard_all = true;
         for hub in self.hubs.all() {
             let standing = hub.standing.lock();
-            is_expecting_more |= standing.takings.is_open() && standing.info.frozen.is_none();
+            if standing.takings.is_open() && standing.info.frozen.is_none() {
+                open.insert(hub.id);
+            }
             has_heard_all &= standing.is_retired || standing.earnings.is_some();
             if let Some(earnings) = standing.earnings.filter(|_| !standing.is_retired) {
                 earned.insert(hub.id, earnings.earned);
@@ -193,7 +198,7 @@ impl Keeper {
         let since_ms = self.store().note_due(due > Amount::ZERO, now_ms).await?;
         let age = Duration::from_millis(now_ms.abs_diff(since_ms));
         let is_gathering = age < STRAGGLERS
-            && is_expecting_more
+            && !open.is_empty()
             && claims.owed.values().any(|&owed| owed == Amount::ZERO);
         let is_time = due >= self.policy.threshold || age >= self.policy.age;
         if due == Amount::ZERO || is_gathering || !is_time {
@@ -216,7 +221,11 @@ impl Keeper {
         // A false root can show more than its pool holds. What is there goes to whoever claims first,
         // so we do that once. After that, only what the pool holds counts towards a claim.
         let mut hubs = Vec::new();
-        for (&hub, owed) in claims.owed.iter_mut().filter(|(_, owed)| **owed > Amount::ZERO) {
+        for (&hub, owed) in &mut claims.owed {
+            // A hub with open receipts may owe by a root that we have not read yet.
+            if *owed == Amount::ZERO && !open.contains(&hub) {
+                continue;
+            }
             let info = self.client().hub(hub).await?;
             if info.pool < *owed && !claims.short.insert(hub) {
                 *owed = info.pool;
