@@ -7,7 +7,7 @@
 //!
 //! The mempool is replicated state, so a block is one tiny log entry that executes what is queued.
 //!
-//! There are two listeners, each with its own event loop and intake. One is public. The other
+//! There are two listeners, each with its own threads and intake. One is public. The other
 //! serves only admitted hubs and their validators, so roots never queue behind strangers (S8).
 
 mod config;
@@ -26,6 +26,7 @@ use meterline_listener::Listening;
 use meterline_protocol::ledger::{BadGenesis, Genesis, Status};
 use meterline_replica::Replica;
 use meterline_settlement::Chain;
+use tokio::sync::watch;
 
 pub use crate::config::{Config, Identity};
 use crate::{intake::Intake, machine::Mock, replicated::Replicated, server::Server};
@@ -72,15 +73,17 @@ pub async fn run_with(
     let replica = Replica::start(host.clone(), group, identity.replica_key, machine).await?;
     tracing::info!(%ledger, listen = config.listen, "the ledger replica has started");
 
+    let is_serving = watch::Sender::new(false);
     let backends = [host.system.cores().clamp(1, MAX_INTAKE_THREADS), 1].map(|threads| {
         let intake = Intake::start(&host, &replica, &view, threads);
-        Replicated { id, replica: replica.clone(), intake }
+        Replicated { id, replica: replica.clone(), intake, serving: is_serving.subscribe() }
     });
     let serving = server.start(&host, &view, backends, &probe);
     let result = tokio::select! {
         () = shutdown => Ok(()),
         error = replica.failed() => Err(error.into()),
         () = pacer::run(&replica, view, &*host.system) => Ok(()),
+        never = replicated::follow_serving(&replica, &is_serving) => match never {},
         never = serving => match never {},
     };
     replica.stop().await;

@@ -1,8 +1,9 @@
 //! The mock's backend: a replica, and the intake of one listener.
 
-use std::time::Duration;
+use std::{convert::Infallible, time::Duration};
 
 use meterline_replica::{Replica, ReplicaId};
+use tokio::sync::watch;
 
 use crate::{
     intake::Intake,
@@ -14,6 +15,18 @@ pub struct Replicated {
     pub id: ReplicaId,
     pub replica: Replica<Mock>,
     pub intake: Intake,
+    pub serving: watch::Receiver<bool>,
+}
+
+/// Passes on whether the replica serves. Every connection waits for that, and the whole status
+/// would wake them all at each log entry.
+pub async fn follow_serving(replica: &Replica<Mock>, serving: &watch::Sender<bool>) -> Infallible {
+    let mut status = replica.status();
+    loop {
+        let is_serving = status.borrow_and_update().serving;
+        serving.send_if_modified(|was| std::mem::replace(was, is_serving) != is_serving);
+        status.changed().await.expect("the replica holds the sender");
+    }
 }
 
 impl Backend for Replicated {
@@ -32,7 +45,7 @@ impl Backend for Replicated {
     }
 
     async fn stops_serving(&self) {
-        let _ = self.replica.status().wait_for(|status| !status.serving).await;
+        let _ = self.serving.clone().wait_for(|serving| !serving).await;
     }
 
     async fn catch_up(&self) -> bool {

@@ -60,7 +60,7 @@ impl Server {
         Ok(Self { sockets, settings })
     }
 
-    /// Serves the public on a thread of its own, so that a flood of it delays nothing else. The
+    /// Serves the public on threads of its own, so that a flood of it delays nothing else. The
     /// future serves the admitted keys, and dropping it stops both.
     pub fn start<B: Backend>(
         self,
@@ -87,7 +87,8 @@ impl Server {
             move |incoming, place| connection::serve(incoming, node.clone(), place)
         };
         let [public_socket, admitted_socket] = self.sockets;
-        let serve_public = public_listener.serve(public_socket, serve(public));
+        let serve_public =
+            public_listener.serve_on_threads(host.clone(), "public", public_socket, serve(public));
 
         let (running, stopped) = oneshot::channel::<()>();
         host.spawn("public", Priority::Foreground, async move {

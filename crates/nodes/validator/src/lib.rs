@@ -6,7 +6,7 @@
 //! the peer thread        authenticates hubs and validators, and hands each connection on
 //! a thread for each hub  follows its feed; takes its offers; refills; maintains its store
 //! workers                verify vouchers and hash trees, taking the hubs' jobs in turn
-//! the proof thread       serves clients
+//! the proof threads      serve clients
 //! ```
 //!
 //! It reaches the world only through a [`Host`], a [`Store`] and a [`LedgerReader`], so the
@@ -45,6 +45,9 @@ pub use self::{
     vitals::{HubCounters, HubVitals, ProofCounters, Vitals},
 };
 use self::{hub::ServedHub, pool::Pool, vitals::NodeVitals};
+
+/// What the hubs' threads, their refills and the store get, beyond what every listener keeps free.
+const DESCRIPTORS_FOR_HUBS: usize = 3000;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -116,8 +119,8 @@ pub async fn run_with_ledger(
     };
     let (_stop, running) = watch::channel(());
     let descriptors = host.system.descriptors();
-    // Half of the descriptors stay free for hubs, validators and the store.
-    let proof_listener = Listener::public(config.listener, descriptors / 2);
+    let for_proofs = descriptors - DESCRIPTORS_FOR_HUBS.min(descriptors / 2);
+    let proof_listener = Listener::public(config.listener, for_proofs);
     let node = Arc::new(Node {
         peer_listener: Listener::private(&proof_listener, descriptors, Class::Anonymous),
         proof_listener,

@@ -1,5 +1,5 @@
 //! The proof listener (S4). It is public, and a payer gains by flooding it after a freeze, so it has
-//! its own thread and its own listener.
+//! its own threads and its own listener.
 
 use std::{sync::Arc, time::Duration};
 
@@ -18,7 +18,8 @@ const CLIENT_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) async fn serve(node: Arc<Node>, socket: Box<dyn Listener>) {
     let connection = |incoming, place| converse(node.clone(), incoming, place);
-    match node.proof_listener.clone().serve(socket, connection).await {}
+    let listener = node.proof_listener.clone();
+    match listener.serve_on_threads(node.host.clone(), "proofs", socket, connection).await {}
 }
 
 /// Answers requests until the connection fails or falls idle.

@@ -24,6 +24,7 @@ mod rates;
 mod report;
 mod runner;
 mod schedule;
+mod threads;
 
 use std::{
     collections::{BTreeMap, VecDeque},
