@@ -150,7 +150,8 @@ impl NewHub<'_> {
                     !hubs.iter().any(is_taken),
                     "the file's last hub is admitted already: add the new [[hub]] after it"
                 );
-                let validators = plan.validators.iter().map(|it| named(it.key, &it.hubs));
+                let sites = plan.validators_in(hub.validator_set).map(|it| &plan.validators[it]);
+                let validators = sites.map(|it| named(it.key, &it.hubs));
                 let (validators, relays) = (validators.collect::<Result<Vec<_>>>()?, relays(plan)?);
                 let admission = plan.admission(hub, key.public(), owner, &validators, &relays);
                 match ledger.submit(&admin, Action::AdmitHub(admission)).await?.outcome {

@@ -113,7 +113,9 @@ impl Plan {
             let hub = &self.hubs[index];
             let replicas = ReplicaGroup::new(group, hub.replicas.clone(), &key);
             let owner = cold_key(hub.owner, format!("{group}-owner"));
-            let admission = self.admission(hub, replicas.key.public(), owner, &validators, &relays);
+            let set =
+                Vec::from_iter(self.validators_in(hub.validator_set).map(|it| validators[it]));
+            let admission = self.admission(hub, replicas.key.public(), owner, &set, &relays);
             operators.extend([admission.key, admission.owner]);
             // The lists are moved, since they may hold millions.
             let accounts = take(&mut self.hubs[index].accounts);
@@ -158,7 +160,7 @@ impl Plan {
             addresses: hub.addresses(),
             relays: relays.to_vec(),
             validators: validators.to_vec(),
-            quorum: self.quorum(),
+            quorum: self.quorum(hub.validator_set),
             max_pairs: hub.max_pairs,
         }
     }

@@ -32,9 +32,9 @@ const PORTS: std::ops::Range<u16> = 10_000..32_000;
 #[serde(deny_unknown_fields)]
 pub struct Plan {
     pub ledger: Vec<LedgerSite>,
-    /// The validators, which all hubs share.
+    /// The validators. Each hub has those of one set.
     pub validators: Vec<ValidatorSite>,
-    /// How many of them must sign a root. By default it is two thirds, rounded up.
+    /// How many of a set must sign a root. By default it is two thirds, rounded up.
     pub quorum: Option<u8>,
     /// The relays, which all hubs share. A small fleet needs none.
     #[serde(default)]
@@ -80,6 +80,9 @@ pub struct HubPlan {
     pub replicas: Vec<Site>,
     /// The hub's cold key. By default, one is made.
     pub owner: Option<PublicKey>,
+    /// The [set](ValidatorSite::set) of its validators.
+    #[serde(default)]
+    pub validator_set: u8,
     /// The most pairs that the hub may ever hold. A pair takes about 170 bytes at each replica.
     #[serde(default = "default_max_pairs")]
     pub max_pairs: u32,
@@ -120,6 +123,9 @@ pub struct ValidatorSite {
     pub key: Option<PublicKey>,
     /// `s3://bucket/prefix`, which no other validator may share. By default it uses its folder.
     pub store: Option<String>,
+    /// It serves only the hubs that name this set.
+    #[serde(default)]
+    pub set: u8,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -152,16 +158,7 @@ impl Plan {
         for replicas in self.hubs.iter().map(|hub| hub.replicas.len()).chain([self.ledger.len()]) {
             ensure!([1, 3, 5].contains(&replicas), "a group has 1, 3 or 5 replicas");
         }
-        let validators = self.validators.len();
-        ensure!(
-            (1..=MAX_VALIDATORS).contains(&validators),
-            "list 1 to {MAX_VALIDATORS} validators"
-        );
-        let majorities = validators / 2 + 1..=validators;
-        ensure!(
-            majorities.contains(&self.quorum().into()),
-            "the quorum must be a majority of the {validators} validators"
-        );
+        self.check_validator_sets()?;
         let hubs = self.hubs.iter().flat_map(|hub| &hub.replicas);
         let hubs =
             hubs.flat_map(|site| [&site.clients, &site.peers].into_iter().chain(&site.private));
@@ -177,6 +174,23 @@ impl Plan {
         self.dialled_addresses().into_iter().try_for_each(|it| check_dialable(it))?;
         for store in self.validators.iter().filter_map(|site| site.store.as_ref()) {
             ensure!(taken.insert(store), "two validators share the store {store}");
+        }
+        Ok(())
+    }
+
+    fn check_validator_sets(&self) -> Result<()> {
+        ensure!((1..=255).contains(&self.validators.len()), "list 1 to 255 validators in all");
+        let named = self.hubs.iter().map(|hub| hub.validator_set);
+        for set in BTreeSet::from_iter(self.validators.iter().map(|site| site.set).chain(named)) {
+            let count = self.validators_in(set).count();
+            ensure!(
+                (1..=MAX_VALIDATORS).contains(&count),
+                "list 1 to {MAX_VALIDATORS} validators in set {set}"
+            );
+            ensure!(
+                (count / 2 + 1..=count).contains(&self.quorum(set).into()),
+                "the quorum must be a majority of the {count} validators in set {set}"
+            );
         }
         Ok(())
     }
@@ -200,8 +214,13 @@ impl Plan {
         dialled
     }
 
-    pub fn quorum(&self) -> u8 {
-        self.quorum.unwrap_or((2 * self.validators.len()).div_ceil(3) as u8)
+    /// The places of one set's members among [`Self::validators`].
+    pub fn validators_in(&self, set: u8) -> impl Iterator<Item = usize> {
+        (0..self.validators.len()).filter(move |&place| self.validators[place].set == set)
+    }
+
+    pub fn quorum(&self, set: u8) -> u8 {
+        self.quorum.unwrap_or((2 * self.validators_in(set).count()).div_ceil(3) as u8)
     }
 
     /// A ledger of three replicas, four validators, and `hubs` hubs of `replicas` each, on
@@ -270,6 +289,7 @@ impl Plan {
                 proofs: address(node)?,
                 key: None,
                 store: None,
+                set: 0,
             };
             plan.validators.push(site);
         }
@@ -282,6 +302,7 @@ impl Plan {
                     .map(site)
                     .collect::<Result<_>>()?,
                 owner: None,
+                validator_set: 0,
                 max_pairs: default_max_pairs(),
                 accounts: Vec::new(),
             });
@@ -314,6 +335,21 @@ pub(crate) fn free_addresses() -> impl Iterator<Item = String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_hub_is_admitted_with_its_own_set_of_validators() {
+        let mut plan = Plan::local(2, 1).unwrap();
+        plan.hubs[1].validator_set = 7;
+        assert!(plan.check().unwrap_err().to_string().contains("in set 7"));
+        plan.validators[1].set = 7;
+        assert!(Plan { quorum: Some(3), ..plan.clone() }.check().is_err());
+
+        let genesis = plan.with_keys(|_| meterline_host::keyfile::generate()).unwrap().genesis;
+        let keys = Vec::from_iter(genesis.validators.iter().map(|it| it.key));
+        let [first, second] = [0, 1].map(|hub| genesis.hubs[hub].admission.clone());
+        assert_eq!((first.validators, first.quorum), (vec![keys[0], keys[2], keys[3]], 2));
+        assert_eq!((second.validators, second.quorum), (vec![keys[1]], 1));
+    }
 
     #[test]
     fn a_fleet_may_have_port_0_only_where_nobody_dials() {
