@@ -79,6 +79,15 @@ fn priced_senders_in_several_processes_have_sockets_of_their_own() {
 }
 
 #[test]
+fn real_watchers_check_roots_and_their_caps_hold_vouchers_back() {
+    let report = settles_exactly_with("capped.toml", &["--generators", "2"]);
+    assert_eq!(report["shape"]["watchers"], 6);
+    assert!(report["watcher_lag_s_max"].as_f64() > Some(0.0), "{report}");
+    // Providers are offered over two caps in 2.5 s, and so need two roots, whose seals are 4 s apart.
+    assert!(report["wait_ms"]["max"].as_f64() > Some(500.0), "{report}");
+}
+
+#[test]
 fn a_wrong_request_fails_and_says_why() {
     for (file, more, why) in [
         ("nowhere.toml", &[][..], "cannot read the workload nowhere.toml"),

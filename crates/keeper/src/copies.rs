@@ -38,6 +38,7 @@ impl Keeper {
         match store {
             Storage::File(store) => store.adopt().await?,
             Storage::Postgres(database) => database.adopt().await?,
+            Storage::Memory(_) => {}
         }
         let store = open().await?;
         record_position(provider, &store, &us).await?;

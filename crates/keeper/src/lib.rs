@@ -27,6 +27,7 @@ mod guard;
 mod hubs;
 mod line;
 mod location;
+mod memory;
 mod migration;
 mod naming;
 mod outage;
@@ -63,8 +64,8 @@ use tokio::{
 };
 
 pub use crate::{
-    exposure::MIN_DEFAULT_CAP, location::Location, migration::Migration, outage::despite_outages,
-    requests::Request, storage::Storage,
+    exposure::MIN_DEFAULT_CAP, location::Location, memory::MemoryStore, migration::Migration,
+    outage::despite_outages, requests::Request, storage::Storage,
 };
 use crate::{hubs::Hubs, postgres::Access, store::Store};
 

@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use futures_util::future::Either;
 use meterline_client::ExitProof;
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, AttemptId, HubId, Receipt, Submission, Voucher,
@@ -16,6 +17,7 @@ use meterline_protocol::{
 use crate::{
     Error, Location, Request,
     exposure::{Takings, sum},
+    memory::{self, MemoryStore},
     postgres::Database,
     predecessor::Predecessor,
     recovery::{Recoveries, Tally},
@@ -28,6 +30,7 @@ use crate::{
 pub enum Storage {
     File(Store),
     Postgres(Database),
+    Memory(MemoryStore),
 }
 
 type Result<T> = std::result::Result<T, Error>;
@@ -37,6 +40,7 @@ impl Storage {
         to match self {
             Self::File(store) => store,
             Self::Postgres(database) => database,
+            Self::Memory(store) => store,
         } {
             pub fn instance(&self) -> u64;
             pub fn restored(&self) -> u64;
@@ -46,10 +50,6 @@ impl Storage {
             pub async fn deposit(&self, deposit: Deposit) -> Result<Verdict>;
             pub async fn accounts(&self) -> Result<Accounts>;
             pub async fn receipts(&self, hub: HubId) -> Result<Vec<(Voucher, Receipt)>>;
-            pub async fn sales(
-                &self,
-                days: impl RangeBounds<Day> + Send + 'static,
-            ) -> Result<BTreeMap<Day, Sales>>;
 
             pub(crate) fn check_newest(&self) -> Result<()>;
             pub(crate) async fn position(&self) -> Result<StorePosition>;
@@ -74,7 +74,16 @@ impl Storage {
             ) -> Result<Vec<(Voucher, Receipt)>>;
             pub(crate) async fn exit_proofs(&self, hub: HubId) -> Result<Vec<ExitProof>>;
             pub(crate) async fn save_exit_proofs(&self, hub: HubId, proofs: Vec<ExitProof>) -> Result<()>;
+        }
 
+        to match self.durable()? {
+            Either::Left(store) => store,
+            Either::Right(database) => database,
+        } {
+            pub async fn sales(
+                &self,
+                days: impl RangeBounds<Day> + Send + 'static,
+            ) -> Result<BTreeMap<Day, Sales>>;
             pub(crate) async fn steps_of(&self, pair: AccountId) -> Result<Vec<(Step, bool)>>;
             pub(crate) async fn attempts_of(&self, pair: AccountId) -> Result<Vec<Submission>>;
             async fn steps_at(&self, hub: HubId) -> Result<Vec<(Step, bool)>>;
@@ -100,10 +109,19 @@ impl Storage {
         }
     }
 
+    fn durable(&self) -> Result<Either<&Store, &Database>> {
+        match self {
+            Self::File(store) => Ok(Either::Left(store)),
+            Self::Postgres(database) => Ok(Either::Right(database)),
+            Self::Memory(_) => Err(memory::unsupported()),
+        }
+    }
+
     pub fn location(&self) -> Location {
         match self {
             Self::File(store) => store.file().into(),
             Self::Postgres(database) => Location::Postgres(database.url().clone()),
+            Self::Memory(_) => Location::File(memory::NAME.into()),
         }
     }
 
@@ -111,6 +129,7 @@ impl Storage {
         match self.clone() {
             Self::File(store) => Arc::new(store),
             Self::Postgres(database) => Arc::new(database),
+            Self::Memory(store) => Arc::new(store),
         }
     }
 

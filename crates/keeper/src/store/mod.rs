@@ -50,8 +50,12 @@ use rusqlite::{Connection, config::DbConfig};
 use tokio::sync::{oneshot, watch};
 
 pub(crate) use self::{
-    convert::Merger, export::Export, hubs::HubView, orders::is_step_taken, retries::Step,
-    state::Kept,
+    convert::Merger,
+    export::Export,
+    hubs::HubView,
+    orders::is_step_taken,
+    retries::Step,
+    state::{Kept, keep_higher},
 };
 use self::{
     db::{Fault, Head, Owner, Singleton},

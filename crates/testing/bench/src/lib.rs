@@ -30,6 +30,7 @@ mod sizing;
 mod tally;
 mod time;
 mod traffic;
+mod watchers;
 mod workload;
 
 use std::{

@@ -95,9 +95,17 @@ pub struct Claims {
     pub share: f64,
     #[serde(default)]
     pub repeated: f64,
+    /// Whether that share of the providers run real watchers, which claim when they see fit.
+    #[serde(default)]
+    pub watch: bool,
 }
 
 impl Workload {
+    /// The share of the providers that run a watcher.
+    pub(crate) fn watching_share(&self) -> f64 {
+        self.claims.filter(|claims| claims.watch).map_or(0.0, |claims| claims.share)
+    }
+
     pub fn read(path: &Path) -> Result<Self> {
         let text = std::fs::read_to_string(path)
             .with_context(|| format!("cannot read the workload {}", path.display()))?;
@@ -175,6 +183,7 @@ impl Workload {
         if let Some(claims) = self.claims {
             within("claims.share", claims.share, 0.0, 1.0)?;
             within("claims.repeated", claims.repeated, 0.0, 1.0)?;
+            ensure!(!claims.watch || claims.repeated == 0.0, "claims.watch repeats no claims");
         }
         Ok(())
     }

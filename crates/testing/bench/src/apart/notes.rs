@@ -14,7 +14,7 @@ use meterline_protocol::{Hash, ledger::Block};
 use super::Share;
 use crate::{check::Chain, load::Harvest, machine::Usage, noise::Noise, observe::Seals};
 
-const MAGIC: [u8; 16] = *b"meterline part 3";
+const MAGIC: [u8; 16] = *b"meterline part 4";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Notes {

@@ -35,6 +35,7 @@ use crate::{
     sign::Signer,
     tally::Tally,
     time::Micros,
+    watchers::{Checks, Watchers},
     workload::Workload,
 };
 
@@ -57,6 +58,7 @@ struct Shared {
     /// The view of the ledger, and the cache of checked signatures. Senders share nothing else.
     client: Client,
     hubs: Vec<HubInfo>,
+    watchers: Option<Arc<Watchers>>,
     manner: Manner,
     news: watch::Receiver<News>,
     progress: Arc<Progress>,
@@ -128,6 +130,7 @@ pub struct Harvest {
     pub senders: usize,
     /// The sockets that the senders held once all had connected, if the system can tell.
     pub sockets: Option<usize>,
+    pub checks: Checks,
 }
 
 impl Harvest {
@@ -141,6 +144,7 @@ impl Harvest {
         self.slow_downs += other.slow_downs;
         self.threads += other.threads;
         self.senders += other.senders;
+        self.checks.merge(other.checks);
         self.sockets = self.sockets.zip(other.sockets).map(|(ours, theirs)| ours + theirs);
         self
     }
@@ -148,6 +152,7 @@ impl Harvest {
 
 /// One generator's running shards. Dropping it stops them.
 pub struct Load {
+    shared: Arc<Shared>,
     harvests: Vec<oneshot::Receiver<Result<Harvest>>>,
     sockets: Option<usize>,
 }
@@ -166,7 +171,9 @@ impl Load {
         let client = crate::settle::connect(&scene, network);
         let hubs = try_join_all((0..scene.workload.hubs).map(|hub| client.hub(HubId(hub)))).await?;
         let signer = Signer::new(scene.seed, network.ledger);
-        let shared = Arc::new(Shared { scene, signer, client, hubs, manner, news, progress });
+        let watchers = Watchers::start(&scene, &senders, network).await?.map(Arc::new);
+        let shared =
+            Arc::new(Shared { scene, signer, client, hubs, watchers, manner, news, progress });
 
         let seats = &shared.manner.seats;
         let weights = Vec::from_iter(seats.iter().map(|seat| seat.share));
@@ -180,7 +187,11 @@ impl Load {
         let (ready, harvests): (Vec<_>, _) = by_thread.into_iter().zip(seats).map(spawn).unzip();
         try_join_all(ready).await.context("a thread of the generator could not start")?;
         let sockets = machine::own_sockets().zip(sockets_before);
-        Ok(Self { harvests, sockets: sockets.map(|(now, before)| now.saturating_sub(before)) })
+        Ok(Self {
+            shared,
+            harvests,
+            sockets: sockets.map(|(now, before)| now.saturating_sub(before)),
+        })
     }
 
     pub async fn finish(self) -> Result<Harvest> {
@@ -189,6 +200,10 @@ impl Load {
             harvests.push(harvest.await??);
         }
         let harvest = harvests.into_iter().reduce(Harvest::merge).context("there is no thread")?;
-        Ok(Harvest { sockets: self.sockets, ..harvest })
+        let checks = match &self.shared.watchers {
+            Some(watchers) => watchers.stop().await?,
+            None => Checks::default(),
+        };
+        Ok(Harvest { sockets: self.sockets, checks, ..harvest })
     }
 }

@@ -3,12 +3,13 @@
 
 use std::{
     ops::Range,
+    sync::Arc,
     task::{Context, Poll},
 };
 
 use meterline_client::{
     Identity, Trouble,
-    link::{Decision, Full, LAST_TRY, Limits, Links, Lobby, Sent, Sink, Verified, Waiter},
+    link::{Decision, Full, LAST_TRY, Limits, Links, Lobby, Sent, Sink, Verified, Waiter, is_paid},
 };
 use meterline_protocol::{
     HubId, Refusal, Statement, Submission,
@@ -21,6 +22,7 @@ use crate::{
     check::{Promise, Violations},
     plan::{Providers, Sender, Share},
     time::Clock,
+    watchers::Watchers,
 };
 
 #[derive(Default)]
@@ -40,6 +42,7 @@ pub struct Inbox {
     pub reconnections: u64,
     pub slow_downs: u64,
     pub violations: Violations,
+    watchers: Option<Arc<Watchers>>,
 }
 
 pub struct Answered {
@@ -51,6 +54,11 @@ pub struct Answered {
 }
 
 impl Outlets {
+    pub fn new(shared: &Shared) -> Self {
+        let inbox = Inbox { watchers: shared.watchers.clone(), ..Inbox::default() };
+        Self { inbox, ..Self::default() }
+    }
+
     /// Starts connecting a sender, and returns its links, which are by hub.
     pub fn open(&mut self, shared: &Shared, sender: &Sender) -> Range<usize> {
         let client = shared.client.preferring_relay(first_relay(&shared.manner.share));
@@ -92,6 +100,11 @@ impl Outlets {
 
 impl Inbox {
     fn push(&mut self, submission: Submission, token: Token, decision: Decision<'_>) {
+        if let (Some(watchers), Decision::Receipted(verified)) = (&self.watchers, &decision)
+            && is_paid(&submission, &verified.statement)
+        {
+            watchers.keep(&submission.voucher, || verified.receipt());
+        }
         let (answer, is_inconclusive) = match decision {
             Decision::Receipted(verified) => (Ok(verified.statement), false),
             Decision::Refused(refusal) => (Err(refusal), false),

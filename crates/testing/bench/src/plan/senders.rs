@@ -20,6 +20,8 @@ pub struct Sender {
     pub providers: Providers,
     /// Whether it is one of a stream's `own_connections`.
     pub is_dedicated: bool,
+    /// Whether it is the first to speak for these providers. Their watchers run beside that one.
+    pub is_first: bool,
     /// The expected vouchers a second over all hubs, with every burst at its peak.
     pub rate: f64,
     pub sources: Vec<Source>,
@@ -105,7 +107,9 @@ impl Roster {
                     count: (workload.providers - rank).div_ceil(outlet.connections),
                 };
                 let rate = rates[outlet.connection(place)];
+                let first = roster.senders.len();
                 roster.add(providers, outlet.first_provider > 0, rate);
+                roster.senders[first].is_first = place == rank;
             }
         }
         roster
@@ -115,7 +119,8 @@ impl Roster {
         let count = (rate / MAX_RATE) as usize + 1;
         let rate = rate / count as f64;
         let first = self.senders.len();
-        let instance = || Sender { providers, is_dedicated, rate, sources: Vec::new() };
+        let instance =
+            || Sender { providers, is_dedicated, is_first: false, rate, sources: Vec::new() };
         self.senders.resize_with(first + count, instance);
         self.instances.push(first..first + count);
     }

@@ -79,6 +79,7 @@ pub struct Report {
     pub seal_to_ledger_s_max: Option<f64>,
     pub root_blocks_max: Option<usize>,
     pub block_to_hubs_s_max: Option<f64>,
+    pub watcher_lag_s_max: Option<f64>,
     pub outage_s_max: Option<f64>,
     pub cpu_us_per_receipt: Option<f64>,
     pub operator_cpu_us_per_receipt: Option<f64>,
@@ -116,6 +117,8 @@ pub struct Shape {
     pub priced_share: f64,
     pub relays: usize,
     pub validators: usize,
+    /// Those that were still running when the load ended.
+    pub watchers: usize,
     /// Between two replicas of a hub, as measured.
     pub round_trip_ms: Option<f64>,
     /// `None` if the program was built outside its repository.
@@ -217,7 +220,7 @@ impl Report {
         evidence.check_failovers();
         let (seals, faults) = (evidence.seal_reports(), evidence.fault_reports());
         let blocks = evidence.block_reports();
-        let shape = evidence.shape();
+        let (shape, watcher_lag_s_max) = (evidence.shape(), evidence.watcher_lag_s_max());
         let costs = evidence.costs();
         let seconds = evidence.series();
         let Evidence { workload, mut harvest, findings, meter, machine, noise, .. } = evidence;
@@ -260,6 +263,7 @@ impl Report {
             seal_to_ledger_s_max: seals.iter().filter_map(|seal| seal.to_ledger_s).reduce(f64::max),
             root_blocks_max: seals.iter().filter_map(|seal| seal.blocks).max(),
             block_to_hubs_s_max: blocks.iter().filter_map(|block| block.to_hubs_s).reduce(f64::max),
+            watcher_lag_s_max,
             outage_s_max: outages.try_fold(0.0, |most, outage| Some(outage?.max(most))),
             cpu_us_per_receipt: costs.cpu_us_per_receipt,
             operator_cpu_us_per_receipt: costs.operator_cpu_us_per_receipt,
@@ -313,6 +317,7 @@ impl Evidence<'_> {
             priced_share: total.priced as f64 / (total.due + total.unfunded).max(1) as f64,
             relays: self.relays,
             validators: self.validators,
+            watchers: self.harvest.checks.watchers,
             round_trip_ms: self.round_trip_ms,
             commit: crate::COMMIT,
         }
@@ -343,8 +348,8 @@ impl Evidence<'_> {
         self.blocks.iter().filter(|block| self.made(block) >= 0).map(report).collect()
     }
 
-    /// The seals since the warm-up began.
-    fn seal_reports(&self) -> Vec<SealReport> {
+    /// When each root's block was made.
+    fn posted(&self) -> BTreeMap<(HubId, Epoch), Micros> {
         let mut posted = BTreeMap::new();
         for block in self.blocks {
             for entry in &block.entries {
@@ -353,6 +358,18 @@ impl Evidence<'_> {
                 }
             }
         }
+        posted
+    }
+
+    fn watcher_lag_s_max(&self) -> Option<f64> {
+        let posted = self.posted();
+        let date = |root| Some(posted.get(&root)? + self.clock.zero_unix());
+        self.harvest.checks.longest_lag(date).map(seconds)
+    }
+
+    /// The seals since the warm-up began.
+    fn seal_reports(&self) -> Vec<SealReport> {
+        let posted = self.posted();
         let made_by = |at: Micros| self.blocks.partition_point(|block| self.made(block) <= at);
         let mut reports = Vec::new();
         for (hub, seals) in (0..).map(HubId).zip(&self.seals) {

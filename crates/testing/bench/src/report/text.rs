@@ -171,6 +171,13 @@ impl Report {
         let (blocks, applied) =
             (self.root_blocks_max.unwrap_or(0), known(self.block_to_hubs_s_max));
         writeln!(f, "root_blocks_max {blocks}  block_to_hubs_s_max {applied}")?;
+        if let watchers @ 1.. = self.shape.watchers {
+            writeln!(
+                f,
+                "watchers {watchers}  watcher_lag_s_max {}",
+                known(self.watcher_lag_s_max)
+            )?;
+        }
         let outage = wait(self.outage_s_max);
         writeln!(
             f,

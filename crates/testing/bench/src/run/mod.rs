@@ -72,7 +72,9 @@ pub fn run(
     let workload = workload.scaled(scale)?;
     let relays = options.relays.unwrap_or(sizing::recommended_relays(workload.connections));
     let sockets_a_sender = if relays > 0 { 1 } else { usize::from(workload.hubs) };
-    let sockets = workload.connections as usize * sockets_a_sender;
+    // A watcher has one to the ledger, and one to a validator.
+    let watchers = (f64::from(workload.all_providers()) * workload.watching_share()) as usize;
+    let sockets = workload.connections as usize * sockets_a_sender + 2 * watchers;
     let generators = sizing::generators(sockets, Os.descriptors());
     let generators = options.generators.map_or(generators, usize::from);
     let (folder, cores) = (make_folder(options)?, Cores::share_out(&workload));

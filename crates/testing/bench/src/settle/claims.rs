@@ -78,10 +78,10 @@ impl Claimants {
         Ok(self.client.ledger().reach(Height(0)).await?)
     }
 
-    /// The workload's share of providers claim against each root as it lands. Never
-    /// returns unless it fails, and is safe to cancel.
+    /// The workload's share of providers claim against each root as it lands, unless watchers do
+    /// the claiming. Never returns unless it fails, and is safe to cancel.
     async fn keep_claiming(&mut self) -> Result<Infallible> {
-        let share = self.scene.workload.claims.unwrap_or_default().share;
+        let share = self.scene.workload.claims.filter(|it| !it.watch).unwrap_or_default().share;
         let (mut parties, mut epochs) = (self.parties(share), vec![Epoch(0); self.claimed.len()]);
         loop {
             self.gather(&mut epochs).await;

@@ -1,6 +1,7 @@
 //! One thread's share of the load: turns arrivals into vouchers, and answers into figures.
 
 mod answers;
+mod caps;
 mod vouchers;
 
 use std::{
@@ -87,6 +88,7 @@ pub struct Shard {
     due_flows: Vec<u32>,
     batch: Vec<(u32, Arrival)>,
     next_serial: Serial,
+    capped: caps::Capped,
     /// Flows with pairs left to make resident, and the first of those pairs.
     residents: VecDeque<(u32, usize)>,
     /// By hub.
@@ -110,9 +112,10 @@ impl Shard {
             clock: None,
             // Attempt ids must differ between shards, and need not be the same in the next run.
             draws: rand::make_rng(),
-            outlets: Outlets::default(),
+            outlets: Outlets::new(&shared),
             flows: Vec::new(),
             next_serial: 0,
+            capped: caps::Capped::default(),
             agenda: BinaryHeap::new(),
             due_flows: Vec::new(),
             batch: Vec::new(),
@@ -277,6 +280,7 @@ impl Shard {
             threads: 1,
             senders,
             sockets: None,
+            checks: Default::default(),
         }
     }
 
@@ -290,6 +294,7 @@ impl Shard {
     }
 
     fn keep_up(&mut self) {
+        self.release_capped();
         if self.news.has_changed().unwrap_or(false) {
             let news = self.news.borrow_and_update();
             self.seals.clone_from(&news.seals);

@@ -73,6 +73,9 @@ impl Shard {
 
     /// Returns false if the voucher is shed at once, because its link's queue is full.
     pub(super) fn send(&mut self, index: u32, order: Order) -> bool {
+        if self.hold_at_cap(index, order) {
+            return true;
+        }
         let Arrival { at, pair: place, kind, amount } = order.arrival;
         let total = self.total(index, order);
         let Flow { link, source, is_priced, .. } = &self.flows[index as usize];
