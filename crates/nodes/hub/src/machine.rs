@@ -110,12 +110,11 @@ impl meterline_replica::Machine for Machine {
     type Output = Verdicts;
 
     fn is_well_formed(command: &[u8]) -> bool {
-        borsh::from_slice::<Command>(command).is_ok()
+        Command::is_well_formed(command)
     }
 
     fn apply(&mut self, command: &[u8]) -> Verdicts {
-        let command: Command =
-            borsh::from_slice(command).expect("it was decoded before it was appended");
+        let command = Command::decode(command).expect("it was decoded before it was appended");
         match self.escrow.apply(&command) {
             Applied::Answers(verdicts) => {
                 self.publish_counts();

@@ -1,4 +1,4 @@
-//! Times the escrow alone: `cargo run --release -p meterline-escrow --example decide [PAIRS]`.
+//! Times decoding and deciding: `cargo run --release -p meterline-escrow --example decide [PAIRS]`.
 //!
 //! It fills a hub with pairs, pays 16 of each account's at random, and seals. Then it
 //! saves a checkpoint after every five million more payments, and restores the last on 8 threads.
@@ -118,8 +118,9 @@ fn pay(escrow: &mut Escrow, name: &str, vouchers: impl Iterator<Item = (u64, u64
     while let batch = vouchers.by_ref().take(64).collect::<Vec<_>>()
         && !batch.is_empty()
     {
+        let bytes = encode(&Command::Vouchers(batch));
         let start = Instant::now();
-        escrow.apply(&Command::Vouchers(batch));
+        escrow.apply(&Command::decode(&bytes).expect("it was just encoded"));
         (all, worst) = (all + start.elapsed(), worst.max(start.elapsed()));
     }
     let each = all.as_nanos() as u64 / (escrow.head().receipts - before);

@@ -18,6 +18,7 @@ mod changes;
 mod checkpoint;
 mod checksum;
 mod command;
+mod decode;
 mod epochs;
 mod events;
 mod history;
