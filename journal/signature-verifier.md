@@ -166,3 +166,35 @@ types, and asserted in debug builds.
   identity, so every lane is always on the curve, and the tests catch both.
 - We planted five more in the new backends and scalars. The tests missed one, a subtraction that goes negative for
   about one hash in 2^64, and now try every mix of extreme words. Under Valgrind, `avx2` is now chosen.
+
+## Larger tables for busy keys
+
+At two million vouchers a second, signatures are a hub's largest cost. More of a comb can be had for memory:
+
+| A key's table | Operations, with 16 for the base point | For 150,000 keys |
+|---|---|---|
+| 6 KiB, as before | 80, where the small base table gives 90 | 0.9 GiB |
+| 24 KiB | 63 | 3.4 GiB |
+| **48 KiB** | 55 | 6.9 GiB |
+| 288 KiB | 47 | 41 GiB |
+
+Payers are uneven. With a skew of 0.8 and one very large payer, the busiest 8,192 of 150,000 send about 61%. Tables of 48 KiB for those average 65 operations in 384 MiB,
+which is nearly what 24 KiB for everyone gives. Evenly spread traffic gains little more than the base point's share.
+
+Microseconds a signature on a virtual Xeon with IFMA, in batches of 64 whose tables are not in the near caches. Each is a low percentile of many passes, on a busy machine.
+
+| Change | µs |
+|---|---|
+| Before | 2.53 |
+| SHA-512 in lanes, and fetching across the ends of groups | 2.35 |
+| The large table of the base point | 2.21 |
+| A large table of the key | 1.79 |
+| Tried: fetching ten additions ahead, and not four | 1.87 to 1.92 |
+| Tried: that, into the second-level cache only | 1.96 to 2.00 |
+
+On AVX2, one noisy run gave 3.9 to 5.3 µs with large tables, and 5.4 to 6.6 before. An addition of eight points takes about 157 ns on this processor,
+which is near what its two vector ports allow, and additions and doublings are now about 60% of a check.
+
+A background thread ranks the keys each second, and builds and frees the tables. Building one at a key's hundredth check would be simpler, but it would stop an intake
+thread for about 0.2 ms each time, and the keys that came first would keep their tables for ever. A check only tries the table's lock, so it never waits for that thread.
+The base point's 6 MiB are built with the first large key, so a command or a client never pays for them.

@@ -93,6 +93,7 @@ impl<V: Copy> Tracked<V> {
         &mut self.sealed
     }
 
+    #[inline(always)]
     pub fn set<K: Copy>(&mut self, value: V, key: K, open: Epoch, changes: &mut Changes<K, V>) {
         if self.changed_in == open {
             changes.0[self.slot].1 = value;

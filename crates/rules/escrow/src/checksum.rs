@@ -25,19 +25,21 @@ pub trait Checksummed: Sized {
 }
 
 /// A row is hashed as a few short chains, which the processor works on side by side.
+#[inline(always)]
 fn fold_all<const N: usize>(words: [u64; N]) -> u64 {
     words.iter().copied().fold(0, fold)
 }
 
 impl Checksummed for Pair {
     fn computed(&self) -> u64 {
-        let totals = self.total.values().map(|total| total.0);
+        let [now, newer, older] = self.total.values();
         let (epoch, attempt) =
             (self.total.changed_in().0.into(), u64::from_le_bytes(self.attempt.0));
         let rest = [self.previous.0, epoch, attempt, word(self.account.0, self.provider.0)];
-        let words = self.signature.0.as_chunks().0;
-        let half = |first: usize| [0, 1, 2, 3].map(|i| u64::from_le_bytes(words[first + i]));
-        fold_all([fold_all(totals), fold_all(rest), fold_all(half(0)), fold_all(half(4))])
+        let at = |i: usize| u64::from_le_bytes(self.signature.0.as_chunks().0[i]);
+        let halves =
+            (fold_all([at(0), at(1), at(2), at(3)]), fold_all([at(4), at(5), at(6), at(7)]));
+        fold_all([fold_all([now.0, newer.0, older.0]), fold_all(rest), halves.0, halves.1])
     }
 
     fn stored(&self) -> u64 {
@@ -47,11 +49,11 @@ impl Checksummed for Pair {
 
 impl Checksummed for Account {
     fn computed(&self) -> u64 {
-        let [now, newer, older] =
-            self.leaf.values().map(|AccountLeaf { deposited, spent, released }| {
-                fold_all([deposited.0, spent.0, released.0])
-            });
-        fold_all([word(self.leaf.changed_in().0, self.allowance), older, newer, now])
+        let [now, newer, older] = self.leaf.values();
+        let of = |AccountLeaf { deposited, spent, released }| {
+            fold_all([deposited.0, spent.0, released.0])
+        };
+        fold_all([word(self.leaf.changed_in().0, self.allowance), of(older), of(newer), of(now)])
     }
 
     fn stored(&self) -> u64 {

@@ -10,8 +10,10 @@ use crate::{
     prefetch,
 };
 
-/// How many vouchers have their memory fetched together. About what fits the nearest cache.
-const STRIDE: usize = 64;
+/// This many vouchers are decided between a fetch and its use, which takes longer than a cache miss.
+const FETCH_GAP: usize = 4;
+/// A voucher needs four fetches, each of which gives the addresses of the next.
+const FETCH_AHEAD: usize = 4 * FETCH_GAP;
 
 impl Escrow {
     pub(crate) fn decide_all(&mut self, batch: &[Checked]) -> Verdicts {
@@ -22,20 +24,20 @@ impl Escrow {
         let mut answers = Vec::with_capacity(batch.len());
         let mut repeats = Vec::new();
         let voids_before = self.voids.count();
-        for stride in batch.chunks(STRIDE) {
-            self.warm(stride);
-            for checked in stride {
-                let receipts = self.head.receipts;
-                let answer = self.answer(checked);
-                if matches!(answer, Answer::Refused(refusal) if !refusal.is_final()) {
-                    self.void_other_copies(checked);
-                }
-                self.head.record(summary(&answer));
-                if matches!(answer, Answer::Receipted(_)) && self.head.receipts == receipts {
-                    repeats.push(answers.len());
-                }
-                answers.push(answer);
+        let mut rows = [None; FETCH_GAP];
+        (0..FETCH_AHEAD).for_each(|front| self.warm(batch, front, &mut rows));
+        for (place, checked) in batch.iter().enumerate() {
+            self.warm(batch, place + FETCH_AHEAD, &mut rows);
+            let receipts = self.head.receipts;
+            let answer = self.answer(checked);
+            if matches!(answer, Answer::Refused(refusal) if !refusal.is_final()) {
+                self.void_other_copies(checked);
             }
+            self.head.record(summary(&answer));
+            if matches!(answer, Answer::Receipted(_)) && self.head.receipts == receipts {
+                repeats.push(answers.len());
+            }
+            answers.push(answer);
         }
         if self.voids.count() > voids_before {
             self.drop_surplus_voids();
@@ -145,39 +147,39 @@ impl Escrow {
                 self.pairs.push(Pair { account: index, provider, ..Pair::default() })
             }
         };
-        (pair.previous, pair.attempt, pair.signature) = (pair.total.now(), attempt, signature);
+        // To read this back from the row would stall until all earlier stores have reached the cache.
+        let step = Step { previous: pair.total.now(), epoch, attempt };
+        (pair.previous, pair.attempt, pair.signature) = (step.previous, attempt, signature);
         pair.total.set(total, (provider, index), epoch, &mut self.changed_pairs);
         pair.checksum = pair.computed();
         self.head.count_receipt();
         self.head.record([total.0, leaf.spent.0]);
-        pair.step()
+        step
     }
 
-    /// Fetches what the verdicts will need, a level at a time. The addresses of one level do not
-    /// depend on each other, so their cache misses overlap instead of adding up.
-    fn warm(&self, stride: &[Checked]) {
-        let known = stride.iter().filter_map(|checked| match checked {
+    /// Takes four vouchers one fetch further, from the one at `front` backwards. Their cache misses
+    /// overlap with each other and with the deciding. `rows` carries the third's pair to the fourth.
+    fn warm(&self, batch: &[Checked], front: usize, rows: &mut [Option<u32>; FETCH_GAP]) {
+        let behind = |gaps: usize| match batch.get(front.checked_sub(gaps * FETCH_GAP)?)? {
             Checked::Signed(payment) => Some((self.accounts.get(payment.account.0)?, payment)),
             _ => None,
-        });
-        for (account, payment) in known.clone() {
+        };
+        if let Some((account, payment)) = behind(0) {
             prefetch(&account.pairs);
             prefetch(&account.checksum);
             self.accounts.warm(payment.account.0);
         }
-        for (account, payment) in known.clone() {
+        if let Some((account, payment)) = behind(1) {
             account.pairs.warm(payment.provider);
             account.leaf.warm(&self.changed_accounts);
         }
-        let (mut rows, mut count) = ([0; STRIDE], 0);
-        for row in known.filter_map(|(account, payment)| account.row_of(payment.provider)) {
+        let found = behind(2).and_then(|(account, payment)| account.row_of(payment.provider));
+        if let Some(row) = found {
             prefetch(&self.pairs[row].total);
             prefetch(&self.pairs[row].checksum);
             self.pairs.warm(row);
-            rows[count] = row;
-            count += 1;
         }
-        for &row in &rows[..count] {
+        if let Some(row) = std::mem::replace(&mut rows[front % FETCH_GAP], found) {
             let total = &self.pairs[row].total;
             self.history.warm(row, total.now());
             total.warm(&self.changed_pairs);

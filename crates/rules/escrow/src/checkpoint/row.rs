@@ -38,8 +38,10 @@ pub fn numbered_rows<T: Row>(mut piece: &[u8]) -> impl Iterator<Item = io::Resul
 }
 
 impl Row for u64 {
+    #[inline]
     fn put(&self, out: &mut Vec<u8>) {
-        out.extend_from_slice(encode::u64(*self, &mut encode::u64_buffer()));
+        // For so few bytes, a call to copy them costs more.
+        encode::u64(*self, &mut encode::u64_buffer()).iter().for_each(|byte| out.push(*byte));
     }
 
     #[inline]

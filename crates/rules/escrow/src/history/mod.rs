@@ -11,6 +11,7 @@ use std::{collections::VecDeque, hash::BuildHasher, mem::replace, sync::Arc};
 
 use foldhash::fast::FixedState;
 use meterline_protocol::{Amount, AttemptId, Epoch, hub::Step};
+use prefetch_index::prefetch_index;
 
 use self::saved::Saving;
 pub use self::saved::{LoadingHistory, Run};
@@ -118,6 +119,9 @@ impl History {
     }
 
     pub fn push(&mut self, statement: Overtaken) {
+        // A store that misses the cache holds up all later ones.
+        prefetch_index(&self.filling.statements, self.filling.statements.len() + 16);
+        prefetch_index(&self.filling.links, self.filling.links.len() + 32);
         let link = self.chain_next(&statement);
         self.filling.links.push(link);
         self.filling.statements.push(statement);
