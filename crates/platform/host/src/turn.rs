@@ -11,7 +11,7 @@ thread_local! {
 }
 
 /// Runs `poll`, in which sockets stop being readable once `limit` bytes have been read. The task is
-/// woken again if that happens. Also returns how many bytes were read, up to the limit.
+/// woken again if that happens. Also returns how many bytes were read.
 pub fn with_read_limit<T>(limit: usize, poll: impl FnOnce() -> T) -> (T, usize) {
     let outer = BYTES_LEFT.replace(Some(limit));
     let result = poll();
@@ -19,10 +19,9 @@ pub fn with_read_limit<T>(limit: usize, poll: impl FnOnce() -> T) -> (T, usize) 
     (result, limit - left)
 }
 
-/// This stays true until the poll ends. Returning `Pending` just once would not end the turn,
-/// because the TLS stream hides that while it has decrypted bytes to give.
-pub(crate) fn is_over() -> bool {
-    BYTES_LEFT.get() == Some(0)
+/// How many more bytes may be read before the poll ends.
+pub(crate) fn bytes_left() -> usize {
+    BYTES_LEFT.get().unwrap_or(usize::MAX)
 }
 
 pub(crate) fn count_read(bytes: usize) {

@@ -4,29 +4,34 @@
 mod linux;
 mod names;
 mod pin;
+mod stream;
 mod tcp;
+#[cfg(test)]
+mod tests;
 
 use std::{
-    future::poll_fn,
     io,
     net::{IpAddr, SocketAddr},
     sync::Arc,
-    task::Poll,
     time::Duration,
 };
 
 use async_trait::async_trait;
 use meterline_protocol::{PublicKey, SecretKey};
 use rustls::{
-    ClientConfig, ServerConfig, client::Resumption, pki_types::ServerName, version::TLS13,
+    ClientConfig, ServerConfig,
+    client::{Resumption, UnbufferedClientConnection},
+    pki_types::ServerName,
+    server::UnbufferedServerConnection,
+    version::TLS13,
 };
 use tokio::net::{TcpListener, TcpStream};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 pub use self::tcp::reserve;
 use self::{
     pin::{Pin, certificate, key_in, provider},
-    tcp::{Tcp, bind, connect},
+    stream::TlsStream,
+    tcp::{bind, connect},
 };
 use crate::{Incoming, Listener, Net, Stream};
 
@@ -50,7 +55,7 @@ impl Net for Tls {
         let tcp = bind(address).await.map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
         })?;
-        Ok(Box::new(Door { tcp, tls: Arc::new(config).into() }))
+        Ok(Box::new(Door { tcp, tls: Arc::new(config) }))
     }
 
     async fn dial(
@@ -72,7 +77,8 @@ impl Net for Tls {
         };
         config.resumption = Resumption::disabled();
         let name = ServerName::from(tcp.peer_addr()?.ip());
-        Ok(Box::new(TlsConnector::from(Arc::new(config)).connect(name, Tcp::new(tcp, None)).await?))
+        let tls = UnbufferedClientConnection::new(Arc::new(config), name);
+        Ok(TlsStream::open(tcp, tls.map_err(io::Error::other)?, usize::MAX).await?)
     }
 
     fn prepare(&self, address: &str) {
@@ -84,7 +90,7 @@ impl Net for Tls {
 
 struct Door {
     tcp: TcpListener,
-    tls: TlsAcceptor,
+    tls: Arc<ServerConfig>,
 }
 
 #[async_trait]
@@ -107,7 +113,7 @@ impl Listener for Door {
 struct Caller {
     tcp: std::net::TcpStream,
     source: IpAddr,
-    tls: TlsAcceptor,
+    tls: Arc<ServerConfig>,
 }
 
 #[async_trait]
@@ -128,17 +134,10 @@ impl Incoming for Caller {
         socket2::SockRef::from(&self.tcp).set_tcp_keepalive(&probe)?;
         #[cfg(target_os = "linux")]
         linux::limit_unsent(&self.tcp);
-        let tcp = Tcp::new(TcpStream::from_std(self.tcp)?, Some(MAX_HANDSHAKE_BYTES));
-        let mut handshake = std::pin::pin!(self.tls.accept(tcp));
-        let mut stream = poll_fn(|cx| match handshake.as_mut().poll(cx) {
-            Poll::Pending if (*handshake).get_ref().is_some_and(|tcp| tcp.allowance == Some(0)) => {
-                Poll::Ready(Err(io::Error::other("the handshake is too long")))
-            }
-            polled => polled,
-        })
-        .await?;
-        stream.get_mut().0.allowance = None;
-        let key = stream.get_ref().1.peer_certificates().and_then(|chain| key_in(chain.first()?));
-        Ok((Box::new(stream), key))
+        let tls = UnbufferedServerConnection::new(self.tls).map_err(io::Error::other)?;
+        let tcp = TcpStream::from_std(self.tcp)?;
+        let stream = TlsStream::open(tcp, tls, MAX_HANDSHAKE_BYTES).await?;
+        let key = stream.state().peer_certificates().and_then(|chain| key_in(chain.first()?));
+        Ok((stream, key))
     }
 }

@@ -1,22 +1,14 @@
 //! Plain TCP, set up for small messages that must not wait.
 
-use std::{
-    io::{self, IoSlice},
-    net::SocketAddr,
-    pin::Pin,
-    task::{Context, Poll},
-    time::Duration,
-};
+use std::{io, net::SocketAddr, time::Duration};
 
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpSocket, TcpStream},
     task::JoinSet,
     time::sleep,
 };
 
 use super::names::NAMES;
-use crate::turn;
 
 /// After a failover, thousands of clients arrive at once.
 const BACKLOG: u32 = 16_384;
@@ -72,76 +64,6 @@ fn socket(address: SocketAddr) -> io::Result<TcpSocket> {
     #[cfg(target_os = "linux")]
     super::linux::tune(&socket);
     Ok(socket)
-}
-
-/// Writes a lone record with `send`. rustls always asks for `writev`, which takes the long way
-/// through the file layer.
-pub struct Tcp {
-    stream: TcpStream,
-    /// If it is set, no read starts once so many more bytes have been read.
-    pub allowance: Option<usize>,
-}
-
-impl Tcp {
-    pub fn new(stream: TcpStream, allowance: Option<usize>) -> Self {
-        Self { stream, allowance }
-    }
-}
-
-impl AsyncRead for Tcp {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        // This is no error, since TLS reads ahead after the last message of a handshake.
-        if self.allowance == Some(0) {
-            return Poll::Pending;
-        }
-        if turn::is_over() {
-            cx.waker().wake_by_ref();
-            return Poll::Pending;
-        }
-        let room = buffer.remaining();
-        let read = Pin::new(&mut self.stream).poll_read(cx, buffer);
-        let count = room - buffer.remaining();
-        turn::count_read(count);
-        self.allowance = self.allowance.map(|left| left.saturating_sub(count));
-        read
-    }
-}
-
-impl AsyncWrite for Tcp {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(cx, bytes)
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        records: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        match records {
-            [record] => self.poll_write(cx, record),
-            _ => Pin::new(&mut self.stream).poll_write_vectored(cx, records),
-        }
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(cx)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(cx)
-    }
 }
 
 #[cfg(all(test, target_os = "linux"))]
