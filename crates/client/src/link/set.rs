@@ -106,7 +106,9 @@ impl<T> Links<T> {
         Ok(())
     }
 
-    /// As [`super::Link::submit_all`].
+    /// As [`Self::submit_stamped`], with nobody else's submissions between these, so that they can share one
+    /// proof. A queue that has any room takes them all, unless a payer that is held back has no room.
+    /// It returns how many it took, counted from the first.
     pub fn submit_all(
         &mut self,
         link: usize,
@@ -120,7 +122,7 @@ impl<T> Links<T> {
         taken
     }
 
-    /// As [`super::Link::ask_for_refill`].
+    /// Has the link call [`Sink::refill`], as soon as its window has room.
     pub fn ask_for_refill(&mut self, link: usize) {
         if take(&mut self.links[link].driver.machine.queue.is_asleep) {
             self.schedule.add(link);
@@ -132,12 +134,12 @@ impl<T> Links<T> {
         self.queue(link).backlog()
     }
 
-    /// As [`super::Link::queued`].
+    /// As [`Self::backlog`], without the submissions of payers that are held back.
     pub fn queued(&self, link: usize) -> usize {
         self.queue(link).waiting.len()
     }
 
-    /// As [`super::Link::is_cut_off`].
+    /// Whether it has tried for a while to reach any replica, and has had no answer since.
     pub fn is_cut_off(&self, link: usize) -> bool {
         self.queue(link).reach.is_cut_off()
     }

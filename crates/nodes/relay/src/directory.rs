@@ -1,8 +1,9 @@
 //! Every provider's hot key, copied from the ledger's feed.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use meterline_client::{Client, Error};
+use meterline_host::prefetch;
 use meterline_protocol::{
     Height, HubId, ProviderId, PublicKey,
     feed::{Cursor, Event},
@@ -17,19 +18,42 @@ const BACKOFF: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Directory {
-    keys: RwLock<Keys>,
+    keys: RwLock<Copied>,
+}
+
+/// The keys at one instant, which need no lock. There are none while the directory is not current.
+#[derive(Default)]
+pub struct Keys(Option<Arc<Vec<PublicKey>>>);
+
+impl Keys {
+    /// See [`Directory::is_current`].
+    pub fn are_current(&self) -> bool {
+        self.0.is_some()
+    }
+
+    pub fn get(&self, provider: ProviderId) -> Option<PublicKey> {
+        self.entry(provider).copied()
+    }
+
+    pub fn prefetch(&self, provider: ProviderId) {
+        self.entry(provider).into_iter().for_each(prefetch);
+    }
+
+    fn entry(&self, provider: ProviderId) -> Option<&PublicKey> {
+        self.0.as_ref()?.get(provider.0 as usize)
+    }
 }
 
 #[derive(Default)]
-struct Keys {
-    by_provider: Vec<PublicKey>,
+struct Copied {
+    by_provider: Arc<Vec<PublicKey>>,
     /// Until when they may be believed. It is `None` until the feed has been read to its end.
     expires: Option<Instant>,
     /// When the feed was last read to its end.
     read_at: Option<Instant>,
 }
 
-impl Keys {
+impl Copied {
     fn are_current(&self) -> bool {
         self.expires.is_some_and(|expires| Instant::now() < expires)
     }
@@ -51,9 +75,9 @@ impl Directory {
         self.keys.read().by_provider.len()
     }
 
-    pub fn key(&self, provider: ProviderId) -> Option<PublicKey> {
+    pub fn keys(&self) -> Keys {
         let keys = self.keys.read();
-        keys.by_provider.get(provider.0 as usize).copied().filter(|_| keys.are_current())
+        Keys(keys.are_current().then(|| keys.by_provider.clone()))
     }
 
     pub async fn follow(&self, client: &Client) -> Infallible {
@@ -73,18 +97,22 @@ impl Directory {
         let lease = client.terms().await?.lease();
         let newest = client.ledger().reach(Height(0)).await?;
         let page = client.ledger().feed(FEED, from).await?.ok_or(Error::UnknownHub(FEED))?;
-        let mut keys = self.keys.write();
+        // The first change copies them, while the threads go on reading the old ones.
+        let mut by_provider = self.keys.read().by_provider.clone();
         for event in page.events {
             match event {
-                Event::ProviderRegistered { key, .. } => keys.by_provider.push(key),
+                Event::ProviderRegistered { key, .. } => Arc::make_mut(&mut by_provider).push(key),
                 Event::ProviderKeyReplaced { provider, key } => {
-                    if let Some(listed) = keys.by_provider.get_mut(provider.0 as usize) {
+                    let by_provider = Arc::make_mut(&mut by_provider);
+                    if let Some(listed) = by_provider.get_mut(provider.0 as usize) {
                         *listed = key;
                     }
                 }
                 _ => {}
             }
         }
+        let mut keys = self.keys.write();
+        keys.by_provider = by_provider;
         if page.to.height > newest {
             keys.read_at = Some(Instant::now());
             keys.expires = Some(Instant::now() + lease);

@@ -3,6 +3,8 @@
 //! A key that was stolen may have been replaced meanwhile (S9). A hub's word only ever shuts a key
 //! out, and only from that hub, since the other hubs do not trust it.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use meterline_client::{Inquirer, Trouble};
 use meterline_protocol::{
     ProviderId, PublicKey,
@@ -13,7 +15,11 @@ use parking_lot::RwLock;
 use crate::{directory::Directory, rates::QUERY_TIMEOUT};
 
 #[derive(Default)]
-pub struct HubKeys(RwLock<Pages>);
+pub struct HubKeys {
+    pages: RwLock<Pages>,
+    /// While this is false, the threads need not share the lock.
+    has_pages: AtomicBool,
+}
 
 #[derive(Default)]
 struct Pages {
@@ -24,7 +30,8 @@ struct Pages {
 
 impl HubKeys {
     pub fn get(&self, provider: ProviderId) -> Option<PublicKey> {
-        self.0.read().by_provider.get(provider.0 as usize).copied()
+        let pages = self.has_pages.load(Relaxed).then(|| self.pages.read())?;
+        pages.by_provider.get(provider.0 as usize).copied()
     }
 
     /// Copies the next page if the `directory` lags, and forgets all pages if it does not.
@@ -34,10 +41,11 @@ impl HubKeys {
         inquirer: &mut Inquirer,
     ) -> Result<(), Trouble> {
         if !directory.is_lagging() {
-            *self.0.write() = Pages::default();
+            *self.pages.write() = Pages::default();
+            self.has_pages.store(false, Relaxed);
             return Ok(());
         }
-        let from = self.0.read().next;
+        let from = self.pages.read().next;
         let query = Query::Keys { from: ProviderId(from as u32) };
         let Finding::Keys(mut page) = inquirer.ask(query, QUERY_TIMEOUT).await? else {
             return Err(Trouble::Nonsense("an answer to another question".into()));
@@ -45,9 +53,10 @@ impl HubKeys {
         let count = directory.provider_count();
         page.truncate(count.saturating_sub(from));
         let end = from + page.len();
-        let Pages { by_provider, next } = &mut *self.0.write();
+        let Pages { by_provider, next } = &mut *self.pages.write();
         *next = if page.is_empty() || end == count { 0 } else { end };
         by_provider.splice(from..end.min(by_provider.len()), page);
+        self.has_pages.store(true, Relaxed);
         Ok(())
     }
 }

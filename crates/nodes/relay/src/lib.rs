@@ -1,43 +1,47 @@
 //! A relay: it holds providers' connections, so that a hub need not.
 //!
 //! ```text
-//! provider --one connection, a channel for each hub--> session --> upstream: a few links --> hub
+//! provider --one connection, a channel for each hub--> session --> a few links to a hub ---> hub
 //!          <------------------------------------------ outbox <--- cuts each provider's proof <--'
 //! ```
 //!
 //! A hub's machines run out of packets long before they run out of CPU. A relay merges thousands of
 //! small frames into a few large ones, and relays can be added without limit, since they keep no state.
+//! Each thread is one [loop](worker) over its own connections and links.
 //!
 //! A relay decides nothing. It checks that each voucher comes from its own provider, and passes the
 //! hub's answers back. The provider verifies each receipt against the hub's key, as it would without a relay.
 
 mod channel;
+mod channels;
 mod config;
+mod connection;
+mod connections;
 mod directory;
 mod hub_keys;
+mod hub_links;
 mod metrics;
 mod outbox;
 mod private_net;
 mod queries;
 mod rates;
 mod reach;
-mod senders;
 mod session;
-mod shared_link;
+mod splitter;
 mod upstream;
 mod vitals;
+mod worker;
 
 use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::Duration};
 
 use futures_util::FutureExt;
 use meterline_client::{Client, Identity, Inquirer, ledger::Remote};
-use meterline_host::{Host, Job, Priority, Probe, System, keyfile};
-use meterline_listener::{Listener, Listening, Place, Runner};
+use meterline_host::{Host, Priority, Probe, System, keyfile};
+use meterline_listener::{Listener, Listening};
 use meterline_protocol::{HubId, SecretKey, hub::Party, ledger::HubInfo};
 use parking_lot::RwLock;
 use tokio::{
-    sync::{Notify, mpsc, oneshot, watch},
-    task::JoinSet,
+    sync::{Notify, oneshot, watch},
     time::{sleep, timeout},
 };
 
@@ -46,10 +50,12 @@ pub use self::{
     private_net::PrivateAddresses,
     vitals::{HubVitals, Vitals},
 };
-use self::{directory::Directory, upstream::Upstream};
+use self::{
+    directory::Directory,
+    upstream::{Upstream, UpstreamId},
+    worker::{Task, Workers},
+};
 
-/// A busy thread polls its sockets once in this long, so that one wake-up serves many of them.
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// The ledger's list of hubs is read this often, and sooner if a provider asks for an unknown one.
 const HUB_LOOKUP_INTERVAL: Duration = Duration::from_secs(60);
 const MIN_HUB_LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
@@ -74,16 +80,6 @@ struct Relay {
     hub_is_missing: Notify,
     /// Says that some hub has become unreachable, or reachable again.
     reach_changed: watch::Sender<()>,
-}
-
-/// The relay's threads. Each runs the tasks that it is sent, and ends when all clones are dropped.
-#[derive(Clone)]
-struct Workers(Vec<mpsc::UnboundedSender<Task>>);
-
-enum Task {
-    /// A provider's connection, which runs in the turns that the listener gives it.
-    Session(Place, Job),
-    Other(Job),
 }
 
 /// Runs a relay until `shutdown` resolves.
@@ -125,10 +121,10 @@ pub async fn run_with(
         node: vitals::read(&probed),
         listeners: vec![reported.report()],
     });
-    let workers = Workers::start(&host, config.threads(&host));
+    let workers = Workers::start(&host, &relay, config.threads(&host));
     // Accepting has its own thread, so that a flood delays neither the feed nor the health checks.
     let (_running, stopped) = oneshot::channel::<()>();
-    let accepting = accept(relay.clone(), listener, socket, workers.clone());
+    let accepting = accept(listener, socket, workers.clone());
     host.spawn("accept", Priority::Foreground, async move {
         tokio::select! {
             biased;
@@ -149,7 +145,6 @@ pub async fn run_with(
 
 /// Deals connections out to the threads in turn.
 async fn accept(
-    relay: Arc<Relay>,
     listener: Listener,
     mut socket: Box<dyn meterline_host::Listener>,
     workers: Workers,
@@ -157,20 +152,20 @@ async fn accept(
     loop {
         for thread in 0..workers.count() {
             let (incoming, place) = listener.accept(&mut *socket).await;
-            let session = session::run(relay.clone(), thread, incoming, place.clone());
-            workers.send(thread, Task::Session(place, Box::pin(session)));
+            workers.send(thread, Task::Serve(incoming, place));
         }
     }
 }
 
 /// Keeps links open to exactly the hubs that list this relay.
 async fn follow_hubs(relay: &Relay, key: &SecretKey, workers: &Workers) -> Infallible {
+    let mut last_id = 0;
     loop {
         match relay.client.ledger().hubs().await {
             Ok(hubs) => {
                 for hub in &hubs {
                     let is_listed = hub.relays.iter().any(|listed| listed.key == key.public());
-                    update_hub(relay, hub, is_listed, workers).await;
+                    update_hub(relay, hub, is_listed, workers, &mut last_id);
                 }
             }
             Err(error) => {
@@ -183,7 +178,13 @@ async fn follow_hubs(relay: &Relay, key: &SecretKey, workers: &Workers) -> Infal
     }
 }
 
-async fn update_hub(relay: &Relay, hub: &HubInfo, is_listed: bool, workers: &Workers) {
+fn update_hub(
+    relay: &Relay,
+    hub: &HubInfo,
+    is_listed: bool,
+    workers: &Workers,
+    last_id: &mut UpstreamId,
+) {
     let present = relay.hubs.read().get(&hub.id).cloned();
     // A frozen hub's refusals are passed on for as long as it runs.
     let is_running = present.as_ref().is_some_and(|upstream| upstream.is_connected());
@@ -196,44 +197,10 @@ async fn update_hub(relay: &Relay, hub: &HubInfo, is_listed: bool, workers: &Wor
     if present.is_none() {
         tracing::info!(hub = %hub.id, "relaying for a hub");
         let inquirer = Inquirer::new(route.clone(), relay.identity.clone());
-        let upstream = Arc::new(Upstream::open(route, relay, hub.relays.len(), workers).await);
+        *last_id += 1;
+        let upstream = Arc::new(Upstream::open(*last_id, route, relay, hub.relays.len(), workers));
         let following = rates::follow(Arc::downgrade(&upstream), relay.directory.clone(), inquirer);
         workers.spawn(usize::from(hub.id.0) % workers.count(), following.map(drop));
         relay.hubs.write().insert(hub.id, upstream);
-    }
-}
-
-impl Workers {
-    /// The queues need no bound of their own, since each job holds a connection's place or is a link.
-    fn start(host: &Host, count: usize) -> Self {
-        let start = |_| {
-            let (sender, mut jobs) = mpsc::unbounded_channel();
-            host.spawn("relay", Priority::Coalesced(POLL_INTERVAL), async move {
-                let mut tasks = JoinSet::new();
-                let mut runner = Runner::start();
-                while let Some(task) = jobs.recv().await {
-                    while tasks.try_join_next().is_some() {}
-                    match task {
-                        Task::Session(place, job) => runner.spawn(place, job),
-                        Task::Other(job) => _ = tasks.spawn(job),
-                    }
-                }
-            });
-            sender
-        };
-        Self((0..count).map(start).collect())
-    }
-
-    fn count(&self) -> usize {
-        self.0.len()
-    }
-
-    fn spawn(&self, thread: usize, job: impl Future<Output = ()> + Send + 'static) {
-        self.send(thread, Task::Other(Box::pin(job)));
-    }
-
-    fn send(&self, thread: usize, task: Task) {
-        // A thread ends only when its sender is dropped, so this cannot fail.
-        let _ = self.0[thread].send(task);
     }
 }

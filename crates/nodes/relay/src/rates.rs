@@ -49,7 +49,7 @@ pub async fn follow(
         is_overloaded = true;
         for _ in 0..2 {
             sleep(SAMPLE_INTERVAL).await;
-            is_overloaded &= upstream.upgrade()?.links().any(|link| link.is_backlogged());
+            is_overloaded &= upstream.upgrade()?.statuses().any(|status| status.is_backlogged);
         }
     }
 }

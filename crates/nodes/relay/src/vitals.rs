@@ -1,7 +1,5 @@
 //! What a relay reports about itself, for its health check and its metrics.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use meterline_protocol::HubId;
 
 use crate::Relay;
@@ -44,14 +42,15 @@ impl Vitals {
 pub(crate) fn read(relay: &Relay) -> Vitals {
     let mut hubs = Vec::new();
     for (&hub, upstream) in relay.hubs.read().iter() {
+        let counters = || upstream.statuses().map(|status| status.counters);
         hubs.push(HubVitals {
             hub,
-            connected_links: upstream.links().filter(|link| link.link.connection().is_ok()).count(),
-            backlog: upstream.links().map(|link| link.backlog()).sum(),
-            receipted: upstream.counters.receipted.load(Relaxed),
-            refused: upstream.counters.refused.load(Relaxed),
-            again: upstream.counters.again.load(Relaxed),
-            resent: upstream.counters.resent.load(Relaxed),
+            connected_links: upstream.statuses().map(|status| status.connected_links).sum(),
+            backlog: upstream.statuses().map(|status| status.backlog).sum(),
+            receipted: counters().map(|it| it.receipted).sum(),
+            refused: counters().map(|it| it.refused).sum(),
+            again: counters().map(|it| it.again).sum(),
+            resent: counters().map(|it| it.resent).sum(),
         });
     }
     Vitals { knows_providers: relay.directory.is_current(), hubs }

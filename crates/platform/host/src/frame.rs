@@ -41,6 +41,23 @@ pub async fn send(
     to.flush().await
 }
 
+/// Takes the first message from `bytes`, if all of it is there. Frames longer than `limit` are an error.
+pub fn take<T: BorshDeserialize>(bytes: &mut &[u8], limit: usize) -> Result<Option<T>, Error> {
+    let Some(end) = frame_end(bytes, limit)? else { return Ok(None) };
+    let message = borsh::from_slice(&bytes[4..end]).map_err(Error::Malformed)?;
+    bytes.advance(end);
+    Ok(Some(message))
+}
+
+fn frame_end(bytes: &[u8], limit: usize) -> Result<Option<usize>, Error> {
+    let Some(header) = bytes.first_chunk() else { return Ok(None) };
+    let length = u32::from_le_bytes(*header) as usize;
+    if length > limit {
+        return Err(Error::Oversized { length, limit });
+    }
+    Ok(Some(4 + length).filter(|end| *end <= bytes.len()))
+}
+
 /// Cuts a stream into frames. Its memory follows the bytes received, not the length announced.
 pub struct Reader {
     buffer: BytesMut,
@@ -83,7 +100,7 @@ impl Reader {
         mut charge: impl FnMut(usize),
     ) -> Result<Bytes, Error> {
         loop {
-            if let Some(end) = self.frame_end()? {
+            if let Some(end) = frame_end(&self.buffer, self.limit)? {
                 return Ok(self.buffer.split_to(end).freeze().slice(4..));
             }
             charge(self.make_room());
@@ -93,10 +110,10 @@ impl Reader {
 
     /// The next message, if all of it has been read already.
     pub fn buffered<T: BorshDeserialize>(&mut self) -> Result<Option<T>, Error> {
-        let Some(end) = self.frame_end()? else { return Ok(None) };
-        let message = borsh::from_slice(&self.buffer[4..end]).map_err(Error::Malformed)?;
-        self.buffer.advance(end);
-        Ok(Some(message))
+        let mut rest = &self.buffer[..];
+        let message = take(&mut rest, self.limit)?;
+        self.buffer.advance(self.buffer.len() - rest.len());
+        Ok(message)
     }
 
     /// Reads once. Call it only when [`Self::buffered`] has nothing. Cancel-safe.
@@ -115,14 +132,5 @@ impl Reader {
             self.allocated = self.allocated.max(self.buffer.capacity());
         }
         self.allocated
-    }
-
-    fn frame_end(&self) -> Result<Option<usize>, Error> {
-        let Some(header) = self.buffer.first_chunk() else { return Ok(None) };
-        let length = u32::from_le_bytes(*header) as usize;
-        if length > self.limit {
-            return Err(Error::Oversized { length, limit: self.limit });
-        }
-        Ok(Some(4 + length).filter(|end| *end <= self.buffer.len()))
     }
 }

@@ -50,7 +50,7 @@ pub use self::{
     queue::{FairQueue, MAX_SPARE_WINDOW, Pushed, SenderId, Share, Turn},
     rates::{Allowances, PERIOD, Rates, SumOfRates},
     report::{ClassReport, Listening, Reason, Report, Throttled},
-    runner::Runner,
+    runner::{Meter, Runner},
 };
 use self::{
     place::Signals,

@@ -12,7 +12,7 @@ use std::{
 
 use borsh::BorshDeserialize;
 use futures_util::task::AtomicWaker;
-use meterline_host::frame;
+use meterline_host::{frame, prefetch};
 use meterline_protocol::{
     AccountIndex, ProviderId,
     hub::{Goodbye, Reply},
@@ -171,16 +171,20 @@ impl Place {
         mut input: Pin<&mut impl Future<Output = T>>,
         on_delay: impl Fn(),
     ) -> T {
-        let signals = self.signals();
-        signals.takes_output_turns.store(true, Relaxed);
         poll_fn(move |context| {
-            if signals.is_output_turn.load(Relaxed) {
+            if self.is_output_turn() {
                 on_delay();
                 return Poll::Pending;
             }
             input.as_mut().poll(context)
         })
         .await
+    }
+
+    /// Whether the connection may only write now. It gets such turns once it has first asked this.
+    pub fn is_output_turn(&self) -> bool {
+        self.signals().takes_output_turns.store(true, Relaxed);
+        self.signals().is_output_turn.load(Relaxed)
     }
 
     /// Something has been sent to the caller, which puts off the next output turn.
@@ -198,9 +202,8 @@ impl Place {
         Frames { reader: frame::Reader::new(limit), buffer: self.buffer() }
     }
 
-    /// The class and the caller that pay for its time now, and its weight there. A caller's weight is
-    /// divided between its connections, so opening more of them gains nothing.
-    pub(crate) fn time_share(&self) -> (Class, Caller, f64) {
+    /// The class and the caller that pay for its time now, and that caller's weight there.
+    pub(crate) fn time_share(&self) -> (Class, Caller, u32) {
         let mut identity = self.0.identity.lock();
         let caller = identity.caller;
         let (class, weight) = match (caller, &identity.rates) {
@@ -212,10 +215,19 @@ impl Place {
             Class::Anonymous => self.0.listener.0.handshake_class,
             class => class,
         };
-        (class, caller, f64::from(weight) / Arc::strong_count(&identity.connections) as f64)
+        (class, caller, weight)
     }
 
-    pub(crate) fn signals(&self) -> &Signals {
+    /// A caller's `weight` is divided between its connections, so opening more of them gains nothing.
+    pub(crate) fn part_of(&self, weight: u32) -> f64 {
+        f64::from(weight) / self.connections() as f64
+    }
+
+    pub(crate) fn prefetch(&self) {
+        prefetch(&*self.0);
+    }
+
+    pub(crate) fn signals(&self) -> &Arc<Signals> {
         &self.0.signals
     }
 
@@ -250,6 +262,11 @@ pub struct Buffer {
 }
 
 impl Buffer {
+    /// As [`Self::set`], for a connection that has no other. Small changes then cost nothing.
+    pub fn set_total(&mut self, bytes: usize) {
+        self.set(bytes / BYTE_UNIT * BYTE_UNIT);
+    }
+
     /// Says how much is allocated now. If the budget is then spent, some connection is evicted.
     pub fn set(&mut self, bytes: usize) {
         if bytes == self.bytes {

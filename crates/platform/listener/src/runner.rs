@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use meterline_host::turn::with_read_limit;
+use meterline_host::{prefetch, turn::with_read_limit};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -22,6 +22,7 @@ use tokio::{
 
 use crate::{
     Caller, Class, Place, Reason,
+    place::Signals,
     schedule::{Schedule, Usage},
 };
 
@@ -78,9 +79,20 @@ impl Runner {
     /// Runs `connection` until it ends or is evicted, and charges its time to `place`.
     pub fn spawn<T>(&mut self, place: Place, connection: impl Future<Output = T> + Send + 'static) {
         while self.tasks.try_join_next().is_some() {}
+        let mut meter = self.meter(place);
+        let mut connection = Box::pin(connection);
+        self.tasks.spawn(poll_fn(move |context| {
+            meter.poll(|context| connection.as_mut().poll(context).map(drop), context)
+        }));
+    }
+
+    /// For a connection that has no task, since one loop runs many.
+    pub fn meter(&self, place: Place) -> Meter {
         let (class, caller, weight) = place.time_share();
-        let mut meter = Meter {
+        let weight = place.part_of(weight);
+        Meter {
             shared: self.shared.clone(),
+            signals: place.signals().clone(),
             place,
             class,
             caller,
@@ -92,9 +104,8 @@ impl Runner {
             ran: Duration::ZERO,
             waited: Duration::ZERO,
             waited_since_throttled: Duration::ZERO,
-        };
-        let mut connection = Box::pin(connection);
-        self.tasks.spawn(poll_fn(move |context| meter.poll(connection.as_mut(), context)));
+            unpaid: Duration::ZERO,
+        }
     }
 }
 
@@ -116,9 +127,10 @@ async fn start_rounds(shared: Arc<Shared>) {
 }
 
 /// Times one connection's turns.
-struct Meter {
+pub struct Meter {
     shared: Arc<Shared>,
     place: Place,
+    signals: Arc<Signals>,
     /// Who pays for its time.
     class: Class,
     caller: Caller,
@@ -132,22 +144,45 @@ struct Meter {
     ran: Duration,
     waited: Duration,
     waited_since_throttled: Duration,
+    /// What its writes have taken since its last turn.
+    unpaid: Duration,
 }
 
 impl Meter {
-    fn poll(&mut self, connection: Pin<&mut impl Future>, context: &mut Context<'_>) -> Poll<()> {
-        let signals = self.place.signals();
+    /// Asks for the memory that a turn needs, beside the meter's own.
+    pub fn prefetch(&self) {
+        self.place.prefetch();
+        prefetch(&*self.signals);
+    }
+
+    /// Something was sent to the caller outside a turn. The next turn pays for the time that it `took`.
+    pub fn note_write(&mut self, took: Duration) {
+        self.unpaid += took;
+        self.waited_since_write = Duration::ZERO;
+    }
+
+    /// Polls `connection` if it may run now, and otherwise has it woken for its turn. It is ready once
+    /// the connection has ended or was evicted.
+    pub fn poll(
+        &mut self,
+        connection: impl FnOnce(&mut Context<'_>) -> Poll<()>,
+        context: &mut Context<'_>,
+    ) -> Poll<()> {
+        let signals = &self.signals;
         signals.task.register(context.waker());
         if signals.is_evicted.load(Relaxed) {
             return Poll::Ready(());
         }
         signals.is_silent.store(false, Relaxed);
-        if self.class == Class::Established {
-            // Or names could earn a rate one after another, fall silent, and all return with it.
-            self.usage.set_weight(self.place.time_share().2);
+        let mut schedule = self.shared.schedule.lock();
+        // A weight matters only in a wait. It must be today's, or names could earn a rate one after
+        // another, fall silent, and all return with it.
+        if !schedule.may_run(&self.usage) {
+            self.usage.set_weight(self.place.part_of(self.place.time_share().2));
         }
-        let waker = || context.waker().clone();
-        if !self.shared.schedule.lock().request_turn(&mut self.usage, waker) {
+        let may_run = schedule.request_turn(&mut self.usage, || context.waker().clone());
+        drop(schedule);
+        if !may_run {
             self.waiting_since.get_or_insert_with(Instant::now);
             self.shared.round_is_due.notify_one();
             return self.poll_output(connection, context);
@@ -156,9 +191,11 @@ impl Meter {
 
         let began = Instant::now();
         let limit = turn_bytes(self.class);
-        let (polled, bytes_read) = with_read_limit(limit, || connection.poll(context));
-        let took = began.elapsed() + self.shared.simulated_turn;
-        *self.shared.simulated_debt.lock() += self.shared.simulated_turn;
+        let (polled, bytes_read) = with_read_limit(limit, || connection(context));
+        let took = began.elapsed() + std::mem::take(&mut self.unpaid) + self.shared.simulated_turn;
+        if !self.shared.simulated_turn.is_zero() {
+            *self.shared.simulated_debt.lock() += self.shared.simulated_turn;
+        }
         if bytes_read > 0 {
             signals.was_used.store(true, Relaxed);
             self.has_read = true;
@@ -166,7 +203,8 @@ impl Meter {
         signals.is_silent.store(!self.has_read, Relaxed);
 
         let (class, caller, weight) = self.place.time_share();
-        if self.shared.schedule.lock().charge(&mut self.usage, took.as_nanos() as u64, weight) {
+        let part = self.waiting_since.map_or(1.0, |_| self.place.part_of(weight));
+        if self.shared.schedule.lock().charge(&mut self.usage, took.as_nanos() as u64, part) {
             self.shared.round_is_due.notify_one();
         }
         self.record(began, took);
@@ -174,19 +212,19 @@ impl Meter {
             self.report();
             let mut schedule = self.shared.schedule.lock();
             schedule.leave(&mut self.usage);
-            self.usage = schedule.join(class, caller, weight);
+            self.usage = schedule.join(class, caller, self.place.part_of(weight));
             (self.class, self.caller) = (class, caller);
         }
-        polled.map(drop)
+        polled
     }
 
     /// Gives a connection that must wait for its turn an output turn, if one is due.
     fn poll_output(
         &mut self,
-        connection: Pin<&mut impl Future>,
+        connection: impl FnOnce(&mut Context<'_>) -> Poll<()>,
         context: &mut Context<'_>,
     ) -> Poll<()> {
-        let signals = self.place.signals();
+        let signals = &self.signals;
         if self.class == Class::Anonymous || !signals.takes_output_turns.load(Relaxed) {
             return Poll::Pending;
         }
@@ -198,10 +236,10 @@ impl Meter {
 
         let began = Instant::now();
         signals.is_output_turn.store(true, Relaxed);
-        let polled = connection.poll(context);
+        let polled = connection(context);
         signals.is_output_turn.store(false, Relaxed);
         self.ran += began.elapsed();
-        polled.map(drop)
+        polled
     }
 
     fn record(&mut self, began: Instant, took: Duration) {
@@ -211,7 +249,7 @@ impl Meter {
             self.waited_since_throttled += began - since;
             self.waited_since_write += began - since;
         }
-        if self.place.signals().has_written.swap(false, Relaxed) {
+        if self.signals.has_written.swap(false, Relaxed) {
             self.waited_since_write = Duration::ZERO;
         }
         if self.waited_since_throttled >= THROTTLED_WAIT {

@@ -89,15 +89,21 @@ impl<T> Schedule<T> {
     /// Returns whether the connection may run now. If not, a later round returns its `waker`, and
     /// it must then ask again.
     pub fn request_turn(&mut self, usage: &mut Usage, waker: impl FnOnce() -> T) -> bool {
+        let may_run = self.may_run(usage);
         let queue = &mut self.queues[usage.class as usize];
         queue.last_active_round = Some(self.round);
-        let credit_ns =
-            if usage.position.has_waited() { queue.woken_credit_ns } else { queue.credit_ns };
-        let may_run = credit_ns > 0 && queue.order.is_next(&usage.position);
         if !may_run {
             queue.order.wait(&mut usage.position, waker());
         }
         may_run
+    }
+
+    /// What [`Self::request_turn`] would answer.
+    pub fn may_run(&self, usage: &Usage) -> bool {
+        let queue = &self.queues[usage.class as usize];
+        let credit_ns =
+            if usage.position.has_waited() { queue.woken_credit_ns } else { queue.credit_ns };
+        credit_ns > 0 && queue.order.is_next(&usage.position)
     }
 
     /// Pays for a turn. Within its class, a caller is owed time in proportion to `weight` times the
