@@ -3,14 +3,15 @@
 
 use std::{
     mem::{replace, take},
-    pin::{Pin, pin},
+    pin::pin,
     sync::Arc,
     task::{Context, Poll, Waker, ready},
 };
 
 use futures_util::future::BoxFuture;
 use meterline_host::frame;
-use tokio::{io::AsyncWrite, time::Instant};
+use meterline_protocol::hub::MAX_REPLY;
+use tokio::time::Instant;
 
 use super::{
     Sink,
@@ -19,7 +20,7 @@ use super::{
 };
 use crate::{
     Identity, Route, Trouble,
-    route::{Connection, Search},
+    route::{Connection, Outgoing, Port, Search, return_buffer, split_frame, take_buffer},
 };
 
 pub struct Driver<Q: Access> {
@@ -31,8 +32,7 @@ pub struct Driver<Q: Access> {
 
 struct Session {
     connection: Connection,
-    out: Vec<u8>,
-    written: usize,
+    out: Outgoing,
     errands: Box<Errands>,
     /// The wishes that the errands were last told.
     followed: Wishes,
@@ -144,8 +144,8 @@ impl<T, Q: Access<Token = T>> Driver<Q> {
             Ok(connection) => {
                 self.machine.connected(connection.endpoint);
                 let errands = Box::new(Errands::new(search, &connection));
-                let (out, written, followed) = Default::default();
-                self.session = Some(Session { connection, out, written, errands, followed });
+                let (out, followed) = Default::default();
+                self.session = Some(Session { connection, out, errands, followed });
             }
             Err(trouble) => {
                 self.machine.failed(trouble, sink, now);
@@ -166,14 +166,7 @@ impl Session {
     ) -> Result<Step, Trouble> {
         let cx = &mut Context::from_waker(wakers.socket);
         loop {
-            let Connection { stream, reader, write_clock, .. } = &mut self.connection;
-            while let Some(reply) = reader.buffered()? {
-                machine.receive(reply, sink, *now)?;
-            }
-            let has_more = causes.socket && pin!(reader.fill(stream)).poll(cx)?.is_ready();
-            if has_more {
-                machine.heard();
-            }
+            let has_more = causes.socket && self.read(machine, sink, *now, cx)?;
             if causes.search
                 && self.errands.poll_homecoming(&mut Context::from_waker(wakers.search))
             {
@@ -182,12 +175,12 @@ impl Session {
             if machine.may_move::<S>(*now) {
                 return Ok(Step::Move(self.errands.successor.take().expect("it was found")));
             }
-            let last_write = || write_clock.as_ref().map(|clock| clock.poll_last_write(cx));
-            let due = machine.advance(&mut self.out, sink, last_write, *now)?;
+            let last_write = || self.connection.port.as_ref().map(Port::last_write);
+            let due = machine.advance(self.out.buffer(), sink, last_write, *now)?;
             if let Some(other) = self.seek_other(&mut machine.wishes, wakers, causes, sink) {
                 return Ok(Step::Move(other));
             }
-            let _ = self.poll_write(cx)?;
+            self.write(*now, cx)?;
             if !has_more {
                 return Ok(Step::Wait(due));
             }
@@ -216,24 +209,53 @@ impl Session {
         }
     }
 
-    fn poll_write(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Trouble>> {
-        if self.out.is_empty() {
-            return Poll::Ready(Ok(()));
-        }
-        // A writer that never quite catches up must not keep all it has ever written.
-        if self.written > self.out.len() / 2 && self.written < self.out.len() {
-            self.out.drain(..take(&mut self.written));
-        }
-        let mut stream = Pin::new(&mut self.connection.stream);
-        while self.written < self.out.len() {
-            match ready!(stream.as_mut().poll_write(cx, &self.out[self.written..]))? {
-                0 => return Poll::Ready(Err(frame::Error::Closed.into())),
-                count => self.written += count,
+    /// Hands the machine some of what has arrived. Returns whether there may be more.
+    fn read<S: Sink>(
+        &mut self,
+        machine: &mut Machine<impl Access<Token = S::Token>>,
+        sink: &mut S,
+        now: Instant,
+        cx: &mut Context<'_>,
+    ) -> Result<bool, Trouble> {
+        let Connection { stream, reader, port, .. } = &mut self.connection;
+        let Some(port) = port else {
+            // The handshake may have read beyond its welcome.
+            let mut has_read = false;
+            loop {
+                while let Some(reply) = reader.buffered()? {
+                    machine.receive(reply, sink, now)?;
+                }
+                if has_read || pin!(reader.fill(stream)).poll(cx)?.is_pending() {
+                    return Ok(has_read);
+                }
+                machine.heard();
+                has_read = true;
             }
+        };
+        let mut frames = take_buffer();
+        let received = port.receive(&mut frames, cx);
+        let mut rest = &frames[..];
+        while let Some((reply, later)) = split_frame(rest, MAX_REPLY)? {
+            machine.heard();
+            machine.receive(
+                borsh::from_slice(reply).map_err(frame::Error::Malformed)?,
+                sink,
+                now,
+            )?;
+            rest = later;
         }
-        ready!(stream.poll_flush(cx))?;
-        self.out.clear();
-        self.written = 0;
-        Poll::Ready(Ok(()))
+        return_buffer(frames);
+        received?;
+        Ok(false)
+    }
+
+    fn write(&mut self, now: Instant, cx: &mut Context<'_>) -> Result<(), Trouble> {
+        if let Some(port) = &self.connection.port {
+            port.send(self.out.buffer(), now, cx);
+            self.out.clear();
+        } else {
+            let _ = self.out.poll_write(&mut self.connection.stream, cx)?;
+        }
+        Ok(())
     }
 }

@@ -14,7 +14,7 @@ use meterline_protocol::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Endpoint, Route, WriteClock};
+use super::{Endpoint, Port, Route};
 use crate::{Identity, Trouble};
 
 /// How long a silent handshake is waited for before another endpoint is tried.
@@ -30,7 +30,7 @@ pub(crate) struct Connection {
     pub stream: Stream,
     pub reader: frame::Reader,
     /// It is present if the socket is shared with other channels.
-    pub write_clock: Option<WriteClock>,
+    pub port: Option<Port>,
 }
 
 impl Connection {
@@ -51,12 +51,12 @@ impl Route {
         let reader = frame::Reader::new(MAX_REPLY);
         if !self.is_relay(endpoint) {
             let stream = self.net.dial(&address, key, identity.key.as_ref()).await?;
-            return Ok(Connection { endpoint, key, stream, reader, write_clock: None });
+            return Ok(Connection { endpoint, key, stream, reader, port: None });
         }
         let relay = RelayInfo { key, address };
         let channel = self.relay_pool.open(&self.net, &relay, identity.key.as_ref());
-        let write_clock = Some(channel.write_clock());
-        Ok(Connection { endpoint, key, stream: Box::new(channel), reader, write_clock })
+        let port = Some(channel.port());
+        Ok(Connection { endpoint, key, stream: Box::new(channel), reader, port })
     }
 
     /// Gives up on an endpoint that nobody has heard from `within` that time. A handshake that is

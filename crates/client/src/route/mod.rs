@@ -4,8 +4,11 @@
 //! Endpoints are numbered with the replicas first, in the order of the hub's addresses. There are
 //! numbers for as many replicas as the ledger allows, since addresses can be added later.
 
+mod channel;
 mod handshake;
 mod multiplex;
+mod outgoing;
+mod relay_pool;
 mod search;
 mod tries;
 
@@ -29,8 +32,11 @@ use tokio::{
 };
 
 pub(crate) use self::{
+    channel::Port,
     handshake::Connection,
-    multiplex::{LastWrite, RelayPool, WriteClock},
+    multiplex::{LastWrite, split_frame},
+    outgoing::{Outgoing, return_buffer, take_buffer},
+    relay_pool::RelayPool,
     search::Search,
 };
 use crate::{Ledger, receipt_key::ReceiptKey};

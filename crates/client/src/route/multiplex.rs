@@ -1,256 +1,68 @@
-//! Many channels over one connection to a relay.
+//! Many channels over one socket to a relay. The multiplexer adds and removes the frames' envelopes.
 //!
-//! A [`Channel`] reads and writes the same frames as a connection to a hub does. So links and
-//! inquirers need not know whether a relay is in between, and each hub's link keeps its own window
-//! and fails over by itself. The multiplexer only adds and removes the frames' envelopes.
+//! Whoever reads the socket sorts all that has arrived into the channels' inboxes, and is the one whom
+//! the socket wakes next. That is a link or else the connection's task, which takes over whenever a
+//! channel is closed. So a provider with one hub passes no bytes between tasks.
 
 use std::{
-    collections::BTreeMap,
-    future::poll_fn,
+    fmt::Display,
     io,
-    mem::{swap, take},
+    mem::{MaybeUninit, take},
     pin::Pin,
-    sync::{Arc, Weak},
     task::{Context, Poll, Waker},
     time::Duration,
 };
 
-use meterline_host::{Net, Stream, frame};
-use meterline_protocol::{
-    Hash, PublicKey, SecretKey,
-    relay::{ENVELOPE_BYTES, Envelope, MAX_REPLY, RelayInfo},
-};
-use parking_lot::Mutex;
+use meterline_host::{Stream, frame};
+use meterline_protocol::relay::{ENVELOPE_BYTES, Envelope, MAX_REPLY};
+use tinyvec::TinyVec;
 use tokio::{
-    io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf},
-    task::AbortHandle,
+    io::{AsyncRead, ReadBuf},
     time::Instant,
 };
+
+use super::Outgoing;
 
 /// If a channel is given up after the relay has sent nothing at all for this long, the whole
 /// connection is closed. The other channels then fail over at once, without a timeout each.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(750);
 /// The most bytes that wait for one channel's reader. The answers to a full window take half of it.
 const MAX_UNREAD: usize = 32 << 20;
-/// A buffer that a burst has grown beyond this is not kept.
-const KEPT_BUFFER: usize = 16 << 10;
-
-/// A relay's key, and the key that we prove to it.
-type Ends = (PublicKey, Option<PublicKey>);
-
-/// One client's connections to relays. The routes to all hubs share it.
-pub(crate) struct RelayPool {
-    seed: u64,
-    /// The place, in a hub's list, of a relay that comes first whatever the seed.
-    preferred: Option<usize>,
-    connections: Mutex<BTreeMap<Ends, Weak<Multiplexer>>>,
-}
-
-impl RelayPool {
-    pub fn new(seed: u64) -> Self {
-        Self { seed, preferred: None, connections: Mutex::default() }
-    }
-
-    pub fn preferring(self, place: usize) -> Self {
-        Self { preferred: Some(place), ..self }
-    }
-
-    /// Orders relays by rendezvous hashing. So this client prefers the same relay for every hub, and
-    /// a change to the list moves only the clients of the relays that came or went.
-    pub fn rank(&self, relays: &[RelayInfo]) -> Vec<RelayInfo> {
-        let mut ranked = relays.to_vec();
-        ranked.sort_by_cached_key(|relay| Hash::of(&[&self.seed.to_le_bytes(), &relay.key.0]).0);
-        if let Some(place) = self.preferred.and_then(|place| place.checked_rem(relays.len())) {
-            ranked.sort_by_key(|relay| *relay != relays[place]);
-        }
-        ranked
-    }
-
-    /// Opens a channel, on a new connection if there is none. A failure to connect shows when it is read.
-    pub fn open(&self, net: &Arc<dyn Net>, relay: &RelayInfo, ours: Option<&SecretKey>) -> Channel {
-        let mut connections = self.connections.lock();
-        connections.retain(|_, connection| connection.strong_count() > 0);
-        let entry = connections.entry((relay.key, ours.map(SecretKey::public))).or_default();
-        let multiplexer = match entry.upgrade().filter(|it| it.state.lock().failure.is_none()) {
-            Some(multiplexer) => multiplexer,
-            None => Multiplexer::connect(net.clone(), relay.clone(), ours.cloned()),
-        };
-        *entry = Arc::downgrade(&multiplexer);
-        let number = multiplexer.state.lock().open_channel();
-        Channel { state: multiplexer.state.clone(), multiplexer, number }
-    }
-}
-
-/// One connection to a relay. It closes when its last channel is dropped.
-struct Multiplexer {
-    state: Arc<Mutex<State>>,
-    task: AbortHandle,
-}
+/// The most that a TLS record holds.
+const READ_BYTES: usize = 16 << 10;
+/// After so many reads in a row, the reader gives others a turn.
+const READS_A_TURN: usize = 16;
 
 #[derive(Default)]
-struct State {
-    channels: BTreeMap<u32, Inbox>,
+pub struct Multiplexer {
+    /// It is present from the handshake until a failure.
+    stream: Option<Stream>,
+    /// In the order of their numbers.
+    inboxes: TinyVec<[Inbox; 1]>,
     next_channel: u32,
-    unwritten: Vec<u8>,
-    writer: Option<Waker>,
+    /// The start of an envelope whose rest has yet to arrive.
+    partial: Vec<u8>,
+    outgoing: Outgoing,
+    /// The channel that will write what is outgoing, once the others have had a turn to add to it.
+    gatherer: Option<u32>,
+    task: Option<Waker>,
     last_write: Option<Instant>,
-    /// The links that are delaying a frame, and that would rather add it to the next write.
-    delayed: BTreeMap<u32, Waker>,
     /// When the first request was written since anything was last read.
     silent_since: Option<Instant>,
+    address: String,
     failure: Option<String>,
 }
 
 #[derive(Default)]
 struct Inbox {
-    bytes: Vec<u8>,
-    /// How many of those bytes have been read.
-    consumed: usize,
-    reader: Option<Waker>,
-}
-
-impl Multiplexer {
-    fn connect(net: Arc<dyn Net>, relay: RelayInfo, ours: Option<SecretKey>) -> Arc<Self> {
-        let state = Arc::<Mutex<State>>::default();
-        let shared = state.clone();
-        let task = tokio::spawn(async move {
-            let error = match Box::pin(net.dial(&relay.address, relay.key, ours.as_ref())).await {
-                Ok(stream) => exchange(&shared, stream).await,
-                Err(error) => error.into(),
-            };
-            shared.lock().fail(format!("relay {}: {error}", relay.address));
-        });
-        Arc::new(Self { state, task: task.abort_handle() })
-    }
-}
-
-impl Drop for Multiplexer {
-    fn drop(&mut self) {
-        self.task.abort();
-    }
-}
-
-async fn exchange(state: &Mutex<State>, stream: Stream) -> frame::Error {
-    let (input, output) = tokio::io::split(stream);
-    let Err(error) = tokio::select! {
-        biased;
-        result = read(state, input) => result,
-        result = write(state, output) => result,
-    };
-    error
-}
-
-type Forever = Result<std::convert::Infallible, frame::Error>;
-
-async fn read(state: &Mutex<State>, mut input: ReadHalf<Stream>) -> Forever {
-    let mut frames = frame::Reader::new(MAX_REPLY);
-    loop {
-        let envelope = frames.next_bytes(&mut input).await?;
-        state.lock().receive(&envelope).map_err(frame::Error::Malformed)?;
-    }
-}
-
-async fn write(state: &Mutex<State>, mut output: WriteHalf<Stream>) -> Forever {
-    let mut bytes = Vec::new();
-    loop {
-        let delayed = poll_fn(|cx| state.lock().poll_unwritten(cx)).await;
-        if !delayed.is_empty() {
-            // A packet is about to leave, so frames that join it cost no packet of their own.
-            delayed.into_values().for_each(Waker::wake);
-            tokio::task::yield_now().await;
-        }
-        state.lock().take_unwritten(&mut bytes);
-        output.write_all(&bytes).await?;
-        output.flush().await?;
-        bytes.clear();
-        bytes.shrink_to(KEPT_BUFFER);
-    }
-}
-
-impl State {
-    fn open_channel(&mut self) -> u32 {
-        let number = self.next_channel;
-        self.next_channel = number.wrapping_add(1);
-        self.channels.insert(number, Inbox::default());
-        number
-    }
-
-    /// Hands an envelope's message to its channel, as a frame. A closed channel's is dropped.
-    fn receive(&mut self, envelope: &[u8]) -> io::Result<()> {
-        self.silent_since = None;
-        let Some((&[a, b, c, d, 1], message)) = envelope.split_first_chunk() else {
-            return Err(io::Error::other("an envelope without a message"));
-        };
-        let Some(inbox) = self.channels.get_mut(&u32::from_le_bytes([a, b, c, d])) else {
-            return Ok(());
-        };
-        if inbox.bytes.len() > MAX_UNREAD {
-            return Err(io::Error::other("more replies than requests"));
-        }
-        inbox.bytes.extend_from_slice(&(message.len() as u32).to_le_bytes());
-        inbox.bytes.extend_from_slice(message);
-        wake(&mut inbox.reader);
-        Ok(())
-    }
-
-    /// Puts each of these whole `frames` in an envelope. The link's window bounds how many wait.
-    fn send(&mut self, channel: u32, mut frames: &[u8]) {
-        while let Some((length, rest)) = frames.split_first_chunk() {
-            let (message, rest) = rest.split_at(u32::from_le_bytes(*length) as usize);
-            let length = (ENVELOPE_BYTES + message.len()) as u32;
-            self.unwritten.extend_from_slice(&length.to_le_bytes());
-            self.unwritten.extend_from_slice(&channel.to_le_bytes());
-            self.unwritten.push(1);
-            self.unwritten.extend_from_slice(message);
-            frames = rest;
-        }
-        self.silent_since.get_or_insert_with(Instant::now);
-        self.delayed.remove(&channel);
-        wake(&mut self.writer);
-    }
-
-    /// Waits until there is something to write, and then gives the links that want to know.
-    fn poll_unwritten(&mut self, cx: &mut Context<'_>) -> Poll<BTreeMap<u32, Waker>> {
-        if self.unwritten.is_empty() {
-            self.writer = Some(cx.waker().clone());
-            return Poll::Pending;
-        }
-        Poll::Ready(take(&mut self.delayed))
-    }
-
-    fn take_unwritten(&mut self, empty: &mut Vec<u8>) {
-        swap(&mut self.unwritten, empty);
-        self.last_write = Some(Instant::now());
-    }
-
-    fn fail(&mut self, why: String) {
-        self.failure.get_or_insert(why);
-        self.channels.values_mut().for_each(|inbox| wake(&mut inbox.reader));
-    }
-
-    fn check(&self) -> io::Result<()> {
-        self.failure.clone().map_or(Ok(()), |why| Err(io::Error::other(why)))
-    }
-}
-
-fn wake(waker: &mut Option<Waker>) {
-    if let Some(waker) = waker.take() {
-        waker.wake();
-    }
-}
-
-/// One conversation with one hub. Each write must consist of whole frames.
-pub(crate) struct Channel {
-    multiplexer: Arc<Multiplexer>,
-    /// This is the multiplexer's. Reaching it directly saves a cache miss on each poll.
-    state: Arc<Mutex<State>>,
-    number: u32,
-}
-
-/// Lets a link time its frames by the writes of all the channels on its connection.
-pub(crate) struct WriteClock {
-    state: Arc<Mutex<State>>,
     channel: u32,
+    frames: Vec<u8>,
+    /// How many of those bytes have been read, and where the frame that is being read ends.
+    consumed: usize,
+    frame_end: usize,
+    reader: Option<Waker>,
+    /// Whether its link is delaying a frame, and would rather add it to the next write.
+    is_delaying: bool,
 }
 
 /// When a connection last carried a packet.
@@ -262,83 +74,243 @@ pub(crate) enum LastWrite {
     Never,
 }
 
-impl WriteClock {
-    /// Also has the task woken before the connection's next write, unless that is pending already.
-    pub fn poll_last_write(&self, cx: &mut Context<'_>) -> LastWrite {
-        let mut state = self.state.lock();
-        if !state.unwritten.is_empty() {
+impl Multiplexer {
+    pub fn new(address: String) -> Self {
+        Self { address, ..Self::default() }
+    }
+
+    pub fn connected(&mut self, dialled: io::Result<Stream>) {
+        match dialled {
+            Ok(stream) => self.stream = self.failure.is_none().then_some(stream),
+            Err(error) => self.fail(error),
+        }
+    }
+
+    pub fn open_channel(&mut self) -> u32 {
+        let channel = self.next_channel;
+        self.next_channel = channel.wrapping_add(1);
+        let place = self.inboxes.partition_point(|inbox| inbox.channel < channel);
+        self.inboxes.insert(place, Inbox { channel, ..Inbox::default() });
+        channel
+    }
+
+    pub fn close_channel(&mut self, channel: u32, now: Instant) {
+        self.inboxes.retain(|inbox| inbox.channel != channel);
+        if self.silent_since.is_some_and(|since| now - since >= SILENCE_TIMEOUT) {
+            return self.fail("it has stopped answering");
+        }
+        frame::put(self.outgoing.buffer(), &Envelope::<()> { channel, message: None });
+        wake(&mut self.task);
+    }
+
+    /// The connection's task, which ends when the connection fails.
+    pub fn poll_serve(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        self.task = Some(cx.waker().clone());
+        self.read(None, &mut Vec::new(), cx);
+        self.write(Instant::now(), cx);
+        if self.failure.is_some() { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    /// Reads no further than the end of a frame, so that a link can take over after any.
+    pub fn poll_inbox(
+        &mut self,
+        channel: u32,
+        buffer: &mut ReadBuf<'_>,
+        cx: &Context<'_>,
+    ) -> Poll<io::Result<()>> {
+        let inbox = self.inbox(channel).expect("a channel has an inbox");
+        if inbox.consumed == inbox.frame_end {
+            let Some(length) = inbox.frames[inbox.consumed..].first_chunk() else {
+                inbox.reader = Some(cx.waker().clone());
+                self.check()?;
+                return Poll::Pending;
+            };
+            inbox.frame_end += length.len() + u32::from_le_bytes(*length) as usize;
+        }
+        let count = buffer.remaining().min(inbox.frame_end - inbox.consumed);
+        buffer.put_slice(&inbox.frames[inbox.consumed..][..count]);
+        inbox.consumed += count;
+        if inbox.consumed > inbox.frames.len() / 2 {
+            inbox.frames = inbox.frames[inbox.consumed..].to_vec();
+            inbox.frame_end -= take(&mut inbox.consumed);
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    pub fn receive(
+        &mut self,
+        channel: u32,
+        frames: &mut Vec<u8>,
+        cx: &mut Context<'_>,
+    ) -> io::Result<()> {
+        let inbox = self.inbox(channel).expect("a channel has an inbox");
+        inbox.reader.get_or_insert_with(|| cx.waker().clone()).clone_from(cx.waker());
+        frames.extend_from_slice(&take(&mut inbox.frames)[inbox.consumed..]);
+        (inbox.consumed, inbox.frame_end) = (0, 0);
+        self.read(Some(channel), frames, cx);
+        self.check()
+    }
+
+    /// The `reader`'s frames go straight into `frames`.
+    fn read(&mut self, reader: Option<u32>, frames: &mut Vec<u8>, cx: &mut Context<'_>) {
+        let mut buffer = [const { MaybeUninit::uninit() }; READ_BYTES];
+        for _ in 0..READS_A_TURN {
+            let Some(stream) = &mut self.stream else { return };
+            let mut buffer = ReadBuf::uninit(&mut buffer);
+            let sorted = match Pin::new(stream).poll_read(cx, &mut buffer) {
+                Poll::Pending => return,
+                Poll::Ready(Err(error)) => Err(error.into()),
+                Poll::Ready(Ok(())) if buffer.filled().is_empty() => Err(frame::Error::Closed),
+                Poll::Ready(Ok(())) => self.sort(buffer.filled(), reader, frames),
+            };
+            if let Err(error) = sorted {
+                return self.fail(error);
+            }
+        }
+        cx.waker().wake_by_ref();
+    }
+
+    fn sort(
+        &mut self,
+        bytes: &[u8],
+        reader: Option<u32>,
+        frames: &mut Vec<u8>,
+    ) -> Result<(), frame::Error> {
+        let mut partial = take(&mut self.partial);
+        let mut rest = bytes;
+        if !partial.is_empty() {
+            partial.extend_from_slice(bytes);
+            rest = &partial;
+        }
+        while let Some((envelope, later)) = split_frame(rest, MAX_REPLY)? {
+            self.deliver(envelope, reader, frames).map_err(frame::Error::Malformed)?;
+            rest = later;
+        }
+        let is_untouched = rest.len() > bytes.len();
+        self.partial = if is_untouched { partial } else { rest.to_vec() };
+        Ok(())
+    }
+
+    /// Hands an envelope's message to its channel, as a frame. A closed channel's is dropped.
+    fn deliver(
+        &mut self,
+        envelope: &[u8],
+        reader: Option<u32>,
+        frames: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        self.silent_since = None;
+        let Some((&[a, b, c, d, 1], message)) = envelope.split_first_chunk() else {
+            return Err(io::Error::other("an envelope without a message"));
+        };
+        let frames = match self.inbox(u32::from_le_bytes([a, b, c, d])) {
+            None => return Ok(()),
+            Some(inbox) if Some(inbox.channel) == reader => frames,
+            Some(inbox) if inbox.frames.len() > MAX_UNREAD => {
+                return Err(io::Error::other("more replies than requests"));
+            }
+            Some(inbox) => {
+                wake(&mut inbox.reader);
+                &mut inbox.frames
+            }
+        };
+        frames.extend_from_slice(&(message.len() as u32).to_le_bytes());
+        frames.extend_from_slice(message);
+        Ok(())
+    }
+
+    pub fn send_by_task(&mut self, channel: u32, frames: &[u8], now: Instant) -> io::Result<()> {
+        self.check()?;
+        self.wrap(channel, frames, now);
+        wake(&mut self.task);
+        Ok(())
+    }
+
+    pub fn send(&mut self, channel: u32, frames: &[u8], now: Instant, cx: &mut Context<'_>) {
+        self.wrap(channel, frames, now);
+        match self.gatherer {
+            _ if self.outgoing.is_empty() => {}
+            Some(other) if other != channel => {}
+            None if self.inboxes.len() > 1 => {
+                // A packet is about to leave, so frames that join it cost no packet of their own.
+                self.gatherer = Some(channel);
+                for inbox in &mut self.inboxes {
+                    if take(&mut inbox.is_delaying) {
+                        wake(&mut inbox.reader);
+                    }
+                }
+                cx.waker().wake_by_ref();
+            }
+            _ => self.write(now, cx),
+        }
+    }
+
+    /// Puts each of these whole `frames` in an envelope. The link's window bounds how many wait.
+    fn wrap(&mut self, channel: u32, mut frames: &[u8], now: Instant) {
+        while let Some((length, rest)) = frames.split_first_chunk() {
+            let (message, rest) = rest.split_at(u32::from_le_bytes(*length) as usize);
+            let (length, out) = ((ENVELOPE_BYTES + message.len()) as u32, self.outgoing.buffer());
+            out.extend_from_slice(&length.to_le_bytes());
+            out.extend_from_slice(&channel.to_le_bytes());
+            out.push(1);
+            out.extend_from_slice(message);
+            frames = rest;
+            self.silent_since.get_or_insert(now);
+            self.inbox(channel).expect("a channel has an inbox").is_delaying = false;
+        }
+    }
+
+    fn write(&mut self, now: Instant, cx: &mut Context<'_>) {
+        self.gatherer = None;
+        let Some(stream) = self.stream.as_mut().filter(|_| !self.outgoing.is_empty()) else {
+            return;
+        };
+        self.last_write = Some(now);
+        if let Poll::Ready(Err(error)) = self.outgoing.poll_write(stream, cx) {
+            // The relay's last words may say why.
+            self.read(None, &mut Vec::new(), cx);
+            self.fail(error);
+        }
+    }
+
+    pub fn last_write(&mut self, channel: u32) -> LastWrite {
+        if !self.outgoing.is_empty() {
             return LastWrite::Pending;
         }
-        if state.channels.len() > 1 {
-            state.delayed.insert(self.channel, cx.waker().clone());
-        }
-        state.last_write.map_or(LastWrite::Never, LastWrite::At)
+        self.inbox(channel).expect("a channel has an inbox").is_delaying = true;
+        self.last_write.map_or(LastWrite::Never, LastWrite::At)
+    }
+
+    fn inbox(&mut self, channel: u32) -> Option<&mut Inbox> {
+        let place = self.inboxes.binary_search_by_key(&channel, |inbox| inbox.channel).ok()?;
+        Some(&mut self.inboxes[place])
+    }
+
+    fn fail(&mut self, why: impl Display) {
+        self.failure.get_or_insert_with(|| format!("relay {}: {why}", self.address));
+        self.stream = None;
+        self.inboxes.iter_mut().for_each(|inbox| wake(&mut inbox.reader));
+        wake(&mut self.task);
+    }
+
+    pub fn check(&self) -> io::Result<()> {
+        self.failure.clone().map_or(Ok(()), |why| Err(io::Error::other(why)))
     }
 }
 
-impl Channel {
-    pub fn write_clock(&self) -> WriteClock {
-        WriteClock { state: self.state.clone(), channel: self.number }
+/// A frame's contents, and the bytes after it.
+type Split<'a> = (&'a [u8], &'a [u8]);
+
+/// The first frame, if all of it is there.
+pub fn split_frame(bytes: &[u8], limit: usize) -> Result<Option<Split<'_>>, frame::Error> {
+    let Some((length, rest)) = bytes.split_first_chunk() else { return Ok(None) };
+    match u32::from_le_bytes(*length) as usize {
+        length if length > limit => Err(frame::Error::Oversized { length, limit }),
+        length => Ok(rest.split_at_checked(length)),
     }
 }
 
-impl Drop for Channel {
-    fn drop(&mut self) {
-        let mut state = self.state.lock();
-        state.channels.remove(&self.number);
-        state.delayed.remove(&self.number);
-        if state.silent_since.is_some_and(|since| since.elapsed() >= SILENCE_TIMEOUT) {
-            state.fail("the relay has stopped answering".into());
-            self.multiplexer.task.abort();
-            return;
-        }
-        frame::put(&mut state.unwritten, &Envelope::<()> { channel: self.number, message: None });
-        wake(&mut state.writer);
-    }
-}
-
-impl AsyncRead for Channel {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let mut state = self.state.lock();
-        let inbox = state.channels.get_mut(&self.number).expect("a channel has an inbox");
-        let unread = &inbox.bytes[inbox.consumed..];
-        if unread.is_empty() {
-            inbox.reader = Some(cx.waker().clone());
-            state.check()?;
-            return Poll::Pending;
-        }
-        let count = unread.len().min(buffer.remaining());
-        buffer.put_slice(&unread[..count]);
-        inbox.consumed += count;
-        if inbox.consumed > inbox.bytes.len() / 2 {
-            inbox.bytes.drain(..take(&mut inbox.consumed));
-            inbox.bytes.shrink_to(KEPT_BUFFER);
-        }
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl AsyncWrite for Channel {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        _: &mut Context<'_>,
-        frames: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        let mut state = self.state.lock();
-        state.check()?;
-        state.send(self.number, frames);
-        Poll::Ready(Ok(frames.len()))
-    }
-
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
+fn wake(waker: &mut Option<Waker>) {
+    if let Some(waker) = waker.take() {
+        waker.wake();
     }
 }
