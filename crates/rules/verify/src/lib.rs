@@ -16,6 +16,8 @@ use std::fmt;
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 
+pub use self::lanes::{Words, multiply_add};
+
 /// A public key. Keep it for as long as it may sign: its first check costs as much as dozens,
 /// and may leave it holding a table of 6 KiB that makes the later ones fast.
 ///
@@ -72,6 +74,9 @@ pub struct Check<'a> {
     pub signature: &'a [u8; 64],
 }
 
+/// What a voucher's challenge is the hash of: R, the key and the message.
+pub type Hashed = [u8; 95];
+
 /// The code for one kind of processor.
 #[derive(Clone, Copy)]
 struct Routines {
@@ -79,6 +84,7 @@ struct Routines {
     verify: fn(&[Check], &mut [bool]),
     all_hold: fn(&[Check]) -> bool,
     enlarge: fn(&[&Key]),
+    challenges: fn(&[Hashed], &mut Vec<Words>),
 }
 
 /// Checks signatures.
@@ -136,6 +142,13 @@ impl Verifier {
         verdicts.clear();
         verdicts.resize(checks.len(), false);
         (self.routines.verify)(checks, verdicts);
+    }
+
+    /// Replaces `challenges` with a residue, modulo the group's order, of each input's SHA-512. It is
+    /// for a benchmark that signs with keys that guard nothing.
+    pub fn challenges(&self, inputs: &[Hashed], challenges: &mut Vec<Words>) {
+        challenges.clear();
+        (self.routines.challenges)(inputs, challenges);
     }
 
     /// Whether [`Self::verify`] would accept every check, by batch verification.

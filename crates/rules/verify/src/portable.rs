@@ -1,13 +1,21 @@
 //! Verification by a library, for processors that `lanes` does not suit: a batch is tried as one equation, and only if
 //! that fails is each signature checked alone.
 
+use curve25519_dalek::Scalar;
 use ed25519_zebra::batch;
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
-use sha2::{Digest, Sha256};
+use sha2::{Digest, Sha256, Sha512};
 
-use crate::{Check, Routines};
+use crate::{Check, Hashed, Routines, Words};
 
-pub(crate) const ROUTINES: Routines = Routines { verify, all_hold, enlarge: |_| {} };
+pub(crate) const ROUTINES: Routines = Routines { verify, all_hold, enlarge: |_| {}, challenges };
+
+fn challenges(inputs: &[Hashed], challenges: &mut Vec<Words>) {
+    challenges.extend(inputs.iter().map(|input| {
+        let k = Scalar::from_bytes_mod_order_wide(&Sha512::digest(input).0).to_bytes();
+        std::array::from_fn(|i| u64::from_le_bytes(k.as_chunks().0[i]))
+    }));
+}
 
 /// Below this many signatures the equation costs more than it saves.
 const SMALLEST_BATCH: usize = 3;

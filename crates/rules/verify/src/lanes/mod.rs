@@ -22,14 +22,15 @@ use bytemuck::must_cast as cast;
 use sha2::{Digest, Sha512};
 
 use self::comb::{Table, Terms};
-use self::field::{Field, MAX_LANES, Mask, Serial, Words, ZERO, each_lane, has};
+use self::field::{Field, MAX_LANES, Mask, Serial, ZERO, each_lane, has};
 #[cfg(target_arch = "x86_64")]
 pub use self::field::{avx2, ifma};
 use self::point::{Affine, Point};
 use self::scalar::{is_below_order, made_odd, reduced};
 pub use self::tables::KeyTables;
 use self::tables::{LARGE_BASE, LargeBaseTable, SMALL_BASE};
-use crate::{Check, Routines, portable};
+pub use self::{field::Words, scalar::multiply_add};
+use crate::{Check, Hashed, Routines, portable};
 
 /// The place of a check that may hold, and a table of its key.
 type Candidate<'a, const BLOCKS: usize, const TEETH: usize> = (usize, &'a Table<BLOCKS, TEETH>);
@@ -40,7 +41,19 @@ pub fn serial() -> Option<Routines> {
 }
 
 fn routines<F: Field>() -> Routines {
-    Routines { verify: verify::<F>, all_hold: batch::all_hold::<F>, enlarge: tables::enlarge::<F> }
+    Routines {
+        verify: verify::<F>,
+        all_hold: batch::all_hold::<F>,
+        enlarge: tables::enlarge::<F>,
+        challenges: hash_all::<F>,
+    }
+}
+
+fn hash_all<F: Field>(inputs: &[Hashed], challenges: &mut Vec<Words>) {
+    for group in inputs.chunks(F::LANES) {
+        let digests = sha512::digests::<F>(group.iter().map(|input| [input, &[][..], &[]]));
+        challenges.extend(digests[..group.len()].iter().map(|digest| reduced(cast(*digest))));
+    }
 }
 
 /// Sets the verdicts of the checks that hold.

@@ -42,6 +42,23 @@ pub fn reduced([mut low, high]: [Words; 2]) -> Words {
     })
 }
 
+/// The least residue of `a` times `b`, plus `c`.
+pub fn multiply_add(a: &Words, b: &Words, c: Words) -> Words {
+    const MINUS_ORDER: Words = [ORDER[0].wrapping_neg(), !ORDER[1], !ORDER[2], !ORDER[3]];
+    let (mut low, mut high) = ([0; 4], c);
+    for (low, factor) in low.iter_mut().zip(a) {
+        let carry = add_multiple(&mut high, b, *factor);
+        (*low, high) = (high[0], [high[1], high[2], high[3], carry]);
+    }
+    let mut residue = reduced([low, high]);
+    // This leaves less than 2^253, which is below 2 L.
+    let multiples = (residue[3] >> 60).saturating_sub(1);
+    add_multiple(&mut residue, &MINUS_ORDER, multiples);
+    let is_too_large = !is_below_order(&residue);
+    add_multiple(&mut residue, &MINUS_ORDER, is_too_large.into());
+    residue
+}
+
 /// Combs need odd scalars, so an even one gets L added. It must be below 2^256 - L.
 pub fn made_odd(mut scalar: Words) -> Words {
     let even = !scalar[0] & 1;
@@ -72,6 +89,9 @@ mod tests {
         let ours = made_odd(reduced(cast(words)));
         let theirs = Scalar::from_bytes_mod_order_wide(&cast(words));
         assert_eq!((ours[0] & 1, Scalar::from_bytes_mod_order(cast(ours))), (1, theirs));
+        let [a, b]: [Words; 2] = cast(words);
+        let [x, y] = [a, b].map(|words| Scalar::from_bytes_mod_order(cast(words)));
+        assert_eq!(cast::<_, [u8; 32]>(multiply_add(&a, &b, b)), (x * y + y).to_bytes());
     }
 
     /// A hash never comes near these. At 2^255, nothing is left to take the excess from.

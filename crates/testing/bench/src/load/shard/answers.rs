@@ -22,6 +22,7 @@ impl Shard {
         }
         answers.clear();
         self.outlets.inbox.answers = answers;
+        self.submit_drafts();
     }
 
     /// Counts a voucher that found its sender's queue full.
@@ -92,11 +93,9 @@ impl Shard {
         restarts.fail(&failure, self.next_serial)
     }
 
-    fn close(&mut self, token: Token, now: Micros) {
+    pub(super) fn close(&mut self, token: Token, now: Micros) {
         self.in_flight -= 1;
         self.answered += 1;
-        if self.flows[token.flow as usize].held.is_some() {
-            self.release(token.flow, token.pair, now);
-        }
+        self.release(token.flow, token.pair, now);
     }
 }

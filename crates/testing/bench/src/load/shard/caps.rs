@@ -28,9 +28,8 @@ impl Shard {
             self.capped.extract_if(|&(provider, hub), _| !watchers.is_at_cap(provider, hub));
         for (flow, order) in Vec::from_iter(freed.flat_map(|(_, orders)| orders)) {
             self.in_flight -= 1;
-            if !self.send(flow, order) {
-                self.release(flow, order.arrival.pair, self.now());
-            }
+            self.send(flow, order);
         }
+        self.submit_drafts();
     }
 }

@@ -19,7 +19,7 @@ use foldhash::HashMap;
 use meterline_protocol::{AccountId, Amount, Epoch};
 use tokio::sync::watch;
 
-use self::vouchers::{Earlier, Order};
+use self::vouchers::{Draft, Earlier, Order};
 use super::{
     Harvest, News, Shared,
     outlet::Outlets,
@@ -87,6 +87,7 @@ pub struct Shard {
     /// These two are only kept for their capacity.
     due_flows: Vec<u32>,
     batch: Vec<(u32, Arrival)>,
+    drafts: Vec<Draft>,
     next_serial: Serial,
     capped: caps::Capped,
     /// Flows with pairs left to make resident, and the first of those pairs.
@@ -114,6 +115,7 @@ impl Shard {
             draws: rand::make_rng(),
             outlets: Outlets::new(&shared),
             flows: Vec::new(),
+            drafts: Vec::new(),
             next_serial: 0,
             capped: caps::Capped::default(),
             agenda: BinaryHeap::new(),
@@ -173,6 +175,7 @@ impl Shard {
                 self.residents.push_back((flow, end));
             }
         }
+        self.submit_drafts();
         self.is_waiting()
     }
 
@@ -206,6 +209,7 @@ impl Shard {
             count += batch.len();
             self.warm(&batch);
             batch.iter().for_each(|&(flow, arrival)| self.arrive(flow, arrival));
+            self.submit_drafts();
             let (sent, start) = (self.now(), self.tally.measured.start);
             for (_, arrival) in batch.drain(..).filter(|(_, arrival)| arrival.at >= start) {
                 self.tally.lateness.record(sent - arrival.at);

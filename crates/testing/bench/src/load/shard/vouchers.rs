@@ -7,6 +7,8 @@ use rand::{Rng, RngExt};
 
 use super::{BEFORE, Flow, Shard, Token};
 use crate::{
+    load::Shared,
+    sign::Unsigned,
     time::Micros,
     traffic::{Arrival, Kind},
 };
@@ -31,6 +33,14 @@ pub(super) struct Order {
     pub model: Amount,
 }
 
+/// A voucher whose total is settled.
+pub(super) struct Draft {
+    voucher: Unsigned,
+    price: Option<Amount>,
+    link: usize,
+    token: Token,
+}
+
 impl Shard {
     pub(super) fn arrive(&mut self, index: u32, mut arrival: Arrival) {
         let Flow { earlier, held, .. } = &mut self.flows[index as usize];
@@ -46,7 +56,7 @@ impl Shard {
         }
         let order = Order { arrival, model };
         match held.as_mut().map(|held| held.entry(arrival.pair)) {
-            None => drop(self.send(index, order)),
+            None => self.send(index, order),
             Some(Entry::Occupied(mut behind)) => behind.get_mut().push_back(order),
             Some(Entry::Vacant(idle)) => {
                 idle.insert([order].into());
@@ -58,34 +68,27 @@ impl Shard {
     /// Sends a waiting pair's next voucher, planned for no earlier than `now`.
     pub(super) fn release(&mut self, index: u32, pair: u32, now: Micros) {
         let ended = now >= self.tally.measured.end;
-        while let Some(held) = &mut self.flows[index as usize].held {
-            let next = held.get_mut(&pair).filter(|_| !ended).and_then(VecDeque::pop_front);
-            let Some(mut next) = next else {
-                held.remove(&pair);
-                return;
-            };
-            next.arrival.at = next.arrival.at.max(now);
-            if self.send(index, next) {
-                return;
-            }
-        }
+        let Some(held) = &mut self.flows[index as usize].held else { return };
+        let next = held.get_mut(&pair).filter(|_| !ended).and_then(VecDeque::pop_front);
+        let Some(mut next) = next else {
+            held.remove(&pair);
+            return;
+        };
+        next.arrival.at = next.arrival.at.max(now);
+        self.send(index, next);
     }
 
-    /// Returns false if the voucher is shed at once, because its link's queue is full.
-    pub(super) fn send(&mut self, index: u32, order: Order) -> bool {
+    /// Drafts a voucher. It leaves with the next [`Self::submit_drafts`].
+    pub(super) fn send(&mut self, index: u32, order: Order) {
         if self.hold_at_cap(index, order) {
-            return true;
+            return;
         }
         let Arrival { at, pair: place, kind, amount } = order.arrival;
         let total = self.total(index, order);
         let Flow { link, source, is_priced, .. } = &self.flows[index as usize];
         let pair = &source.pairs[place as usize];
         let account = AccountId { hub: source.hub, index: pair.account };
-        let signer = &self.shared.signer;
-        let voucher = match kind {
-            Kind::Forged => signer.forge(account, pair.provider, total),
-            _ => signer.sign(self.shared.scene.keys.signer(account), account, pair.provider, total),
-        };
+        let voucher = Unsigned { account, provider: pair.provider, total };
         let price = is_priced.then_some(amount);
         let may_be_early = *is_priced && total > pair.total() + amount;
         let token = Token {
@@ -97,17 +100,34 @@ impl Shard {
             receipted_before: may_be_early.then_some(pair.total()),
         };
         self.next_serial += 1;
-
-        let submission = Submission { voucher, attempt: self.draws.next_u64().into(), price };
-        let is_sent = self.outlets.submit(*link, submission, token);
+        self.drafts.push(Draft { voucher, price, link: *link, token });
         self.count(token, price.is_some());
-        if is_sent {
-            self.in_flight += 1;
-            self.sent += 1;
-        } else {
-            self.shed(token);
+        self.in_flight += 1;
+        self.sent += 1;
+    }
+
+    /// Signs the drafts together, and hands them to their senders.
+    pub(super) fn submit_drafts(&mut self) {
+        // A voucher that is shed lets the next of a waiting pair be drafted.
+        while !self.drafts.is_empty() {
+            let Shared { signer, scene, .. } = &*self.shared;
+            let vouchers = signer.sign(self.drafts.iter().map(|draft| match draft.token.kind {
+                Kind::Forged => (signer.forger(), draft.voucher),
+                _ => (scene.keys.signer(draft.voucher.account), draft.voucher),
+            }));
+            let mut shed = Vec::new();
+            for (voucher, &Draft { price, link, token, .. }) in vouchers.zip(&self.drafts) {
+                let attempt = self.draws.next_u64().into();
+                if !self.outlets.submit(link, Submission { voucher, attempt, price }, token) {
+                    shed.push(token);
+                }
+            }
+            self.drafts.clear();
+            for token in shed {
+                self.shed(token);
+                self.close(token, self.now());
+            }
         }
-        is_sent
     }
 
     /// The total that a voucher names. A good one moves its payer's total.
