@@ -34,11 +34,6 @@ impl Identity {
         self.delegations.write().insert(provider, delegation);
     }
 
-    /// Whether a connection must be sent a delegation before it takes `provider`'s vouchers.
-    pub(crate) fn needs_delegation(&self, provider: ProviderId) -> bool {
-        matches!(self.party, Party::Provider(own) if own != provider)
-    }
-
     pub(crate) fn delegation(&self, provider: ProviderId) -> Option<Delegation> {
         self.delegations.read().get(&provider).copied()
     }

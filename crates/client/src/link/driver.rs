@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures_util::future::BoxFuture;
-use meterline_host::frame;
+use meterline_host::{frame, prefetch};
 use meterline_protocol::hub::MAX_REPLY;
 use tokio::time::Instant;
 
@@ -91,6 +91,26 @@ impl<T, Q: Access<Token = T>> Driver<Q> {
             (causes.socket, causes.search) = (true, true);
         };
         earlier(due, sink.next_resend(now))
+    }
+
+    /// Fetches what a run will need, and what the driver itself points to.
+    pub fn prefetch(&self, causes: Causes) {
+        self.machine.prefetch(causes.socket);
+        match self.session.as_ref().map(|session| &session.connection) {
+            Some(Connection { port: Some(port), .. }) => port.prefetch(),
+            Some(Connection { stream, .. }) => prefetch(&**stream),
+            None => {}
+        }
+    }
+
+    /// Fetches what that points to in turn.
+    pub fn prefetch_further(&self, causes: Causes) {
+        if causes.socket {
+            self.machine.prefetch_pulse();
+        }
+        if let Some(port) = self.session.as_ref().and_then(|it| it.connection.port.as_ref()) {
+            port.prefetch_stream();
+        }
     }
 
     fn connect(&mut self, mut search: Search) {

@@ -5,7 +5,7 @@
 
 use std::{mem::take, ops::DerefMut, sync::Arc, time::Duration};
 
-use meterline_host::frame;
+use meterline_host::{frame, prefetch};
 use meterline_protocol::hub::{Answer, Answers, Denied, Reply, Request};
 use tokio::time::Instant;
 
@@ -38,7 +38,6 @@ pub struct Machine<Q: Access> {
     talk: Conversation,
     pub wishes: Wishes,
     route: Arc<Route>,
-    identity: Identity,
 }
 
 /// What the link wants of its search for endpoints, while it has a connection.
@@ -78,7 +77,7 @@ pub fn earlier(one: Option<Instant>, other: Option<Instant>) -> Option<Instant> 
 impl<T, Q: Access<Token = T>> Machine<Q> {
     pub fn new(queue: Q, window: usize, route: Arc<Route>, identity: Identity) -> Self {
         let (talk, wishes) = Default::default();
-        Self { queue, window: Window::new(window), talk, wishes, route, identity }
+        Self { queue, window: Window::new(window, identity), talk, wishes, route }
     }
 
     /// There is a new connection. Call [`Self::failed`] or [`Self::rewind`] for the last one first.
@@ -119,6 +118,18 @@ impl<T, Q: Access<Token = T>> Machine<Q> {
         let Queue { waiting, holds, .. } = &mut *self.queue.open();
         holds.lift(waiting, now);
         waiting.retain_mut(renew);
+    }
+
+    pub fn prefetch(&self, may_be_answered: bool) {
+        self.window.prefetch(may_be_answered);
+        if may_be_answered {
+            prefetch(&*self.route);
+        }
+    }
+
+    /// Call it a while after [`Self::prefetch`].
+    pub fn prefetch_pulse(&self) {
+        self.route.prefetch_pulse(self.talk.endpoint);
     }
 
     /// Some bytes have arrived.
@@ -228,7 +239,7 @@ impl<T, Q: Access<Token = T>> Machine<Q> {
             {
                 self.window.follow(last_write);
             }
-            due = earlier(due, self.window.send(out, &self.identity, now));
+            due = earlier(due, self.window.send(out, now));
         }
         self.keep_watch(out, now)?;
         Ok(earlier(due, self.talk.next_tick))

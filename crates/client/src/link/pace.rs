@@ -46,6 +46,10 @@ impl Pace {
         (due > now).then_some(due)
     }
 
+    pub fn prefetch(&self) {
+        meterline_host::prefetch_back(&self.unanswered);
+    }
+
     fn gap(&self) -> Duration {
         let Some((oldest, newest)) = self.unanswered.front().zip(self.unanswered.back()) else {
             return self.gap_for(self.newest_latency).min(MAX_SHORT_GAP);

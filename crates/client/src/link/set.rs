@@ -8,7 +8,7 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
-use meterline_host::{deadlines::Deadlines, ready::Ready};
+use meterline_host::{deadlines::Deadlines, prefetch, prefetch_back, ready::Ready};
 use meterline_protocol::{Submission, hub::Stamp};
 use tokio::time::Instant;
 
@@ -83,6 +83,12 @@ impl<T> Links<T> {
         search.wake_by_ref();
         self.links.push(Entry { driver, socket, search });
         link
+    }
+
+    /// Advice that these links will soon be submitted to.
+    pub fn prefetch(&self, links: impl Iterator<Item = usize> + Clone) {
+        links.clone().for_each(|link| prefetch(self.queue(link)));
+        links.for_each(|link| prefetch_back(&self.queue(link).waiting));
     }
 
     /// As [`super::Link::submit`].
@@ -169,6 +175,12 @@ impl<T> Links<T> {
         let ready = &mut self.schedule.ready;
         batch.clear();
         batch.extend(ready.drain(..ready.len().min(BATCH)));
+        // Thousands of links fit in no cache. Each pass fetches what the next reads, so the misses overlap.
+        let causes = |link: &usize| self.schedule.causes[*link].unwrap_or_default();
+        let entries = batch.iter().map(|link| (&self.links[*link], causes(link)));
+        entries.clone().for_each(|(entry, _)| prefetch(entry));
+        entries.clone().for_each(|(entry, causes)| entry.driver.prefetch(causes));
+        entries.for_each(|(entry, causes)| entry.driver.prefetch_further(causes));
     }
 
     /// Has a link read, deliver and write what it can.

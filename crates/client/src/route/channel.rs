@@ -15,7 +15,7 @@ use std::{
     task::{Context, Poll},
 };
 
-use meterline_host::Net;
+use meterline_host::{Net, prefetch};
 use meterline_protocol::{SecretKey, relay::RelayInfo};
 use parking_lot::Mutex;
 use tokio::{
@@ -74,6 +74,14 @@ pub struct Port {
 }
 
 impl Port {
+    pub fn prefetch(&self) {
+        prefetch(&*self.multiplexer);
+    }
+
+    pub fn prefetch_stream(&self) {
+        self.multiplexer.lock().stream().map(prefetch);
+    }
+
     /// Appends the whole frames that have arrived, even if the connection has then failed. From now on
     /// the caller must call it whenever it is woken, since other channels may depend on that.
     pub fn receive(&self, frames: &mut Vec<u8>, cx: &mut Context<'_>) -> io::Result<()> {

@@ -241,6 +241,10 @@ impl Route {
         self.endpoints[endpoint].pulse.load(Relaxed)
     }
 
+    pub(crate) fn prefetch_pulse(&self, endpoint: usize) {
+        meterline_host::prefetch(&self.endpoints[endpoint].pulse);
+    }
+
     pub(crate) fn heard_from(&self, endpoint: usize) {
         self.endpoints[endpoint].pulse.fetch_add(1, Relaxed);
     }

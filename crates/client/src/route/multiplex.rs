@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use meterline_host::{Stream, frame};
+use meterline_host::{Socket, Stream, frame};
 use meterline_protocol::relay::{ENVELOPE_BYTES, Envelope, MAX_REPLY};
 use tinyvec::TinyVec;
 use tokio::{
@@ -84,6 +84,10 @@ impl Multiplexer {
             Ok(stream) => self.stream = self.failure.is_none().then_some(stream),
             Err(error) => self.fail(error),
         }
+    }
+
+    pub fn stream(&self) -> Option<&dyn Socket> {
+        self.stream.as_deref()
     }
 
     pub fn open_channel(&mut self) -> u32 {

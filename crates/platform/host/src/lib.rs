@@ -29,7 +29,7 @@ pub use count::count_sent;
 pub use disk::{Disk, File, Folder};
 pub use intercept::{Interceptor, intercept};
 pub use net::{Incoming, Listener, Net, Socket, Stream};
-pub use prefetch::prefetch;
+pub use prefetch::{prefetch, prefetch_back};
 pub use probe::Probe;
 pub use system::{Job, Os, Priority, RARE_TARGET, System, note_rare};
 pub use tls::{Tls, reserve};

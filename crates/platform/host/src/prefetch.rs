@@ -1,5 +1,7 @@
 //! Asks for memory before it is needed, so that the cache misses of many connections overlap.
 
+use std::collections::VecDeque;
+
 use prefetch_index::prefetch_index;
 
 const LINE: usize = 64;
@@ -7,10 +9,22 @@ const LINE: usize = 64;
 /// Starts loading all of `value`, but nothing that it points to. It never waits.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    let start = (&raw const *value).cast::<u8>().addr();
+    prefetch_bytes((&raw const *value).cast::<u8>().addr(), size_of_val(value));
+}
+
+/// As [`prefetch`], for the place that the next value pushed onto `queue` will most likely take.
+#[inline]
+pub fn prefetch_back<T>(queue: &VecDeque<T>) {
+    let (first, second) = queue.as_slices();
+    let last = if second.is_empty() { first } else { second };
+    prefetch_bytes(last.as_ptr_range().end.addr(), size_of::<T>());
+}
+
+#[inline]
+fn prefetch_bytes(start: usize, count: usize) {
     // An index may lie outside its slice, and `value` cannot be viewed as bytes.
     let base: &[u8] = &[];
-    for line in (start - start % LINE..start + size_of_val(value)).step_by(LINE) {
+    for line in (start - start % LINE..start + count).step_by(LINE) {
         prefetch_index(base, line.wrapping_sub(base.as_ptr().addr()));
     }
 }

@@ -10,6 +10,7 @@
 //! on this machine, and `apart` plays one part of a run that is spread over many.
 
 mod alarm;
+mod alias;
 mod apart;
 mod check;
 mod display;

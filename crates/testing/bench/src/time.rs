@@ -2,6 +2,7 @@
 
 use std::{
     ops::Range,
+    sync::Arc,
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
@@ -81,7 +82,7 @@ impl Clock {
 /// stream is off and runs fast during a burst. In load time every stream is a steady one.
 #[derive(Clone, Debug)]
 pub struct Tempo {
-    stretches: Vec<Stretch>,
+    stretches: Arc<[Stretch]>,
     length: f64,
 }
 
@@ -102,16 +103,16 @@ impl Tempo {
             changes.extend(starts.flat_map(|at| [(at, burst.factor), (at + burst.for_s, 1.0)]));
         }
         changes.push((f64::MAX, 0.0));
-        let mut tempo = Self { stretches: Vec::new(), length: 0.0 };
+        let (mut stretches, mut length) = (Vec::new(), 0.0);
         for &[(from, factor), (to, _)] in changes.array_windows() {
             let (from, to) = (from.max(start), to.min(stop));
             if from < to && factor > 0.0 {
                 let time = workload.warmup_s + from;
-                tempo.stretches.push(Stretch { load_time: tempo.length, time, factor });
-                tempo.length += (to - from) * factor;
+                stretches.push(Stretch { load_time: length, time, factor });
+                length += (to - from) * factor;
             }
         }
-        tempo
+        Self { stretches: stretches.into(), length }
     }
 
     /// Seconds of load time in the whole run.

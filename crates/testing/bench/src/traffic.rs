@@ -3,10 +3,11 @@
 use std::{collections::VecDeque, ops::RangeInclusive};
 
 use meterline_protocol::Amount;
-use rand::RngExt;
-use rand_distr::{Distribution, Exp1, weighted::WeightedAliasIndex};
+use rand::{Rng, RngExt};
+use rand_distr::Exp1;
 
 use crate::{
+    alias::AliasTable,
     seed::Draws,
     time::{Micros, Tempo},
     workload::Stream,
@@ -36,6 +37,13 @@ pub struct Arrival {
     pub amount: Amount,
 }
 
+/// An arrival. If it has a coin, its pair is as yet a column of an alias table.
+#[derive(Clone, Copy)]
+pub struct Draw {
+    arrival: Arrival,
+    coin: Option<u32>,
+}
+
 /// One source's arrivals, in the order of time. A clone yields the same again.
 #[derive(Clone)]
 pub struct Traffic {
@@ -50,6 +58,8 @@ pub struct Traffic {
     /// A uniform draw below the first is a replay, below the second lowered, below the third forged.
     bad: [f64; 3],
     new: VecDeque<(Micros, u32)>,
+    /// When the first of those is due.
+    next_new: Option<Micros>,
 }
 
 #[derive(Clone)]
@@ -60,7 +70,7 @@ enum Pick {
         count: u32,
         last: u32,
     },
-    Skewed(WeightedAliasIndex<f32>),
+    Skewed(AliasTable),
 }
 
 impl Traffic {
@@ -79,14 +89,24 @@ impl Traffic {
                 count => Pick::InTurn { count, last: 0 },
             }
         } else {
-            let shares = rates.iter().map(|own| (own / rate) as f32).collect();
-            Pick::Skewed(WeightedAliasIndex::new(shares).expect("some pair has a share"))
+            Pick::Skewed(AliasTable::new(rates))
         };
         let bad = [stream.replayed, stream.replayed + stream.lowered, stream.bad()];
         let bad = bad.map(|share| share / (1.0 - stream.new_pairs).max(f64::MIN_POSITIVE));
         let amounts = stream.amount[0]..=stream.amount[1];
-        let mut traffic =
-            Self { draws, tempo, rate, load_time: 0.0, regular: None, pick, amounts, bad, new };
+        let next_new = new.front().map(|(at, _)| *at);
+        let mut traffic = Self {
+            draws,
+            tempo,
+            rate,
+            load_time: 0.0,
+            regular: None,
+            pick,
+            amounts,
+            bad,
+            new,
+            next_new,
+        };
         traffic.draw_gap();
         traffic
     }
@@ -98,12 +118,7 @@ impl Traffic {
 
     /// When the next arrival is.
     pub fn due(&self) -> Option<Micros> {
-        self.regular.into_iter().chain(self.new.front().map(|(at, _)| *at)).min()
-    }
-
-    /// Reads the fields that the next draw needs. The result means nothing.
-    pub fn warm(&self) -> impl Sized {
-        (self.draws.clone(), self.tempo.length(), self.due(), self.bad, *self.amounts.end())
+        self.regular.into_iter().chain(self.next_new).min()
     }
 
     fn draw_gap(&mut self) {
@@ -112,16 +127,18 @@ impl Traffic {
             self.regular = self.tempo.time(self.load_time);
         }
     }
-}
 
-impl Iterator for Traffic {
-    type Item = Arrival;
-
-    fn next(&mut self) -> Option<Arrival> {
+    /// The next arrival, which [`Self::resolve`] completes.
+    pub fn draw(&mut self) -> Option<Draw> {
         let at = self.due()?;
         let amount = Amount(self.draws.random_range(self.amounts.clone()));
-        if let Some((_, pair)) = self.new.pop_front_if(|(due, _)| *due == at) {
-            return Some(Arrival { at, pair, kind: Kind::Good, amount });
+        if self.next_new == Some(at) {
+            let (_, pair) = self.new.pop_front()?;
+            self.next_new = self.new.front().map(|(at, _)| *at);
+            return Some(Draw {
+                arrival: Arrival { at, pair, kind: Kind::Good, amount },
+                coin: None,
+            });
         }
         let pair = match &mut self.pick {
             Pick::Even(count) => self.draws.random_range(0..*count),
@@ -129,7 +146,7 @@ impl Iterator for Traffic {
                 *last = ((u64::from(*last) + STEP) % u64::from(*count)) as u32;
                 *last
             }
-            Pick::Skewed(table) => table.sample(&mut self.draws) as u32,
+            Pick::Skewed(table) => table.column(self.draws.next_u32()),
         };
         let kind = match self.draws.random::<f64>() {
             draw if draw >= self.bad[2] => Kind::Good,
@@ -138,6 +155,24 @@ impl Iterator for Traffic {
             _ => Kind::Replayed,
         };
         self.draw_gap();
-        Some(Arrival { at, pair, kind, amount })
+        let coin = matches!(self.pick, Pick::Skewed(_)).then(|| self.draws.next_u32());
+        Some(Draw { arrival: Arrival { at, pair, kind, amount }, coin })
+    }
+
+    pub fn resolve(&self, Draw { arrival, coin }: Draw) -> Arrival {
+        match (&self.pick, coin) {
+            (Pick::Skewed(table), Some(coin)) => {
+                Arrival { pair: table.resolve(arrival.pair, coin), ..arrival }
+            }
+            _ => arrival,
+        }
+    }
+}
+
+impl Iterator for Traffic {
+    type Item = Arrival;
+
+    fn next(&mut self) -> Option<Arrival> {
+        self.draw().map(|draw| self.resolve(draw))
     }
 }

@@ -11,6 +11,7 @@ use meterline_client::{
     Identity, Trouble,
     link::{Decision, Full, LAST_TRY, Limits, Links, Lobby, Sent, Sink, Verified, Waiter, is_paid},
 };
+use meterline_host::prefetch;
 use meterline_protocol::{
     HubId, Refusal, Statement, Submission,
     hub::{Party, Stamp},
@@ -78,6 +79,10 @@ impl Outlets {
         links.all(|link| self.links.connection(link).is_ok())
     }
 
+    pub fn prefetch(&self, links: impl Iterator<Item = usize> + Clone) {
+        self.links.prefetch(links);
+    }
+
     /// Returns false if the voucher is shed.
     pub fn submit(&mut self, link: usize, submission: Submission, token: Token) -> bool {
         self.links.submit(link, submission, Waiter::Caller(token)).is_ok()
@@ -91,6 +96,7 @@ impl Outlets {
     pub fn run_some(&mut self, clock: Option<Clock>) -> bool {
         let Self { links, lobbies, batch, inbox } = self;
         links.take_ready(batch);
+        batch.iter().for_each(|link| prefetch(&lobbies[*link]));
         for &link in &*batch {
             links.run(link, &mut Outlet { lobby: &mut lobbies[link], inbox, clock });
         }

@@ -3,6 +3,7 @@
 use std::mem::take;
 
 use meterline_client::link::is_paid;
+use meterline_host::prefetch;
 use meterline_protocol::{Amount, Refusal};
 
 use super::{BEFORE, Flow, Shard, Token};
@@ -16,6 +17,12 @@ use crate::{
 impl Shard {
     pub(super) fn judge_answers(&mut self) {
         let (mut answers, now) = (take(&mut self.outlets.inbox.answers), self.now());
+        let flows = answers.iter().map(|it| (&self.flows[it.token.flow as usize], it.token.pair));
+        flows.for_each(|(flow, pair)| {
+            prefetch(&flow.held);
+            prefetch(&flow.source.stream);
+            prefetch(&flow.source.pairs[pair as usize]);
+        });
         for answered in &answers {
             self.judge(answered, now);
             self.close(answered.token, now);

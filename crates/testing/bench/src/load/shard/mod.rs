@@ -1,14 +1,13 @@
 //! One thread's share of the load: turns arrivals into vouchers, and answers into figures.
 
 mod answers;
+mod arrivals;
 mod caps;
 mod vouchers;
 
 use std::{
-    cmp::Reverse,
-    collections::{BinaryHeap, VecDeque, binary_heap::PeekMut},
+    collections::VecDeque,
     convert::Infallible,
-    hint::black_box,
     mem::take,
     ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -16,17 +15,20 @@ use std::{
 };
 
 use foldhash::HashMap;
-use meterline_protocol::{AccountId, Amount, Epoch};
+use meterline_protocol::{Amount, Epoch};
 use tokio::sync::watch;
 
-use self::vouchers::{Draft, Earlier, Order};
+use self::{
+    arrivals::Agenda,
+    vouchers::{Draft, Earlier, Order},
+};
 use super::{
     Harvest, News, Shared,
     outlet::Outlets,
     wallet::{Restarts, Serial},
 };
 use crate::{
-    check::{Checker, Pair},
+    check::Checker,
     plan::{Sender, Source},
     seed::Draws,
     tally::{Place, Tally},
@@ -34,8 +36,6 @@ use crate::{
     traffic::{Arrival, Kind},
 };
 
-/// How many arrivals are prepared together.
-const BATCH: usize = 32;
 /// How many resident pairs go out on one connection together.
 const RESIDENT_BATCH: usize = 128;
 /// A link may ask to run again at once. After so many rounds, the thread looks for other work first.
@@ -67,13 +67,6 @@ struct Flow {
     held: Option<HashMap<u32, VecDeque<Order>>>,
 }
 
-impl Flow {
-    fn warm(&self) {
-        black_box(self.source.traffic.warm());
-        black_box(self.earlier.first().map(|earlier| earlier.pair));
-    }
-}
-
 pub struct Shard {
     shared: Arc<Shared>,
     news: watch::Receiver<News>,
@@ -82,11 +75,7 @@ pub struct Shard {
     draws: Draws,
     outlets: Outlets,
     flows: Vec<Flow>,
-    /// Flows, by when their next voucher is due.
-    agenda: BinaryHeap<Reverse<(Micros, u32)>>,
-    /// These two are only kept for their capacity.
-    due_flows: Vec<u32>,
-    batch: Vec<(u32, Arrival)>,
+    agenda: Agenda,
     drafts: Vec<Draft>,
     next_serial: Serial,
     capped: caps::Capped,
@@ -118,9 +107,7 @@ impl Shard {
             drafts: Vec::new(),
             next_serial: 0,
             capped: caps::Capped::default(),
-            agenda: BinaryHeap::new(),
-            due_flows: Vec::new(),
-            batch: Vec::new(),
+            agenda: Agenda::default(),
             residents: VecDeque::new(),
             checkers: hubs.map(|(payers, top_ups)| Checker::new(payers.clone(), top_ups)).collect(),
             epochs: vec![Epoch(0); scene.payers.len()],
@@ -137,7 +124,7 @@ impl Shard {
         let links = self.outlets.open(&self.shared, &sender);
         for source in sender.sources {
             let index = self.flows.len() as u32;
-            self.agenda.extend(source.traffic.due().map(|due| Reverse((due, index))));
+            self.agenda.add(index, source.traffic.due());
             self.residents.push_back((index, 0));
             let stream = &self.shared.scene.workload.streams[source.stream];
             self.flows.push(Flow {
@@ -195,64 +182,6 @@ impl Shard {
         }
         cx.waker().wake_by_ref();
         Poll::Pending
-    }
-
-    /// Sends all that is due, and says how many that was, and when more is.
-    pub fn send_due(&mut self) -> (usize, Option<Micros>) {
-        let now = self.now();
-        let (mut batch, mut count) = (take(&mut self.batch), 0);
-        loop {
-            self.draw_due(now, &mut batch);
-            if batch.is_empty() {
-                break;
-            }
-            count += batch.len();
-            self.warm(&batch);
-            batch.iter().for_each(|&(flow, arrival)| self.arrive(flow, arrival));
-            self.submit_drafts();
-            let (sent, start) = (self.now(), self.tally.measured.start);
-            for (_, arrival) in batch.drain(..).filter(|(_, arrival)| arrival.at >= start) {
-                self.tally.lateness.record(sent - arrival.at);
-            }
-        }
-        self.batch = batch;
-        self.keep_up();
-        (count, self.agenda.peek().map(|Reverse((due, _))| *due))
-    }
-
-    /// Reads each voucher's pair and key ahead, in a loop so short that the cache misses overlap.
-    fn warm(&self, batch: &[(u32, Arrival)]) {
-        for (flow, arrival) in batch {
-            let source = &self.flows[*flow as usize].source;
-            let Pair { account: index, .. } = source.pairs[arrival.pair as usize];
-            black_box(self.shared.scene.keys.signer(AccountId { hub: source.hub, index }).public());
-        }
-    }
-
-    /// Draws what is due from the flows that have waited longest. It reads all of those flows ahead,
-    /// so that their cache misses overlap.
-    fn draw_due(&mut self, now: Micros, batch: &mut Vec<(u32, Arrival)>) {
-        let mut due_flows = take(&mut self.due_flows);
-        while due_flows.len() < BATCH
-            && let Some(first) = self.agenda.peek_mut().filter(|first| first.0.0 <= now)
-        {
-            let Reverse((_, flow)) = PeekMut::pop(first);
-            due_flows.push(flow);
-        }
-        for &flow in &due_flows {
-            self.flows[flow as usize].warm();
-        }
-        for flow in due_flows.drain(..) {
-            let traffic = &mut self.flows[flow as usize].source.traffic;
-            for _ in 0..BATCH {
-                if traffic.due().is_none_or(|due| due > now) {
-                    break;
-                }
-                batch.push((flow, traffic.next().expect("it is due")));
-            }
-            self.agenda.extend(traffic.due().map(|due| Reverse((due, flow))));
-        }
-        self.due_flows = due_flows;
     }
 
     pub fn is_waiting(&mut self) -> bool {
