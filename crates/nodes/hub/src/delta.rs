@@ -1,12 +1,11 @@
-//! Applies a delta to the escrow: one thread reads its chunks, a few decode them, and the machine's
-//! own thread takes them in order.
+//! Applies a delta to the escrow: one thread finds its chunks, a few read and decode them, and the
+//! machine's own thread takes them in order.
 
 use std::io;
 
-use bytes::Bytes;
 use meterline_escrow::{Delta, Escrow, Piece, Sealed};
 use meterline_host::{Priority, System};
-use meterline_replica::ChunkReader;
+use meterline_replica::{ChunkReader, UnreadChunk};
 use tokio::sync::mpsc;
 
 /// With more, they would only wait for the machine's thread.
@@ -24,7 +23,7 @@ pub async fn apply(
     let decoders = (0..system.cores().min(MAX_DECODERS)).map(|_| start_decoder(system));
     let (inputs, mut outputs): (Vec<_>, Vec<_>) = decoders.unzip();
     let read = async move {
-        let chunks = std::iter::from_fn(|| chunks.next_chunk().transpose());
+        let chunks = std::iter::from_fn(|| chunks.next_unread().transpose());
         for (chunk, input) in chunks.zip(inputs.iter().cycle()) {
             let Ok(()) = input.send(chunk).await else { break };
         }
@@ -37,15 +36,16 @@ pub async fn apply(
     delta.finish()
 }
 
-type Decoder = (mpsc::Sender<io::Result<Bytes>>, mpsc::Receiver<io::Result<Piece>>);
+type Decoder = (mpsc::Sender<io::Result<UnreadChunk>>, mpsc::Receiver<io::Result<Piece>>);
 
 fn start_decoder(system: &dyn System) -> Decoder {
-    let (input, mut chunks) = mpsc::channel::<io::Result<Bytes>>(AHEAD);
+    let (input, mut chunks) = mpsc::channel::<io::Result<UnreadChunk>>(AHEAD);
     let (pieces, output) = mpsc::channel(AHEAD);
     let decode = async move {
         while let Some(chunk) = chunks.recv().await
-            && pieces.send(chunk.and_then(|chunk| Piece::decode(&chunk))).await.is_ok()
-        {}
+            && pieces.send(chunk.and_then(|chunk| Piece::decode(&chunk.read()?))).await.is_ok()
+        {
+        }
     };
     system.spawn("restore", Priority::Foreground, Box::pin(decode));
     (input, output)

@@ -4,15 +4,15 @@
 
 use std::{io, sync::Arc};
 
-use meterline_escrow::{Escrow, Restore, Sealed};
+use meterline_escrow::{Escrow, Loaded, Restore, Scan, Sealed};
 use meterline_host::{Priority, System};
 use meterline_replica::ChunkReader;
 use tokio::{sync::oneshot, time::Instant};
 
-/// Each thread that indexes reads every pair, so more would only compete for memory bandwidth.
+/// With more, they would only wait for the disk.
 const MAX_THREADS: usize = 8;
 
-/// Returns what [`meterline_escrow::Loaded::finish`] does.
+/// Returns what [`Loaded::finish`] does.
 pub async fn restore(
     system: &dyn System,
     salt: u64,
@@ -29,9 +29,12 @@ pub async fn restore(
     };
     let (restore, _) = on_threads(system, threads, restore, load).await?;
     let loading = began.elapsed();
-    let index = move |loaded: &meterline_escrow::Loaded, share| loaded.index(share, threads);
-    let (loaded, shares) = on_threads(system, threads, restore.loaded()?, index).await?;
-    let restored = loaded.finish(shares)?;
+    let scan = move |loaded: &Loaded, part| loaded.scan(part, threads);
+    let scanned = on_threads(system, threads + 1, restore.loaded()?, scan).await?;
+    let index =
+        move |(loaded, scans): &(Loaded, Vec<Scan>), share| Ok(loaded.index(scans, share, threads));
+    let ((loaded, scans), shares) = on_threads(system, threads, scanned, index).await?;
+    let restored = loaded.finish(scans, shares)?;
     tracing::info!(?loading, indexing = ?began.elapsed() - loading, "restored the escrow");
     Ok(restored)
 }

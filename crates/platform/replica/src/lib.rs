@@ -62,7 +62,7 @@ mod watermark;
 
 use std::{collections::BTreeSet, io};
 
-pub use checkpoint::ChunkReader;
+pub use checkpoint::{ChunkReader, UnreadChunk};
 pub use config::{Config, Member, ReplicaId, Tuning};
 pub use error::{Broken, Error, Full, Unknown};
 pub use format::NAME as FOLDER_FORMAT;

@@ -38,7 +38,7 @@ use crate::{
     },
     log::{DiskThreads, Log, generation::Extent},
     monitor,
-    net::{Peers, Report, burst, server},
+    net::{Peers, Report, burst, server, shortcut},
     quarantine,
     raft::{Ballot, Raft, Runtime},
     reads::{self, Barrier},
@@ -102,13 +102,15 @@ impl Node {
     pub fn report(&self) -> Report {
         let is_voter = self.barrier.lock().is_open();
         let incarnations = self.log.witness().incarnations();
+        let applied = self.progress.applied();
         let health = self.health.lock();
         Report {
             boot: self.boot,
             incarnations,
             ballot: self.log.ballot(),
             last: self.log.last(),
-            applied: self.progress.applied(),
+            applied,
+            unapplied_bytes: self.log.with_index(|log| log.weight(applied + 1..u64::MAX)),
             checkpointed: self.checkpoints.current().map_or(0, |it| it.header.index()),
             lost_data: self.barrier.lock().lost_data(),
             leading: self.log.leader() == Some(self.config.id),
@@ -429,6 +431,9 @@ async fn take_part(
     tasks.spawn(election::run(node.clone(), raft.clone()));
     tasks.spawn(merge::run(node.clone(), raft.clone()));
     tasks.spawn(reads::run(node.clone(), raft.clone(), barriers));
+    for peer in node.config.others() {
+        tasks.spawn(shortcut::run(node.clone(), raft.clone(), peer));
+    }
     rejoin::catch_up(node, raft).await?;
     tasks.join_all().await;
     Ok(())

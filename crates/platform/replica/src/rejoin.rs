@@ -40,12 +40,7 @@ pub async fn start_raft(node: &Node, applier: Applier) -> Result<Raft, Error> {
     }
     node.barrier.lock().adopt(floor);
 
-    let network = Network {
-        peers: node.peers.clone(),
-        log: node.log.clone(),
-        disk: node.disk.clone(),
-        progress: node.progress.clone(),
-    };
+    let network = Network::of(node);
     let settings = Arc::new(raft::settings(&node.config.tuning));
     let raft = Raft::new(node.config.id, settings, network, node.log.clone(), applier).await;
     raft.map_err(|error| Error::Raft(error.to_string()))

@@ -10,6 +10,7 @@ use openraft::{LogIdOptionExt, async_runtime::watch::WatchReceiver};
 use crate::{
     ReplicaId,
     checkpoint::Checkpoint,
+    net::Report,
     node::Node,
     policy::{self, Need},
     raft::{Raft, next_index},
@@ -59,17 +60,27 @@ fn is_checkpoint_due(node: &Node, grown: u64) -> bool {
     policy::is_checkpoint_due(node.config.id, grown, interval, peer_is_at_it)
 }
 
-/// The next index that each follower needs, once it has what it is being sent. Empty unless we lead.
-fn needed_by_followers(node: &Node, raft: &Raft) -> BTreeMap<ReplicaId, u64> {
+/// The next index that each follower needs. Empty unless we lead.
+pub fn synced_by_followers(node: &Node, raft: &Raft) -> BTreeMap<ReplicaId, u64> {
     let replication = raft.metrics().borrow_watched().replication.clone();
     let followers = replication.into_iter().flatten().filter(|(id, _)| *id != node.config.id);
-    let sent = |id| node.peers.checkpoint_sent(id).unwrap_or(0);
-    followers.map(|(id, synced)| (id, synced.next_index().max(sent(id)))).collect()
+    followers.map(|(id, synced)| (id, synced.next_index())).collect()
+}
+
+/// What it would cost to send our checkpoint to the peer with this report, in bytes.
+pub fn transfer_cost(node: &Node, checkpoint: &Checkpoint, report: Option<&Report>) -> u64 {
+    let theirs = report.map(|report| report.checkpointed);
+    let shared = theirs.filter(|index| node.progress.digest_at(*index).is_some());
+    let overhead = node.host.system.threshold(TRANSFER_OVERHEAD) as u64;
+    checkpoint.bytes_after(shared.unwrap_or(0)) + overhead
 }
 
 /// The first index to keep.
 fn wanted_by_peers(node: &Node, raft: &Raft, checkpoint: &Checkpoint) -> u64 {
-    let (followers, peers) = (needed_by_followers(node, raft), node.last_reports());
+    let (mut followers, peers) = (synced_by_followers(node, raft), node.last_reports());
+    for (id, need) in &mut followers {
+        *need = node.peers.checkpoint_sent(*id).unwrap_or(0).max(*need);
+    }
     let reports = node.reports();
     let catching_up = reports
         .iter()
@@ -79,11 +90,8 @@ fn wanted_by_peers(node: &Node, raft: &Raft, checkpoint: &Checkpoint) -> u64 {
 
     let floor = node.config.tuning.checkpoint_floor_bytes;
     let state_bytes = floor.max(checkpoint.bytes());
-    let overhead = node.host.system.threshold(TRANSFER_OVERHEAD) as u64;
     let need = |(id, from)| {
-        let theirs = peers.get(&id).map(|report| report.checkpointed);
-        let shared = theirs.filter(|index| node.progress.digest_at(*index).is_some());
-        let transfer = checkpoint.bytes_after(shared.unwrap_or(0)) + overhead;
+        let transfer = transfer_cost(node, checkpoint, peers.get(&id));
         Need { from, most_bytes: transfer.min(state_bytes.saturating_mul(2)) }
     };
     // Any replica may lead next and need an absent peer to commit, so each keeps the log for it.

@@ -80,22 +80,23 @@ fn restore(saved: &Saved) {
     let start = Instant::now();
     let chunks = Vec::from_iter(saved.values().flatten());
     let restore = Restore::new(2, chunks[0]).expect("an outline");
-    on_threads(|thread| {
+    on_threads(THREADS, |thread| {
         let ours = chunks[1..].iter().skip(thread as usize).step_by(THREADS as usize);
         ours.for_each(|chunk| restore.load(chunk).expect("a sound chunk"));
     });
     println!("restore: rows read after {:?}", start.elapsed());
     let loaded = restore.loaded().expect("all rows");
-    println!("restore: history indexed after {:?}", start.elapsed());
-    let shares = on_threads(|share| loaded.index(share, THREADS).expect("sound pairs"));
-    let _restored = loaded.finish(shares).expect("sound accounts");
+    let scans = on_threads(THREADS + 1, |part| loaded.scan(part, THREADS).expect("sound pairs"));
+    println!("restore: pairs scanned and history indexed after {:?}", start.elapsed());
+    let shares = on_threads(THREADS, |share| loaded.index(&scans, share, THREADS));
+    let _restored = loaded.finish(scans, shares).expect("sound accounts");
     println!("restore: pairs indexed after {:?}", start.elapsed());
 }
 
-fn on_threads<T: Send>(job: impl Fn(u32) -> T + Sync) -> Vec<T> {
+fn on_threads<T: Send>(count: u32, job: impl Fn(u32) -> T + Sync) -> Vec<T> {
     let job = &job;
     thread::scope(|scope| {
-        let threads = Vec::from_iter((0..THREADS).map(|number| scope.spawn(move || job(number))));
+        let threads = Vec::from_iter((0..count).map(|number| scope.spawn(move || job(number))));
         threads.into_iter().map(|thread| thread.join().expect("it does not panic")).collect()
     })
 }

@@ -41,7 +41,7 @@ use meterline_protocol::{
 
 pub use self::{
     changes::Changes,
-    checkpoint::{Delta, Loaded, Piece, Restore, Share},
+    checkpoint::{Delta, Loaded, Piece, Restore, Scan, Share},
     checksum::{Checksummed, Guarded},
     command::{Attempt, Checked, Command, Limits, Payment, Terms},
     epochs::{Epochs, Seal, Sealed},

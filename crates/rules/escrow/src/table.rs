@@ -79,10 +79,6 @@ impl<T: Row> Table<T> {
         self.rows.get(number)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.rows.iter()
-    }
-
     pub fn push(&mut self, row: T) -> &mut T {
         self.stamps.push(self.layers.open_generation());
         self.rows.push(row)

@@ -56,7 +56,6 @@ fn every_promise_holds_and_everything_is_tried() {
                     scrub-found-layer-damage scrub-found-log-damage";
     // This is the other way to a handover by silence.
     assert!(counts.contains_key("resigned"));
-    assert!(counts.get("delta-restored") >= Some(&5), "too few starts from a delta");
     for kind in [answers, effects, harms, branches, VALIDATOR_HARMS]
         .into_iter()
         .flat_map(str::split_whitespace)
@@ -126,6 +125,12 @@ fn a_replica_that_forgets_loses_no_receipt() {
         "replay with `cargo run -p meterline-sim replay SEED --story amnesia`\n{printed}"
     );
     assert!(printed.contains("Rewind") && printed.contains("Wipe"), "{printed}");
+}
+
+#[test]
+fn a_follower_catches_up_from_the_layers_that_changed_whatever_happens_meanwhile() {
+    let ways = "delta-received delta-applied delta-restored backlog-skipped transfer-resumed";
+    run("catch-up", "40", &format!("{ways} StallMachine Fuse FullDisk"));
 }
 
 #[test]

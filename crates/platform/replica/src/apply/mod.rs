@@ -23,7 +23,7 @@ use tokio::sync::{mpsc, oneshot};
 use self::worker::{Begun, Job};
 pub use self::worker::{Peek, Progress, Worker};
 use crate::{
-    checkpoint::{CHUNKS_AHEAD, Checkpoint, Checkpoints, Chunks, Header},
+    checkpoint::{CHUNKS_AHEAD, Checkpoint, Checkpoints, Chunks, Header, Layers},
     raft::{LogId, Types},
     threads::stopping,
 };
@@ -85,18 +85,25 @@ impl RaftStateMachine<Types> for Applier {
     }
 
     async fn get_snapshot_builder(&mut self) -> Builder {
-        let (chunks, from_machine) = mpsc::channel(CHUNKS_AHEAD);
+        unreachable!("only the default `try_create_snapshot_builder` calls this")
+    }
+
+    /// There is none while the machine has skipped ahead of Raft, or once it has stopped.
+    async fn try_create_snapshot_builder(&mut self, _: bool) -> Option<Builder> {
+        let (to_disk, chunks) = mpsc::channel(CHUNKS_AHEAD);
         let (reply, begun) = oneshot::channel();
-        // If the worker is gone, the builder finds out.
-        let _ = self.jobs.send(Job::Checkpoint(reply, chunks)).await;
+        let index = self.last.map_or(0, |last| last.index);
+        self.jobs.send(Job::Checkpoint(index, reply, to_disk)).await.ok()?;
+        let Begun { sessions, digest, kept, on_saved } = begun.await.ok()?;
         let header = Header {
             last: self.last.map(Into::into),
             members: self.members.membership().voter_ids().collect(),
             members_since: self.members.log_id().map(Into::into),
-            ..Header::default()
+            sessions,
+            digest: Some(digest),
         };
-        let parts = Some((header, begun, from_machine));
-        Builder { checkpoints: self.checkpoints.clone(), parts }
+        let parts = Some(Parts { header, kept, chunks, on_saved });
+        Some(Builder { checkpoints: self.checkpoints.clone(), parts })
     }
 
     /// The checkpoint was made durable as it was received.
@@ -119,17 +126,23 @@ impl RaftStateMachine<Types> for Applier {
 
 pub struct Builder {
     checkpoints: Arc<Checkpoints>,
-    parts: Option<(Header, oneshot::Receiver<Begun>, Chunks)>,
+    parts: Option<Parts>,
+}
+
+struct Parts {
+    header: Header,
+    kept: Layers,
+    chunks: Chunks,
+    on_saved: oneshot::Sender<Arc<Checkpoint>>,
 }
 
 impl RaftSnapshotBuilder<Types> for Builder {
     type SnapshotData = Arc<Checkpoint>;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let (header, begun, chunks) = self.parts.take().expect("a builder is used once");
+        let Parts { header, kept, chunks, on_saved } =
+            self.parts.take().expect("a builder is used once");
         self.checkpoints.is_building.store(true, Ordering::Relaxed);
-        let Begun { sessions, digest, kept, on_saved } = begun.await.map_err(|_| stopping())?;
-        let header = Header { sessions, digest: Some(digest), ..header };
         let saved = self.checkpoints.save(header, kept, chunks).await?;
         if let Some(saved) = &saved {
             let _ = on_saved.send(saved.clone());

@@ -27,11 +27,9 @@ pub type Peek<M> = Box<dyn FnOnce(&M) + Send>;
 
 pub enum Job {
     /// The entries up to `last` are committed. Those with batches are all within `batches`.
-    Apply {
-        batches: Range<u64>,
-        last: u64,
-    },
-    Checkpoint(oneshot::Sender<Begun>, ChunkSender),
+    Apply { batches: Range<u64>, last: u64 },
+    /// A checkpoint at this index. There is no reply if the machine has skipped past it.
+    Checkpoint(u64, oneshot::Sender<Begun>, ChunkSender),
     /// The reply says that no more will be read of the log that the checkpoint covers.
     Install(Arc<Checkpoint>, oneshot::Sender<()>),
 }
@@ -51,6 +49,8 @@ pub struct Begun {
 pub struct Progress {
     applied: watch::Sender<u64>,
     digests: Mutex<Digests>,
+    /// The newest checkpoint that has been received, until the machine has reached it.
+    shortcut: Mutex<Option<Arc<Checkpoint>>>,
     pub outbox: Outbox,
 }
 
@@ -74,6 +74,11 @@ impl Progress {
 
     pub fn digest_at(&self, index: u64) -> Option<u64> {
         self.digests.lock().at(index)
+    }
+
+    /// Lets the machine skip to this checkpoint, ahead of the entries that Raft has queued for it.
+    pub fn offer_shortcut(&self, checkpoint: Arc<Checkpoint>) {
+        *self.shortcut.lock() = Some(checkpoint);
     }
 
     /// See [`Digests::pin`].
@@ -184,31 +189,51 @@ impl<M: Machine> Worker<M> {
         match job {
             Job::Apply { batches, last } => {
                 self.apply_all(batches).await?;
-                self.progress.advance(last, self.machine.digest());
+                self.progress.advance(last.max(self.progress.applied()), self.machine.digest());
             }
-            Job::Checkpoint(reply, chunks) => {
+            Job::Checkpoint(index, ..) if index < self.progress.applied() => {}
+            Job::Checkpoint(_, reply, chunks) => {
                 self.chunks = Some(chunks);
                 let _ = reply.send(self.begin_checkpoint());
             }
             Job::Install(checkpoint, reply) => {
                 // The log that follows the checkpoint arrives meanwhile.
                 let _ = reply.send(());
-                self.install(checkpoint).await?;
+                if checkpoint.header.index() > self.progress.applied() {
+                    self.install(checkpoint).await?;
+                }
             }
         }
         Ok(())
     }
 
     /// Entries that are no longer cached are read from the disk while those before them are applied.
-    async fn apply_all(&mut self, mut batches: Range<u64>) -> io::Result<()> {
-        let log = self.log.clone();
-        let mut entries = log.read(batches.clone()).await?;
-        while !batches.is_empty() {
-            assert!(!entries.is_empty(), "an entry is purged only once it is applied");
-            let read_more = log.read(batches.start + entries.len() as u64..batches.end);
+    async fn apply_all(&mut self, batches: Range<u64>) -> io::Result<()> {
+        let (log, mut entries) = (self.log.clone(), Vec::new());
+        loop {
+            let mut left = batches.start.max(self.progress.applied() + 1)..batches.end;
+            if left.is_empty() {
+                return Ok(());
+            }
+            let shortcut = self.shortcut();
+            let may_skip_from =
+                |index| shortcut.as_ref().filter(|it| it.ancestors.contains_key(&index));
+            if let Some(checkpoint) = may_skip_from(self.progress.applied()) {
+                note_rare("backlog-skipped");
+                entries.clear();
+                self.install(checkpoint.clone()).await?;
+                continue;
+            }
+            if entries.is_empty() {
+                entries = log.read(left.clone()).await?;
+                assert!(!entries.is_empty(), "an entry is purged only once it is applied");
+            }
+            let place = left.clone().take(entries.len()).position(|it| may_skip_from(it).is_some());
+            entries.truncate(place.map_or(usize::MAX, |place| place + 1));
+            let read_more = log.read(left.start + entries.len() as u64..left.end);
             let apply = async {
                 for (head, batch) in entries {
-                    assert_eq!(batches.next(), Some(head.position.index));
+                    assert_eq!(left.next(), Some(head.position.index));
                     self.apply(head.position.index, batch)?;
                     self.progress.advance(head.position.index, self.machine.digest());
                 }
@@ -217,7 +242,19 @@ impl<M: Machine> Worker<M> {
             };
             (entries, ()) = tokio::try_join!(biased; read_more, apply)?;
         }
-        Ok(())
+    }
+
+    /// The checkpoint to skip to, unless the log leads there sooner. A byte of a layer takes less
+    /// than half as long as a byte of the log.
+    fn shortcut(&self) -> Option<Arc<Checkpoint>> {
+        let (mut shortcut, applied) = (self.progress.shortcut.lock(), self.progress.applied());
+        shortcut.take_if(|checkpoint| {
+            let entries = applied + 1..checkpoint.header.index() + 1;
+            let is_in_log = self.log.last() >= checkpoint.header.last;
+            let weight = self.log.with_index(|log| log.weight(entries.clone()));
+            entries.is_empty() || (is_in_log && weight < checkpoint.bytes_after(applied) / 2)
+        });
+        shortcut.clone()
     }
 
     fn apply(&mut self, index: u64, mut batch: Bytes) -> io::Result<()> {

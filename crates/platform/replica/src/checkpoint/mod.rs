@@ -144,13 +144,29 @@ impl ChunkReader {
 
     /// Blocks on the disk. A chunk has passed its checksum, and `None` is the end.
     pub fn next_chunk(&self) -> io::Result<Option<Bytes>> {
+        self.next_unread()?.map(|chunk| chunk.read()).transpose()
+    }
+
+    /// Only finds the next chunk, so that a caller who needs their order can read them on other threads.
+    pub fn next_unread(&self) -> io::Result<Option<UnreadChunk>> {
         let mut unread = self.0.lock();
         while unread.pop_if(|(layer, offset)| *offset == layer.bytes()).is_some() {}
         let Some((layer, next_offset)) = unread.last_mut() else { return Ok(None) };
         let (layer, offset) = (layer.clone(), *next_offset);
         let length = layer.length_at(offset)?;
         *next_offset += length;
-        drop(unread);
-        layer.read(offset, length).map(Some)
+        Ok(Some(UnreadChunk { layer, offset, length }))
+    }
+}
+
+pub struct UnreadChunk {
+    layer: Arc<Layer>,
+    offset: u64,
+    length: u64,
+}
+
+impl UnreadChunk {
+    pub fn read(&self) -> io::Result<Bytes> {
+        self.layer.read(self.offset, self.length)
     }
 }

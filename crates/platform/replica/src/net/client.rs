@@ -22,6 +22,7 @@ use crate::{
     apply::Progress,
     checkpoint::Checkpoint,
     log::{DiskThreads, Log},
+    node::Node,
     raft::{Ballot, Types, Vote},
 };
 
@@ -33,6 +34,18 @@ pub struct Network {
     pub log: Log,
     pub disk: DiskThreads,
     pub progress: Arc<Progress>,
+}
+
+impl Network {
+    pub fn of(node: &Node) -> Self {
+        let Node { peers, log, disk, progress, .. } = node;
+        Self {
+            peers: peers.clone(),
+            log: log.clone(),
+            disk: disk.clone(),
+            progress: progress.clone(),
+        }
+    }
 }
 
 impl RaftNetworkFactory<Types> for Network {

@@ -43,7 +43,7 @@ pub enum Purpose {
     Append,
     /// A follower's commands, to the leader.
     Forward,
-    /// One checkpoint, to a follower that the log no longer reaches.
+    /// One checkpoint, to a follower that is far behind.
     Checkpoint,
     /// The newest digest of the replica that was dialled, whenever it has applied more (R8).
     Digests,
@@ -117,6 +117,8 @@ pub struct Report {
     pub ballot: Ballot,
     pub last: Option<Position>,
     pub applied: u64,
+    /// The weight of the entries in its log that it has yet to apply.
+    pub unapplied_bytes: u64,
     /// The index of its checkpoint, or 0.
     pub checkpointed: u64,
     /// Its disk was wiped or damaged, and it has not yet been made whole.

@@ -14,6 +14,7 @@ mod link;
 pub mod message;
 mod multipath;
 pub mod server;
+pub mod shortcut;
 #[cfg(test)]
 mod tests;
 mod throttle;

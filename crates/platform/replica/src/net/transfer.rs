@@ -30,6 +30,8 @@ use crate::{
 /// The receiver's machine stops within so many entries of its log's end: a few are not yet
 /// committed, and a few are still on their way.
 const ENTRIES_IN_DOUBT: u64 = 128;
+/// A machine that is still working through a backlog can take the layers at so many places in it.
+const PLACES_IN_BACKLOG: u64 = 256;
 
 /// What follows the leader's ballot, the manifest and the digests.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -122,7 +124,10 @@ async fn own_indexes(node: &Node) -> BTreeSet<u64> {
     let near_end =
         applied.max(end.saturating_sub(ENTRIES_IN_DOUBT))..end.saturating_add(ENTRIES_IN_DOUBT);
     let on_disk = node.checkpoints.on_disk().await.map(|checkpoint| checkpoint.header.index());
-    near_end.chain([applied]).chain(on_disk).collect()
+    // It may be restoring the current checkpoint.
+    let from = applied.max(node.checkpoints.current().map_or(0, |it| it.header.index()));
+    let backlog = (from..end).step_by(1 + (end.saturating_sub(from) / PLACES_IN_BACKLOG) as usize);
+    near_end.chain(backlog).chain([applied]).chain(on_disk).collect()
 }
 
 pub async fn receive(node: &Node, raft: &Raft, link: Link) -> io::Result<()> {
@@ -154,7 +159,9 @@ pub async fn receive(node: &Node, raft: &Raft, link: Link) -> io::Result<()> {
             chunks.send(Some((layer, chunk))).await.map_err(|_| given_up())?;
         }
         drop(chunks);
-        let snapshot = saved.await.map_err(|_| given_up())?.snapshot();
+        let checkpoint = saved.await.map_err(|_| given_up())?;
+        let snapshot = checkpoint.snapshot();
+        node.progress.offer_shortcut(checkpoint);
         tracing::info!(took = ?began.elapsed(), "received a checkpoint");
         raft.install_full_snapshot(leader.vote(true), snapshot).await.map_err(|_| stopping())
     });

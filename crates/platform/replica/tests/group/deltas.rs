@@ -2,13 +2,15 @@
 
 use std::{path::PathBuf, sync::atomic::Ordering::Relaxed};
 
+use futures_util::future::join_all;
 use meterline_replica::Error;
 use tokio::time::timeout;
 
 use crate::{
     harness::{Group, PROMISED, soon, until},
-    machine::BULKY_WRITER,
+    machine::{BULKY_WRITER, Tape},
     repair::{flip, write_past_a_purge},
+    slowness::large_command,
 };
 
 /// Every replica has saved a state of 6 MB, in layers that it will keep. Returns the count of commands.
@@ -155,4 +157,26 @@ async fn a_full_disk_a_kill_or_damage_in_the_course_of_a_delta_loses_nothing() {
     layers.iter().filter(|layer| !before.contains(layer)).for_each(|delta| flip(delta, 15));
     group.start([0]).await;
     group.expect(&[(BULKY_WRITER, 20), (1, written)]).await;
+}
+
+#[tokio::test]
+async fn a_follower_that_has_stored_a_long_log_skips_it_instead_of_applying_it() {
+    let mut group = Group::created(3).await;
+    for node in &mut group.nodes {
+        node.config.tuning.segment_bytes = 4 << 20;
+        node.config.tuning.checkpoint_floor_bytes = 48 << 20;
+    }
+    let group = group.started().await;
+    let (leader, slow) = (group.leader().await, group.follower().await);
+    // It would need three minutes.
+    group.nodes[slow].apply_ms.store(50, Relaxed);
+    for round in 0..36 {
+        let propose = |n: u32| group.replica(leader).propose(large_command(round * 100 + n));
+        assert!(join_all((0..100).map(propose)).await.iter().all(Result::is_ok));
+    }
+    let length = async || group.replica(slow).peek(Tape::len).await.unwrap();
+    until("a leap", async || (length().await > 1500).then_some(())).await;
+    group.nodes[slow].apply_ms.store(0, Relaxed);
+    group.expect(&[]).await;
+    assert_eq!(length().await, 3600);
 }

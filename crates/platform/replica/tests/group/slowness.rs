@@ -47,7 +47,7 @@ async fn a_group_goes_on_committing_when_every_sync_takes_two_seconds() {
 }
 
 /// As large as a hub's command for a full batch of vouchers.
-fn large_command(count: u32) -> Bytes {
+pub fn large_command(count: u32) -> Bytes {
     command(1, count)[..8].repeat(3000).into()
 }
 

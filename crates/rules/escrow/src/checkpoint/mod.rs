@@ -19,7 +19,7 @@ use meterline_protocol::encode;
 
 pub use self::{
     delta::{Delta, Piece},
-    restore::{Loaded, Restore, Share},
+    restore::{Loaded, Restore, Scan, Share},
 };
 use self::{
     layers::{Generation, Layers},

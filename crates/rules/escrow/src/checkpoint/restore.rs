@@ -1,18 +1,26 @@
 //! Restores an escrow from a checkpoint, in steps that the caller can spread over its threads.
 //!
 //! ```text
-//! Restore::new(outline) -> Restore::load(chunk), for each -> Loaded::index(share), for each -> finish
+//! Restore::new(outline) -> Restore::load(chunk), for each -> Restore::loaded
+//!     -> Loaded::scan(part), for each -> Loaded::index(share), for each -> Loaded::finish
 //! ```
 
-use std::io;
+use std::{io, sync::Mutex};
 
 use meterline_protocol::{AccountIndex, Amount, Epoch, ProviderId};
 
 use super::{ACCOUNTS, HISTORY, Outline, PAIRS, PROVIDERS, row::malformed, split};
 use crate::{
-    Account, Changes, Escrow, Head, Pair, PairIndex, Provider, Sealed, history::LoadingHistory,
-    table::LoadingTable, voids::Voids,
+    Account, Changes, Escrow, Head, Pair, PairIndex, Provider, Sealed,
+    history::{History, LoadingHistory},
+    paged::Paged,
+    table::LoadingTable,
+    voids::Voids,
 };
+
+/// Pairs are sorted by their accounts into this many bins, so that the indexes which one bin fills
+/// stay in the cache.
+const BINS: u32 = 256;
 
 /// An escrow whose rows are being read.
 pub struct Restore {
@@ -62,37 +70,44 @@ impl Restore {
         let restore = Self::new(salt, chunks.next().unwrap_or_default())?;
         chunks.try_for_each(|chunk| restore.load(chunk))?;
         let loaded = restore.loaded()?;
-        let shares = (0..shares).map(|share| loaded.index(share, shares));
-        let shares = shares.collect::<io::Result<_>>()?;
-        loaded.finish(shares)
+        let scans = (0..=shares).map(|part| loaded.scan(part, shares));
+        let scans = scans.collect::<io::Result<Vec<_>>>()?;
+        let shares = (0..shares).map(|share| loaded.index(&scans, share, shares)).collect();
+        loaded.finish(scans, shares)
     }
 
     /// Fails unless every row has come.
     pub fn loaded(self) -> io::Result<Loaded> {
         let horizon = self.head.terms.limits.retry_horizon;
-        Ok(Loaded(Escrow {
+        let escrow = Escrow {
             providers: self.providers.finish()?,
             accounts: self.accounts.finish()?,
             pairs: self.pairs.finish()?,
-            history: self.history.finish(self.salt, horizon)?,
+            history: History::new(self.salt, 0),
             head: self.head,
             voids: self.voids,
             changed_accounts: Changes::default(),
             changed_pairs: Changes::default(),
             saving: None,
             salt: self.salt,
-        }))
+        };
+        Ok(Loaded { escrow, horizon, history: Mutex::new(Some(self.history)) })
     }
 }
 
 /// An escrow that has all of its rows, but not yet what follows from them.
-pub struct Loaded(Escrow);
+pub struct Loaded {
+    escrow: Escrow,
+    horizon: u32,
+    history: Mutex<Option<LoadingHistory>>,
+}
 
-/// What follows from the pairs of some of the accounts.
+/// What follows from one part of the state.
 #[derive(Default)]
-pub struct Share {
-    /// The index of each of those accounts, in order.
-    indexes: Vec<PairIndex>,
+pub struct Scan {
+    history: Option<History>,
+    /// The pairs and their rows, by the bins of their accounts.
+    bins: Vec<Paged<(AccountIndex, ProviderId, u32)>>,
     /// The pairs' totals at the older seal, and those that the newest seal changed.
     older: Changes<(ProviderId, AccountIndex), Amount>,
     newest: Changes<(ProviderId, AccountIndex), Amount>,
@@ -100,20 +115,28 @@ pub struct Share {
     open_rows: Vec<u32>,
 }
 
+/// Some of the accounts, each with its index.
+pub struct Share(Vec<(u32, PairIndex)>);
+
 impl Loaded {
-    /// Indexes the pairs of every `of`-th account, starting with account `share`.
-    pub fn index(&self, share: u32, of: u32) -> io::Result<Share> {
-        let Escrow { head: Head { epochs, .. }, accounts, pairs, .. } = &self.0;
-        let indexes = (share..accounts.len()).step_by(of as usize).map(|_| PairIndex::default());
-        let mut found = Share { indexes: indexes.collect(), ..Share::default() };
-        for (row, pair) in (0..).zip(pairs.iter()) {
-            if pair.account.0 % of != share {
-                continue;
+    /// Parts `0..of` are each a range of the pairs, and part `of` is the history.
+    pub fn scan(&self, part: u32, of: u32) -> io::Result<Scan> {
+        if part == of {
+            let history = self.history.lock().expect("a panic ends the process").take();
+            let history =
+                history.map(|it| it.finish(self.escrow.salt, self.horizon)).transpose()?;
+            return Ok(Scan { history, ..Scan::default() });
+        }
+        let Escrow { head: Head { epochs, .. }, accounts, pairs, .. } = &self.escrow;
+        let bound = |part| (u64::from(pairs.len()) * u64::from(part) / u64::from(of)) as u32;
+        let mut found = Scan::default();
+        found.bins.resize_with(BINS as usize, Paged::default);
+        for row in bound(part)..bound(part + 1) {
+            let pair = &pairs[row];
+            if pair.account.0 >= accounts.len() {
+                return Err(malformed("a checkpoint has a pair without an account"));
             }
-            let index = found.indexes.get_mut((pair.account.0 / of) as usize);
-            let index =
-                index.ok_or_else(|| malformed("a checkpoint has a pair without an account"))?;
-            index.insert(pair.provider, row, self.0.salt);
+            found.bins[(pair.account.0 % BINS) as usize].push((pair.account, pair.provider, row));
             if pair.total.changed_in() > epochs.open {
                 return Err(malformed("a checkpoint has a pair from a later epoch"));
             }
@@ -133,27 +156,46 @@ impl Loaded {
         Ok(found)
     }
 
-    /// Takes all the shares, in order.
+    /// Indexes the pairs of every `of`-th bin, starting with bin `share`. It takes all the scans.
+    pub fn index(&self, scans: &[Scan], share: u32, of: u32) -> Share {
+        let mut indexes = Vec::new();
+        for bin in (share..BINS).step_by(of as usize) {
+            let first = indexes.len();
+            let accounts = (bin..self.escrow.accounts.len()).step_by(BINS as usize);
+            indexes.extend(accounts.map(|account| (account, PairIndex::default())));
+            for pairs in scans.iter().filter_map(|scan| scan.bins.get(bin as usize)) {
+                for &(account, provider, row) in pairs.iter() {
+                    let (_, index) = &mut indexes[first + (account.0 / BINS) as usize];
+                    index.insert(provider, row, self.escrow.salt);
+                }
+            }
+        }
+        Share(indexes)
+    }
+
+    /// Takes all the scans and all the shares.
     ///
     /// Also returns the two newest seals, or as many as there have been, to be applied in order
     /// to empty trees. The first has all of its leaves, and the second exactly those that it changed.
-    pub fn finish(self, shares: Vec<Share>) -> io::Result<(Escrow, Vec<Sealed>)> {
-        let Self(mut escrow) = self;
+    pub fn finish(self, scans: Vec<Scan>, shares: Vec<Share>) -> io::Result<(Escrow, Vec<Sealed>)> {
+        let mut escrow = self.escrow;
         let mut older = Sealed::empty(escrow.head.epochs.seal_before);
         let mut newest = Sealed::empty(escrow.head.epochs.seal);
         let open = escrow.head.epochs.open;
-        let of = shares.len();
-        for (first, share) in (0..).zip(shares) {
-            for (account, index) in (first..).step_by(of).zip(share.indexes) {
-                escrow.accounts.change_derived(account).pairs = index;
-            }
-            for row in share.open_rows {
+        for (account, index) in shares.into_iter().flat_map(|Share(indexes)| indexes) {
+            escrow.accounts.change_derived(account).pairs = index;
+        }
+        let mut history = None;
+        for scan in scans {
+            history = history.or(scan.history);
+            for row in scan.open_rows {
                 let pair = escrow.pairs.change_derived(row);
                 pair.total.relist((pair.provider, pair.account), open, &mut escrow.changed_pairs);
             }
-            older.pairs.absorb(share.older);
-            newest.pairs.absorb(share.newest);
+            older.pairs.absorb(scan.older);
+            newest.pairs.absorb(scan.newest);
         }
+        escrow.history = history.expect("one scan is of the history");
         escrow.list_accounts(&mut older, &mut newest)?;
         let seals = [older, newest].into_iter().filter(|sealed| sealed.seal.epoch > Epoch(0));
         Ok((escrow, seals.collect()))

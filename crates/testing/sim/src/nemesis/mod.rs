@@ -5,6 +5,7 @@
 //! that it serves again.
 
 mod amnesia;
+mod catch_up;
 mod gray;
 mod lookout;
 mod script;
@@ -182,6 +183,7 @@ impl Nemesis {
                 tracing::info!(?name, "a thread stalls");
                 self.stalled.extend(name.map(|name| (strike.draw, name)));
             }
+            Harm::StallMachine => _ = self.stalled.insert(strike.draw, "machine".into()),
             Harm::SkewClock => {
                 let mut within = |most: u64| self.dice.roll(0..=2 * most) as i64 - most as i64;
                 world.machine(id).clock.set(within(MAX_DRIFT_PER_MILLE), within(MAX_DATE_ERROR_MS));

@@ -5,7 +5,7 @@ use std::ops::Range;
 use meterline_protocol::HubId;
 use strum::VariantArray;
 
-use super::{amnesia, gray, wide};
+use super::{amnesia, catch_up, gray, wide};
 use crate::{
     dice::Dice,
     overload,
@@ -62,6 +62,8 @@ pub enum Harm {
     Split,
     /// It sends only 2 or 10 Mbit/s.
     NarrowLink,
+    /// It stores the log, and applies none of it. Only the story of catching up draws it.
+    StallMachine,
 }
 
 use Harm::*;
@@ -86,6 +88,9 @@ pub struct Episode {
 pub fn draw(settings: &Settings, dice: &mut Dice) -> Vec<Episode> {
     if settings.amnesia {
         return amnesia::episodes(settings, dice);
+    }
+    if settings.falls_behind {
+        return catch_up::episodes(settings, dice);
     }
     if settings.gray {
         return gray::episodes(settings, dice);

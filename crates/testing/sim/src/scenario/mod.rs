@@ -42,6 +42,8 @@ pub enum Story {
     DeadHub,
     /// Replicas forget what they helped to commit, again and again. It tests the restart barrier.
     Amnesia,
+    /// Followers fall behind, and meet other faults while they are sent the layers that have changed.
+    CatchUp,
     /// Leaders turn sick and stay so, and replicas may be far apart. The 10 s must hold throughout.
     Gray,
     /// The same faults, with distant replicas, tiny thresholds and one entry in flight. That carries
@@ -155,6 +157,9 @@ impl Scenario {
         };
         if settings.has_one_in_flight {
             scenario.tuning.entries_in_flight = 1;
+        }
+        if settings.falls_behind {
+            scenario.tuning.checkpoint_floor_bytes = dice.pick(&[8 << 10, 64 << 10]);
         }
         scenario.genesis = scenario.write_genesis(dice.any());
         scenario.ledger = scenario.genesis.id();

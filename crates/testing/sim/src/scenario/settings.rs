@@ -17,6 +17,8 @@ pub struct Settings {
     pub sells_by_orders: bool,
     /// Every episode is aimed at the restart barrier.
     pub amnesia: bool,
+    /// Every episode leaves a follower behind.
+    pub falls_behind: bool,
     /// Every episode makes a replica sick for long.
     pub gray: bool,
     /// The log carries less than the load, so answers may take longer than 10 s.
@@ -83,6 +85,9 @@ impl Settings {
             Story::DeadHub => usual.with_a_death(dice),
             Story::Amnesia => usual.with_amnesia(dice),
             Story::DistantAmnesia => Self { distance: 100, ..usual.with_amnesia(dice) },
+            Story::CatchUp => {
+                Self { amnesia: false, falls_behind: true, ..usual.with_amnesia(dice) }
+            }
             Story::Gray => usual.with_gray_faults(dice),
             Story::OneInFlight => {
                 Self { has_one_in_flight: true, distance: 100, ..usual.with_gray_faults(dice) }
@@ -115,6 +120,7 @@ impl Settings {
             busy: false,
             sells_by_orders: false,
             amnesia: false,
+            falls_behind: false,
             gray: false,
             has_one_in_flight: false,
             splits: false,

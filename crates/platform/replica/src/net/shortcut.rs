@@ -1,0 +1,58 @@
+//! Sends the leader's newest layers to a follower that has the log, but is far behind in applying it.
+//!
+//! That is so after a restart, and after a long restore. Raft sees nothing wrong with such a
+//! follower, which would chase the log for as long as the load lasts. The transfer is the same as
+//! Raft's own, and the follower's machine skips the entries that it covers.
+
+use std::sync::Arc;
+
+use tokio::time::sleep;
+
+use super::{Network, Report, transfer};
+use crate::{
+    ReplicaId,
+    checkpoint::Checkpoint,
+    node::Node,
+    raft::{Raft, next_index},
+    trim,
+};
+
+pub async fn run(node: Arc<Node>, raft: Raft, peer: ReplicaId) {
+    let mut votes = node.log.votes();
+    let mut delivered = None;
+    loop {
+        sleep(node.config.tuning.heartbeats(2)).await;
+        let vote = votes.borrow_and_update().to_owned();
+        let report = node.reports().into_iter().find(|(id, it)| *id == peer && !it.serving);
+        if node.log.leader() == Some(node.config.id)
+            && let (Some(vote), Some((_, report))) = (vote, report)
+            && let Some(checkpoint) = node.checkpoints.current()
+            && let this = Some((report.boot, checkpoint.header.last))
+            && this != delivered
+            && is_sent_the_log(&node, &raft, peer)
+            && log_to_apply(&node, &report, &checkpoint)
+                > trim::transfer_cost(&node, &checkpoint, Some(&report))
+        {
+            let network = Network::of(&node);
+            tokio::select! {
+                biased;
+                _ = votes.changed() => {}
+                sent = transfer::send(&network, peer, vote, checkpoint) => delivered = sent.ok().and(this),
+            }
+        }
+    }
+}
+
+/// Otherwise Raft sends the checkpoint, and two transfers would displace each other.
+fn is_sent_the_log(node: &Node, raft: &Raft, peer: ReplicaId) -> bool {
+    let kept_from = node.log.with_index(|log| next_index(log.purged())).max(node.log.wanted_from());
+    trim::synced_by_followers(node, raft).get(&peer).is_some_and(|synced| *synced >= kept_from)
+}
+
+/// The weight of the entries between the follower's machine and our checkpoint.
+fn log_to_apply(node: &Node, report: &Report, checkpoint: &Checkpoint) -> u64 {
+    let (end, covered) = (next_index(report.last), next_index(checkpoint.header.last));
+    let [lacking, beyond] =
+        node.log.with_index(|log| [end..covered, covered..end].map(|range| log.weight(range)));
+    report.unapplied_bytes.saturating_add(lacking).saturating_sub(beyond)
+}
