@@ -384,6 +384,21 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_machine_that_has_skipped_ahead_saves_no_checkpoint_of_an_earlier_entry() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut worker, threads) = worker(folder.path()).await;
+        let last = Some(raft::Position { index: 5, ..Default::default() });
+        worker.skip_to(&Header { last, ..Header::default() });
+        for (index, begins) in [(3, false), (5, true)] {
+            worker.work(Job::Apply { batches: index..index + 1, last: index }).await.unwrap();
+            let (reply, begun) = oneshot::channel();
+            worker.work(Job::Checkpoint(index, reply, mpsc::channel(1).0)).await.unwrap();
+            assert_eq!((worker.progress.applied(), begun.await.is_ok()), (5, begins));
+        }
+        threads.join().await;
+    }
+
+    #[tokio::test]
     async fn a_command_that_is_repeated_or_early_never_reaches_the_machine() {
         let folder = tempfile::tempdir().unwrap();
         let (mut worker, threads) = worker(folder.path()).await;
