@@ -10,7 +10,7 @@ from api import PROMPT_TOKENS, TOKENS_AN_EVENT
 from history import by, is_served, promise
 
 # By docs/providers.md: what a killed gateway's stream may be given, and the bound on work that is withheld.
-FREE_TOKENS, FREE_S, WITHHELD_PER_PAID = 100, 0.25, 10
+FREE_TOKENS, WITHHELD_PER_PAID = 100 + TOKENS_AN_EVENT, 10
 # A gateway may take this long after a call's end to save that its answer has left.
 SAVING_S = 2
 
@@ -43,7 +43,7 @@ def bounds(h, call):
         most = call.cost if has_hung_up else released
         if struck_at(h, call, but=["store"]) is None:
             return released, most
-        return max([0, *(seen - FREE_TOKENS for at, seen in call.progress if at < struck - FREE_S)]), most
+        return max(0, released - FREE_TOKENS), most
     # The wallet fetches a lost answer again if it can. One that it gave up on has still been sent.
     is_earned = has_hung_up and struck is None and call.kind != "chat"  # a model's answer may have been due
     return call.cost * is_earned, call.cost * has_hung_up

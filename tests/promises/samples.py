@@ -121,8 +121,8 @@ class ChargesAreRight(unittest.TestCase):
         self.assertEqual(self.charges(call(1, 4, error="network"), work(2), self.killed), (0, 0))
 
     def test_a_broken_stream_costs_what_was_released_less_the_stated_bound(self):
-        about = dict(kind="stream", cost=1010, tokens=1000, seen=600, progress=[(2.7, 500), (2.9, 600)])
-        self.assertEqual(self.charges(call(1, 3, error="stream_broken", **about), work(1), self.killed), (400, 610))
+        about = dict(kind="stream", cost=1010, tokens=1000, seen=600)
+        self.assertEqual(self.charges(call(1, 3, error="stream_broken", **about), work(1), self.killed), (500, 610))
         self.assertEqual(self.charges(call(1, 3, error="budget_spent", **about), work(1)), (610, 610))
 
 

@@ -1,6 +1,7 @@
 //! Layers, their transfer, and the scrub.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -96,22 +97,23 @@ async fn layers_that_are_all_that_is_left_are_set_aside() {
     group.expect(&[(1, written)]).await;
 }
 
-/// Only a repair replaces this one, whereas any checkpoint may replace the newest. Names are random,
-/// so it is found by the label that follows its first record's length and checksum.
-fn oldest_layer(group: &Group, id: usize) -> PathBuf {
+/// The oldest comes first. Only a repair replaces it, whereas any checkpoint may replace the newest.
+/// Names are random, so they go by the label that follows the first record's length and checksum.
+fn layers_by_age(group: &Group, id: usize) -> BTreeMap<u64, PathBuf> {
     let labelled = layers(group, id).into_iter().filter_map(|layer| {
         let label = u64::from_le_bytes(*fs::read(&layer).ok()?.get(8..)?.first_chunk()?);
         Some((label, layer))
     });
-    labelled.min().unwrap().1
+    labelled.collect()
 }
 
 /// All replicas rot at once, so only their memory can repair them.
 #[tokio::test]
 async fn the_scrub_repairs_rot_on_every_replica_before_a_restart_needs_the_file() {
-    let victims: [fn(&Group, usize) -> PathBuf; 4] = [
+    let victims: [fn(&Group, usize) -> PathBuf; 5] = [
         |group, id| group.files(id, "checkpoint").remove(0),
-        oldest_layer,
+        |group, id| layers_by_age(group, id).pop_last().unwrap().1,
+        |group, id| layers_by_age(group, id).pop_first().unwrap().1,
         |group, id| group.files(id, "log-").remove(0),
         |group, id| group.files(id, "log-").into_iter().rfind(|file| is_begun(file)).unwrap(),
     ];
