@@ -22,6 +22,7 @@ CHUNKED = {
     "/chunks": [[b"wo"], [b"w"], [b"w", b"or"], [b"work", b""]],
     "/changed": [[b"wo"], [b"walk", b""]],
     "/shorter": [[b"wo"], [b"w", b""]],
+    "/running": [[b"wo"], [b""], [b""], [b"work", b""]],
 }
 
 
@@ -33,7 +34,9 @@ class Site(BaseHTTPRequestHandler):
         self.send_response(200 if order else 402)
         if order:
             self.server.calls.add(order["call"])
-            self.send_header("payment-response", encode_header({"success": True, "transaction": "", **TERMS}))
+            is_running = self.path == "/running" and order["seq"] in (2, 3)
+            verdict = {"success": False, "errorReason": "meterline_running"} if is_running else {"success": True}
+            self.send_header("payment-response", encode_header({**verdict, "transaction": "", **TERMS}))
         else:
             self.send_header("payment-required", encode_header({"x402Version": 2, "accepts": [TERMS]}))
         if order and self.path in CHUNKED:
@@ -89,6 +92,11 @@ def test_the_largest_answer_that_a_gateway_keeps_is_fetched_again(site, get):
 
 def test_an_answer_of_unknown_length_goes_on_where_it_broke_off(site, get):
     assert (get(f"{site.url}/chunks").text, len(site.calls)) == ("work", 1)
+
+
+def test_an_answer_is_waited_for_until_the_gateway_has_noticed_its_break(site, get, monkeypatch):
+    monkeypatch.setattr("meterline.transport.TIME_TO_PAY_S", 0.1)
+    assert (get(f"{site.url}/running").text, len(site.calls)) == ("work", 1)
 
 
 @pytest.mark.parametrize("path", ["/changed", "/shorter"])

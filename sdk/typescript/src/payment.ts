@@ -139,12 +139,15 @@ export class Payer {
   /** Asks for the stored answer of a call that has ended. The last response has it, unless this throws. */
   async *fetchAgain(): Flow<void> {
     const since = performance.now();
-    while (this.#isRemembered() && performance.now() < since + TIME_TO_PAY_MS) {
+    let runningAt = since;
+    while (this.#isRemembered() && performance.now() < runningAt + TIME_TO_PAY_MS) {
       const reply = yield { payment: this.#header(this.purchase.sign()) };
       if (reply.settlement && !reply.code) return;
       const isUndecided = SEND_AGAIN.has(reply.code) || reply.code === "meterline_running" || isLost({}, reply);
       if (reply.failure?.isTimeout || !isUndecided) break;
       yield BACKOFF_MS + pollPause(since);
+      // A gateway can take a minute to notice the break, and then charges for the answer that it stores.
+      if (reply.code === "meterline_running") runningAt = performance.now();
     }
     throw new PaymentError("meterline_closed", "the answer broke off, and the provider did not repeat it");
   }
@@ -171,7 +174,7 @@ export class Payer {
         yield* this.#waitForStreams(settlement.error, since);
       } else if (code === "meterline_running" && this.#isRemembered()) {
         yield BACKOFF_MS + pollPause(since);
-      } else if (this.#canRepeat(send, reply) || (isCancelling && code === "meterline_closed")) {
+      } else if (this.#canRepeat(send, reply) || (isCancelling && mayBeCancelled(reply))) {
         // A service that has lost a `success` cancels it, and the call can then be settled again.
         isCancelling ||= code === "settlement_pending";
         // The answer may be stored, and a client's own retry would be charged as a new call.
@@ -326,4 +329,8 @@ function pollPause(since: number): number {
 function isLost(send: Send, reply: Reply): boolean {
   const isProxyError = send.method ? reply.status >= 400 : PROXY_ERRORS.has(reply.status);
   return Boolean(reply.failure) || (isProxyError && !reply.settlement);
+}
+
+function mayBeCancelled(reply: Reply): boolean {
+  return reply.code === "meterline_closed" && reply.settlement?.bill?.charged !== "0";
 }

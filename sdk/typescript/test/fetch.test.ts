@@ -152,6 +152,20 @@ test("an answer of unknown length goes on where it broke off", async (context) =
   assert.equal(await (await newFetch()(`${site}/paid`)).text(), "work");
 });
 
+test("an answer is waited for until the gateway has noticed its break", async (context) => {
+  let now = performance.now();
+  context.mock.method(performance, "now", () => now);
+  const site = await serve(context, (request, response) => {
+    const { seq } = JSON.parse(atob(String(request.headers["payment-signature"]))).payload.order;
+    if (seq === 1) return void response.write("wo", () => response.destroy());
+    now += 61_000;
+    const running = encodeHeader({ success: false, errorReason: "meterline_running" });
+    if (seq < 4) response.writeHead(409, { "payment-response": running });
+    response.end("work");
+  });
+  assert.equal(await (await newFetch()(`${site}/paid`)).text(), "work");
+});
+
 test("another answer is never joined to one that broke off", () => {
   for (const other of ["walk", "w"]) {
     const progress = new AnswerProgress();

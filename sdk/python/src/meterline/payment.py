@@ -130,8 +130,8 @@ class Payer:
 
     def fetch_again(self) -> Flow[None]:
         """Asks for the stored answer of a call that has ended. The last response has it, unless this raises."""
-        since = time.monotonic()
-        while self._is_remembered() and time.monotonic() < since + self._patience_s:
+        since = running_at = time.monotonic()
+        while self._is_remembered() and time.monotonic() < running_at + self._patience_s:
             reply = yield Send(payment=self._header(self.purchase.sign()))
             if reply.settlement and not reply.code:
                 return
@@ -139,6 +139,8 @@ class Payer:
             if reply.is_timeout or not is_undecided:
                 break
             yield BACKOFF_S + _poll_pause(since)
+            # A gateway can take a minute to notice the break, and then charges for the answer that it stores.
+            running_at = time.monotonic() if reply.code == "meterline_running" else running_at
         raise PaymentError("meterline_closed", "the answer broke off, and the provider did not repeat it")
 
     def pay(self, send: Send) -> Flow[Reply]:
@@ -163,7 +165,7 @@ class Payer:
                 yield from self._wait_for_streams(settlement.error, since)
             elif code == "meterline_running" and self._is_remembered():
                 yield BACKOFF_S + _poll_pause(since)
-            elif self._can_repeat(send, reply) or (is_cancelling and code == "meterline_closed"):
+            elif self._can_repeat(send, reply) or (is_cancelling and _may_be_cancelled(reply)):
                 # A service that has lost a `success` cancels it, and the call can then be settled again.
                 is_cancelling |= code == "settlement_pending"
                 tries += 1
@@ -299,6 +301,11 @@ class Payer:
 
 def _poll_pause(since: float) -> float:
     return min(MAX_POLL_S, POLL_S + (time.monotonic() - since) / 10)
+
+
+def _may_be_cancelled(reply: Reply) -> bool:
+    is_free = reply.settlement and reply.settlement.bill.get("charged") == "0"
+    return reply.code == "meterline_closed" and not is_free
 
 
 def _is_lost(send: Send, reply: Reply) -> bool:
