@@ -50,4 +50,28 @@ For 3, not charging a stream that is left before its first event would let a pay
 - An answer of over 1 MiB whose head comes after the proxy's time-out is charged, and cannot be fetched again.
 - `meterline pay --origin` needs a clock that is at most a minute ahead.
 
-Not tried: a frozen hub, a ledger outage, power cuts, TLS to the database, a pooler, and merging members' stores.
+Not tried then: a frozen hub, a ledger outage, power cuts, TLS to the database, a pooler, and merging members' stores.
+
+## A second tester
+
+Someone else completed the hour, on `43f77a01`. Python and Node wallets each kept seven calls going: fixed prices of 64 bytes and 1.3 MB, a slow chunked answer, whole model answers, and streams with one token to an event. They checked every byte.
+After each run the hub's totals had to equal the store's takings and the payee's balance, and each route's charges the worth of what was read. A wrong path left Node out of the first runs, so the rows marked * had only Python on the new code.
+
+| Trigger | What happened | Cure |
+|---|---|---|
+| A chunked answer of 12 MB breaks at the payer's end only | The gateway noticed after 60 s, stored the answer and charged 250. The wallet had stopped asking a second earlier. | Wallets ask for as long as the call is running. |
+| The database is silent for 35 s | In four runs of six, one wallet repeated a 410 for 50 s, since it expected a cancellation. Nothing was charged. | A charge of 0 ends the call. |
+
+| What held | Calls |
+|---|---|
+| A freeze of a live hub*, of a dead one with receipts in no root, and of a dead one at a shared cap* | 2,893 |
+| The ledger paused for 140 s* | 2,604, none failed |
+| Eight power cuts under a folder. Its 32 broken streams had 33 free tokens on average | 1,146 |
+| Four power cuts under PostgreSQL | 257, none failed |
+| `verify-full` with a private authority, through a crash, ended connections and a promotion | 2,952, none failed |
+| PgBouncer in session mode, restarted, and with its server crashed, paused or replaced* | 3,364 |
+| PgBouncer in transaction mode*, which the manual rules out. Calls took up to 22 s, and the log speaks only of prepared statements | 171, none failed |
+| A holder and two members of `2e0b9e42`, killed or stopped under load, and merged into a file or PostgreSQL* | 3,898 |
+| A proxy that breaks one piece in forty | 3,264, none failed |
+| A deposit that keeps running out, with top-ups and a killed instance. Some streams were cut short, and paid only for their text | 836 |
+| Three `accept` commands racing for one voucher under two request ids, with signals, a low cap and killed replicas | 70 s on each store |

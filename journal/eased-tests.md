@@ -310,3 +310,20 @@ The verdicts come from reading, and the Rust tests were not run. Whatever is mar
 | `check` | Every old step is still run, doc tests included, with no retries. The listener's attacks took turns before too. Sharding gives each cluster a shorter history, and each shard ends with the audit |
 
 `a_step_that_is_paid_only_within_another_instances_later_receipt_is_credit` failed once, because it read what was presented as soon as the credit was given. Credit used to wait for the presenting, and with orders it does not. The test now waits for both, and demands the same amounts.
+
+## Charges that follow delivery, the queue on a short deposit, and the cap
+
+A tester who wrote none of these changes read them. **Added** and **Tightened** mark that tester's own changes.
+
+| Test | What changed | The verdict |
+|---|---|---|
+| The check of the promises: `K1`, and its samples | Takings come from the books and from what payers saw, and earnings from the ledger's blocks | Stricter. It has no allowance of 40 s, reads four times a second, and its samples hold it to the unit. Only a step whose receipt nobody saw is still counted in the provider's favour. It now says `held` also of a run that never met the cap |
+| The same: `K13` | A refusal may no longer become `paid` | Stricter. That ends its row under "Still eased" |
+| The same: `meterline_queued` is no refusal | A new answer | As strict. Like `meterline_short`, it comes after the voucher was sent. What a wallet tells as refused must still be uncharged |
+| The same: `G5` | An outage of the store no longer excuses a stream's tokens | Stricter than before, but looser than the new promise, since a kill still excused 0.25 s. **Tightened** to 100 tokens and one event |
+| The same: `B6` | A bare voucher may have one sale, where its copy could have none | As strict. The old line was wrong for a voucher that had been refused. A copy that takes a charged original's step breaks `B4` or `G1` |
+| The same: `B13` | Offers between two lost receipts count as paid | As strict for the sum, which the pair's final total bounds. Within such a gap it cannot tell which offer paid first, and no record can |
+| `the_retry_of_an_answer_that_was_not_stored...` | Its body has 16 MiB, and had 1 | As strict. It follows the limit, and a scenario demands the answer at exactly 16 MiB |
+| Wallet case "Parallel first calls sign for those ahead" | Its wallet is `exclusive` | Its steps are unchanged. Any other wallet now needs more requests there, which two new cases pin. Eight real processes must fail no call under such ceilings |
+| `the_scrub_repairs_rot_on_every_replica...` | It rots the oldest layer, and not a random one | It now always catches a damaged layer that is kept. But a scrub that read only the oldest would have passed. **Added:** the newest rots too |
+| Solana's `spare()` | A new test exempts some listed accounts | Nothing was replaced. The story has one provider, and each named account is one that its step does not use. The hub, roots and balances are attacked in the steps that do. No call is sent without a spare account |
