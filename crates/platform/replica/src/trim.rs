@@ -33,7 +33,10 @@ pub async fn trim(node: &Node, raft: &Raft) {
     let applied = node.progress.applied();
     let grown = node.log.with_index(|log| log.weight(covered..applied + 1));
     let would_repair = is_damaged || (covered < damaged_below && damaged_below <= applied + 1);
-    if applied > 0 && (is_checkpoint_due(node, grown) || would_repair) {
+    // Raft does not adopt a checkpoint whose entries it has, so the scrub would never read that one.
+    let is_unadopted =
+        node.progress.shortcut().is_some_and(|it| (covered..=applied).contains(&it.header.index()));
+    if applied > 0 && (is_checkpoint_due(node, grown) || would_repair || is_unadopted) {
         // Ignored while one is under way.
         let _ = raft.trigger().snapshot().await;
     }

@@ -1,7 +1,11 @@
 //! The machine's thread: applies committed commands, and between them answers peeks and hands out
 //! the chunks of a checkpoint.
 
-use std::{io, ops::Range, sync::Arc};
+use std::{
+    io,
+    ops::Range,
+    sync::{Arc, Weak},
+};
 
 use bytes::Bytes;
 use meterline_host::note_rare;
@@ -49,8 +53,8 @@ pub struct Begun {
 pub struct Progress {
     applied: watch::Sender<u64>,
     digests: Mutex<Digests>,
-    /// The newest checkpoint that has been received, until the machine has reached it.
-    shortcut: Mutex<Option<Arc<Checkpoint>>>,
+    /// The newest checkpoint that has been received, until another has replaced it on disk.
+    shortcut: Mutex<Weak<Checkpoint>>,
     pub outbox: Outbox,
 }
 
@@ -77,8 +81,12 @@ impl Progress {
     }
 
     /// Lets the machine skip to this checkpoint, ahead of the entries that Raft has queued for it.
-    pub fn offer_shortcut(&self, checkpoint: Arc<Checkpoint>) {
-        *self.shortcut.lock() = Some(checkpoint);
+    pub fn offer_shortcut(&self, checkpoint: &Arc<Checkpoint>) {
+        *self.shortcut.lock() = Arc::downgrade(checkpoint);
+    }
+
+    pub fn shortcut(&self) -> Option<Arc<Checkpoint>> {
+        self.shortcut.lock().upgrade()
     }
 
     /// See [`Digests::pin`].
@@ -247,14 +255,12 @@ impl<M: Machine> Worker<M> {
     /// The checkpoint to skip to, unless the log leads there sooner. A byte of a layer takes less
     /// than half as long as a byte of the log.
     fn shortcut(&self) -> Option<Arc<Checkpoint>> {
-        let (mut shortcut, applied) = (self.progress.shortcut.lock(), self.progress.applied());
-        shortcut.take_if(|checkpoint| {
-            let entries = applied + 1..checkpoint.header.index() + 1;
-            let is_in_log = self.log.last() >= checkpoint.header.last;
-            let weight = self.log.with_index(|log| log.weight(entries.clone()));
-            entries.is_empty() || (is_in_log && weight < checkpoint.bytes_after(applied) / 2)
-        });
-        shortcut.clone()
+        let applied = self.progress.applied();
+        let checkpoint = self.progress.shortcut().filter(|it| it.header.index() > applied)?;
+        let is_in_log = self.log.last() >= checkpoint.header.last;
+        let weight =
+            self.log.with_index(|log| log.weight(applied + 1..checkpoint.header.index() + 1));
+        (!is_in_log || weight >= checkpoint.bytes_after(applied) / 2).then_some(checkpoint)
     }
 
     fn apply(&mut self, index: u64, mut batch: Bytes) -> io::Result<()> {

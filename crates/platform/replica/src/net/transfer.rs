@@ -160,8 +160,8 @@ pub async fn receive(node: &Node, raft: &Raft, link: Link) -> io::Result<()> {
         }
         drop(chunks);
         let checkpoint = saved.await.map_err(|_| given_up())?;
+        node.progress.offer_shortcut(&checkpoint);
         let snapshot = checkpoint.snapshot();
-        node.progress.offer_shortcut(checkpoint);
         tracing::info!(took = ?began.elapsed(), "received a checkpoint");
         raft.install_full_snapshot(leader.vote(true), snapshot).await.map_err(|_| stopping())
     });
