@@ -150,7 +150,7 @@ Ten times fewer keys made 4% of difference, so it never was the cache. A review 
 
 ## Why we trust it
 
-It handles no secrets, and has three `unsafe` blocks: a prefetch, six instructions of assembly, and the call into code that needs the processor's
+It handles no secrets, and has two `unsafe` blocks: six instructions of assembly, and the call into code that needs the processor's
 features, after they have been detected. Limb bounds are derived in each backend under `lanes/field/`, carried by two
 types, and asserted in debug builds.
 
