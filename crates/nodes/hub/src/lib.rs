@@ -16,6 +16,7 @@ mod delta;
 mod directory;
 mod duties;
 mod hello;
+mod idle;
 mod intake;
 mod machine;
 mod queries;

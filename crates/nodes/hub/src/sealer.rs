@@ -1,4 +1,4 @@
-//! Turns each seal into a root, on background threads, and keeps what validators may need of it.
+//! Turns each seal into a root, in [idle] time if there is enough, and keeps what validators may need of it.
 //!
 //! Every replica does this, so a new leader has nothing to rebuild, and any replica can send a
 //! validator the leaves. Trees are copy-on-write, so keeping a root costs only the memory of the
@@ -9,13 +9,18 @@ use std::sync::Arc;
 use meterline_escrow::{PairTrees, PublicTrees, Resealed, Sealed};
 use meterline_host::Priority;
 use meterline_protocol::{Epoch, Root};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::Instant,
+};
 
-use crate::Hub;
+use crate::{
+    Hub,
+    idle::{self, IdleThreads, LARGE_SEAL},
+};
 
-/// Fewer changed pairs than this take one thread a few seconds at most. More threads would have
-/// the root sooner, and make receipts wait meanwhile.
-const LARGE_SEAL: usize = 4_000_000;
+/// The pairs are in at least this many shares, so that a seal that is late need not begin afresh.
+const LEAST_SHARES: usize = 4;
 
 pub enum Work {
     Seal(Box<Sealed>),
@@ -78,15 +83,17 @@ impl Roots {
     }
 
     /// What is replaced is freed outside the lock, since intake threads take that too.
-    fn replace(&self, change: impl FnOnce(Held) -> Held) {
+    fn replace(&self, change: impl FnOnce(Held) -> Held) -> Held {
         let held = self.0.borrow().clone();
-        drop(self.0.send_replace(change(held)));
+        self.0.send_replace(change(held))
     }
 }
 
 pub async fn run(hub: Arc<Hub>, mut seals: mpsc::Receiver<Work>) {
-    let threads = hub.config.tuning.sealer_threads(&hub.host) as u32;
-    let mut pairs = PairTrees::shares(threads);
+    let threads = hub.config.tuning.sealer_threads(&hub.host);
+    let (idle, shares) =
+        (IdleThreads::start(&hub, threads), LEAST_SHARES.next_multiple_of(threads) as u32);
+    let mut pairs = PairTrees::shares(shares);
     let mut public = PublicTrees::default();
     let mut unposted = None;
     loop {
@@ -98,20 +105,29 @@ pub async fn run(hub: Arc<Hub>, mut seals: mpsc::Receiver<Work>) {
         };
         match work {
             None => {
-                hub.roots.replace(|held| Held { newest: held.newest, ..Held::default() });
+                let old = hub.roots.replace(|held| Held { newest: held.newest, ..Held::default() });
+                if old.changes.as_ref().is_some_and(|sealed| idle::suits(&hub, sealed)) {
+                    idle.free(old);
+                }
                 unposted = None;
             }
             Some(Work::Forget) => {
                 hub.roots.replace(|_| Held::default());
-                pairs = PairTrees::shares(threads);
+                pairs = PairTrees::shares(shares);
                 public = PublicTrees::default();
             }
             Some(Work::Seal(sealed)) => {
                 let sealed = Arc::<Sealed>::from(sealed);
                 hub.roots.replace(|held| Held { changes: Some(sealed.clone()), ..held });
-                let providers = seal_pairs(&hub, &mut pairs, &sealed).await;
-                let ledger = hub.config.network.ledger;
-                let root = public.seal(ledger, hub.config.hub, &sealed, &providers);
+                let deadline = idle::deadline(&hub, &sealed);
+                let providers = seal_pairs(&hub, &idle, deadline, &mut pairs, &sealed).await;
+                let root;
+                let (ledger, id) = (hub.config.network.ledger, hub.config.hub);
+                let seal_public = move || {
+                    let mut public = public.clone();
+                    (public.seal(ledger, id, &sealed, &providers), public)
+                };
+                (root, public) = idle.run(deadline, seal_public).await;
                 tracing::debug!(epoch = %root.epoch, id = %root.id(), "computed a root");
                 let at_ms = hub.host.system.unix_ms();
                 let computed =
@@ -127,33 +143,53 @@ pub async fn run(hub: Arc<Hub>, mut seals: mpsc::Receiver<Work>) {
     }
 }
 
-/// Lends each share to a thread of its own, if the seal is large.
-async fn seal_pairs(hub: &Hub, shares: &mut Vec<PairTrees>, sealed: &Arc<Sealed>) -> Vec<Resealed> {
-    if (sealed.pairs.count() as usize) < hub.host.system.threshold(LARGE_SEAL) {
-        return shares.iter_mut().flat_map(|share| share.seal(sealed)).collect();
+async fn seal_pairs(
+    hub: &Hub,
+    idle: &IdleThreads,
+    deadline: Instant,
+    shares: &mut Vec<PairTrees>,
+    sealed: &Arc<Sealed>,
+) -> Vec<Resealed> {
+    if sealed.pairs.count() as usize >= hub.host.system.threshold(LARGE_SEAL) {
+        meterline_host::note_rare("large-seal");
+        return seal_in_parallel(hub, shares, sealed).await;
     }
-    meterline_host::note_rare("large-seal");
-    seal_in_parallel(hub, shares, sealed).await
+    let (count, old, sealed) = (shares.len(), std::mem::take(shares), sealed.clone());
+    let seal = move |index: usize| seal_share(old[index].clone(), &sealed);
+    collect(idle.map(count, deadline, seal).await, shares)
 }
 
-/// The shares must come back in their order, because a provider's share is found by its position.
+/// Divides the shares among threads of their own.
 async fn seal_in_parallel(
     hub: &Hub,
     shares: &mut Vec<PairTrees>,
     sealed: &Arc<Sealed>,
 ) -> Vec<Resealed> {
-    let lend = |mut share: PairTrees| {
-        let (sealed, (give_back, returned)) = (sealed.clone(), oneshot::channel());
+    let mut lent = Vec::new();
+    for threads_left in (1..=hub.config.tuning.sealer_threads(&hub.host)).rev() {
+        let own = Vec::from_iter(shares.drain(..shares.len() / threads_left));
+        let (sealed, (give_back, returned)) = (sealed.clone(), oneshot::channel::<Vec<_>>());
         hub.host.spawn("sealer", Priority::Background, async move {
-            let providers = share.seal(&sealed);
-            let _ = give_back.send((share, providers));
+            let _ = give_back.send(own.into_iter().map(|it| seal_share(it, &sealed)).collect());
         });
-        returned
-    };
-    let lent: Vec<_> = shares.drain(..).map(lend).collect();
-    let mut providers = Vec::new();
+        lent.push(returned);
+    }
+    let mut results = Vec::new();
     for returned in lent {
-        let (share, leaves) = returned.await.expect("the thread runs to its end");
+        results.extend(returned.await.expect("the thread runs to its end"));
+    }
+    collect(results, shares)
+}
+
+fn seal_share(mut share: PairTrees, sealed: &Sealed) -> (PairTrees, Vec<Resealed>) {
+    let providers = share.seal(sealed);
+    (share, providers)
+}
+
+/// The shares must come back in their order, because a provider's share is found by its position.
+fn collect(results: Vec<(PairTrees, Vec<Resealed>)>, shares: &mut Vec<PairTrees>) -> Vec<Resealed> {
+    let mut providers = Vec::new();
+    for (share, leaves) in results {
         shares.push(share);
         providers.extend(leaves);
     }

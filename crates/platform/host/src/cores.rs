@@ -13,6 +13,7 @@ pub(crate) fn settle(priority: Priority) {
         Priority::Foreground => system::ask_for_short_turns(),
         Priority::Coalesced(_) | Priority::Normal => {}
         Priority::Background => system::give_way(),
+        Priority::Idle => system::take_leftovers(),
     }
 }
 

@@ -21,6 +21,8 @@ pub enum Priority {
     Normal,
     /// It gives way to foreground threads.
     Background,
+    /// It has only the time that nothing else on the machine wants, which may be none.
+    Idle,
 }
 
 pub trait System: Send + Sync {

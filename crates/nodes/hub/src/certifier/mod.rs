@@ -32,7 +32,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::{link::Error, offer::Offer};
-use crate::Hub;
+use crate::{Hub, idle::IdleThreads};
 
 /// How much longer each replica waits before its offer than the one before it in turn.
 const TURN: Duration = Duration::from_secs(1);
@@ -93,6 +93,7 @@ fn turn(replica: usize, replicas: usize, place: usize) -> usize {
 struct Certifier<'a> {
     hub: &'a Hub,
     validator: &'a ValidatorInfo,
+    idle: IdleThreads,
     /// How long this replica leaves a new root to the replicas before it in turn.
     delay: Duration,
     /// The epoch of the last early offer. Each epoch has one at most.
@@ -115,6 +116,7 @@ impl<'a> Certifier<'a> {
         Self {
             hub,
             validator,
+            idle: IdleThreads::start(hub, 1),
             delay,
             early_epoch: Epoch(0),
             epoch: Epoch(0),
@@ -198,7 +200,7 @@ impl<'a> Certifier<'a> {
         });
         let offered = tokio::select! {
             biased;
-            offered = offer.make(self.hub, self.validator, self.timeouts) => offered,
+            offered = offer.make(self.hub, &self.idle, self.validator, self.timeouts) => offered,
             () = is_pointless => return,
             never = self.note_if_slow() => match never {},
         };

@@ -12,7 +12,10 @@ use meterline_protocol::{
 use tokio::time::{Instant, timeout};
 
 use super::link::{self, Error, Requests};
-use crate::Hub;
+use crate::{
+    Hub,
+    idle::{self, IdleThreads},
+};
 
 /// How many vouchers are read in one turn on the state machine's thread. New vouchers wait
 /// meanwhile, for a few tens of microseconds.
@@ -34,6 +37,7 @@ impl Offer {
     pub async fn make(
         &self,
         hub: &Hub,
+        idle: &IdleThreads,
         validator: &ValidatorInfo,
         timeouts: u32,
     ) -> Result<(Root, Attestation), Error> {
@@ -46,7 +50,7 @@ impl Offer {
         let mut reply = replies.next().await?;
         if reply == Reply::SendChanges {
             let sending = async {
-                named = Some(self.send(hub, &mut requests, timeouts).await?);
+                named = Some(self.send(hub, idle, &mut requests, timeouts).await?);
                 Ok(())
             };
             reply = replies.after(sending).await?;
@@ -64,10 +68,16 @@ impl Offer {
     }
 
     /// Sends the changes and the frame that ends them. Returns the root that the validator is to sign.
-    async fn send(&self, hub: &Hub, requests: &mut Requests, timeouts: u32) -> Result<Root, Error> {
+    async fn send(
+        &self,
+        hub: &Hub,
+        idle: &IdleThreads,
+        requests: &mut Requests,
+        timeouts: u32,
+    ) -> Result<Root, Error> {
         let limit = time_limit(self.changes.pairs.count(), timeouts);
         let changes = async {
-            let sent = timeout(limit, send_changes(hub, requests, &self.changes)).await;
+            let sent = timeout(limit, send_changes(hub, idle, requests, &self.changes)).await;
             sent.map_err(|_| Error::TooSlow)?
         };
         let (root, end) = match self.root {
@@ -106,7 +116,12 @@ fn time_limit(pairs: u32, timeouts: u32) -> Duration {
     (Duration::from_secs(10) + Duration::from_micros(10) * pairs) * (1 << timeouts.min(16))
 }
 
-async fn send_changes(hub: &Hub, requests: &mut Requests, changes: &Sealed) -> Result<(), Error> {
+async fn send_changes(
+    hub: &Hub,
+    idle: &IdleThreads,
+    requests: &mut Requests,
+    changes: &Arc<Sealed>,
+) -> Result<(), Error> {
     let began = Instant::now();
     let mut accounts: Vec<_> = changes.accounts.iter().collect();
     accounts.sort_unstable_by_key(|(index, _)| *index);
@@ -115,7 +130,7 @@ async fn send_changes(hub: &Hub, requests: &mut Requests, changes: &Sealed) -> R
     }
     let slice_length = hub.host.system.threshold(SLICE);
     let frame_length = slice_length * hub.host.system.threshold(SLICES_PER_FRAME);
-    for wave in changes.pairs_by_account() {
+    for wave in sorted_pairs(hub, idle, changes).await {
         for pairs in wave.chunks(frame_length) {
             let reads = pairs.chunks(slice_length).map(|slice| with_vouchers(hub, slice));
             let mut frame = PairChanges::default();
@@ -127,6 +142,20 @@ async fn send_changes(hub: &Hub, requests: &mut Requests, changes: &Sealed) -> R
     }
     tracing::debug!(pairs = changes.pairs.count(), took = ?began.elapsed(), "sent a root's leaves");
     Ok(())
+}
+
+/// The waves of a large seal are sorted one at a time, since all of them would take much memory.
+async fn sorted_pairs<'a>(
+    hub: &Hub,
+    idle: &IdleThreads,
+    changes: &'a Arc<Sealed>,
+) -> Box<dyn Iterator<Item = Vec<SealedPair>> + Send + 'a> {
+    if changes.pairs.count() as usize >= idle::LARGE_SEAL {
+        return Box::new(changes.pairs_by_account());
+    }
+    let (deadline, changes) = (idle::deadline(hub, changes), changes.clone());
+    let sort = move || Vec::from_iter(changes.pairs_by_account());
+    Box::new(idle.run(deadline, sort).await.into_iter())
 }
 
 /// Reads the pairs' vouchers from the live state, so that the hub keeps no second copy of them.

@@ -180,8 +180,11 @@ impl System {
 impl meterline_host::System for System {
     /// A thread may be kept off its core for a while, so that threads fall behind each other.
     fn spawn(&self, name: &str, priority: Priority, mut job: Job) {
-        let longest =
-            if matches!(priority, Priority::Normal | Priority::Background) { 300 } else { 30 };
+        let longest = if matches!(priority, Priority::Foreground | Priority::Coalesced(_)) {
+            30
+        } else {
+            300
+        };
         let (mut dice, stalls, mut stall) = (self.dice.lock().fork(), self.stalls, None);
         let name = name.to_owned();
         let Threads(threads) = self.threads.clone();
