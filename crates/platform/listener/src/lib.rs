@@ -47,7 +47,7 @@ use tokio::{
 pub use self::{
     class::{Caller, Class},
     place::{Buffer, Frames, Place},
-    queue::{FairQueue, MAX_SPARE_WINDOW, Pushed, SenderId, Share, Turn},
+    queue::{BURST_TIME, FairQueue, MAX_SPARE_WINDOW, Pushed, SenderId, Share, Turn},
     rates::{Allowances, PERIOD, Rates, SumOfRates},
     report::{ClassReport, Listening, Reason, Report, Throttled},
     runner::{Meter, Runner},

@@ -27,8 +27,8 @@ use tokio::{
 
 use super::balance::{Load, Meter};
 
-/// The queue is congested once it holds this part of one connection's window.
-const CONGESTED_PART: usize = 4;
+/// The queue is long once it holds this part of one connection's window.
+const LONG_PART: usize = 4;
 /// Once the queue holds this many windows, a connection is read only while it has fewer than
 /// `CROWDED_WINDOW` submissions waiting that no allowance covers. That bounds the thread's memory.
 const CROWDED_WINDOWS: usize = 8;
@@ -119,7 +119,7 @@ impl Desk {
             open: false,
             seated: BTreeMap::new(),
             seats_given: 0,
-            queue: FairQueue::new(window / CONGESTED_PART),
+            queue: FairQueue::new(window / LONG_PART),
             meter: Meter::new(Instant::now()),
             wanted: 0,
             turn: Vec::new(),
@@ -135,7 +135,7 @@ impl Desk {
     pub fn close(&self, goodbye: &Goodbye) {
         let mut state = self.state.lock();
         state.open = false;
-        state.queue = FairQueue::new(self.window / CONGESTED_PART);
+        state.queue = FairQueue::new(self.window / LONG_PART);
         for client in take(&mut state.seated).values() {
             client.dismiss(goodbye.clone());
         }
@@ -152,8 +152,8 @@ impl Desk {
         Some(Seat { desk: self, desks, client, id, next_number: 0 })
     }
 
-    pub fn is_congested(&self) -> bool {
-        self.state.lock().queue.is_congested()
+    pub fn has_long_queue(&self) -> bool {
+        self.state.lock().queue.is_long()
     }
 
     /// Waits until `least` submissions are waiting and some may go. For one caller at a time.
@@ -211,6 +211,7 @@ impl Desk {
     pub fn answered(&self, count: usize, spare: usize) {
         let (DeskState { queue, meter, .. }, now) = (&mut *self.state.lock(), Instant::now());
         queue.answered(spare, now);
+        queue.measure_speed(count, now);
         meter.answered(count, spare, now, || queue.spare_parties());
     }
 

@@ -23,7 +23,7 @@ mod ports;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use meterline_host::Priority;
-use meterline_listener::Runner;
+use meterline_listener::{BURST_TIME, Runner};
 use meterline_protocol::hub::Goodbye;
 use meterline_replica::MAX_IN_FLIGHT;
 use meterline_verify::Verifier;
@@ -41,9 +41,6 @@ use crate::{Hub, Phase};
 /// A busy thread works once in this long. That is what makes batches, and small ones are dear:
 /// each costs a wake-up, a signature, and a check of that at the client.
 const BEAT: Duration = Duration::from_micros(500);
-
-/// A thread is overloaded once its queue has been congested for this long.
-const OVERLOAD_TIME: Duration = Duration::from_millis(200);
 
 /// Starts the intake threads, and the threads that accept connections for them.
 pub fn start(hub: &Arc<Hub>, ports: Ports) {
@@ -118,9 +115,9 @@ async fn pump(hub: &Hub, checkers: &Checkers, desk: &Desk) {
             () = desk.has_waiting(Batch::least(ahead)), if ahead < MAX_IN_FLIGHT => {
                 let batch = Batch::gather(hub, desk);
                 let was_full = batch.is_full(hub);
-                if !desk.is_congested() {
+                if !desk.has_long_queue() {
                     kept_up_at = Instant::now();
-                } else if kept_up_at.elapsed() > OVERLOAD_TIME {
+                } else if kept_up_at.elapsed() > BURST_TIME {
                     hub.view.load.note_overload();
                 }
                 let simulated_work = hub.host.system.charge_checks(batch.len());

@@ -82,24 +82,22 @@ impl<T> Backlog<T> {
     }
 
     /// Queues submissions as covered, without asking any allowance. Nothing uncovered may be waiting.
-    pub fn extend_covered(
-        &mut self,
-        items: impl Iterator<Item = (Submission, T)>,
-        allowances: Allowances<'_>,
-    ) {
+    pub fn extend_covered(&mut self, items: impl Iterator<Item = (Submission, T)>) {
         assert_eq!(self.uncovered, 0, "they would overtake their payers' earlier submissions");
-        self.covered.extend(items, allowances);
+        self.covered.extend(items);
     }
 
     /// Queues one submission, unless it is not covered and `max_uncovered` are waiting already.
-    /// Returns whether it was queued.
+    /// Returns whether it was queued. `sorts` says whether covered ones now go by provider.
     pub fn push(
         &mut self,
         item: (Submission, T),
         is_shared: bool,
+        sorts: bool,
         allowances: Allowances<'_>,
         max_uncovered: usize,
     ) -> bool {
+        self.covered.sorts = sorts;
         let Voucher { account, provider, .. } = item.0.voucher;
         let key = (account.index, is_shared.then_some(provider));
         // On a shared link, the next in order may be another provider's, which has no allowance.
@@ -107,7 +105,7 @@ impl<T> Backlog<T> {
             self.cover_oldest(key, allowances);
         }
         if !self.payers.contains_key(&key) && allowances.spend(provider) {
-            self.covered.push(item, is_shared, allowances);
+            self.covered.push(item, allowances);
             return true;
         }
         if self.uncovered >= max_uncovered {
@@ -198,7 +196,7 @@ impl<T> Backlog<T> {
 
     fn cover_oldest(&mut self, key: PayerKey, allowances: Allowances<'_>) {
         let item = self.pop_oldest(key);
-        self.covered.push(item, key.1.is_some(), allowances);
+        self.covered.push(item, allowances);
         let follows = self.covered.next_number();
         if let Some(payer) = self.payers.get_mut(&key) {
             payer.follows = follows;

@@ -20,10 +20,11 @@ use crate::rates::Allowances;
 const KEPT_ROOM: usize = 32;
 
 pub struct Covered<T> {
-    /// These are first in, first out, and older than all that are in `sorted`.
+    /// Whether [`Self::push`] gives each provider a queue of its own.
+    pub sorts: bool,
+    /// These are first in, first out, and newer than all that are in `sorted`.
     unsorted: VecDeque<(Submission, T)>,
-    /// Submissions are numbered as they come. This is the number of the first in `unsorted`.
-    first_unsorted: u64,
+    /// Submissions are numbered as they come.
     next_number: u64,
     /// It is present only while it holds something.
     sorted: Option<Box<Sorted<T>>>,
@@ -43,7 +44,7 @@ struct Provider<T> {
 
 impl<T> Default for Covered<T> {
     fn default() -> Self {
-        Self { unsorted: VecDeque::new(), first_unsorted: 0, next_number: 0, sorted: None }
+        Self { sorts: false, unsorted: VecDeque::new(), next_number: 0, sorted: None }
     }
 }
 
@@ -67,58 +68,62 @@ impl<T> Covered<T> {
     /// Whether a submission that came before `number` still waits, and may be this provider's.
     pub fn has_earlier(&self, number: u64, provider: Option<ProviderId>) -> bool {
         let own = self.sorted.as_ref().zip(provider).and_then(|(it, id)| it.providers.get(&id));
-        (!self.unsorted.is_empty() && self.first_unsorted < number)
+        (!self.unsorted.is_empty() && self.first_unsorted() < number)
             || own.and_then(|it| it.waiting.front()).is_some_and(|(first, _)| *first < number)
     }
 
-    /// Queues submissions in their order, as far as none of them would overtake one of its provider's.
-    pub fn extend(
-        &mut self,
-        items: impl Iterator<Item = (Submission, T)>,
-        allowances: Allowances<'_>,
-    ) {
-        if self.sorted.is_some() {
-            return items.for_each(|item| self.push(item, true, allowances));
-        }
-        self.first_unsorted = self.next_number - self.unsorted.len() as u64;
-        self.unsorted.extend(items);
-        self.next_number = self.first_unsorted + self.unsorted.len() as u64;
+    fn first_unsorted(&self) -> u64 {
+        self.next_number - self.unsorted.len() as u64
     }
 
-    pub fn push(&mut self, item: (Submission, T), is_shared: bool, allowances: Allowances<'_>) {
-        if !is_shared {
-            return self.extend([item].into_iter(), allowances);
+    /// Queues submissions in their order, behind all others.
+    pub fn extend(&mut self, items: impl Iterator<Item = (Submission, T)>) {
+        let first = self.first_unsorted();
+        self.unsorted.extend(items);
+        self.next_number = first + self.unsorted.len() as u64;
+    }
+
+    pub fn push(&mut self, item: (Submission, T), allowances: Allowances<'_>) {
+        let first = self.first_unsorted();
+        self.next_number += 1;
+        if !self.sorts {
+            return self.unsorted.push_back(item);
         }
         let empty = || Sorted { providers: HashMap::default(), line: Line::default(), len: 0 };
         let sorted = self.sorted.get_or_insert_with(|| Box::new(empty()));
-        let id = item.0.voucher.provider;
-        let provider = sorted.providers.entry(id).or_insert_with(|| Provider {
-            waiting: VecDeque::with_capacity(1),
-            rate: f64::from(allowances.rate(id).max(1)),
-            position: Position::default(),
-        });
-        provider.waiting.push_back((self.next_number, item));
-        sorted.line.set(SenderId::from(id.0), &mut provider.position, true);
-        sorted.len += 1;
-        self.next_number += 1;
+        for numbered in (first..).zip(self.unsorted.drain(..).chain([item])) {
+            sorted.push(numbered, allowances);
+        }
     }
 
     /// Takes up to `most`.
     pub fn take(&mut self, most: usize, out: &mut Vec<(Submission, T)>) {
-        let count = most.min(self.unsorted.len());
+        let before = out.len();
+        if let Some(sorted) = &mut self.sorted {
+            sorted.take(most, out);
+        }
+        self.sorted.take_if(|sorted| sorted.len == 0);
+        let count = (most - (out.len() - before)).min(self.unsorted.len());
         out.extend(self.unsorted.drain(..count));
-        self.first_unsorted += count as u64;
         if self.unsorted.is_empty() {
             self.unsorted.shrink_to(KEPT_ROOM);
         }
-        if let Some(sorted) = &mut self.sorted {
-            sorted.take(most - count, out);
-        }
-        self.sorted.take_if(|sorted| sorted.len == 0);
     }
 }
 
 impl<T> Sorted<T> {
+    fn push(&mut self, (number, item): (u64, (Submission, T)), allowances: Allowances<'_>) {
+        let id = item.0.voucher.provider;
+        let provider = self.providers.entry(id).or_insert_with(|| Provider {
+            waiting: VecDeque::with_capacity(1),
+            rate: f64::from(allowances.rate(id).max(1)),
+            position: Position::default(),
+        });
+        provider.waiting.push_back((number, item));
+        self.line.set(SenderId::from(id.0), &mut provider.position, true);
+        self.len += 1;
+    }
+
     fn take(&mut self, mut most: usize, out: &mut Vec<(Submission, T)>) {
         while most > 0
             && let Some(id) = self.line.pop()

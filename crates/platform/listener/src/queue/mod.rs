@@ -10,10 +10,14 @@
 //!
 //! What has left the queue can no longer be overtaken. So a [window](window) limits the vouchers of
 //! the spare line that are on their way, and a flood waits here and not further on.
+//!
+//! All of that costs time, and vouchers that it puts out of order no longer share proofs. So it begins
+//! only once the queue is **congested**: it is long, and that is no [burst](speed).
 
 mod backlog;
 mod covered;
 mod line;
+mod speed;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -24,12 +28,13 @@ use foldhash::HashMap;
 use meterline_protocol::{AccountIndex, Submission};
 use tokio::time::Instant;
 
-pub use self::window::MAX_SPARE_WINDOW;
 use self::{
     backlog::Backlog,
     line::{Line, Position},
+    speed::Speed,
     window::SpareWindow,
 };
+pub use self::{speed::BURST_TIME, window::MAX_SPARE_WINDOW};
 use crate::rates::Allowances;
 
 /// How many vouchers the reserved line gets for each one of the spare line, while both are in use.
@@ -40,6 +45,8 @@ const SPARE_ROUND: usize = 1024;
 const MIN_TURN: usize = 8;
 /// In a congested queue, a reserved turn is what the sender's providers send in this part of a second.
 const RESERVED_TURNS_A_SECOND: f64 = 16.0;
+/// Spare vouchers that are answered in this part of [`BURST_TIME`] hold nobody up.
+const PROMPT_PART: usize = 8;
 /// A server that has answered nothing for this long is stuck, and not busy.
 const LATELY: Duration = Duration::from_secs(1);
 
@@ -66,7 +73,10 @@ pub struct FairQueue<T> {
     answered_at: Option<Instant>,
     covered_at: Option<Instant>,
     len: usize,
-    congested_at: usize,
+    long_at: usize,
+    speed: Speed,
+    /// How many have left a long queue, less those that have left a short one since.
+    delayed: usize,
     has_short_rounds: bool,
 }
 
@@ -97,9 +107,9 @@ pub struct Turn {
 }
 
 impl<T> FairQueue<T> {
-    /// While fewer than `congested_at` submissions wait, senders simply take turns, and no allowance
-    /// is spent.
-    pub fn new(congested_at: usize) -> Self {
+    /// The queue is long once `long_at` submissions wait. Until it is congested, senders simply take
+    /// turns, and no allowance is spent.
+    pub fn new(long_at: usize) -> Self {
         Self {
             senders: HashMap::default(),
             reserved: Line::default(),
@@ -109,7 +119,9 @@ impl<T> FairQueue<T> {
             answered_at: None,
             covered_at: None,
             len: 0,
-            congested_at,
+            long_at,
+            speed: Speed::default(),
+            delayed: 0,
             has_short_rounds: false,
         }
     }
@@ -129,8 +141,12 @@ impl<T> FairQueue<T> {
         self.len == 0
     }
 
-    pub fn is_congested(&self) -> bool {
-        self.len >= self.congested_at
+    pub fn is_long(&self) -> bool {
+        self.len >= self.long_at
+    }
+
+    fn is_congested_with(&self, len: usize) -> bool {
+        len >= self.long_at && self.delayed + len >= self.speed.burst()
     }
 
     /// How many submissions a sender has waiting, and how many of those no allowance covers.
@@ -159,17 +175,20 @@ impl<T> FairQueue<T> {
         max_uncovered: usize,
     ) -> Pushed {
         // The frame itself counts, or a flood's large frames would pass whenever the queue had drained.
-        let is_congested = self.len + items.size_hint().0 >= self.congested_at;
+        let len = self.len + items.size_hint().0;
+        let is_congested = self.is_congested_with(len);
+        // Sorting spares a provider no more than the time that the whole queue takes.
+        let sorts = share.is_shared && len >= self.speed.burst();
         let sender = self.senders.entry(id).or_insert_with(|| Sender::new(share));
         sender.share = share;
         let backlog = &mut sender.backlog;
         let before = backlog.len();
         if !is_congested && backlog.uncovered() == 0 {
-            backlog.extend_covered(items, allowances);
+            backlog.extend_covered(items);
         } else {
             backlog.cover(allowances);
             for item in items {
-                if !backlog.push(item, share.is_shared, allowances, max_uncovered) {
+                if !backlog.push(item, share.is_shared, sorts, allowances, max_uncovered) {
                     break;
                 }
             }
@@ -193,7 +212,7 @@ impl<T> FairQueue<T> {
         allowances: Allowances<'_>,
         out: &mut Vec<(Submission, T)>,
     ) -> Option<Turn> {
-        let is_congested = self.is_congested();
+        let is_congested = self.is_congested_with(self.len);
         let is_contested = !self.reserved.is_empty() && self.spare_may_go();
         let is_spare = if is_contested { self.owed_to_spare > 0 } else { self.spare_may_go() };
         let longest = if self.has_short_rounds { self.spare_window.size() } else { SPARE_ROUND };
@@ -216,6 +235,10 @@ impl<T> FairQueue<T> {
             line.charge(&mut sender.reserved, 0, 1.0);
         }
         let count = out.len() - before;
+        self.delayed = match self.len >= self.long_at {
+            true => (self.delayed + count).min(2 * self.speed.burst()),
+            false => self.delayed.saturating_sub(count),
+        };
         self.len -= count;
         if is_contested {
             self.owed_to_spare += count as isize * if is_spare { -RESERVED_RATIO } else { 1 };
@@ -239,6 +262,12 @@ impl<T> FairQueue<T> {
     pub fn answered(&mut self, spare: usize, now: Instant) {
         self.answered_at = Some(now);
         self.spare_window.answered(spare, now);
+    }
+
+    /// So many vouchers of any kind have been answered. A queue that is never told allows no burst.
+    pub fn measure_speed(&mut self, count: usize, now: Instant) {
+        self.speed.answered(count, now);
+        self.spare_window.prompt = self.speed.burst() / PROMPT_PART;
     }
 
     /// Gives the senders in the spare line what their allowances have grown back. A push or a turn

@@ -225,7 +225,7 @@ fn a_provider_that_uses_all_of_its_allowance_delays_no_other_on_a_shared_link() 
 #[test]
 fn every_voucher_leaves_once_and_in_its_pairs_order_whatever_happens() {
     const SENDERS: u64 = 3;
-    for seed in 0..50 {
+    for seed in 0..100 {
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
         let rates = rates_of([0, 5, 200].into_iter());
         let mut queue = FairQueue::new(dice.random_range(0..100));
@@ -246,6 +246,10 @@ fn every_voucher_leaves_once_and_in_its_pairs_order_whatever_happens() {
             let allowances = rates.allowances(now);
             let id = dice.random_range(0..SENDERS);
             let mut out = Vec::new();
+            // A server whose speed changes goes in and out of sorting by provider.
+            if seed >= 50 && dice.random_ratio(1, 10) {
+                queue.measure_speed(dice.random_range(0..100), now);
+            }
             match dice.random_range(0..100) {
                 0 => leave(id, queue.remove(id)),
                 1..50 => {
@@ -298,4 +302,40 @@ fn an_allowance_that_has_grown_back_is_used_while_the_spare_line_stands_still() 
     queue.cover_waiting(rates.allowances(later), later);
     while queue.next_turn(CAPACITY, rates.allowances(later), &mut sent).is_some() {}
     assert!(sent.len() >= 100, "{}", sent.len());
+}
+
+/// A relay's link with 64 established providers keeps 4,096 waiting, at a server that has answered
+/// `burst` in one [`BURST_TIME`]. Says of each batch of 256 whether it left in the order of arrival.
+fn batches_in_order(burst: usize, rate: u32, batches: u32) -> Vec<bool> {
+    let (rates, now) = (rates_of([rate; 64].into_iter()), Instant::now());
+    let share = Share { rate: 64.0 * f64::from(rate), parties: 64.0, is_shared: true };
+    let mut queue = FairQueue::new(1024);
+    queue.measure_speed(burst, now);
+    let mut numbers = 0..;
+    let batch = |_| {
+        // Provider 64 has no rate, and one payer, who sends every other voucher.
+        let party = |number| if rate == 1 && number % 2 == 0 { 64 } else { number % 64 };
+        let items = numbers.by_ref().take(WINDOW - queue.len());
+        let items = items.map(|number| (submission(party(number), number), number));
+        queue.push(0, share, items, rates.allowances(now), usize::MAX);
+        let mut out = Vec::new();
+        while let before @ ..256 = out.len() {
+            let turn = queue.next_turn(256 - before, rates.allowances(now), &mut out).unwrap();
+            queue.answered(if turn.is_spare { out.len() - before } else { 0 }, now);
+        }
+        out.is_sorted_by(|a, b| a.1 + 1 == b.1)
+    };
+    (0..batches).map(batch).collect()
+}
+
+#[test]
+fn a_fast_server_keeps_the_order_of_a_burst_but_not_of_a_flood_that_lasts() {
+    let in_order = batches_in_order(40_000, 1, 200);
+    assert!(!in_order[..140].contains(&false) && !in_order[180..].contains(&true), "{in_order:?}");
+}
+
+#[test]
+fn covered_vouchers_are_sorted_by_provider_only_where_that_spares_a_long_wait() {
+    assert!(!batches_in_order(40_000, 100_000, 400).contains(&false));
+    assert!(!batches_in_order(2000, 100_000, 10).contains(&true));
 }

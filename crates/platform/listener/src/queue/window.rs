@@ -11,13 +11,15 @@ use tokio::time::Instant;
 /// It is longer than a round trip between continents, and far shorter than any client's timeout.
 const TARGET_DELAY: Duration = Duration::from_millis(500);
 const MIN_SPARE_WINDOW: usize = 64;
-/// The most vouchers of the spare line that may ever be unanswered.
+/// The most vouchers of the spare line that may be unanswered, unless more are known to be prompt.
 pub const MAX_SPARE_WINDOW: usize = 2048;
 
 #[derive(Default)]
 pub struct SpareWindow {
     pub in_flight: usize,
     pub is_closed: bool,
+    /// How many the server is known to answer promptly.
+    pub prompt: usize,
     /// Answers are counted in periods of [`TARGET_DELAY`].
     period_began: Option<Instant>,
     this_period: usize,
@@ -34,7 +36,8 @@ impl SpareWindow {
     }
 
     pub fn size(&self) -> usize {
-        self.this_period.max(self.last_period).clamp(MIN_SPARE_WINDOW, MAX_SPARE_WINDOW)
+        let most = MAX_SPARE_WINDOW.max(self.prompt);
+        self.this_period.max(self.last_period).clamp(MIN_SPARE_WINDOW, most)
     }
 
     pub fn sent(&mut self, count: usize) {
