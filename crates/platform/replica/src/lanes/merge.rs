@@ -3,6 +3,7 @@
 //! With nothing uncommitted, a command leaves at once. Otherwise it waits for room and for a short
 //! gap since the last entry, so under load entries grow instead of multiplying. There is no timer:
 //! whatever waits is behind an entry, and leaves with its commit at the latest.
+//! There is room for `entries_in_flight`, and for as many more as leave in one round trip.
 
 use std::{
     io,
@@ -35,8 +36,10 @@ use crate::{
 
 /// No more pieces join an entry of this size.
 const ENTRY_BYTES: usize = 2 << 20;
-/// An entry costs each replica about 100 µs of CPU whatever its size.
-const ENTRY_GAP: Duration = Duration::from_micros(500);
+/// An entry costs each replica up to 500 µs of CPU whatever its size.
+const ENTRY_GAP: Duration = Duration::from_millis(2);
+/// The most entries that distance adds to those in flight. It is half of a follower's window.
+const MOST_ON_THE_WAY: usize = 32;
 const PIECES_WAITING: usize = 128;
 const REPORT_HEARTBEATS: u32 = 5;
 
@@ -70,16 +73,20 @@ pub async fn run(node: Arc<Node>, raft: Raft) {
 
 /// Returns when an entry was refused or overwritten.
 async fn merge(node: &Node, raft: &Raft, mut pieces: mpsc::Receiver<Bytes>) {
-    let limit = node.config.tuning.entries_in_flight;
+    let in_flight = node.config.tuning.entries_in_flight;
     let entry_bytes = node.host.system.threshold(ENTRY_BYTES);
     let (mut uncommitted, mut last_entry) = (FuturesOrdered::new(), Instant::now());
     let (mut waiting, mut bytes, mut gap) = (Vec::new(), 0, ENTRY_GAP);
+    let (mut limit, mut uncommitted_bytes) = (in_flight, 0);
     loop {
         let mut next = tokio::select! {
             biased;
             Some(committed) = uncommitted.next() => {
                 let Ok((took, size)) = committed else { return };
                 node.peers.throttle.lock().committed(took, size);
+                uncommitted_bytes -= entry_bytes.min(size);
+                let on_the_way = node.peers.farthest_round_trip().div_duration_f64(ENTRY_GAP);
+                limit = in_flight.saturating_add(MOST_ON_THE_WAY.min(on_the_way as usize));
                 // Between distant replicas, entries would otherwise leave in a bunch, and all
                 // that came after them would wait a whole round trip for room.
                 gap = ENTRY_GAP.max(took.div_f64(limit as f64));
@@ -94,7 +101,9 @@ async fn merge(node: &Node, raft: &Raft, mut pieces: mpsc::Receiver<Bytes>) {
             waiting.push(piece);
         }
         let is_due = uncommitted.is_empty() || bytes >= entry_bytes || last_entry.elapsed() >= gap;
-        if waiting.is_empty() || uncommitted.len() == limit || !is_due {
+        // A full link also lengthens the round trip, and must not be given more bytes for that.
+        let has_room = uncommitted.len() < limit && uncommitted_bytes / entry_bytes < in_flight;
+        if waiting.is_empty() || !has_room || !is_due {
             continue;
         }
         if bytes >= entry_bytes {
@@ -103,6 +112,7 @@ async fn merge(node: &Node, raft: &Raft, mut pieces: mpsc::Receiver<Bytes>) {
         let batch = if waiting.len() == 1 { waiting.remove(0) } else { waiting.concat().into() };
         waiting.clear();
         let size = std::mem::take(&mut bytes);
+        uncommitted_bytes += entry_bytes.min(size);
         last_entry = Instant::now();
         let (responder, committed, _) = ProgressResponder::new();
         if raft.client_write_ff(Batch(batch), Some(responder)).await.is_err() {

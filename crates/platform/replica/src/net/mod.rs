@@ -98,9 +98,12 @@ impl Peers {
         }
     }
 
+    pub fn farthest_round_trip(&self) -> Duration {
+        self.round_trips.lock().values().filter_map(RoundTrip::estimate).max().unwrap_or_default()
+    }
+
     pub fn timeouts(&self) -> Timeouts {
-        let farthest = self.round_trips.lock().values().filter_map(RoundTrip::estimate).max();
-        Timeouts::new(&self.config.tuning, farthest.unwrap_or_default())
+        Timeouts::new(&self.config.tuning, self.farthest_round_trip())
             .with_store_time(*self.quorum_store_time.lock())
     }
 
