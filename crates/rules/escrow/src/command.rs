@@ -154,7 +154,8 @@ pub struct Limits {
 }
 
 impl Default for Limits {
+    /// That is 21 s at 2,500,000 a second. Only the index, of 32 MiB, is allocated before it is used.
     fn default() -> Self {
-        Self { retry_horizon: 1 << 24 }
+        Self { retry_horizon: 50 << 20 }
     }
 }
