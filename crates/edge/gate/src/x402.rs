@@ -15,7 +15,7 @@ pub use crate::{billing::NOTE_PREFIX, text::Text};
 pub const VERSION: u64 = 2;
 pub const SCHEME: &str = "batch-settlement";
 pub const FLOW: &str = "upfront";
-const ASSET: &str = "meterline";
+pub const ASSET: &str = "meterline";
 const MAX_TIMEOUT_SECONDS: u64 = 30;
 
 pub const REQUIRED: HeaderName = HeaderName::from_static("payment-required");
@@ -25,8 +25,11 @@ pub const RESPONSE: HeaderName = HeaderName::from_static("payment-response");
 /// The query of a request that pays for a call under way is this, and then the call's id.
 pub const CALL_QUERY: &str = "meterline-call=";
 
+/// A network's id is this, and then its ledger's.
+pub const NETWORK_PREFIX: &str = "mline:";
+
 pub fn network(ledger: LedgerId) -> String {
-    format!("mline:{ledger}")
+    format!("{NETWORK_PREFIX}{ledger}")
 }
 
 pub fn to_header(message: &impl Serialize) -> HeaderValue {
@@ -199,12 +202,15 @@ pub struct Settlement {
     pub error_reason: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error_message: Option<String>,
+    #[serde(default)]
     pub transaction: String,
+    #[serde(default)]
     pub network: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub payer: Option<AccountId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub amount: Option<Text<Amount>>,
+    #[serde(default)]
     pub extra: Standing,
 }
 
@@ -306,12 +312,12 @@ impl Note {
 
 /// Why a stream ends early.
 #[derive(Clone, Serialize)]
-pub(crate) struct StreamError {
-    pub code: &'static str,
+pub struct StreamError<Code = &'static str> {
+    pub code: Code,
     pub message: String,
 }
 
-impl StreamError {
+impl<Code: Serialize> StreamError<Code> {
     /// Writes one event that is an error in the chat, Responses and Messages formats at once.
     pub fn write(&self, out: &mut Vec<u8>) {
         let Self { code, message } = self;

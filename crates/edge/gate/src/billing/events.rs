@@ -50,6 +50,7 @@ impl Splitter {
     }
 
     /// The next complete event, with the blank line that ends it.
+    #[allow(clippy::should_implement_trait, reason = "an event borrows from the splitter")]
     pub fn next(&mut self) -> Option<&[u8]> {
         while let Some(offset) = memchr::memchr(b'\n', &self.buffer[self.searched..]) {
             let at = self.searched + offset;

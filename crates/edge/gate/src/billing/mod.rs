@@ -25,12 +25,13 @@ mod server;
 mod skim;
 
 pub use self::{
+    events::{Splitter, data as event_data},
     meter::{End, MAX_BUFFERED, Meter},
     model::{Model, Usage},
     money::{CostUnit, Money, dollars},
     quote::Quote,
     report::{Basis, Outcome, usage_of_answer},
-    request::{BadRequest, Call, Endpoint},
+    request::{BadRequest, Call, Endpoint, PriceTable, Priced},
     server::{Format, Server},
 };
 

@@ -150,6 +150,48 @@ impl Model {
     }
 }
 
+/// What [`Model::table_row`] writes.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct TableRow {
+    input: Text<u64>,
+    cached: Text<u64>,
+    written: Text<u64>,
+    output: Text<u64>,
+    fee: Text<Amount>,
+    context: NonZeroU64,
+    max_output: NonZeroU64,
+    template_tokens: u64,
+    image_tokens: Option<u64>,
+    prepay_percent: u64,
+}
+
+impl TableRow {
+    /// The settings that a row lacks have no part in a quote or a price.
+    pub fn into_model(self, name: &str) -> Model {
+        Model {
+            name: name.into(),
+            input: Rate(self.input.0),
+            cached: Some(Rate(self.cached.0)),
+            written: Some(Rate(self.written.0)),
+            output: Some(Rate(self.output.0)),
+            fee: Money(self.fee.0),
+            context: self.context,
+            max_output: self.max_output,
+            max_n: NonZeroU64::MAX,
+            prepay_percent: self.prepay_percent,
+            tokens_per_s: None,
+            template_tokens: self.template_tokens,
+            image_tokens: self.image_tokens,
+            earned_at_first_byte: false,
+            allow_fields: Vec::new(),
+            allow_headers: Vec::new(),
+            allow_betas: Vec::new(),
+            drop_tools: Vec::new(),
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

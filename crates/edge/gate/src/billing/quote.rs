@@ -72,7 +72,7 @@ mod tests {
     use serde_json::Value;
 
     use super::*;
-    use crate::billing::Endpoint;
+    use crate::billing::{Endpoint, PriceTable};
 
     #[derive(Deserialize)]
     struct Example {
@@ -96,6 +96,9 @@ mod tests {
             prices["id"] = endpoint.prices_id().into();
             assert_eq!(endpoint.table(), &prices, "{name}");
             assert_eq!(endpoint.check(body.as_bytes()).ok().map(|it| it.0.quote), call, "{name}");
+            let offer = serde_json::json!({"prices": prices}).to_string();
+            let table = PriceTable::of_offer(offer.as_bytes()).unwrap();
+            assert_eq!(table.quote(body.as_bytes()).map(|it| it.quote), call, "{name}");
         }
     }
 }

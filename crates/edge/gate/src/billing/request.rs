@@ -2,6 +2,7 @@
 
 mod history;
 mod limits;
+mod pricing;
 mod tools;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -13,13 +14,9 @@ use serde_json::{
 };
 use sha2::{Digest, Sha256};
 
-use super::{
-    Format, Model, Quote, Server,
-    json::Unambiguous,
-    prompt,
-    quote::{Extent, Prepay},
-    server::RunningCounts,
-};
+use self::pricing::{Measures, Pricing};
+pub use self::pricing::{PriceTable, Priced};
+use super::{Format, Model, Quote, Server, json::Unambiguous, prompt, server::RunningCounts};
 
 /// The headers that always pass to the model server. Others are dropped, unless the model allows them.
 const PLAIN_HEADERS: [&str; 5] =
@@ -155,41 +152,23 @@ impl Endpoint {
         let mut edits = self.check_context(&model, &raw, &fields)?;
         check_messages(fields.get(self.format.prompt_field()))?;
 
-        let streams = match fields.get("stream") {
-            None => false,
-            Some(Value::Bool(streams)) => *streams,
-            Some(_) => return Err(BadRequest::Invalid("`stream` must be true or false".into())),
-        };
-        let answers = positive_number(&fields, "n")?.unwrap_or(1);
-        if answers > model.max_n.get() {
-            return Err(BadRequest::Invalid(format!("`n` may be at most {}", model.max_n)));
-        }
-        let limits = self.format.limit_fields().iter().map(|name| positive_number(&fields, name));
-        let asked = limits.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().min();
-        let most = if self.format == Format::Embeddings { 0 } else { model.max_output.get() };
-        let limit = asked.unwrap_or(most).min(most);
-
-        // Servers keep a running count for each answer apart, so only a single answer can use it.
-        let running_counts =
-            self.server.running_counts(self.format).filter(|_| streams && answers == 1);
-        let prepay = if streams && self.stores_responses {
-            Prepay::Everything
-        } else if running_counts.is_some() {
-            Prepay::Input
-        } else {
-            Prepay::WholeCall
+        let running_counts = self.server.running_counts(self.format);
+        let pricing = Pricing {
+            format: self.format,
+            running_counts: running_counts.is_some(),
+            streams_pay_most: self.stores_responses,
         };
         let body_bytes = body.len() as u64;
-        let input_bound =
-            prompt::input_bound(&model, self.format, self.stores_responses, &fields, body_bytes);
+        let Measures { quote, streams, answers, asked, limit, is_counted } =
+            pricing.measure(&model, &fields, body_bytes)?;
         let call = Call {
-            quote: Quote::new(&model, &Extent { body_bytes, input_bound, limit, answers }, prepay),
+            quote,
             model,
             format: self.format,
             streams,
             text_bytes: prompt::text_size(self.format, &fields).min(body_bytes),
             answers,
-            running_counts,
+            running_counts: running_counts.filter(|_| is_counted),
             counts_input_at_start: self.server.counts_input_at_start(),
             wants_usage: fields.get("stream_options").is_some_and(|it| it["include_usage"] == true),
         };

@@ -72,7 +72,7 @@ pub fn make_private(headers: &mut HeaderMap) {
     headers.insert(header::CACHE_CONTROL, value);
 }
 
-fn remove_if(headers: &mut HeaderMap, is_unwanted: impl Fn(&str) -> bool) {
+pub fn remove_if(headers: &mut HeaderMap, is_unwanted: impl Fn(&str) -> bool) {
     for name in Vec::from_iter(headers.keys().filter(|it| is_unwanted(it.as_str())).cloned()) {
         headers.remove(name);
     }

@@ -41,7 +41,12 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-pub use self::config::Config;
+pub use self::{
+    config::Config,
+    headers::{remove_if, strip_hop},
+    lines::{Answer, Lines, Reuse},
+    upstream::connector,
+};
 use self::{
     fairness::{MIN_PAYMENT_TIMEOUT, Places},
     memory::MemoryBudget,

@@ -9,7 +9,7 @@ use hyper::{
     header::{self, HeaderName, HeaderValue},
     http::request::Parts,
 };
-use hyper_rustls::HttpsConnectorBuilder;
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
 use meterline_protocol::AccountId;
 use prometheus_client::metrics::counter::Counter;
@@ -50,24 +50,32 @@ pub enum Silence {
     Unframed,
 }
 
+pub fn connector(
+    origin: &Uri,
+    connect_timeout: Option<Duration>,
+) -> Result<HttpsConnector<HttpConnector>> {
+    let (tls, crypto) = (HttpsConnectorBuilder::new(), aws_lc_rs::default_provider());
+    let tls = if origin.scheme_str() == Some("https") {
+        tls.with_provider_and_native_roots(crypto).context("no root certificates")?
+    } else {
+        // A machine with no root certificates can still reach a plain upstream.
+        let unused = ClientConfig::builder_with_provider(crypto.into())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(RootCertStore::empty());
+        tls.with_tls_config(unused.with_no_client_auth())
+    };
+    let mut tcp = HttpConnector::new();
+    tcp.enforce_http(false);
+    tcp.set_nodelay(true);
+    tcp.set_connect_timeout(connect_timeout);
+    Ok(tls.https_or_http().enable_http1().wrap_connector(tcp))
+}
+
 impl Upstream {
     pub fn new(config: &Config, silences: Counter) -> Result<Self> {
         let base: BaseUrl = config.upstream.parse()?;
         config.server.map(|server| base.check_for(server)).transpose()?;
-        let (tls, crypto) = (HttpsConnectorBuilder::new(), aws_lc_rs::default_provider());
-        let tls = if base.origin.scheme_str() == Some("https") {
-            tls.with_provider_and_native_roots(crypto).context("no root certificates")?
-        } else {
-            // A machine with no root certificates can still reach a plain upstream.
-            let unused = ClientConfig::builder_with_provider(crypto.into())
-                .with_safe_default_protocol_versions()?
-                .with_root_certificates(RootCertStore::empty());
-            tls.with_tls_config(unused.with_no_client_auth())
-        };
-        let mut tcp = HttpConnector::new();
-        tcp.enforce_http(false);
-        tcp.set_nodelay(true);
-        let connector = tls.https_or_http().enable_http1().wrap_connector(tcp);
+        let connector = connector(&base.origin, None)?;
         let header = |(name, value): (&String, &String)| {
             let header = name.parse::<HeaderName>().ok().zip(value.parse::<HeaderValue>().ok());
             header.with_context(|| format!("`upstream_headers`: {name} is not a lawful header"))

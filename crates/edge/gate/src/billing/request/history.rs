@@ -48,7 +48,7 @@ pub fn without_references(
     Ok(Some(as_text(&kept)))
 }
 
-fn is_reference(item: &Value) -> bool {
+pub fn is_reference(item: &Value) -> bool {
     let has_only_an_id =
         item["type"].is_null() && item["role"].is_null() && item.get("id").is_some();
     item["type"] == "item_reference" || has_only_an_id

@@ -1,0 +1,131 @@
+//! What budgets count, and the entries that change it. Replaying the entries gives the same books.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_protocol::{AccountId, Amount, ProviderId};
+
+use crate::{Units, units};
+
+/// Each day has its own sum, so a clock that is wrong for a while neither renews nor blocks one.
+const DAYS_KEPT: usize = 8;
+
+/// Days since 1970, in UTC.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Day(pub u64);
+
+impl Day {
+    pub fn at(unix_ms: u64) -> Self {
+        Self(unix_ms / 86_400_000)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Budget {
+    pub total: Amount,
+    pub daily: Amount,
+}
+
+impl Budget {
+    pub const UNLIMITED: Self = Self { total: Amount::MAX, daily: Amount::MAX };
+
+    /// The name, the size and the used part of whichever limit has less left.
+    pub(crate) fn tightest(&self, used: &Tally, day: Day) -> (&'static str, Units, Units) {
+        let total = ("total budget", units(self.total), units(used.total));
+        let daily = ("daily budget", units(self.daily), units(used.on(day)));
+        if daily.1 - daily.2 < total.1 - total.2 { daily } else { total }
+    }
+}
+
+/// A sum, in all and for recent days.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Tally {
+    pub total: Amount,
+    days: BTreeMap<Day, Amount>,
+}
+
+impl Tally {
+    pub fn on(&self, day: Day) -> Amount {
+        self.days.get(&day).copied().unwrap_or_default()
+    }
+
+    fn change(&mut self, day: Day, change: impl Fn(Amount) -> Amount) {
+        self.total = change(self.total);
+        self.days.insert(day, change(self.on(day)));
+        if self.days.len() > DAYS_KEPT {
+            let farthest = self.days.keys().copied().max_by_key(|it| it.0.abs_diff(day.0));
+            self.days.retain(|it, _| Some(*it) != farthest);
+        }
+    }
+}
+
+/// All that a voucher names, besides its total.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct PairId {
+    pub ledger: [u8; 8],
+    pub account: AccountId,
+    pub provider: ProviderId,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Signed {
+    /// The highest total that has been counted. To sign it again is free.
+    pub total: Amount,
+    /// How much of that total these books have counted. The rest is other wallets'.
+    pub amount: Amount,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Books {
+    /// The number of the newest call.
+    pub calls: u64,
+    /// The most that the wallet can have cost. A refused voucher counts: it stays spendable.
+    pub signed: Tally,
+    pub pairs: BTreeMap<PairId, Signed>,
+    /// The most that each spender's calls can have been charged: a call's limit, until its charge is
+    /// known. Vouchers would not do, since one pays for many calls and leaves credit to others.
+    pub spenders: BTreeMap<String, Tally>,
+}
+
+/// `call` is the call's number in the books.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Entry {
+    /// `request` is the method and the URL, without the query.
+    Opened { call: u64, unix_ms: u64, spender: String, provider: ProviderId, request: String },
+    /// The call's limit has risen by `amount`. All of a call counts on the day that it began.
+    Held { call: u64, spender: String, day: Day, amount: Amount },
+    /// The pair's total may rise by `amount`, to `total`.
+    Signed { call: u64, pair: PairId, day: Day, amount: Amount, total: Amount },
+    /// `released` is the part of the call's limit that is known not to be charged.
+    Ended { call: u64, spender: String, day: Day, released: Amount, is_known: bool },
+}
+
+impl Entry {
+    /// Whether a budget could be passed if this were lost after the next order has left.
+    pub fn must_be_saved(&self) -> bool {
+        matches!(self, Self::Held { .. } | Self::Signed { .. })
+    }
+}
+
+impl Books {
+    pub fn apply(&mut self, entry: &Entry) {
+        match entry {
+            Entry::Opened { call, .. } => self.calls = *call,
+            Entry::Held { spender, day, amount, .. } => {
+                let used = self.spenders.entry(spender.clone()).or_default();
+                used.change(*day, |sum| sum.saturating_add(*amount));
+            }
+            Entry::Signed { pair, day, amount, total, .. } => {
+                self.signed.change(*day, |sum| sum.saturating_add(*amount));
+                let pair = self.pairs.entry(*pair).or_default();
+                *pair = Signed { total: *total, amount: pair.amount.saturating_add(*amount) };
+            }
+            Entry::Ended { spender, day, released, .. } => {
+                if let Some(used) = self.spenders.get_mut(spender) {
+                    used.change(*day, |sum| sum.saturating_sub(*released));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,379 @@
+//! Sends a call's orders until one is funded or the call must fail. This is the table of errors in
+//! `docs/x402.md`. Any of these futures may be dropped at any time.
+
+use std::{sync::Arc, time::Duration};
+
+use hyper::header::HeaderValue;
+use meterline_gate::x402::{self, Payload};
+use meterline_protocol::Voucher;
+use serde::Serialize;
+use serde_json::Value;
+
+use crate::{
+    Lost, PaymentError, Request, Target, Transport, Units, Wallet,
+    messages::{Report, Settlement, Terms},
+    pair::Turn,
+    purchase::{Purchase, Sent},
+    transport::Reply,
+};
+
+/// How many replies may decide nothing, before a call that has not begun fails.
+pub const MAX_TRIES: u32 = 5;
+/// The pause after such a reply grows by this much each time, for that many times.
+const BACKOFF: Duration = Duration::from_millis(250);
+/// How long a gateway waits for a call's money by default, and so how long a call tries or waits.
+const TIME_TO_PAY: Duration = Duration::from_secs(60);
+/// A server knows a call for ten minutes, by a clock that may be a minute behind the call's id.
+const RETRY_FOR_MS: u64 = 540_000;
+/// The first pause of a call that asks whether it is its turn.
+const POLL: Duration = Duration::from_millis(10);
+/// Its longest pause, which is half of the time for which a server keeps its place.
+const MAX_POLL: Duration = Duration::from_secs(1);
+/// How long it leaves the calls ahead of it to their own wallets.
+const PAY_FOR_OTHERS_AFTER: Duration = Duration::from_secs(1);
+
+/// As [`x402::Payment`], but it repeats any fields of the requirements that we do not know.
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct Header<'a> {
+    x402_version: u64,
+    accepted: &'a Value,
+    payload: Payload,
+}
+
+/// Pays for one call, and ends it when it is dropped.
+pub struct Payer {
+    wallet: Arc<Wallet>,
+    number: u64,
+    origin: String,
+    started_ms: u64,
+}
+
+/// What a call that lacks funds does before its next order.
+enum Remedy {
+    Send,
+    Pause,
+    /// It fails with this unless another call releases funds.
+    Wait(PaymentError),
+}
+
+struct Queued<'a>(&'a Payer, Turn);
+
+impl Drop for Queued<'_> {
+    fn drop(&mut self) {
+        self.0.purchase().leave_queue(self.1);
+    }
+}
+
+impl Drop for Payer {
+    fn drop(&mut self) {
+        self.purchase().remove();
+    }
+}
+
+impl Payer {
+    /// `used` is how much of the ceiling the call has used at another provider.
+    pub fn open(
+        wallet: Arc<Wallet>,
+        request: &Request,
+        terms: Terms,
+        used: Units,
+    ) -> Result<Self, PaymentError> {
+        wallet.check_origin(&request.origin)?;
+        let number = Purchase::open(&wallet, request, terms, used)?.number;
+        let started_ms = wallet.environment.unix_ms();
+        Ok(Self { wallet, number, origin: request.origin.to_string(), started_ms })
+    }
+
+    /// Takes the wallet's lock.
+    pub fn purchase(&self) -> Purchase<'_> {
+        Purchase::lock(&self.wallet, self.number)
+    }
+
+    /// Sets the call's limit, once the spender's other calls have made room for it if they can.
+    pub async fn set_limit(&self, via: &impl Transport, limit: Units) -> Result<(), PaymentError> {
+        let deadline = self.now() + TIME_TO_PAY;
+        loop {
+            {
+                let mut purchase = self.purchase();
+                let waits = purchase.awaits_spender(limit) && self.now() < deadline;
+                purchase.note_awaiting_spender(waits);
+                if !waits {
+                    return purchase.set_limit(limit);
+                }
+            }
+            via.pause(POLL).await;
+        }
+    }
+
+    /// Streams that shared too little money would all be cut short, so this one may have to wait.
+    pub async fn start_stream(&self, via: &impl Transport) -> Result<(), PaymentError> {
+        let has_started = self.purchase().start_stream()?;
+        if has_started || self.wait_until(via, self.now(), true, |it| it.start_stream()).await? {
+            return Ok(());
+        }
+        let message = "the streams under way may need the rest of the budget";
+        Err(PaymentError::new("budget_spent", message))
+    }
+
+    /// If this is lost, the gateway ends the call at its timeout.
+    pub async fn decline(&self, via: &impl Transport, target: Target) {
+        let _ = via.send(target, Some(self.sign(false).0)).await;
+    }
+
+    /// Asks for the stored answer of a call that has ended.
+    pub async fn fetch_again<T: Transport>(&self, via: &T) -> Option<Reply<T::Body>> {
+        let since = self.now();
+        while self.is_remembered() && self.now() < since + TIME_TO_PAY {
+            let reply = Reply::new(via.send(Target::Call, Some(self.sign(true).0)).await);
+            if reply.is_funded() {
+                return Some(reply);
+            }
+            let may_come =
+                reply.is_undecided(Target::Call) || reply.code() == Some("meterline_running");
+            if !may_come || matches!(reply.response, Err(Lost::TimedOut)) {
+                break;
+            }
+            via.pause(BACKOFF + self.poll_pause(since)).await;
+        }
+        None
+    }
+
+    /// Returns a success, new terms, `meterline_closed`, or a response that ignores the order.
+    pub async fn pay<T: Transport>(
+        &self,
+        via: &T,
+        target: Target,
+    ) -> Result<Reply<T::Body>, PaymentError> {
+        let result = self.send_orders(via, target).await;
+        self.purchase().tell_unknown();
+        result
+    }
+
+    async fn send_orders<T: Transport>(
+        &self,
+        via: &T,
+        target: Target,
+    ) -> Result<Reply<T::Body>, PaymentError> {
+        let (since, mut tries, mut shorts) = (self.now(), 0, 0);
+        let (mut deadline, mut is_cancelling) = (None, false);
+        loop {
+            let (reply, is_moot) = self.send_order(via, target).await;
+            if is_moot || reply.is_funded() {
+                return Ok(reply);
+            }
+            let settlement = reply.settlement.as_ref();
+            let code = settlement.and_then(Settlement::code);
+            let error = settlement.and_then(|it| it.error.as_ref());
+            let report = settlement.and_then(|it| it.report.as_ref());
+            if let (Some(error), Some(report @ Report { need: Some(need), .. })) = (error, report) {
+                match self.make_up(error, report, *need, since, shorts)? {
+                    Remedy::Send => {}
+                    Remedy::Pause => via.pause(self.poll_pause(since)).await,
+                    Remedy::Wait(obstacle) => {
+                        let waited =
+                            self.wait_until(via, since, false, |it| Ok(it.may_have_funds()));
+                        waited.await?.then_some(()).ok_or(obstacle)?;
+                    }
+                }
+                shorts += 1;
+            } else if let (Some(error), Some("meterline_queued")) = (error, code) {
+                self.wait_for_streams(via, error, since).await?;
+            } else if code == Some("meterline_running") && self.is_remembered() {
+                via.pause(BACKOFF + self.poll_pause(since)).await;
+            } else if self.can_repeat(target, &reply)
+                || (is_cancelling && code == Some("meterline_closed"))
+            {
+                // A service that has lost a `success` cancels it, and the call can then be settled again.
+                is_cancelling |= code == Some("settlement_pending");
+                tries += 1;
+                let has_begun = self.purchase().has_begun;
+                if has_begun || reply.is_lost(target) || settlement.is_some_and(|it| it.is_outage) {
+                    // The answer may be stored, and a client's own retry would be charged as a new call.
+                    deadline.get_or_insert(self.now() + TIME_TO_PAY);
+                }
+                if tries >= MAX_TRIES && deadline.is_none_or(|it| self.now() >= it) {
+                    return self.give_up(target, reply);
+                }
+                if code == Some("meterline_expired") {
+                    self.purchase().renew_id();
+                } else if code != Some("meterline_replay") || tries > 1 {
+                    via.pause(BACKOFF * tries.min(MAX_TRIES)).await;
+                }
+            } else {
+                return self.give_up(target, reply);
+            }
+        }
+    }
+
+    /// Also returns whether the call has moved on, so that this payment is not worth another order.
+    async fn send_order<T: Transport>(&self, via: &T, target: Target) -> (Reply<T::Body>, bool) {
+        let (header, order) = self.sign(true);
+        let before = self.purchase().note_sending(order);
+        let reply = Reply::new(via.send(target, Some(header)).await);
+        let report = reply.settlement.as_ref().and_then(|it| it.report.as_ref());
+        let unproven = report.and_then(|report| self.purchase().unproven(order, report));
+        let is_proven = unproven
+            .is_some_and(|(it, ledger)| it.is_signed_by(&self.wallet.signer.public(), ledger));
+        let mut purchase = self.purchase();
+        purchase.note_reply((order, before), target, &reply, is_proven);
+        (reply, purchase.has_ended || purchase.has_next_need)
+    }
+
+    fn sign(&self, pays: bool) -> (HeaderValue, Sent) {
+        let mut purchase = self.purchase();
+        let (mut order, sent) = purchase.draft(pays);
+        let Terms { ledger, accepted, .. } = purchase.terms.clone();
+        drop(purchase);
+        let (signer, Voucher { account, provider, total, .. }) =
+            (&self.wallet.signer, order.voucher);
+        order.voucher = Voucher::sign(signer, ledger, account, provider, total);
+        let payload = Payload::sign(signer, ledger, order, &self.origin);
+        (
+            x402::to_header(&Header { x402_version: x402::VERSION, accepted: &accepted, payload }),
+            sent,
+        )
+    }
+
+    /// Queues behind the wallet's other calls: while they make progress, or `even_alone`.
+    async fn wait_until(
+        &self,
+        via: &impl Transport,
+        since: Duration,
+        even_alone: bool,
+        is_ready: impl Fn(&mut Purchase) -> Result<bool, PaymentError>,
+    ) -> Result<bool, PaymentError> {
+        let turn = self.purchase().join_queue();
+        let _queued = Queued(self, turn);
+        while self.now() < since + TIME_TO_PAY {
+            {
+                let mut purchase = self.purchase();
+                let is_first = purchase.is_first_in_queue();
+                if purchase.has_ended {
+                    break;
+                } else if is_first && is_ready(&mut purchase)? {
+                    return Ok(true);
+                } else if is_first && !even_alone && purchase.is_alone() {
+                    break;
+                }
+            }
+            via.pause(POLL).await;
+        }
+        Ok(false)
+    }
+
+    /// Waits until a queued call is worth another order. The streams ahead may be another wallet's.
+    async fn wait_for_streams(
+        &self,
+        via: &impl Transport,
+        refusal: &PaymentError,
+        since: Duration,
+    ) -> Result<(), PaymentError> {
+        let poll_at = self.now() + BACKOFF + self.poll_pause(since);
+        let may_be_queued = {
+            let mut purchase = self.purchase();
+            purchase.may_be_recorded = true;
+            purchase.drop_guess();
+            purchase.may_be_queued
+        };
+        let waited = self.wait_until(via, since, true, |it| {
+            it.may_be_queued = !it.waits_for_unread();
+            Ok(!it.may_be_queued || it.may_have_funds() || self.now() >= poll_at)
+        });
+        if may_be_queued && waited.await? {
+            return Ok(());
+        }
+        Err(PaymentError::new("insufficient_funds", &refusal.message))
+    }
+
+    /// Prepares the next order of a call that lacks funds, unless none could succeed.
+    fn make_up(
+        &self,
+        refusal: &PaymentError,
+        report: &Report,
+        need: Units,
+        since: Duration,
+        shorts: u32,
+    ) -> Result<Remedy, PaymentError> {
+        let (mut purchase, waited) = (self.purchase(), self.now() - since);
+        purchase.may_be_recorded = true;
+        // `available` may be from after a payment that `total` lacks. So a stream stops only at a total
+        // that is refused.
+        let is_streaming = purchase.has_begun && purchase.reserve() > 0;
+        let unrefused = if is_streaming { purchase.total - 1 } else { 0 };
+        let highest = unrefused.max(report.total + report.available);
+        let check = |total| match &*refusal.code {
+            "insufficient_funds" if total > highest => Err(refusal.clone()),
+            _ => purchase.check_total(total),
+        };
+        if let Err(obstacle) = check(need - report.ahead) {
+            // Pledged credit starts only a call that is funded in full.
+            let (most, rest) = (purchase.most, purchase.most - report.credit);
+            let can_fund_all = purchase.can_spare(0)
+                && purchase.spender_allows(most)
+                && (rest <= 0 || check(report.total + rest).is_ok());
+            if !purchase.has_begun && purchase.limit < most && can_fund_all {
+                return purchase.set_limit(most).map(|()| Remedy::Send);
+            }
+            return Ok(Remedy::Wait(obstacle));
+        }
+        if shorts >= MAX_TRIES && waited > TIME_TO_PAY {
+            return check(need).and(Err(refusal.clone()));
+        }
+        // The calls ahead are their own wallets' to pay for, unless those are slow and this call has room.
+        let extra = purchase.extra_for(need);
+        let for_others = extra.max(purchase.beyond_own_parts(need));
+        let may_pay = for_others == 0
+            || (extra == 0 && purchase.may_guess(for_others))
+            || (waited > PAY_FOR_OTHERS_AFTER && purchase.can_spare(for_others));
+        let is_our_turn = report.ahead == 0 || (may_pay && check(need).is_ok());
+        Ok(if is_our_turn && purchase.cover(need) { Remedy::Send } else { Remedy::Pause })
+    }
+
+    fn can_repeat<B>(&self, target: Target, reply: &Reply<B>) -> bool {
+        let purchase = self.purchase();
+        if reply.code() == Some("meterline_expired") {
+            return !purchase.has_begun && (self.is_remembered() || !purchase.is_in_doubt);
+        }
+        match (&reply.response, target) {
+            (Err(Lost::TimedOut), Target::Call) => false,
+            (Err(_), Target::Call) => purchase.is_in_doubt,
+            _ => reply.is_undecided(target),
+        }
+    }
+
+    fn give_up<B>(&self, target: Target, reply: Reply<B>) -> Result<Reply<B>, PaymentError> {
+        match (&reply.response, target) {
+            (Ok(_), _) => {}
+            (Err(lost), Target::Call) => return Err(lost.clone().into()),
+            (Err(lost), _) => {
+                let message = format!("a payment could not be delivered: {lost}");
+                return Err(PaymentError::new("unreachable", message));
+            }
+        }
+        let Some(error) = reply.settlement.as_ref().and_then(|it| it.error.clone()) else {
+            return Ok(reply);
+        };
+        match &*error.code {
+            "invalid_payment_requirements" | "meterline_closed" => Ok(reply),
+            code if code != "settlement_pending" && self.purchase().is_in_doubt => {
+                let message =
+                    format!("an order may have been taken before one was refused ({error})");
+                Err(PaymentError::new("settlement_pending", message))
+            }
+            _ => Err(error),
+        }
+    }
+
+    fn now(&self) -> Duration {
+        self.wallet.environment.now()
+    }
+
+    fn poll_pause(&self, since: Duration) -> Duration {
+        MAX_POLL.min(POLL + (self.now() - since) / 10)
+    }
+
+    fn is_remembered(&self) -> bool {
+        self.wallet.environment.unix_ms() < self.started_ms + RETRY_FOR_MS
+    }
+}

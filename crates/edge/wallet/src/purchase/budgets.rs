@@ -1,0 +1,157 @@
+//! The owner's limits: the wallet's budgets, each spender's, and the ceiling on a call.
+
+use super::{CallState, Purchase};
+use crate::{Entry, PaymentError, Tally, Units, amount, units, wallet::Holds};
+
+impl Purchase<'_> {
+    /// Whether the ceiling would still allow the most that the call can cost, if this much were wasted.
+    pub fn can_spare(&self, wasted: Units) -> bool {
+        self.used_elsewhere + self.extra + self.most + wasted <= self.ceiling()
+    }
+
+    /// The highest limit that a stream can reach. Any other call is free if its money runs out.
+    pub fn reserve(&self) -> Units {
+        if self.is_stream { self.most.min(self.ceiling()) } else { 0 }
+    }
+
+    /// Whether the spender's budget has room for this limit.
+    pub fn spender_allows(&self, limit: Units) -> bool {
+        limit - self.highest_limit <= self.spender_left().max(0)
+    }
+
+    /// Whether the spender's budget lacks room for this limit, and its running calls may yet make it.
+    pub fn awaits_spender(&self, limit: Units) -> bool {
+        let holds = self.shared.holds.get(&self.spender.name).copied().unwrap_or_default();
+        let others = holds.all - self.highest_limit;
+        !self.has_ended
+            && !self.spender_allows(limit)
+            && limit - self.highest_limit <= self.spender_left() + others
+            && others > holds.waiting - self.waiting_hold
+    }
+
+    pub fn note_awaiting_spender(&mut self, waits: bool) {
+        let hold = if waits { self.highest_limit } else { 0 };
+        let rise = hold - std::mem::replace(&mut self.waiting_hold, hold);
+        if rise != 0 {
+            self.holds().waiting += rise;
+        }
+    }
+
+    /// Sets its first limit, unless it shares a budget with streams that could not all be finished.
+    pub fn start_stream(&mut self) -> Result<bool, PaymentError> {
+        let price = units(self.terms.price);
+        if self.would_starve_streams() || self.awaits_spender(price) {
+            return Ok(false);
+        }
+        self.shared.streams.insert(self.number);
+        self.is_stream = true;
+        self.set_limit(price).map(|()| true)
+    }
+
+    fn would_starve_streams(&self) -> bool {
+        let (pair, ceiling) = (self.pair(), self.ceiling());
+        let streams = || self.shared.streams.iter().map(|it| &*self.shared.calls[it]);
+        let lacks = |shares: &dyn Fn(&CallState) -> bool, unpaid: Units, left: Units| {
+            let sharing = || streams().filter(|it| shares(it));
+            let rest: Units = sharing().map(|it| it.most.min(ceiling) - it.limit).sum();
+            unpaid + rest + self.most.min(ceiling) > left.max(0)
+                && !sharing().all(|it| self.is_unread(it))
+        };
+        let mut others = Vec::from_iter(streams().map(|it| it.pair).filter(|it| *it != self.pair));
+        others.sort_unstable();
+        others.dedup();
+        let elsewhere: Units = others.iter().map(|it| self.shared.pairs[*it].room).sum();
+        let unpaid = self.wanted().map_or(pair.room, |wanted| wanted - pair.allowed);
+        let [wallet, provider] = self.budgets().map(|(_, budget, spent)| budget - spent);
+        lacks(&|_| true, unpaid + elsewhere, wallet)
+            || lacks(&|it| it.pair == self.pair, unpaid, provider)
+            || lacks(&|it| it.spender.name == self.spender.name, 0, self.spender_left())
+    }
+
+    /// Whether the pair's total may rise by this much.
+    pub(super) fn check_budgets(&self, rise: Units) -> Result<(), PaymentError> {
+        for (name, budget, spent) in self.budgets() {
+            if rise > 0 && spent + rise > budget {
+                return Err(budget_spent(rise, name, budget, spent));
+            }
+        }
+        if self.pair().allowed + rise > u64::MAX.into() {
+            let message = "the price would take the pair's total past 64 bits";
+            return Err(PaymentError::new("unsupported_terms", message));
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_ceiling(&self, limit: Units) -> Result<(), PaymentError> {
+        let (all, ceiling) = (self.used_elsewhere + self.extra + limit, self.ceiling());
+        if all <= ceiling {
+            return Ok(());
+        }
+        let message =
+            format!("this call would take {all}, and the ceiling on one call is {ceiling}");
+        Err(PaymentError::new("over_ceiling", message))
+    }
+
+    /// Counts the limit against the spender's budget.
+    pub(super) fn hold(&mut self, limit: Units) -> Result<(), PaymentError> {
+        let (rise, spender) = (limit - self.highest_limit, self.spender.name.clone());
+        if !self.spender_allows(limit) {
+            let (name, budget, spent) = self.spender_budget();
+            return Err(budget_spent(rise, &format!("{name} of {spender}"), budget, spent));
+        }
+        if rise > 0 {
+            self.highest_limit = limit;
+            self.holds().all += rise;
+            self.record(Entry::Held {
+                call: self.number,
+                spender,
+                day: self.day,
+                amount: amount(rise),
+            });
+        }
+        Ok(())
+    }
+
+    /// Gives the spender back what an ended call was not charged.
+    pub(super) fn release(&mut self, charge: Units, is_known: bool) {
+        let (limit, spender) = (self.highest_limit, self.spender.name.clone());
+        self.note_awaiting_spender(false);
+        self.holds().all -= limit;
+        let released = amount(limit - charge);
+        self.record(Entry::Ended { call: self.number, spender, day: self.day, released, is_known });
+    }
+
+    fn ceiling(&self) -> Units {
+        units(self.wallet.options.per_call)
+    }
+
+    /// The name, the size and the used part of the wallet's budget, and of that for this provider.
+    fn budgets(&self) -> [(&'static str, Units, Units); 2] {
+        let options = &self.wallet.options;
+        [
+            options.budget.tightest(&self.shared.books.signed, self.today()),
+            ("budget for this provider", units(options.per_provider), self.pair().spent),
+        ]
+    }
+
+    fn spender_budget(&self) -> (&'static str, Units, Units) {
+        let used = self.shared.books.spenders.get(&self.spender.name);
+        self.spender.budget.tightest(used.unwrap_or(&Tally::default()), self.day)
+    }
+
+    fn spender_left(&self) -> Units {
+        let (_, budget, spent) = self.spender_budget();
+        budget - spent
+    }
+
+    fn holds(&mut self) -> &mut Holds {
+        let name = self.spender.name.clone();
+        self.shared.holds.entry(name).or_default()
+    }
+}
+
+fn budget_spent(rise: Units, name: &str, budget: Units, spent: Units) -> PaymentError {
+    let message =
+        format!("paying {rise} more would pass the {name}, with {spent} of {budget} spent");
+    PaymentError::new("budget_spent", message)
+}

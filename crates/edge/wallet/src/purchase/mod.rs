@@ -1,0 +1,345 @@
+//! Which total a call signs. This is "Choosing the total" in `docs/x402.md`.
+
+mod budgets;
+mod outcomes;
+mod turns;
+
+use std::{
+    cell::OnceCell,
+    ops::{Deref, DerefMut},
+    sync::Arc,
+    time::Duration,
+};
+
+use meterline_orders::{CallId, Order};
+use meterline_protocol::{Signature, Voucher};
+use parking_lot::MutexGuard;
+
+use crate::{
+    Day, Entry, PairId, PaymentError, Request, Spender, Units, Wallet, amount,
+    messages::Terms,
+    pair::{Pair, Site},
+    units,
+    wallet::Shared,
+};
+
+/// A site could keep each voucher and call the order short. So beyond its limit, a call signs only
+/// this many times the most that it can cost.
+const MAX_EXTRA_COSTS: Units = 4;
+/// After a sign of another wallet, this many calls ask what is needed before they raise the total.
+const SHARED_FOR_CALLS: u32 = 16;
+
+/// What the wallet knew when it signed an order.
+#[derive(Clone, Copy)]
+pub struct Sent {
+    pub total: Units,
+    /// The most that its voucher can pay.
+    amount: Units,
+    billed: Units,
+    version: u64,
+}
+
+pub struct CallState {
+    pub terms: Terms,
+    /// The highest cost that the call can have.
+    pub most: Units,
+    /// The most that its orders let it be charged.
+    pub limit: Units,
+    /// The total of its next order.
+    pub total: Units,
+    /// Since when its program has left its stream unread.
+    pub unread_since: Option<Duration>,
+    /// Whether the server may queue it behind the streams under way.
+    pub may_be_queued: bool,
+    /// Whether the server has said that it started the call.
+    pub has_begun: bool,
+    /// Whether an order may have been acted on, although no reply says so.
+    pub is_in_doubt: bool,
+    /// Whether a refused call may have a place in the server's queue, or a proxy's copy may have run.
+    pub may_be_recorded: bool,
+    /// Whether the stream has asked for more, which it does only once the last payment has reached it.
+    pub has_next_need: bool,
+    pub has_ended: bool,
+    id: CallId,
+    pair: usize,
+    site: usize,
+    spender: Arc<Spender>,
+    day: Day,
+    /// How much of the ceiling the call has used at another provider.
+    used_elsewhere: Units,
+    spent_at_start: Units,
+    highest_limit: Units,
+    /// While it is short, its part of the total ends at `need`, and is as large as `last_rise`.
+    need: Units,
+    last_rise: Units,
+    /// How far it has raised `allowed` beyond the open calls' limits.
+    extra: Units,
+    highest_need: Units,
+    /// Its part of its spender's waiting holds.
+    waiting_hold: Units,
+    seq: u32,
+    releases_seen: u64,
+    is_stream: bool,
+    is_given_up: bool,
+    /// The last order that may have paid, while the environment has not been told of it.
+    untold: Option<Sent>,
+}
+
+/// One call's part in a wallet's totals. It holds the wallet's lock.
+pub struct Purchase<'a> {
+    wallet: &'a Wallet,
+    shared: MutexGuard<'a, Shared>,
+    pub number: u64,
+    today: OnceCell<Day>,
+}
+
+impl Deref for Purchase<'_> {
+    type Target = CallState;
+
+    fn deref(&self) -> &CallState {
+        &self.shared.calls[&self.number]
+    }
+}
+
+impl DerefMut for Purchase<'_> {
+    fn deref_mut(&mut self) -> &mut CallState {
+        self.shared.calls.get_mut(&self.number).expect("it stays until its payer is dropped")
+    }
+}
+
+fn pair_id(wallet: &Wallet, terms: &Terms) -> PairId {
+    PairId { ledger: terms.ledger.0, account: wallet.account, provider: terms.provider }
+}
+
+impl<'a> Purchase<'a> {
+    pub fn open(
+        wallet: &'a Wallet,
+        request: &Request,
+        terms: Terms,
+        used_elsewhere: Units,
+    ) -> Result<Self, PaymentError> {
+        let (unix_ms, provider) = (wallet.environment.unix_ms(), terms.provider);
+        let (spender, route) = (request.spender.name.clone(), format!("{:.200}", request.route()));
+        let mut shared = wallet.shared.lock();
+        let (pair, site) = shared.place(pair_id(wallet, &terms), &request.origin)?;
+        let state = CallState {
+            most: units(terms.price),
+            terms,
+            limit: 0,
+            total: 0,
+            unread_since: None,
+            may_be_queued: true,
+            has_begun: false,
+            is_in_doubt: false,
+            may_be_recorded: false,
+            has_next_need: false,
+            has_ended: false,
+            id: CallId([0; 16]),
+            pair,
+            site,
+            spender: request.spender.clone(),
+            day: Day::at(unix_ms),
+            used_elsewhere,
+            spent_at_start: shared.pairs[pair].spent,
+            highest_limit: 0,
+            need: 0,
+            last_rise: 0,
+            extra: 0,
+            highest_need: 0,
+            waiting_hold: 0,
+            seq: 0,
+            releases_seen: shared.pairs[pair].releases,
+            is_stream: false,
+            is_given_up: false,
+            untold: None,
+        };
+        let call = shared.books.calls + 1;
+        shared.calls.insert(call, state.into());
+        let mut this = Self { wallet, shared, number: call, today: OnceCell::new() };
+        this.record(Entry::Opened { call, unix_ms, spender, provider, request: route });
+        this.renew_id();
+        Ok(this)
+    }
+
+    pub fn lock(wallet: &'a Wallet, number: u64) -> Self {
+        Self { wallet, shared: wallet.shared.lock(), number, today: OnceCell::new() }
+    }
+
+    /// Ends the call if need be, and frees its state.
+    pub fn remove(mut self) {
+        self.tell_unknown();
+        self.close();
+        self.shared.calls.remove(&self.number);
+    }
+
+    pub fn renew_id(&mut self) {
+        let environment = &self.wallet.environment;
+        let now_ms = environment.unix_ms().wrapping_add(self.site().skew_ms);
+        self.id = CallId::new(now_ms, environment.random());
+    }
+
+    /// The most that it can have used of its ceiling.
+    pub fn used(&self) -> Units {
+        let signed = self.pair().spent - self.spent_at_start;
+        self.used_elsewhere + signed.min(self.highest_limit + self.extra)
+    }
+
+    /// The next order's total is a guess at what funds the limit, or else is free.
+    pub fn set_limit(&mut self, limit: Units) -> Result<(), PaymentError> {
+        let (rise, number) = (limit - self.limit, self.number);
+        if self.has_ended {
+            return Ok(());
+        }
+        if rise > 0 {
+            self.check_ceiling(limit)?;
+            self.hold(limit)?;
+            self.last_rise = rise;
+        }
+        self.limit = limit;
+        let pair = self.pair_mut();
+        pair.limits += rise;
+        pair.room += rise;
+        pair.active.insert(number);
+        let wanted = self.wanted().unwrap_or(0);
+        let guess = self.pair().room.min(wanted - self.pair().allowed);
+        if rise > 0 && self.may_guess(rise) && self.check_budgets(guess).is_ok() {
+            self.count(guess);
+        }
+        self.total = wanted.min(self.pair().allowed);
+        Ok(())
+    }
+
+    /// How far that total is beyond what the open calls' limits pay for.
+    pub fn extra_for(&self, total: Units) -> Units {
+        let Pair { allowed, room, .. } = *self.pair();
+        if total > allowed { (total - allowed - room).max(0) } else { 0 }
+    }
+
+    /// How much of the rise to that total is not known to be for this wallet's own calls.
+    pub fn beyond_own_parts(&self, total: Units) -> Units {
+        let (mut reached, mut beyond) = (self.pair().allowed, 0);
+        let calls = self.pair().active.iter().map(|it| &self.shared.calls[it]);
+        let within = calls.filter(|it| reached < it.need && it.need <= total);
+        let mut parts = Vec::from_iter(within.map(|it| (it.need, it.last_rise)));
+        parts.sort_unstable();
+        for (need, rise) in parts {
+            beyond += (need - rise - reached).max(0);
+            reached = need;
+        }
+        beyond + (total - reached).max(0)
+    }
+
+    /// Whether the call may sign that total.
+    pub fn check_total(&self, total: Units) -> Result<(), PaymentError> {
+        let extra = self.extra_for(total);
+        self.check_budgets(total - self.pair().allowed)?;
+        self.check_ceiling(self.limit + extra)?;
+        let (beyond, limit) = (self.extra + extra, self.limit);
+        if extra > 0 && beyond > MAX_EXTRA_COSTS * self.most {
+            let message = format!("the provider asks for {beyond} more than the limit of {limit}");
+            return Err(PaymentError::new("meterline_short", message));
+        }
+        Ok(())
+    }
+
+    /// Makes that the next order's total, if it may. Returns whether that is news, and so worth
+    /// sending at once.
+    pub fn cover(&mut self, total: Units) -> bool {
+        let extra = self.extra_for(total);
+        if self.has_ended || self.check_total(total).is_err() {
+            return false;
+        }
+        if extra > 0 {
+            self.extra += extra;
+            self.pair_mut().room += extra;
+            self.pair_mut().shared_for = SHARED_FOR_CALLS;
+        }
+        self.count(total - self.pair().allowed);
+        let is_new = total > self.highest_need;
+        self.total = total;
+        self.highest_need = total.max(self.highest_need);
+        is_new
+    }
+
+    /// A guess that another wallet has overtaken is wasted, and still counts. Asking costs a request.
+    pub fn may_guess(&self, rise: Units) -> bool {
+        self.wallet.options.exclusive || (self.pair().shared_for == 0 && self.can_spare(rise))
+    }
+
+    /// Makes the next order's voucher one that is spent already.
+    pub fn drop_guess(&mut self) {
+        self.total = self.total.min(self.pair().settled);
+    }
+
+    /// The next order. Its caller signs it, once the lock is released.
+    pub fn draft(&mut self, pays: bool) -> (Order, Sent) {
+        let total = if pays { self.total } else { 0 };
+        self.seq += 1;
+        self.releases_seen = self.pair().releases;
+        let (account, provider) = (self.wallet.account, self.terms.provider);
+        let order = Order {
+            signer: self.wallet.signer.public(),
+            voucher: Voucher {
+                account,
+                provider,
+                total: amount(total),
+                signature: Signature::default(),
+            },
+            call: self.id,
+            seq: self.seq,
+            limit: amount(self.limit),
+            unanswered: self.site_mut().list_unanswered(),
+            reserve: self.may_be_queued.then(|| amount(self.reserve())),
+        };
+        let Pair { settled, billed, .. } = *self.pair();
+        let amount = (total - settled).max(0);
+        (order, Sent { total, amount, billed, version: self.site().version })
+    }
+
+    /// The total that should fund all the open calls at this origin.
+    fn wanted(&self) -> Option<Units> {
+        self.site().base.map(|base| (base + self.pair().billed + self.pair().limits).max(0))
+    }
+
+    fn count(&mut self, rise: Units) {
+        if rise <= 0 {
+            return;
+        }
+        let pair = self.pair_mut();
+        pair.allowed += rise;
+        pair.room -= rise;
+        pair.spent += rise;
+        pair.untold += rise;
+        let (total, amount) = (amount(pair.allowed), amount(rise));
+        let (pair, day) = (pair_id(self.wallet, &self.terms), self.today());
+        self.record(Entry::Signed { call: self.number, pair, day, amount, total });
+    }
+
+    fn record(&mut self, entry: Entry) {
+        self.shared.books.apply(&entry);
+        self.wallet.environment.record(entry);
+    }
+
+    /// The clock is read once under a lock, so that a rise counts on the day that had room for it.
+    fn today(&self) -> Day {
+        *self.today.get_or_init(|| Day::at(self.wallet.environment.unix_ms()))
+    }
+
+    fn pair(&self) -> &Pair {
+        &self.shared.pairs[self.pair]
+    }
+
+    fn pair_mut(&mut self) -> &mut Pair {
+        let place = self.pair;
+        &mut self.shared.pairs[place]
+    }
+
+    fn site(&self) -> &Site {
+        &self.shared.sites[self.site]
+    }
+
+    fn site_mut(&mut self) -> &mut Site {
+        let place = self.site;
+        &mut self.shared.sites[place]
+    }
+}

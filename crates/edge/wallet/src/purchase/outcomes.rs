@@ -1,0 +1,164 @@
+//! Takes in what became of an order and of a call, and tells the environment of each payment.
+
+use meterline_protocol::{LedgerId, Voucher};
+
+use super::{Purchase, SHARED_FOR_CALLS, Sent};
+use crate::{
+    Lost, Payment, Status, Target, Units, amount,
+    messages::{Report, Settlement},
+    transport::Reply,
+    units,
+};
+
+/// What was in doubt before an order left, and is so again if that order is known to have done nothing.
+pub struct Doubts {
+    is_in_doubt: bool,
+    untold: Option<Sent>,
+}
+
+impl Purchase<'_> {
+    /// An order is in doubt from before it leaves, since the caller may give up at any time.
+    pub fn note_sending(&mut self, order: Sent) -> Doubts {
+        if self.untold.is_some_and(|untold| untold.total != order.total) {
+            self.tell_unknown();
+        }
+        let before = Doubts { is_in_doubt: self.is_in_doubt, untold: self.untold };
+        self.is_in_doubt = true;
+        self.untold.get_or_insert(order);
+        before
+    }
+
+    /// The voucher that would prove a reported total, if that total is news and is not the order's.
+    pub fn unproven(&self, order: Sent, report: &Report) -> Option<(Voucher, LedgerId)> {
+        let (account, provider) = (self.wallet.account, self.terms.provider);
+        let (total, signature) = (amount(report.total), report.signature?);
+        let is_news = report.total > self.pair().settled && report.total != order.total;
+        is_news.then_some((Voucher { account, provider, total, signature }, self.terms.ledger))
+    }
+
+    /// `is_proven` says whether the reported total bears the wallet's own signature.
+    pub fn note_reply<B>(
+        &mut self,
+        (order, before): (Sent, Doubts),
+        target: Target,
+        reply: &Reply<B>,
+        is_proven: bool,
+    ) {
+        let code = reply.code();
+        // A store can fail between a payment and its record.
+        let is_busy = code == Some("meterline_busy");
+        let may_have_acted = reply.is_undecided(target) && !is_busy;
+        if matches!(reply.response, Err(Lost::Unsent(_))) || !may_have_acted {
+            self.is_in_doubt = before.is_in_doubt;
+            if !is_busy {
+                self.untold = before.untold;
+            }
+        }
+        let Some(settlement) = &reply.settlement else { return };
+        self.hear(order, settlement, is_proven);
+        self.has_begun |= matches!(code, None | Some("meterline_running"));
+        self.is_in_doubt &= code.is_some();
+        self.may_be_recorded |= is_busy;
+        // It tells nothing yet of a voucher that the total has reached: another's receipt may cover that.
+        if let Some(paid) = settlement.paid {
+            self.untold = None;
+            self.tell(paid, Status::Paid);
+        } else if self.untold.is_none() && self.pair().settled < order.total {
+            // These speak only of the call. Its voucher may still be waiting at the hub.
+            let is_open = matches!(code, None | Some("meterline_closed" | "meterline_running"));
+            self.tell(order.amount, if is_open { Status::Unknown } else { Status::Refused });
+        }
+    }
+
+    fn hear(&mut self, order: Sent, settlement: &Settlement, is_proven: bool) {
+        if let Some(now_ms) = settlement.now_ms {
+            self.site_mut().skew_ms = now_ms.wrapping_sub(self.wallet.environment.unix_ms());
+        }
+        let Some(report) = &settlement.report else { return };
+        let pair = self.pair_mut();
+        if report.total > pair.settled && (report.total == order.total || is_proven) {
+            // The first that a wallet hears may be of its own earlier run.
+            if report.total > pair.allowed && pair.has_history {
+                pair.shared_for = SHARED_FOR_CALLS;
+            }
+            pair.settled = report.total;
+            pair.allowed = pair.allowed.max(report.total);
+        }
+        pair.has_history = true;
+        // A fixed price has no bill, and may be in the standing. Only a base that is too low corrects itself.
+        let may_be_charged =
+            self.site().base.is_none() && settlement.error.is_none() && !self.terms.bills_by_usage;
+        let billed = match &settlement.bill {
+            Some(bill) => units(bill.charged.0).min(self.highest_limit),
+            None if may_be_charged => self.limit,
+            None => 0,
+        };
+        self.site_mut().hear(report, order.billed + billed, order.version);
+        self.need = report.need.unwrap_or(0);
+    }
+
+    /// Has later orders say that no answer came, so that the server ends the call or takes its charge back.
+    pub fn give_up(&mut self) {
+        let id = self.id;
+        if !std::mem::replace(&mut self.is_given_up, true) {
+            self.site_mut().give_up(id);
+        }
+    }
+
+    /// Ends a call that has had no bill. It does nothing to one that has.
+    pub fn close(&mut self) {
+        if self.has_ended {
+            return;
+        }
+        let may_be_charged = self.has_begun || self.is_in_doubt;
+        if may_be_charged || self.may_be_recorded {
+            self.give_up();
+        }
+        self.end((!may_be_charged).then_some(0), may_be_charged);
+    }
+
+    /// `charge` is `None` if it is unknown.
+    pub fn end(&mut self, charge: Option<Units>, had_funds: bool) {
+        if std::mem::replace(&mut self.has_ended, true) {
+            return;
+        }
+        let (number, limit) = (self.number, self.limit);
+        let billed = charge.unwrap_or(Units::MAX).min(self.highest_limit);
+        self.release(billed, charge.is_some());
+        self.shared.streams.remove(&number);
+        if charge.is_none() {
+            self.site_mut().replace_base(None);
+        }
+        let pair = self.pair_mut();
+        pair.has_history |= charge.is_none();
+        pair.active.remove(&number);
+        pair.limits -= limit;
+        pair.room = if pair.limits == 0 { 0 } else { pair.room.min(pair.limits) };
+        pair.billed += billed;
+        pair.releases += u64::from(had_funds);
+        pair.shared_for = pair.shared_for.saturating_sub(1);
+        if pair.limits == 0 {
+            // The wallet may have paid this, although no receipt has covered it.
+            let uncovered = (pair.untold - (pair.allowed - pair.settled)).max(0);
+            pair.untold = pair.untold.max(uncovered);
+            self.tell(uncovered, Status::Unknown);
+        }
+    }
+
+    pub fn tell_unknown(&mut self) {
+        if let Some(order) = self.untold.take() {
+            self.tell(order.amount, Status::Unknown);
+        }
+    }
+
+    fn tell(&mut self, paid: Units, status: Status) {
+        if paid == 0 {
+            return;
+        }
+        if status != Status::Refused {
+            self.pair_mut().untold -= paid;
+        }
+        let payment = Payment { provider: self.terms.provider, amount: amount(paid), status };
+        self.wallet.environment.on_payment(payment);
+    }
+}

@@ -1,0 +1,199 @@
+//! An agent's key and limits, and all that its calls share.
+
+use std::{sync::Arc, time::Duration};
+
+use foldhash::{HashMap, HashSet};
+use meterline_gate::Origin;
+use meterline_protocol::{AccountId, Amount, LedgerId, ProviderId, SecretKey};
+use parking_lot::{Mutex, RwLock};
+
+use crate::{
+    Books, Budget, Entry, PairId, PaymentError, Units,
+    messages::Offer,
+    pair::{Pair, Site},
+    purchase::CallState,
+    units,
+};
+
+/// 1.00 of the currency.
+pub const DEFAULT_CEILING: Amount = Amount(1_000_000);
+/// The most routes whose offers are remembered.
+const MAX_ROUTES: usize = 1024;
+/// The most pairs, and the most combinations of a pair and an origin. A site can name any provider.
+const MAX_SITES: usize = 4096;
+
+pub struct Options {
+    /// The most that the wallet will sign away.
+    pub budget: Budget,
+    pub per_provider: Amount,
+    pub per_call: Amount,
+    /// With these, it pays at no other origin.
+    pub origins: Option<Vec<Origin>>,
+    /// With this, it signs for no other ledger.
+    pub ledger: Option<LedgerId>,
+    /// Whether no other wallet signs for the account. A call whose ceiling has no room for a wasted
+    /// payment then pays without asking first, which saves one request. It is off because such a call
+    /// fails, uncharged, if another wallet has paid meanwhile. See `journal/wallet-orders.md`.
+    pub exclusive: bool,
+}
+
+impl Options {
+    pub fn new(budget: Budget) -> Self {
+        let (per_provider, per_call) = (Amount::MAX, DEFAULT_CEILING);
+        Self { budget, per_provider, per_call, origins: None, ledger: None, exclusive: false }
+    }
+}
+
+/// One of those who share a wallet, with the most that its calls may be charged.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Spender {
+    pub name: String,
+    pub budget: Budget,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Payment {
+    pub provider: ProviderId,
+    /// The receipt's amount if it is paid, and otherwise the most that the voucher could have paid.
+    pub amount: Amount,
+    pub status: Status,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    Paid,
+    Refused,
+    Unknown,
+}
+
+/// The world around a wallet. The wallet calls it under a lock, so it must be quick and not call back.
+pub trait Environment: Send + Sync {
+    /// The time since any fixed moment. It never goes back.
+    fn now(&self) -> Duration;
+    fn unix_ms(&self) -> u64;
+    /// It must be unguessable.
+    fn random(&self) -> u128;
+    /// It is given each change to the books, in order.
+    fn record(&self, entry: Entry);
+    /// It is told of each payment, once its outcome is known or the wallet has given up on it.
+    fn on_payment(&self, payment: Payment);
+}
+
+/// Signs an account's payments within its owner's limits. Share one among all threads and tasks.
+pub struct Wallet {
+    pub(crate) signer: SecretKey,
+    pub(crate) account: AccountId,
+    pub(crate) options: Options,
+    pub(crate) environment: Arc<dyn Environment>,
+    pub(crate) shared: Mutex<Shared>,
+    /// By a route's method and URL.
+    offers: RwLock<HashMap<String, Arc<Offer>>>,
+    /// The origins that have sent a false bill, and what was wrong with it.
+    blocked: RwLock<Vec<(Origin, String)>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Shared {
+    pub books: Books,
+    pub pairs: Vec<Pair>,
+    pub sites: Vec<Site>,
+    pub calls: HashMap<u64, Box<CallState>>,
+    /// The streams that have a limit and have not ended, at all providers.
+    pub streams: HashSet<u64>,
+    /// By a spender's name.
+    pub holds: HashMap<String, Holds>,
+    pair_places: HashMap<PairId, usize>,
+    site_places: HashMap<(usize, String), usize>,
+}
+
+/// The limits of one spender's open calls.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Holds {
+    pub all: Units,
+    /// Those of the calls that wait for room in the spender's budget.
+    pub waiting: Units,
+}
+
+impl Shared {
+    /// The places of a pair in `pairs`, and of its site at that origin in `sites`.
+    pub fn place(&mut self, id: PairId, origin: &Origin) -> Result<(usize, usize), PaymentError> {
+        let pair = self.pair_places.get(&id).copied().unwrap_or(self.pairs.len());
+        let key = (pair, origin.to_string());
+        if let Some(&site) = self.site_places.get(&key) {
+            return Ok((pair, site));
+        }
+        let site = self.sites.len();
+        if pair.max(site) >= MAX_SITES {
+            let message = format!("the wallet deals with {MAX_SITES} providers already");
+            return Err(PaymentError::new("unsupported_terms", message));
+        }
+        if self.pair_places.insert(id, pair).is_none() {
+            self.pairs.push(Pair::default());
+        }
+        self.site_places.insert(key, site);
+        self.sites.push(Site::default());
+        Ok((pair, site))
+    }
+}
+
+impl Wallet {
+    /// What `books` holds is gone from the budgets already.
+    pub fn new(
+        signer: SecretKey,
+        account: AccountId,
+        options: Options,
+        books: Books,
+        environment: Arc<dyn Environment>,
+    ) -> Self {
+        let mut shared = Shared::default();
+        for (id, signed) in &books.pairs {
+            let (allowed, spent) = (units(signed.total), units(signed.amount));
+            shared.pair_places.insert(*id, shared.pairs.len());
+            shared.pairs.push(Pair { allowed, spent, ..Pair::default() });
+        }
+        let shared = Mutex::new(Shared { books, ..shared });
+        let (offers, blocked) = Default::default();
+        Self { signer, account, options, environment, shared, offers, blocked }
+    }
+
+    pub fn books(&self) -> Books {
+        self.shared.lock().books.clone()
+    }
+
+    pub(crate) fn check_origin(&self, origin: &Origin) -> Result<(), PaymentError> {
+        if self.options.origins.as_ref().is_some_and(|allowed| !allowed.contains(origin)) {
+            let message = format!("{origin} asks for payment, and is not in the wallet's origins");
+            return Err(PaymentError::new("origin_not_allowed", message));
+        }
+        if let Some((_, fault)) = self.blocked.read().iter().find(|it| it.0 == *origin) {
+            let message = format!("{origin} is paid no more, since it sent a false bill: {fault}");
+            return Err(PaymentError::new("false_bill", message));
+        }
+        Ok(())
+    }
+
+    /// Stops paying an origin that sent a false bill, for as long as this wallet lasts.
+    pub(crate) fn block(&self, origin: &Origin, fault: String) {
+        let mut blocked = self.blocked.write();
+        if blocked.iter().all(|it| it.0 != *origin) {
+            blocked.push((origin.clone(), fault));
+        }
+    }
+
+    pub(crate) fn offer(&self, route: &str) -> Option<Arc<Offer>> {
+        self.offers.read().get(route).cloned()
+    }
+
+    /// Remembering an offer saves the route's later calls the 402.
+    pub(crate) fn remember(&self, route: &str, offer: Offer) {
+        let mut offers = self.offers.write();
+        if offers.len() >= MAX_ROUTES {
+            offers.clear();
+        }
+        offers.insert(route.into(), offer.into());
+    }
+
+    pub(crate) fn forget(&self, route: &str) {
+        self.offers.write().remove(route);
+    }
+}
