@@ -9,6 +9,7 @@ mod log;
 mod memory;
 mod node;
 mod process;
+mod proxy;
 mod report;
 mod serve;
 mod version;
@@ -81,6 +82,10 @@ enum Command {
     Deposit(Reported<payer::Deposit>),
     /// As a payer: sign a voucher, for its provider to accept
     Pay(Reported<payer::Pay>),
+    /// As a payer: run a local proxy that pays for any HTTP client's calls, within budgets
+    Proxy(proxy::Args),
+    /// As a payer: list what a proxy has paid, to whom and when
+    Payments(Reported<commands::payments::Args>),
     /// As a payer: take back what is unspent
     Withdraw(Reported<payer::Withdraw>),
     /// As a payer: raise the number of providers that an account may pay
@@ -177,7 +182,8 @@ impl<T: clap::Args> Reported<T> {
 fn main() -> ExitCode {
     meterline_host::abort_on_panic();
     let cli = Cli::parse();
-    let serves_http = matches!(cli.command, Command::Gate(_) | Command::Facilitator(_));
+    let serves_http =
+        matches!(cli.command, Command::Gate(_) | Command::Facilitator(_) | Command::Proxy(_));
     let is_node = match cli.command {
         Command::Hub(HubCommand::Node(_))
         | Command::Validator(ValidatorCommand::Node(_))
@@ -226,6 +232,8 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
         Command::Resend(it) => it.run(async |args| args.run(network.client()).await).await,
         Command::Deposit(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Pay(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::Proxy(args) => args.run(|| network.client()).await.map(done),
+        Command::Payments(it) => it.run(async |args| args.run()).await,
         Command::Withdraw(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::BuyPairs(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Move(it) => it.run(async |args| args.run(&network.client()?).await).await,

@@ -146,7 +146,7 @@ pub async fn listen(address: &str) -> Result<TcpListener> {
 }
 
 /// Says where we are, and gives the signal to stop.
-fn ready(listener: &TcpListener) -> Result<impl Future<Output = ()> + use<>> {
+pub fn ready(listener: &TcpListener) -> Result<impl Future<Output = ()> + use<>> {
     let shutdown = process::interrupted()?;
     println!("listening on http://{}", listener.local_addr()?);
     Ok(shutdown)

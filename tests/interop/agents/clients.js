@@ -13,7 +13,8 @@ globalThis.AI_SDK_LOG_WARNINGS = false;
 
 /** Anthropic's API has no default limit. */
 const MESSAGES_LIMIT = 1024;
-const apiKey = "unused";
+/** Only a paying proxy looks at it. */
+const apiKey = "a-local-key-for-tests";
 const messagesOf = (content) => [{ role: "user", content }];
 
 const OFFICIAL = {

@@ -11,6 +11,8 @@ from openai import AsyncOpenAI, OpenAI
 
 #: Anthropic's API has no default limit.
 MESSAGES_LIMIT = 1024
+#: Only a paying proxy looks at it.
+API_KEY = "a-local-key-for-tests"
 
 
 def ask(http, way, url, model, prompt, **options):
@@ -54,14 +56,14 @@ async def ask_async(http, way, url, model, prompt, **options):
 
 def _langchain(api, url, model, **http):
     if api == "messages":
-        return ChatAnthropic(model=model, base_url=url, api_key="unused", **http)
-    return ChatOpenAI(model=model, base_url=f"{url}/v1", api_key="unused", use_responses_api=api == "responses", **http)
+        return ChatAnthropic(model=model, base_url=url, api_key=API_KEY, **http)
+    return ChatOpenAI(model=model, base_url=f"{url}/v1", api_key=API_KEY, use_responses_api=api == "responses", **http)
 
 
 def _client(api, url, http, openai, anthropic):
     if api == "messages":
-        return anthropic(base_url=url, api_key="unused", http_client=http)
-    return openai(base_url=f"{url}/v1", api_key="unused", http_client=http)
+        return anthropic(base_url=url, api_key=API_KEY, http_client=http)
+    return openai(base_url=f"{url}/v1", api_key=API_KEY, http_client=http)
 
 
 def _request(client, api, model, prompt, options):

@@ -7,6 +7,7 @@ pub mod migrate;
 pub mod operator;
 pub mod overload;
 pub mod payer;
+pub mod payments;
 pub mod provider;
 pub mod resend;
 pub mod sales;

@@ -29,14 +29,19 @@ pub fn write(path: &Path, key: &SecretKey) -> io::Result<()> {
 
 pub fn read(path: &Path) -> io::Result<SecretKey> {
     let read = || {
-        if fs::metadata(path)?.permissions().mode() & 0o077 != 0 {
-            return Err(io::Error::other("others can read it: run chmod 600 on it"));
-        }
         // A parser's own message would quote part of the secret.
-        parse(crate::text::decode(&fs::read(path)?).trim())
+        parse(read_private(path)?.trim())
             .ok_or_else(|| io::Error::other("it must hold 64 hex digits, or a Solana key pair"))
     };
     read().map_err(|error| about(path, error))
+}
+
+/// Reads a file of secrets, unless others could read it too.
+pub fn read_private(path: &Path) -> io::Result<String> {
+    if fs::metadata(path)?.permissions().mode() & 0o077 != 0 {
+        return Err(io::Error::other("others can read it: run chmod 600 on it"));
+    }
+    Ok(crate::text::decode(&fs::read(path)?).into())
 }
 
 /// Solana writes a JSON array of 64 bytes: the seed, and then the public key.

@@ -1,0 +1,82 @@
+//! The paying proxy.
+
+use std::{
+    io::{self, Write},
+    path::PathBuf,
+};
+
+use anyhow::{Context, Result};
+use meterline_client::Client;
+use meterline_gate::{Origin, shared::dollars};
+use meterline_protocol::{AccountId, Amount, LedgerId, PublicKey};
+use meterline_proxy::{ApiKeys, Proxy, Settings, input};
+use meterline_wallet::{Budget, DEFAULT_CEILING, Options};
+
+use crate::{
+    commands::{KeyFile, payer::newest_account},
+    serve::{listen, ready},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where clients call it
+    #[arg(long, default_value = "127.0.0.1:8404", value_name = "ADDRESS")]
+    listen: String,
+    /// The provider, such as https://api.example.com
+    #[arg(long, value_name = "ORIGIN", value_parser = input::origin)]
+    to: Origin,
+    #[command(flatten)]
+    key: KeyFile,
+    /// The account that the key signs for, such as 0/17. With this, no network file is needed
+    /// [default: the newest that the key also owns]
+    #[arg(long)]
+    account: Option<AccountId>,
+    /// The most to pay over the life of the state folder, such as 5usd, '$5' or 5000000
+    #[arg(long, value_name = "AMOUNT", value_parser = input::amount)]
+    budget: Amount,
+    /// The most to pay in one day, from midnight in UTC
+    #[arg(long, value_name = "AMOUNT", value_parser = input::amount)]
+    daily: Option<Amount>,
+    /// The most to pay for one call
+    #[arg(long, value_name = "AMOUNT", value_parser = input::amount, default_value_t = DEFAULT_CEILING)]
+    per_call: Amount,
+    /// Where it keeps what it has spent
+    #[arg(long, value_name = "FOLDER")]
+    state: PathBuf,
+    /// The clients' keys, one on each line, each perhaps with name=, budget= and daily=. If the file
+    /// is missing, it is made with one new key
+    #[arg(long, value_name = "FILE")]
+    api_key_file: PathBuf,
+}
+
+impl Args {
+    pub async fn run(self, client: impl FnOnce() -> Result<Client>) -> Result<()> {
+        let Self { to, budget, daily, per_call, .. } = self;
+        let signer = self.key.read()?;
+        let api_keys = ApiKeys::open(&self.api_key_file, &signer)?;
+        let (account, ledger) = match self.account {
+            Some(account) => (account, None),
+            None => (own_account(client(), signer.public()).await)
+                .map(|(account, ledger)| (account, Some(ledger)))
+                .context("give --account, since the key's account cannot be looked up")?,
+        };
+        let limits = Options::new(Budget { total: budget, daily: daily.unwrap_or(Amount::MAX) });
+        let limits = Options { per_call, ledger, ..limits };
+        let listener = listen(&input::listen_address(&self.listen)).await?;
+        let settings =
+            Settings { to: to.clone(), signer, account, limits, api_keys, state: &self.state };
+        let proxy = Proxy::open(settings, listener.local_addr()?)?;
+        let (spent, budget) = (dollars(proxy.books().signed.total.0), dollars(budget.0));
+        let shutdown = ready(&listener)?;
+        // Whoever started the proxy may have read the first line and closed the pipe.
+        let _ =
+            writeln!(io::stdout(), "Account {account} pays {to}. {spent} of {budget} is spent.");
+        proxy.serve(listener, shutdown).await
+    }
+}
+
+async fn own_account(client: Result<Client>, key: PublicKey) -> Result<(AccountId, LedgerId)> {
+    let client = client?;
+    let account = newest_account(&client, key, |it| it.signer == key).await?;
+    Ok((account.context("it owns none that it signs for")?.id, client.ledger().id()))
+}

@@ -1,0 +1,21 @@
+//! A local proxy that pays for any HTTP client's calls, as `docs/proxy.md` describes.
+//!
+//! ```text
+//! client --API key--> Proxy --voucher and order--> a provider's gateway
+//!                       '--> the state folder: each call's limit and voucher, synced first
+//! ```
+//!
+//! `meterline_wallet` decides what is paid. This crate is its I/O: who may call, the connections to
+//! the provider, and the log that makes the budgets outlast the process.
+
+mod access;
+mod api_keys;
+mod bodies;
+pub mod input;
+mod server;
+mod state;
+mod upstream;
+
+pub use api_keys::ApiKeys;
+pub use server::{Proxy, Settings};
+pub use state::{CallRecord, History};

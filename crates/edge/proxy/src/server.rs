@@ -1,0 +1,144 @@
+//! Takes clients' requests, and makes a call of each.
+
+use std::{net::SocketAddr, path::Path, sync::Arc};
+
+use anyhow::Result;
+use hyper::{StatusCode, Version, body::Body as _, header::CONTENT_LENGTH};
+use meterline_gate::{
+    Origin,
+    shared::{error, fit_connections},
+};
+use meterline_http::{Connection, Request, Response};
+use meterline_protocol::{AccountId, SecretKey};
+use meterline_wallet::{Books, Call, Delivery, Options, PaymentError, Wallet};
+use tokio::{net::TcpListener, sync::Semaphore};
+
+use crate::{
+    ApiKeys,
+    access::Access,
+    bodies,
+    state::{Log, Writer},
+    upstream::{Forwarder, Upstream},
+};
+
+const MAX_CONNECTIONS: usize = 4096;
+/// Besides its own, a call may need a connection to the provider for its answer and one to pay.
+const UPSTREAM_PER_CALL: usize = 2;
+/// A request is kept whole, since it may have to be sent again.
+const MAX_BODY_BYTES: u32 = 64 << 20;
+/// The most for all requests' bodies. Further ones wait.
+const BODIES_BYTES: usize = 1 << 30;
+
+pub struct Settings<'a> {
+    pub to: Origin,
+    pub signer: SecretKey,
+    pub account: AccountId,
+    pub limits: Options,
+    pub api_keys: ApiKeys,
+    pub state: &'a Path,
+}
+
+pub struct Proxy {
+    handler: Arc<Handler>,
+    writer: Writer,
+}
+
+struct Handler {
+    access: Access,
+    wallet: Arc<Wallet>,
+    upstream: Arc<Upstream>,
+    body_bytes: Arc<Semaphore>,
+}
+
+impl Proxy {
+    /// `address` is where it listens.
+    pub fn open(settings: Settings, address: SocketAddr) -> Result<Self> {
+        let Settings { to, signer, account, limits, api_keys, state } = settings;
+        let (log, books, writer) = Log::open(state)?;
+        let wallet = Wallet::new(signer, account, limits, books, log.clone()).into();
+        let upstream = Upstream::new(to, log, UPSTREAM_PER_CALL * MAX_CONNECTIONS)?.into();
+        let access = Access { keys: api_keys, is_on_loopback: address.ip().is_loopback() };
+        let body_bytes = Semaphore::new(BODIES_BYTES).into();
+        Ok(Self { handler: Handler { access, wallet, upstream, body_bytes }.into(), writer })
+    }
+
+    pub fn books(&self) -> Books {
+        self.handler.wallet.books()
+    }
+
+    /// It also stops, with an error, once the state folder cannot be written.
+    pub async fn serve(self, on: TcpListener, shutdown: impl Future<Output = ()>) -> Result<()> {
+        let Self { handler, writer } = self;
+        let log = handler.upstream.log.clone();
+        let stop = async {
+            tokio::select! {
+                () = shutdown => {}
+                () = log.failed() => {}
+            }
+        };
+        let most = fit_connections(MAX_CONNECTIONS, 1 + UPSTREAM_PER_CALL);
+        let answer = move |request| handler.clone().answer(request);
+        meterline_http::serve(on, most, answer, stop).await.shutdown().await;
+        writer.finish()
+    }
+}
+
+impl Handler {
+    async fn answer(self: Arc<Self>, request: Request) -> Response {
+        let (mut head, body) = request.into_parts();
+        let spender = match self.access.admit(&mut head) {
+            Ok(spender) => spender,
+            Err((status, code, message)) => return error(status, code, message),
+        };
+        let protection = head.extensions.get().map(Connection::protect);
+        let most = body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_BODY_BYTES.into());
+        let memory = self.body_bytes.clone().acquire_many_owned(most as u32).await;
+        let mut memory = memory.expect("it is never closed");
+        let body = match meterline_http::read(body, most as usize, |_| {}).await {
+            Ok(body) => body,
+            Err(why) => return error(StatusCode::PAYLOAD_TOO_LARGE, "bad_body", &why),
+        };
+        drop(memory.split(most as usize - body.len()));
+        if let Some(response) = self.log_failure() {
+            return response;
+        }
+        self.upstream.prepare_request(&mut head.headers, &body);
+        let request = meterline_wallet::Request {
+            method: head.method.clone(),
+            origin: self.upstream.origin.clone(),
+            path: head.uri.path().into(),
+            body: body.clone(),
+            spender,
+        };
+        let upstream = self.upstream.clone();
+        let forwarder = Forwarder { upstream, head, body, _resources: (memory, protection) };
+        let mut call = Call::new(self.wallet.clone(), request, forwarder);
+        match call.start().await {
+            Ok((mut response, delivery)) => {
+                self.upstream.prepare_response(response.headers_mut());
+                if delivery == Delivery::Metered {
+                    // The gateway's notes are taken out.
+                    response.headers_mut().remove(CONTENT_LENGTH);
+                }
+                *response.version_mut() = Version::HTTP_11;
+                response.map(|content| bodies::deliver(call, content, delivery))
+            }
+            Err(failure) => self.log_failure().unwrap_or_else(|| refusal(&failure)),
+        }
+    }
+
+    fn log_failure(&self) -> Option<Response> {
+        let why = self.upstream.log.check().err()?;
+        Some(error(StatusCode::SERVICE_UNAVAILABLE, "state_unavailable", &why))
+    }
+}
+
+/// Clients try a new call after a 502, and report a 402.
+fn refusal(PaymentError { code, message }: &PaymentError) -> Response {
+    let is_fault = matches!(&**code, "connection_failed" | "meterline_closed");
+    error(
+        if is_fault { StatusCode::BAD_GATEWAY } else { StatusCode::PAYMENT_REQUIRED },
+        code,
+        message,
+    )
+}

@@ -1,0 +1,234 @@
+//! The folder's files.
+//!
+//! A segment, `calls-N.log`, is a run of checksummed frames: the books as they were at its start, and
+//! then batches of entries. `head` says how far the log has been synced. Without it, a log that had
+//! lost its end would look like one whose last write was torn, and would renew a part of the budgets.
+//! It is written after each sync, but is not synced itself, so it is exact after a kill and may be
+//! behind after a loss of power.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind},
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_host::Folder;
+use meterline_wallet::{Books, Entry};
+
+const FORMAT: u32 = 1;
+const HEAD: &str = "head";
+/// How many segments are kept for the list of calls. The budgets need only the newest.
+pub const SEGMENTS_KEPT: u64 = 64;
+pub const SEGMENT_BYTES: u64 = 16 << 20;
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Head {
+    format: u32,
+    /// It is 0 until the first segment has been made.
+    segment: u64,
+    synced: u64,
+}
+
+/// The checksum, the length and the value.
+fn frame(value: &impl BorshSerialize) -> Vec<u8> {
+    let mut bytes = vec![0; 8];
+    value.serialize(&mut bytes).expect("a vector takes any bytes");
+    let length = u32::try_from(bytes.len() - 8).expect("batches and books are bounded");
+    bytes[4..8].copy_from_slice(&length.to_le_bytes());
+    let checksum = crc32fast::hash(&bytes[4..]);
+    bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+    bytes
+}
+
+/// Takes the first frame off `bytes`, if it is sound.
+fn take_frame<T: BorshDeserialize>(bytes: &mut &[u8]) -> Option<T> {
+    let (checksum, rest) = bytes.split_first_chunk()?;
+    let length = u32::from_le_bytes(*rest.first_chunk()?);
+    let (covered, rest) = rest.split_at_checked(4 + length as usize)?;
+    let is_sound = crc32fast::hash(covered) == u32::from_le_bytes(*checksum);
+    let value = is_sound.then(|| T::try_from_slice(&covered[4..]).ok())??;
+    *bytes = rest;
+    Some(value)
+}
+
+pub fn segment_path(folder: &Path, number: u64) -> PathBuf {
+    folder.join(format!("calls-{number:06}.log"))
+}
+
+/// Oldest first.
+pub fn segment_numbers(folder: &Path) -> io::Result<Vec<u64>> {
+    let mut numbers = Vec::new();
+    for file in fs::read_dir(folder)? {
+        let name = file?.file_name();
+        let digits = name.to_str().and_then(|it| it.strip_prefix("calls-")?.strip_suffix(".log"));
+        numbers.extend(digits.and_then(|it| it.parse::<u64>().ok()));
+    }
+    numbers.sort_unstable();
+    Ok(numbers)
+}
+
+/// As much of a segment as is sound.
+pub struct Segment {
+    pub number: u64,
+    /// As they are after its entries.
+    pub books: Books,
+    pub entries: Vec<Entry>,
+    pub length: u64,
+    /// Whether the file has nothing after that.
+    pub is_whole: bool,
+}
+
+impl Segment {
+    /// It is `None` if the file is missing, or not even its books are sound.
+    pub fn read(folder: &Path, number: u64) -> io::Result<Option<Self>> {
+        let Some(file) = read_if_present(&segment_path(folder, number))? else { return Ok(None) };
+        let mut rest = &file[..];
+        let Some(mut books) = take_frame::<Books>(&mut rest) else { return Ok(None) };
+        let batches = std::iter::from_fn(|| take_frame::<Vec<Entry>>(&mut rest));
+        let entries = Vec::from_iter(batches.flatten());
+        entries.iter().for_each(|entry| books.apply(entry));
+        let length = (file.len() - rest.len()) as u64;
+        Ok(Some(Self { number, books, entries, length, is_whole: rest.is_empty() }))
+    }
+
+    /// The newest, unless the folder is new. It fails if any of it that was synced is gone.
+    pub fn newest(folder: &Path) -> Result<Option<Self>> {
+        let Some(head) = read_head(folder)? else {
+            ensure!(segment_numbers(folder)?.is_empty(), damaged("`head` is missing"));
+            return Ok(None);
+        };
+        // The head may not name a new segment yet.
+        if let Some(next) = Self::read(folder, head.segment + 1)? {
+            return Ok(Some(next));
+        }
+        let segment = Self::read(folder, head.segment)?;
+        let (sound, synced) = (segment.as_ref().map_or(0, |it| it.length), head.synced);
+        let path = segment_path(folder, head.segment);
+        let lack = format!("{} has {sound} sound bytes of {synced}", path.display());
+        ensure!(sound >= synced, damaged(&lack));
+        Ok(segment)
+    }
+}
+
+fn read_if_present(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        read => read.map(Some),
+    }
+}
+
+fn read_head(folder: &Path) -> Result<Option<Head>> {
+    // A running proxy may be writing it just now.
+    for _ in 0..5 {
+        let newest = segment_numbers(folder)?.pop().unwrap_or(0);
+        let Some(bytes) = read_if_present(&folder.join(HEAD))? else { return Ok(None) };
+        if let Some(head) = take_frame::<Head>(&mut &bytes[..]) {
+            ensure!(
+                head.format == FORMAT,
+                "its format is {}, and this program's is {FORMAT}",
+                head.format
+            );
+            ensure!(newest <= head.segment + 1, damaged("`head` is older than the log"));
+            return Ok(Some(head));
+        }
+    }
+    Err(anyhow!(damaged("`head` fails its checksum")))
+}
+
+fn damaged(why: &str) -> String {
+    format!(
+        "it is damaged, so what is left of the budgets is unknown: {why}. See what the account has \
+         spent with `meterline status`, and start with a new folder and the budgets that remain"
+    )
+}
+
+/// The end of the log, in a folder that is locked against other proxies.
+pub struct Appender {
+    folder: PathBuf,
+    _lock: Folder,
+    head: File,
+    file: File,
+    number: u64,
+    length: u64,
+    segment_bytes: u64,
+    pub books: Books,
+}
+
+impl Appender {
+    /// It changes nothing in a folder that is damaged.
+    pub fn open(folder: &Path, segment_bytes: u64) -> Result<Self> {
+        let _lock = Folder::open(folder).map_err(|error| match error.kind() {
+            ErrorKind::ResourceBusy => anyhow!("another proxy is using it: give each its own"),
+            _ => error.into(),
+        })?;
+        let (number, books, length, file) = match Segment::newest(folder)? {
+            Some(Segment { number, books, length, .. }) => {
+                let file =
+                    File::options().read(true).write(true).open(segment_path(folder, number))?;
+                // After a failed sync, the kernel shows bytes that it will never write by itself.
+                let mut bytes = vec![0; length as usize];
+                file.read_exact_at(&mut bytes, 0)?;
+                file.write_all_at(&bytes, 0)?;
+                file.set_len(length)?;
+                File::open(folder)?.sync_all()?;
+                (number, books, length, file)
+            }
+            None => {
+                create(&folder.join(HEAD), &Head { format: FORMAT, segment: 0, synced: 0 })?;
+                let (file, length) = create(&segment_path(folder, 1), &Books::default())?;
+                (1, Books::default(), length, file)
+            }
+        };
+        let head = File::options().write(true).open(folder.join(HEAD)).context("`head`")?;
+        let folder = folder.into();
+        let mut this = Self { folder, _lock, head, file, number, length, segment_bytes, books };
+        this.sync_with_head()?;
+        Ok(this)
+    }
+
+    pub fn append(&mut self, entries: &[Entry]) -> io::Result<()> {
+        if self.length >= self.segment_bytes {
+            self.start_segment()?;
+        }
+        let bytes = frame(&entries);
+        self.file.write_all_at(&bytes, self.length)?;
+        self.length += bytes.len() as u64;
+        entries.iter().for_each(|entry| self.books.apply(entry));
+        Ok(())
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.file.sync_data()?;
+        let head = Head { format: FORMAT, segment: self.number, synced: self.length };
+        self.head.write_all_at(&frame(&head), 0)
+    }
+
+    pub fn sync_with_head(&mut self) -> io::Result<()> {
+        self.sync()?;
+        self.head.sync_data()
+    }
+
+    fn start_segment(&mut self) -> io::Result<()> {
+        self.sync()?;
+        self.number += 1;
+        (self.file, self.length) = create(&segment_path(&self.folder, self.number), &self.books)?;
+        self.sync_with_head()?;
+        let old = segment_numbers(&self.folder)?.into_iter();
+        (old.filter(|it| it + SEGMENTS_KEPT <= self.number))
+            .try_for_each(|it| fs::remove_file(segment_path(&self.folder, it)))
+    }
+}
+
+/// Makes a file of one frame, whole or not at all. Returns it and its length.
+fn create(path: &Path, value: &impl BorshSerialize) -> io::Result<(File, u64)> {
+    let (draft, bytes) = (path.with_extension("new"), frame(value));
+    let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+    file.write_all_at(&bytes, 0)?;
+    file.sync_all()?;
+    fs::rename(draft, path)?;
+    File::open(path.parent().expect("it is in the folder"))?.sync_all()?;
+    Ok((file, bytes.len() as u64))
+}
