@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     Identity, Route, Trouble,
-    route::{Connection, Outgoing, Port, Search, return_buffer, split_frame, take_buffer},
+    route::{Connection, Outgoing, Port, Search, return_buffer, take_buffer},
 };
 
 pub struct Driver<Q: Access> {
@@ -255,14 +255,9 @@ impl Session {
         let mut frames = take_buffer();
         let received = port.receive(&mut frames, cx);
         let mut rest = &frames[..];
-        while let Some((reply, later)) = split_frame(rest, MAX_REPLY)? {
+        while let Some(reply) = frame::take(&mut rest, MAX_REPLY)? {
             machine.heard();
-            machine.receive(
-                borsh::from_slice(reply).map_err(frame::Error::Malformed)?,
-                sink,
-                now,
-            )?;
-            rest = later;
+            machine.receive(reply, sink, now)?;
         }
         return_buffer(frames);
         received?;

@@ -34,7 +34,7 @@ use tokio::{
 pub(crate) use self::{
     channel::Port,
     handshake::Connection,
-    multiplex::{LastWrite, split_frame},
+    multiplex::LastWrite,
     outgoing::{Outgoing, return_buffer, take_buffer},
     relay_pool::RelayPool,
     search::Search,

@@ -186,9 +186,9 @@ impl Multiplexer {
             partial.extend_from_slice(bytes);
             rest = &partial;
         }
-        while let Some((envelope, later)) = split_frame(rest, MAX_REPLY)? {
-            self.deliver(envelope, reader, frames).map_err(frame::Error::Malformed)?;
-            rest = later;
+        while let Some(end) = frame::frame_end(rest, MAX_REPLY)? {
+            self.deliver(&rest[4..end], reader, frames).map_err(frame::Error::Malformed)?;
+            rest = &rest[end..];
         }
         let is_untouched = rest.len() > bytes.len();
         self.partial = if is_untouched { partial } else { rest.to_vec() };
@@ -298,18 +298,6 @@ impl Multiplexer {
 
     pub fn check(&self) -> io::Result<()> {
         self.failure.clone().map_or(Ok(()), |why| Err(io::Error::other(why)))
-    }
-}
-
-/// A frame's contents, and the bytes after it.
-type Split<'a> = (&'a [u8], &'a [u8]);
-
-/// The first frame, if all of it is there.
-pub fn split_frame(bytes: &[u8], limit: usize) -> Result<Option<Split<'_>>, frame::Error> {
-    let Some((length, rest)) = bytes.split_first_chunk() else { return Ok(None) };
-    match u32::from_le_bytes(*length) as usize {
-        length if length > limit => Err(frame::Error::Oversized { length, limit }),
-        length => Ok(rest.split_at_checked(length)),
     }
 }
 

@@ -49,7 +49,8 @@ pub fn take<T: BorshDeserialize>(bytes: &mut &[u8], limit: usize) -> Result<Opti
     Ok(Some(message))
 }
 
-fn frame_end(bytes: &[u8], limit: usize) -> Result<Option<usize>, Error> {
+/// Where the first frame ends, if all of it is there.
+pub fn frame_end(bytes: &[u8], limit: usize) -> Result<Option<usize>, Error> {
     let Some(header) = bytes.first_chunk() else { return Ok(None) };
     let length = u32::from_le_bytes(*header) as usize;
     if length > limit {

@@ -28,7 +28,7 @@ const LOOK: Micros = 250 * MILLISECOND;
 const GUEST_SHARE: f64 = 0.5;
 /// The vouchers a second, and the connections, that one of the generator's own cores can serve.
 /// Up to there, such guests are later than the threads that they would relieve.
-const RATE_A_CORE: f64 = 110_000.0;
+const RATE_A_CORE: f64 = 400_000.0;
 const CONNECTIONS_A_CORE: f64 = 750.0;
 /// With more cores of its own than this, the generator has no guests whatever its load.
 const FEW_CORES: usize = 8;
