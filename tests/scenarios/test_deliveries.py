@@ -3,6 +3,7 @@
 import base64
 import json
 import socket
+import subprocess
 import time
 from contextlib import suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse
@@ -12,6 +13,7 @@ from typing import Any
 import pytest
 
 from callers import Signer
+from disks import mount
 from fleet import PRICE, Api, Fleet, require, until, within
 from meterline import Wallet, new_call_id, paying_client
 from proxies import Proxy
@@ -113,6 +115,21 @@ def test_a_large_answer_that_was_lost_is_given_to_its_retry(fleet: Fleet, shop: 
         with call.retry() as answer:
             assert (answer.status, answer.read(length) == body[:length]) == (200, True)
     assert (int(fleet.spent()), fleet.api.calls.qsize()) == (PRICE, 0)
+
+
+def test_stored_answers_do_not_fill_a_small_disk(fleet: Fleet) -> None:
+    (folder := fleet.folder / "gate-data").mkdir()
+    mount("-t", "tmpfs", "-o", "size=64m", "store", folder)
+    try:
+        gate, body = fleet.gate(), bytes(4 * MIB)
+        wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=20 * PRICE)
+        with paying_client(wallet) as client:
+            for _ in range(20):
+                fleet.api.parts.put(head(len(body)) + body)
+                fleet.api.parts.put(None)
+                assert len(client.post(f"{gate}/work").content) == len(body)
+    finally:
+        subprocess.run(["umount", "--lazy", folder])
 
 
 def test_a_wallet_gets_the_rest_of_an_answer_of_unknown_length_that_broke_off(fleet: Fleet) -> None:

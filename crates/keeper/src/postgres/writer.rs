@@ -25,7 +25,9 @@ use super::{
 };
 
 const MAX_REQUESTS: usize = 512;
+/// A commit takes about this many bytes of small answers, and as many of large ones.
 const MAX_ANSWER_BYTES: usize = 4 << 20;
+const SMALL_ANSWER: usize = 64 << 10;
 /// An instance that has lost a signer to another may write it next, for about as long as it needs to
 /// try again. If it is paused just then, that signer's calls wait so long.
 const TURN: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(2)];
@@ -84,7 +86,7 @@ impl Writer {
         }
         shared.check().map_err(|error| Fault::Refused(error.to_string()))?;
         let mut turn = shared.orders.turn().await?;
-        let (count, renews) = (self.batch_size(), renews());
+        let (count, renews) = (pick_batch(&mut self.waiting, Request::answer_len), renews());
         let requests = &self.waiting.make_contiguous()[..count];
         let grace = shared.lease.lock().grace(began);
         let snapshot = Snapshot::read(&mut turn, batch::wanted(requests), grace).await?;
@@ -122,16 +124,6 @@ impl Writer {
         Ok(())
     }
 
-    fn batch_size(&self) -> usize {
-        let mut bytes = 0;
-        let fits = |request: &&Request| {
-            let has_room = bytes < MAX_ANSWER_BYTES;
-            bytes += request.answer_len();
-            has_room
-        };
-        self.waiting.iter().take_while(fits).count()
-    }
-
     /// Returns the units that were not saved.
     async fn write(&self, turn: &mut Turn<'_>, writes: &Writes, renews: bool) -> Result<Vec<i32>> {
         let version = Os.random().cast_signed() | 1 << 62;
@@ -153,5 +145,34 @@ impl Writer {
             [signers, calls, answers, sales, bounds, revenue, received, receipts, pairs, steps];
         turn.commit(WRITE, &[&[&version as _, &lease_ms as _, &turn_ms as _][..], &rows].concat())
             .await
+    }
+}
+
+/// Moves the next commit's requests to the front, and counts them. Small ones pass the large answers
+/// that do not fit, or each commit of every other call would wait for all of those.
+fn pick_batch<T>(waiting: &mut VecDeque<T>, answer_len: impl Fn(&T) -> usize) -> usize {
+    let (mut small, mut large) = (0, 0);
+    let (batch, rest): (Vec<T>, Vec<T>) = waiting.drain(..).partition(|request| {
+        let length = answer_len(request);
+        let bytes = if length <= SMALL_ANSWER { &mut small } else { &mut large };
+        let has_room = *bytes < MAX_ANSWER_BYTES;
+        *bytes += length;
+        has_room
+    });
+    let count = batch.len();
+    waiting.extend(batch.into_iter().chain(rest));
+    count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn small_requests_wait_for_one_large_answer_and_large_ones_keep_their_order() {
+        let large = |n| MAX_ANSWER_BYTES + n;
+        let mut waiting = VecDeque::from([large(1), large(2), 0, large(3), 9]);
+        assert_eq!(pick_batch(&mut waiting, |it| *it), 3);
+        assert_eq!(waiting, [large(1), 0, 9, large(2), large(3)]);
     }
 }

@@ -11,6 +11,9 @@ use super::db::{self, Result};
 
 /// Beyond this, the answers that would expire first are dropped early.
 pub const MAX_BYTES: u64 = 1 << 30;
+/// They also take at most one part in so many of the room that the disk has for them, since a full
+/// disk stops all selling. SQLite's log holds a second copy for a while.
+const DISK_PARTS: u64 = 4;
 /// What an answer counts for besides its body. This bounds their number, and so the index.
 const ROW_BYTES: u64 = 512;
 
@@ -44,7 +47,11 @@ impl Answers {
 
     pub fn save(&mut self, db: &Connection, key: Key, body: &[u8], until_ms: u64) -> Result<()> {
         let (length, until_ms) = (body.len() as u64, until_ms.try_into().unwrap_or(i64::MAX));
-        while self.bytes + length + ROW_BYTES > self.max_bytes && self.drop_first(db)? {}
+        let most = self.max_bytes.min(free_bytes(db).saturating_add(self.bytes) / DISK_PARTS);
+        if length + ROW_BYTES > most {
+            return Ok(());
+        }
+        while self.bytes + length + ROW_BYTES > most && self.drop_first(db)? {}
         let mut insert = db.prepare_cached("INSERT INTO answers VALUES (NULL, ?, ?, ?, ?)")?;
         let id = insert.insert((borsh::to_vec(&key)?, until_ms, checksum(key, body), body))?;
         self.index(key, (until_ms, id), length);
@@ -72,6 +79,12 @@ impl Answers {
         db.prepare_cached("DELETE FROM answers WHERE id = ?")?.execute([id])?;
         Ok(true)
     }
+}
+
+fn free_bytes(db: &Connection) -> u64 {
+    let disk = db.path().and_then(|path| rustix::fs::statvfs(path).ok());
+    // Some file systems report no size.
+    disk.filter(|it| it.f_blocks > 0).map_or(u64::MAX, |it| it.f_bavail.saturating_mul(it.f_frsize))
 }
 
 /// A damaged answer counts as dropped, so its payer is charged only if it was sent before.
