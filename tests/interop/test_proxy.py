@@ -8,10 +8,12 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
+from itertools import islice
 from pathlib import Path
 
 import httpx
 import pytest
+from openai import OpenAI
 
 from market import Market
 from models import ways
@@ -148,6 +150,25 @@ def test_a_stream_ends_with_an_error_at_its_keys_budget(
     assert result.error and "budget_spent" in result.error and "intern" in result.error
     tokens = result.text.count("é")
     assert result.text == numbered(tokens) and 0 < tokens <= market.charged(payer) <= 450
+
+
+def test_parallel_streams_and_a_client_that_hangs_up_share_one_budget(
+    market: Market, proxy: Proxy, payer: Account, tag: str
+) -> None:
+    process = proxy.start()
+    client = OpenAI(base_url=f"{proxy.url}/v1", api_key=API_KEY, max_retries=0)
+
+    def read(events: int | None) -> str:
+        messages = [{"role": "user", "content": f"tag={tag} batch=10"}]
+        with client.chat.completions.create(model="counter", messages=messages, max_tokens=500, stream=True) as stream:
+            return "".join(it.delta.content or "" for event in islice(stream, events) for it in event.choices)
+
+    with ThreadPoolExecutor(32) as threads:
+        assert list(threads.map(read, [3] * 4 + [None] * 28))[4:] == [numbered(500)] * 28
+    process.stop()
+    listed = proxy.payments()
+    assert len(listed["calls"]) == 32
+    assert 28 * 500 < market.charged(payer) <= int(listed["signed"]["total"]) <= 32 * 500
 
 
 def test_nothing_is_paid_that_a_full_disk_has_not_taken(market: Market, proxy: Proxy, payer: Account, tag: str) -> None:
