@@ -56,3 +56,6 @@ The proxy was pinned to four cores, which others could use too. Every answer was
 
 Overloaded, the proxy used only 1.8 to 2.2 of its four cores. We did not find out whether the machine's other work or the wallet's one lock kept it from the rest.
 A profile is flat: 25% kernel, about 20% for the two signatures, which are made outside the lock, and nothing else above 5%. A release build on a quiet machine is still to be measured.
+
+Through a real gateway on six cores and a real hub on four, in one run each at a load of 340: 1,000 calls a second waited 10 ms at p50 and 25 at p99, and of 10,000 offered, 5,598 a second were served.
+The hub's sum, the proxy's books and the number of answers were all 44,000.
