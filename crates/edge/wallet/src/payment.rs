@@ -124,7 +124,8 @@ impl Payer {
     /// Asks for the stored answer of a call that has ended.
     pub async fn fetch_again<T: Transport>(&self, via: &T) -> Option<Reply<T::Body>> {
         let since = self.now();
-        while self.is_remembered() && self.now() < since + TIME_TO_PAY {
+        let mut running_at = since;
+        while self.is_remembered() && self.now() < running_at + TIME_TO_PAY {
             let reply = Reply::new(via.send(Target::Call, Some(self.sign(true).0)).await);
             if reply.is_funded() {
                 return Some(reply);
@@ -135,6 +136,10 @@ impl Payer {
                 break;
             }
             via.pause(BACKOFF + self.poll_pause(since)).await;
+            // A gateway can take a minute to notice the break, and then charges for the answer that it stores.
+            if reply.code() == Some("meterline_running") {
+                running_at = self.now();
+            }
         }
         None
     }
@@ -181,8 +186,7 @@ impl Payer {
                 self.wait_for_streams(via, error, since).await?;
             } else if code == Some("meterline_running") && self.is_remembered() {
                 via.pause(BACKOFF + self.poll_pause(since)).await;
-            } else if self.can_repeat(target, &reply)
-                || (is_cancelling && code == Some("meterline_closed"))
+            } else if self.can_repeat(target, &reply) || (is_cancelling && reply.may_be_cancelled())
             {
                 // A service that has lost a `success` cancels it, and the call can then be settled again.
                 is_cancelling |= code == Some("settlement_pending");

@@ -78,6 +78,11 @@ impl<B> Reply<B> {
         self.settlement.is_some() && self.code().is_none()
     }
 
+    pub fn may_be_cancelled(&self) -> bool {
+        let bill = self.settlement.as_ref().and_then(|it| it.bill.as_ref());
+        self.code() == Some("meterline_closed") && bill.is_none_or(|it| it.charged.0.0 > 0)
+    }
+
     /// It is 0 if no response came.
     pub fn status(&self) -> u16 {
         self.response.as_ref().map_or(0, |it| it.status().as_u16())

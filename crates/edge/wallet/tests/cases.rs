@@ -317,6 +317,14 @@ impl<'a> Case<'a> {
                     Box::pin(async move { call.get().unwrap().top_up(need).await });
                 self.caller(name).go_on(None)
             }
+            [name, "breaks"] => {
+                let call = self.calls[name].started.clone();
+                self.caller(name).flow = Box::pin(async move {
+                    assert!(call.get().unwrap().fetch_again().await.is_some(), "it gave up");
+                    Ok(())
+                });
+                self.caller(name).go_on(None)
+            }
             [name, "resumes"] => self.caller(name).go_on(None),
             [name, status @ ("503" | "524")] => {
                 self.caller(name).go_on(Some(response(parse(status), &[], String::new())))
