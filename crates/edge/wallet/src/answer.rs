@@ -3,8 +3,6 @@
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
 
-use crate::payment::MAX_TRIES;
-
 /// A gateway keeps an answer of up to this size for a retry.
 const MAX_KEPT_BYTES: usize = 16 << 20;
 
@@ -13,7 +11,6 @@ const MAX_KEPT_BYTES: usize = 16 << 20;
 pub struct AnswerProgress {
     passed: usize,
     hash: Sha256,
-    restarts: u32,
     to_skip: usize,
     skipped: Sha256,
 }
@@ -24,11 +21,10 @@ impl AnswerProgress {
         self.to_skip == 0
     }
 
-    /// Prepares for another copy, and returns whether one is worth asking for.
+    /// Prepares for another copy, and returns whether the gateway can have kept one.
     pub fn restart(&mut self) -> bool {
-        self.restarts += 1;
         (self.to_skip, self.skipped) = (self.passed, Sha256::new());
-        self.restarts < MAX_TRIES && self.passed <= MAX_KEPT_BYTES
+        self.passed <= MAX_KEPT_BYTES
     }
 
     /// The part of a chunk that is yet to be passed on, or `None` if this copy is another answer.
@@ -58,7 +54,7 @@ mod tests {
         for (end, expected) in [("cdef", Some("ef")), ("cXef", None)] {
             let mut progress = AnswerProgress::default();
             assert_eq!(progress.new_part("abcd".into()).unwrap(), "abcd");
-            assert!(progress.restart());
+            assert!((0..10).all(|_| progress.restart()));
             assert_eq!(progress.new_part("ab".into()).unwrap(), "");
             assert!(!progress.is_level());
             assert_eq!(progress.new_part(end.into()), expected.map(Bytes::from));

@@ -6,6 +6,7 @@ use std::{sync::Arc, time::Duration};
 use hyper::header::HeaderValue;
 use meterline_gate::x402::{self, Payload};
 use meterline_protocol::Voucher;
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::Value;
 
@@ -47,6 +48,8 @@ pub struct Payer {
     number: u64,
     origin: String,
     started_ms: u64,
+    /// How often its answer has broken off, and when it first did.
+    breaks: Mutex<Option<(u32, Duration)>>,
 }
 
 /// What a call that lacks funds does before its next order.
@@ -82,7 +85,13 @@ impl Payer {
         wallet.check_origin(&request.origin)?;
         let number = Purchase::open(&wallet, request, terms, used)?.number;
         let started_ms = wallet.environment.unix_ms();
-        Ok(Self { wallet, number, origin: request.origin.to_string(), started_ms })
+        Ok(Self {
+            wallet,
+            number,
+            origin: request.origin.to_string(),
+            started_ms,
+            breaks: Mutex::default(),
+        })
     }
 
     /// Takes the wallet's lock.
@@ -124,6 +133,15 @@ impl Payer {
     /// Asks for the stored answer of a call that has ended.
     pub async fn fetch_again<T: Transport>(&self, via: &T) -> Option<Reply<T::Body>> {
         let since = self.now();
+        let (breaks, first_at) =
+            self.breaks.lock().map_or((1, since), |(count, at)| (count + 1, at));
+        *self.breaks.lock() = Some((breaks, first_at));
+        if breaks >= MAX_TRIES {
+            if since >= first_at + TIME_TO_PAY {
+                return None;
+            }
+            via.pause(self.poll_pause(first_at)).await;
+        }
         let mut running_at = since;
         while self.is_remembered() && self.now() < running_at + TIME_TO_PAY {
             let reply = Reply::new(via.send(Target::Call, Some(self.sign(true).0)).await);

@@ -320,8 +320,8 @@ impl<'a> Case<'a> {
             [name, "breaks"] => {
                 let call = self.calls[name].started.clone();
                 self.caller(name).flow = Box::pin(async move {
-                    assert!(call.get().unwrap().fetch_again().await.is_some(), "it gave up");
-                    Ok(())
+                    let answer = call.get().unwrap().fetch_again().await;
+                    answer.map(drop).ok_or(Lost::TimedOut.into())
                 });
                 self.caller(name).go_on(None)
             }
