@@ -1,0 +1,42 @@
+# Fewer entries and wake-ups
+
+## Problem
+
+A hub at 5,000 vouchers a second kept over three cores busy. One log entry takes about 15 messages and 25 wake-ups over three replicas, and 1.6 ms of CPU, whatever its size.
+The profile is flat: no function has 3%, and two thirds of the Raft thread's time is in user space. So only fewer entries or fewer messages can help.
+
+## What we tried
+
+On a 32-core virtual EPYC without AVX-512, with three replicas of 8 cores. **Each row is one run,** of 5 s at 5,000 a second over 100 connections.
+
+| | Cores | Raft | Log | Intake | p50 ms | p99 |
+|---|---|---|---|---|---|---|
+| `811610ec` | 3.47 | 1.76 | 0.73 | 0.78 | 2.10 | 3.3 |
+| With 1 to 4 | 2.81 | 1.33 | 0.58 | 0.72 | 2.74 | 5.1 |
+| The same without 1 | 3.24 | 1.57 | 0.70 | 0.80 | 2.48 | 4.6 |
+| Without 2 | 2.90 | 1.41 | 0.57 | 0.78 | 2.44 | 3.9 |
+| Without 3 | 2.90 | 1.40 | 0.57 | 0.79 | 3.02 | 6.0 |
+| With 5 as well | 2.51 | 1.16 | 0.47 | 0.77 | 3.62 | 8.5 |
+
+**1. A gap of 2 ms behind an uncommitted entry,** for 0.5. An entry that follows closely only waits for the other's sync. It saved 0.4 cores here, and about 0.3 at a million a second. Kept.
+
+**2. One forwarded piece for each entry.** After sending a piece, a replica waited for its own next sync. It saved 3%, for 0.3 ms. Dropped.
+
+**3. Digests in a ring.** Each replica sent its digest at once to one peer, and to the other every 4 ms. It saved 3%, and an answer then waits for one particular peer and not for the quicker of two. Dropped.
+
+**4. A beat that follows the work,** up to 2 ms, with batches lent to checkers only once a round had outlasted that. **We expected this to be the large gain under load.**
+On `hot-hub.toml` at a million a second, intake and the checkers took 9.5 cores for 9.9, with 6,100 wake-ups a second for 13,100. But p50 was 19.6 ms for 13.2, and the median second's p99 was 42 for 26. Dropped.
+Signatures are several times dearer on that machine than with AVX-512, where this may come out otherwise.
+
+**5. Entries 1.2 ms apart even with nothing uncommitted.** The commit notice then travels alone, and tokio's timers are a millisecond coarse. It saved 11%, for 0.9 ms. Dropped for a quiet hub.
+
+[wake-ups.patch](wake-ups.patch) has 2 to 4, against `a7555c84`.
+
+**Entries in flight now follow the round trip:** one more for each 2 ms of it, within the same bytes as before, since a full link lengthens the round trip too. That was not timed.
+
+## What is left
+
+The aim of 1.5 cores with a p50 under 3 ms is missed: what we kept should take about 3.0. Intake alone spends 150 µs on a lone voucher, with its two wake-ups, a check and a signature.
+Untried: deciding and syncing small entries on the Raft thread, which would save a third of the wake-ups, but lets a slow disk or a long command stop the heartbeats.
+
+Under load, copies are a small part. On a Xeon with AVX-512 at 400,000 a second, all of the Raft threads' `memmove` was 2% of the hubs' CPU, and the log's 0.4%. So we left them.
