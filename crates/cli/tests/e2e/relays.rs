@@ -10,13 +10,14 @@ use async_trait::async_trait;
 use futures_util::future::join_all;
 use meterline_client::{Client, Identity, Inquirer, Outcome, Payer, Provider};
 use meterline_cluster::{Group, Launch, Plan};
-use meterline_host::{Listener, Net, Os, Stream, Tls};
+use meterline_host::{Listener, Net, Os, Stream, Tls, frame};
 use meterline_protocol::{
     Amount, Delegation, HubId, ProviderId, PublicKey, Refusal, SecretKey, Submission,
     hub::{Answer, Denied, Finding, Goodbye, Party, Query, Reply, Request, Stamp},
     ledger::Action,
-    relay::Envelope,
+    relay::{Envelope, MAX_REPLY},
 };
+use tokio::io::AsyncWriteExt;
 
 use crate::rig::{DEPOSIT, EVER, HUB, PRICE, PROGRAM, Raw, Rig, account, buy, framed};
 
@@ -189,6 +190,54 @@ async fn a_new_providers_backlog_waits_at_the_relay_in_order_while_the_hub_is_aw
         }
     }
     rig.assert_paid(Amount(BACKLOG)).await;
+}
+
+#[tokio::test]
+async fn a_channel_gets_no_answer_of_an_earlier_one_with_its_number() {
+    let rig = rig_with_relays(1, 1, 1).await;
+    let raw = rig.dial(Group::Relays, Some(&rig.providers[0])).await;
+    let mut conversation = Conversation { raw, is_relayed: true };
+    let hello = || Request::Hello(rig.hello(Party::Provider(ProviderId(0))));
+    let submit = |total: u64| {
+        let voucher = rig.sign(account(0), 0, total);
+        Request::submit([Submission { voucher, attempt: total.into(), price: None }])
+    };
+    assert_eq!(conversation.call(&[hello()]).await, Reply::Welcome);
+    let reopening = [Some(submit(1)), None, Some(hello())];
+    let frames = reopening.map(|message| framed(&Envelope { channel: 0, message }));
+    conversation.raw.write(&frames.concat()).await;
+    while conversation.call(&[]).await != Reply::Welcome {}
+    let answer = conversation.answer(&[submit(2)]).await;
+    assert!(matches!(answer, Answer::Receipted(step) if step.attempt == 2.into()), "{answer:?}");
+}
+
+/// The replies are more than the sockets hold, so the relay must stop reading, and later go on.
+#[tokio::test]
+async fn a_provider_that_starts_to_read_late_gets_every_reply() {
+    const PINGS: usize = 1_000_000;
+    let rig = rig_with_relays(1, 1, 1).await;
+    let (net, relay) = (Tls::default(), &rig.fleet.layout().relays[0]);
+    let stream = net.dial(&relay.address, relay.key, Some(&rig.providers[0])).await.unwrap();
+    let (mut input, mut output) = tokio::io::split(stream);
+    let hello = Request::Hello(rig.hello(Party::Provider(ProviderId(0))));
+    let [hello, ping] =
+        [hello, Request::Ping].map(|it| framed(&Envelope { channel: 0, message: Some(it) }));
+    let write = async {
+        output.write_all(&[hello, ping.repeat(PINGS)].concat()).await.unwrap();
+        output.flush().await.unwrap();
+    };
+    let read = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        let (mut frames, mut pongs) = (frame::Reader::new(MAX_REPLY), 0);
+        while pongs < PINGS {
+            match frames.next::<Envelope<Reply>>(&mut input).await.unwrap().message.unwrap() {
+                Reply::Pong => pongs += 1,
+                Reply::Welcome | Reply::SlowDown => {}
+                other => panic!("{other:?}"),
+            }
+        }
+    };
+    tokio::time::timeout(EVER, async { tokio::join!(write, read) }).await.unwrap();
 }
 
 /// It also says so unasked, but only once.
