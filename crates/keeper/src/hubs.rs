@@ -173,7 +173,7 @@ impl Hubs {
     /// without a watcher, which may be in another process, because the cap depends on it.
     pub async fn follow(self: Arc<Self>) -> Result<(), Error> {
         let mut tasks = HubTasks::new("follow a hub");
-        let mut turns = RoundRobin::new(Instant::now());
+        let mut turns = [(); 2].map(|()| RoundRobin::new(Instant::now()));
         loop {
             let stored = match self.store.takings().await {
                 Ok(stored) => stored,
@@ -192,9 +192,11 @@ impl Hubs {
     }
 
     /// Returns the hubs that need a recount, and marks those that need news first.
-    fn due(&self, stored: &BTreeMap<HubId, Takings>, turns: &mut RoundRobin) -> Vec<HubId> {
+    ///
+    /// Those whose last look failed take the second `turns`, so that they do not wait a whole round.
+    fn due(&self, stored: &BTreeMap<HubId, Takings>, turns: &mut [RoundRobin; 2]) -> Vec<HubId> {
         let known = self.known.read();
-        let (mut due, mut waiting, mut live) = (Vec::new(), Vec::new(), 0);
+        let (mut due, mut waiting, mut live) = (Vec::new(), [Vec::new(), Vec::new()], 0);
         for (&id, hub) in known.iter() {
             let mut standing = hub.standing.lock();
             let mut has_changed = false;
@@ -209,7 +211,7 @@ impl Hubs {
                 if standing.used > standing.takings.checked || standing.is_behind() || is_silent() {
                     match standing.is_urgent() {
                         true => standing.want_news(),
-                        false => waiting.push(id),
+                        false => waiting[usize::from(standing.has_failed)].push(id),
                     }
                 }
             }
@@ -217,10 +219,12 @@ impl Hubs {
                 due.push(id);
             }
         }
-        for id in turns.due(Instant::now(), RoundRobin::interval(live, self.terms.get()), &waiting)
-        {
-            known[&id].standing.lock().want_news();
-            due.push(id);
+        let interval = RoundRobin::interval(live, self.terms.get());
+        for (turns, waiting) in turns.iter_mut().zip(waiting) {
+            for id in turns.due(Instant::now(), interval, &waiting) {
+                known[&id].standing.lock().want_news();
+                due.push(id);
+            }
         }
         let unknown = stored.iter().filter(|(id, it)| it.is_open() && !known.contains_key(id));
         due.extend(unknown.map(|(&id, _)| id));
@@ -255,6 +259,7 @@ impl Hubs {
                 unanswered
             }
         };
+        hub.standing.lock().has_failed = !matches!(read, Ok(Ok(())));
         read.unwrap_or(Ok(()))
     }
 

@@ -51,6 +51,8 @@ pub struct Standing {
     pub has_covered: bool,
     /// The hub is to be looked up, because its turn has come or somebody is waiting for room.
     pub is_wanted: bool,
+    /// Whether the ledger or all the validators left the last look unanswered.
+    pub has_failed: bool,
 }
 
 impl Standing {
@@ -69,6 +71,7 @@ impl Standing {
             is_retired: false,
             has_covered: false,
             is_wanted: false,
+            has_failed: false,
         }
     }
 
