@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from fleet import FEE, PRICE, VALIDATORS, require, until
+from fleet import FEE, PRICE, VALIDATORS, Fleet, require, until
 
 SHORT_TERMS = "lease_s = 30\nsilence = 15\npresentation = 16\nbacklog = 1"
 
@@ -394,3 +394,12 @@ def test_a_payer_can_leave_a_hub_that_shuts_out_its_clients_and_posts_roots(flee
         fleet.do(f"hub set-addresses {fleet.address()} {fleet.as_owner()}")
     said = fleet.run("withdraw --key payer.key")
     assert (said.code, fleet.status()["hubs"][0]["pool"]) == (0, 0), said
+
+
+def test_first_accounts_spread_over_the_hubs_that_serve(fleet: Fleet, trigger: bool) -> None:
+    """Trigger: hub 1 is down. Hub 0 has one account already."""
+    fleet.launch(hubs=3)
+    if trigger:
+        fleet.kill("hub1-0")
+    accounts = [fleet.json(f"deposit 5000 --key {name}.key")["account"] for name in ("other", "shop")]
+    assert accounts == (["2/0", "0/1"] if trigger else ["1/0", "2/0"])

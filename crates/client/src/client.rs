@@ -227,7 +227,11 @@ impl Client {
     }
 
     /// A hub's public port may be closed to providers, so a provider also asks through the relays.
-    async fn serving_status(&self, hub: &HubInfo, provider: Option<&Identity>) -> Option<Status> {
+    pub(crate) async fn serving_status(
+        &self,
+        hub: &HubInfo,
+        provider: Option<&Identity>,
+    ) -> Option<Status> {
         let route = self.route_to(hub);
         let asked = (0..hub.addresses.len()).map(|replica| route.status(replica, PATIENCE / 5));
         let direct = join_all(asked).await.into_iter().flatten().find(|status| status.serving);

@@ -46,6 +46,7 @@ pub mod link;
 mod moving;
 mod operator;
 mod payer;
+mod placement;
 mod proofs;
 mod provider;
 mod receipt_key;

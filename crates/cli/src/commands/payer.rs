@@ -82,7 +82,7 @@ pub struct Deposit {
     /// How much of the key's balance to lock
     #[arg(value_parser = positive)]
     amount: Amount,
-    /// The account's hub [default: any, and for a new account that of the key's newest, or 0]
+    /// The account's hub [default: any, and for a new account that of the key's newest, or one with little load]
     #[arg(long)]
     hub: Option<HubId>,
     /// Top up this account, such as 0/17, and open none
@@ -107,7 +107,10 @@ impl Deposit {
         if let (Some(id), None) = (self.account, found) {
             bail!("this key owns no account {id}: `statement --json` lists those that it does");
         }
-        let hub = self.hub.or(found.or(owned.last()).map(|it| it.id.hub)).unwrap_or_default();
+        let hub = match self.hub.or(found.or(owned.last()).map(|it| it.id.hub)) {
+            Some(hub) => hub,
+            None => client.hub_for_new_account().await?,
+        };
         ensure!(
             client.hub(hub).await?.frozen.is_none(),
             "hub {hub} is frozen: name another --hub, and get the old deposit back with `exit`"

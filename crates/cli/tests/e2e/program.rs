@@ -187,7 +187,7 @@ fn an_owner_needs_the_signers_key_only_to_pay() {
     let _dev = Dev::start(folder.path(), "dev --hubs 2 --replicas 1");
     for (line, succeeds, words) in [
         ("keys new hot", true, ""),
-        ("deposit 50 --signer hot", true, "spend 50"),
+        ("deposit 50 --hub 0 --signer hot", true, "spend 50"),
         ("deposit 20", true, "spend 70"),
         ("pay 5 --to 0", false, "sign"),
         ("pay 5 --to 0 --signer hot --provider-key .meterline/provider.key", true, "5 in all"),
