@@ -5,9 +5,15 @@
 //! or lies, the next is asked.
 //!
 //! Every provider asks for its own leaf all day, so that must take one connection. A client stays
-//! with the validator that last answered it, and such queries go one after another.
+//! with the validator that last answered it, and such queries go one after another. Routine ones are
+//! not hedged, since a hedge costs a handshake, and those would keep slow validators slow.
 
-use std::{collections::VecDeque, pin::pin, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use meterline_host::{Stream, frame};
@@ -67,8 +73,9 @@ pub struct ProvenPair {
 /// Connections to validators that are kept between queries.
 pub(crate) struct ConnectionPool {
     queries: Semaphore,
-    /// Queries for one provider's leaf wait here.
-    turn: tokio::sync::Mutex<()>,
+    /// Queries for one provider's leaf wait here. Routine ones have a line for each set of validators,
+    /// which the first one's key names.
+    lines: Mutex<BTreeMap<Option<PublicKey>, Arc<tokio::sync::Mutex<()>>>>,
     /// Each with when it was last used. The most recent is last.
     idle: Mutex<VecDeque<(Connection, Instant)>>,
 }
@@ -85,7 +92,7 @@ impl Default for ConnectionPool {
     fn default() -> Self {
         Self {
             queries: Semaphore::new(MAX_CONNECTIONS),
-            turn: tokio::sync::Mutex::default(),
+            lines: Mutex::default(),
             idle: Mutex::default(),
         }
     }
@@ -114,10 +121,16 @@ impl ConnectionPool {
     }
 
     /// Runs `query` after those that came before it, so that it finds their connection idle. One that
-    /// is slow holds up the next for no longer than [`HEDGE_DELAY`].
-    async fn in_turn<T>(&self, query: impl Future<Output = T>) -> T {
-        let (turn, mut query) = (self.turn.lock().await, pin!(query));
-        if let Ok(answer) = timeout(HEDGE_DELAY, &mut query).await {
+    /// is slow holds up the next for no longer than `delay`.
+    async fn in_turn<T>(
+        &self,
+        line: Option<PublicKey>,
+        delay: Duration,
+        query: impl Future<Output = T>,
+    ) -> T {
+        let line = self.lines.lock().entry(line).or_default().clone();
+        let (turn, mut query) = (line.lock().await, pin!(query));
+        if let Ok(answer) = timeout(delay, &mut query).await {
             return answer;
         }
         drop(turn);
@@ -154,7 +167,7 @@ impl Client {
             let items = verify_all(&root.accounts, accounts.iter().map(|it| it.0), proofs)?;
             Some(Proven { root, items })
         };
-        self.fetch(hub, Query::Accounts(accounts.to_vec()), None, verify).await
+        self.fetch(hub, Query::Accounts(accounts.to_vec()), None, false, verify).await
     }
 
     pub async fn provider_leaves(
@@ -162,12 +175,31 @@ impl Client {
         hub: &HubInfo,
         providers: &[ProviderId],
     ) -> Result<Proven<ProvenLeaf<ProviderLeaf>>, Error> {
+        self.fetch_provider_leaves(hub, providers, false).await
+    }
+
+    /// One provider's leaf, for a check that nobody waits for. A validator may take 5 s over it
+    /// before the next is asked.
+    pub async fn routine_provider_leaf(
+        &self,
+        hub: &HubInfo,
+        provider: ProviderId,
+    ) -> Result<Proven<ProvenLeaf<ProviderLeaf>>, Error> {
+        self.fetch_provider_leaves(hub, &[provider], true).await
+    }
+
+    async fn fetch_provider_leaves(
+        &self,
+        hub: &HubInfo,
+        providers: &[ProviderId],
+        is_routine: bool,
+    ) -> Result<Proven<ProvenLeaf<ProviderLeaf>>, Error> {
         let verify = |finding| {
             let Finding::Providers { root, proofs } = finding else { return None };
             let items = verify_all(&root.providers, providers.iter().map(|it| it.0), proofs)?;
             Some(Proven { root, items })
         };
-        self.fetch(hub, Query::Providers(providers.to_vec()), None, verify).await
+        self.fetch(hub, Query::Providers(providers.to_vec()), None, is_routine, verify).await
     }
 
     /// `key` must be the provider's hot key, because validators show pairs to nobody else.
@@ -192,7 +224,7 @@ impl Client {
             Some(Proven { root, items })
         };
         let query = Query::Pairs { provider, accounts: accounts.to_vec() };
-        self.fetch(hub, query, Some(key), verify).await
+        self.fetch(hub, query, Some(key), false, verify).await
     }
 
     /// Asks the hub's validators until `verify` accepts an answer whose root is on the ledger.
@@ -201,6 +233,7 @@ impl Client {
         hub: &HubInfo,
         query: Query,
         key: Option<&SecretKey>,
+        is_routine: bool,
         verify: impl Fn(Finding) -> Option<Proven<T>>,
     ) -> Result<Proven<T>, Error> {
         let known = hub.newest.ok_or(Error::NoRoot(hub.id))?.root;
@@ -208,6 +241,8 @@ impl Client {
         let ledger = self.ledger().id();
         let request =
             Request { version: VERSION, ledger, hub: hub.id, at_least: known.epoch, query };
+        let line = hub.validators.first().filter(|_| is_routine).map(|it| it.key);
+        let delay = if is_routine { REQUEST_TIMEOUT } else { HEDGE_DELAY };
         let _permit = self.connections.queries.acquire().await;
 
         let ask = async |source: &ProofSource| {
@@ -225,10 +260,13 @@ impl Client {
         loop {
             let ask_all = async {
                 let sources = self.proof_sources(hub);
-                hedge(sources.iter().map(&attempt)).await
+                hedge(sources.iter().map(&attempt), delay).await
             };
-            let asked =
-                if takes_turns { self.connections.in_turn(ask_all).await } else { ask_all.await };
+            let asked = if takes_turns {
+                self.connections.in_turn(line, delay, ask_all).await
+            } else {
+                ask_all.await
+            };
             pause = MAX_PAUSE.min(2 * pause);
             match asked {
                 Ok(proven) => return Ok(proven),
@@ -316,9 +354,10 @@ fn verify_all<L: Leaf + Copy>(
 }
 
 /// Returns the first success, or else all the failures. Each attempt starts when an earlier one
-/// fails, or after [`HEDGE_DELAY`].
+/// fails, or after `delay`.
 async fn hedge<T, E>(
     attempts: impl IntoIterator<Item = impl Future<Output = Result<T, E>>>,
+    delay: Duration,
 ) -> Result<T, Vec<E>> {
     let mut waiting = VecDeque::from_iter(attempts);
     let mut running = FuturesUnordered::new();
@@ -334,7 +373,7 @@ async fn hedge<T, E>(
                 Some(Err(failure)) => failures.push(failure),
                 None => return Err(failures),
             },
-            () = sleep(HEDGE_DELAY), if !waiting.is_empty() => {}
+            () = sleep(delay), if !waiting.is_empty() => {}
         }
     }
 }

@@ -288,15 +288,15 @@ impl Hubs {
         }
         let stored = |view: &mut HubView| (view.record.count.newest, view.record.is_retired);
         let (stored, is_retired) = self.store.update_hub(hub.id, stored).await?;
-        let info = {
+        let (info, is_urgent) = {
             let mut standing = hub.standing.lock();
             standing.earnings = standing.earnings.max(stored);
             if is_retired || !standing.is_behind() {
                 return Ok(());
             }
-            standing.info.clone()
+            (standing.info.clone(), standing.is_urgent())
         };
-        let earnings = self.earnings(&info).await?;
+        let earnings = self.read_earnings(&info, is_urgent).await?;
         let mut standing = hub.standing.lock();
         standing.earnings = standing.earnings.max(Some(earnings));
         Ok(())
@@ -304,14 +304,22 @@ impl Hubs {
 
     /// Our leaf in the hub's newest root.
     pub async fn earnings(&self, info: &HubInfo) -> Result<Earnings, Error> {
+        self.read_earnings(info, true).await
+    }
+
+    async fn read_earnings(&self, info: &HubInfo, is_urgent: bool) -> Result<Earnings, Error> {
         let mut earnings = Earnings { epoch: info.newest_epoch(), earned: Amount::ZERO };
         if info.has_paid_out() {
             // All that its leaves show was claimed, so no validator is needed.
             earnings.earned = self.provider.info().await?.paid_by(info.id);
         } else if info.newest.is_some_and(|newest| newest.root.providers.sum > 0) {
-            let (root, proven) = self.provider.leaf(info).await?;
-            earnings.epoch = root.epoch;
-            earnings.earned = proven.leaf.map_or(Amount::ZERO, |leaf| leaf.earned());
+            let (client, us) = (self.provider.client(), self.provider.id());
+            let proven = match is_urgent {
+                true => client.provider_leaves(info, &[us]).await?,
+                false => client.routine_provider_leaf(info, us).await?,
+            };
+            earnings.epoch = proven.root.epoch;
+            earnings.earned = proven.items[0].leaf.map_or(Amount::ZERO, |leaf| leaf.earned());
         }
         Ok(earnings)
     }

@@ -26,7 +26,7 @@ async fn a_hedged_request_waits_only_for_the_first_success() {
             sleep(Duration::from_millis(ms)).await;
             if succeeds { Ok(index) } else { Err(index) }
         };
-        let result = hedge(attempts.iter().enumerate().map(&attempt)).await;
+        let result = hedge(attempts.iter().enumerate().map(&attempt), HEDGE_DELAY).await;
         assert_eq!(result.ok(), winner, "{attempts:?}");
         assert_eq!(began.elapsed(), Duration::from_millis(took_ms), "{attempts:?}");
     }
@@ -52,6 +52,7 @@ fn hub(id: HubId) -> HubInfo {
 struct Validators {
     dialled: Arc<Mutex<Vec<String>>>,
     hung: Arc<Mutex<Vec<String>>>,
+    slowness: Duration,
 }
 
 impl Validators {
@@ -72,14 +73,14 @@ impl Net for Validators {
     async fn dial(&self, to: &str, _: PublicKey, _: Option<&SecretKey>) -> io::Result<Stream> {
         let ((near, mut far), name) = (tokio::io::duplex(1 << 16), to.to_owned());
         self.dialled.lock().push(name.clone());
-        let hung = self.hung.clone();
+        let (hung, slowness) = (self.hung.clone(), self.slowness);
         tokio::spawn(async move {
             let mut frames = frame::Reader::new(MAX_REQUEST);
             while let Ok(request) = frames.next::<Request>(&mut far).await {
                 if request.hub == LOST || hung.lock().contains(&name) {
                     pending::<()>().await;
                 }
-                sleep(ANSWER_TIME).await;
+                sleep(ANSWER_TIME + slowness).await;
                 let root = hub(request.hub).newest.unwrap().root;
                 let reply: Reply = Ok(Finding::Providers { root, proofs: vec![Proof::default()] });
                 frame::send(&mut far, &reply).await.unwrap();
@@ -116,4 +117,13 @@ async fn a_hub_without_proofs_holds_up_the_next_for_one_hedge_delay() {
     let (lost, sound) = tokio::join!(biased; leaf(LOST), sound);
     assert!(matches!(lost, Err(Error::NoProof { .. })));
     assert_eq!(sound, Ok(HEDGE_DELAY + ANSWER_TIME));
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_validators_get_no_more_connections_from_routine_queries() {
+    let validators = Validators { slowness: Duration::from_secs(4), ..Validators::default() };
+    let client = validators.client();
+    let leaf = async |id| client.routine_provider_leaf(&hub(HubId(id)), ProviderId(0)).await;
+    try_join_all((0..40).map(&leaf)).await.unwrap();
+    assert_eq!(validators.dialled.lock().len(), 1);
 }
