@@ -24,4 +24,4 @@ A root that pays in full is checked by one leaf, and touches two records of unde
 
 A store has two threads, and our machine allows 32,768 in all, so it cannot run 40,000. We measured 3,000 watchers at one hub, and 500 at forty.
 
-The ledger is the closer limit, because a watcher looks up each hub once for each root. A watcher whose exposure is far below its cap could skip most roots. We have not built that.
+The ledger is the closer limit, because a watcher looks up each hub once for each root. A watcher whose exposure is far below its cap could skip most roots. That [came later](quiet-watchers.md), and the benchmark then replaced `watchers_load`.
