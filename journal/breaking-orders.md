@@ -63,7 +63,7 @@ After each run the hub's totals had to equal the store's takings and the payee's
 | The database is silent for 35 s | In four runs of six, one wallet repeated a 410 for 50 s, since it expected a cancellation. Nothing was charged. | A charge of 0 ends the call. |
 | Sixteen answers of 15 MB at once, with the folder on 200 MB | Stored answers filled the disk within 4 s, and the gateway stopped. | They take a quarter of the room at most. All 64 calls pass. An answer that is dropped for room stays charged, as beyond 1 GiB. |
 | The same on PostgreSQL | Another payer's small calls took 2.7 s. They took 0.14 s in a release build that stored no such answers. | Small commits pass the large answers that wait: 1.1 s. Each still shares its commit with one. |
-| Through the paying proxy, about every second copy of an answer breaks | One call of 288 was charged and not completed. Wallets resume an answer only four times, which is the likely cause. | None yet. It needs a bound in time, with a pause between copies. |
+| Through the paying proxy, about every second copy of an answer breaks | One call of 288 was charged and not completed. Wallets resumed an answer only four times, which is the likely cause. | They go on for a minute, with a pause between copies. |
 
 | What held | Calls |
 |---|---|

@@ -19,9 +19,10 @@ TERMS = {"scheme": "batch-settlement", "network": "mline:" + "0" * 16, "asset": 
 TERMS |= {"amount": "10", "payTo": "0", "maxTimeoutSeconds": 30}
 #: The chunks of each try's answer. One that lacks the empty chunk breaks off.
 CHUNKED = {
-    "/chunks": [[b"wo"], [b"w"], [b"w", b"or"], [b"work", b""]],
+    "/chunks": [[b"wo"], *[[b"w"]] * 6, [b"w", b"or"], [b"work", b""]],
     "/changed": [[b"wo"], [b"walk", b""]],
     "/shorter": [[b"wo"], [b"w", b""]],
+    "/endless": [[b"wo"]] * 1000 + [[b"work", b""]],
     "/running": [[b"wo"], [b""], [b""], [b"work", b""]],
 }
 
@@ -95,8 +96,14 @@ def test_an_answer_of_unknown_length_goes_on_where_it_broke_off(site, get):
 
 
 def test_an_answer_is_waited_for_until_the_gateway_has_noticed_its_break(site, get, monkeypatch):
-    monkeypatch.setattr("meterline.transport.TIME_TO_PAY_S", 0.1)
+    monkeypatch.setattr("meterline.transport.TIME_TO_PAY_S", 0.4)
     assert (get(f"{site.url}/running").text, len(site.calls)) == ("work", 1)
+
+
+def test_an_answer_that_keeps_breaking_is_given_up_in_time(site, get, monkeypatch):
+    monkeypatch.setattr("meterline.transport.TIME_TO_PAY_S", 0.1)
+    with pytest.raises((httpx.TransportError, httpx2.TransportError, requests.ConnectionError)):
+        get(f"{site.url}/endless")
 
 
 @pytest.mark.parametrize("path", ["/changed", "/shorter"])

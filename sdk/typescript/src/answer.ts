@@ -2,8 +2,6 @@
 
 import { createHash } from "node:crypto";
 
-import { MAX_TRIES } from "./payment.js";
-
 /** A gateway keeps an answer of up to this size for a retry. */
 export const MAX_KEPT_BYTES = 16 << 20;
 
@@ -13,7 +11,6 @@ export class AnswerProgress {
   differs = false;
   #passed = 0;
   readonly #hash = createHash("sha256");
-  #restarts = 0;
   #toSkip = 0;
   #skipped = createHash("sha256");
 
@@ -25,7 +22,7 @@ export class AnswerProgress {
   /** Prepares for another copy, and returns whether one is worth asking for. */
   restart(): boolean {
     [this.#toSkip, this.#skipped] = [this.#passed, createHash("sha256")];
-    return ++this.#restarts < MAX_TRIES && this.#passed <= MAX_KEPT_BYTES && !this.differs;
+    return this.#passed <= MAX_KEPT_BYTES && !this.differs;
   }
 
   newPart(chunk: Uint8Array): Uint8Array {

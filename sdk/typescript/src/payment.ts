@@ -93,6 +93,8 @@ export class Payer {
   /** Whether the stream has asked for more, which it does only once the last payment has reached it. */
   hasNextNeed = false;
   readonly #startedAt = Date.now();
+  /** When each copy of its answer broke off. */
+  readonly #breaks: number[] = [];
   /** The last order that may have paid, while `onPayment` has not been told of it. */
   #untold?: Order;
 
@@ -139,6 +141,11 @@ export class Payer {
   /** Asks for the stored answer of a call that has ended. The last response has it, unless this throws. */
   async *fetchAgain(): Flow<void> {
     const since = performance.now();
+    if (this.#breaks.push(since) >= MAX_TRIES) {
+      const first = this.#breaks[0]!;
+      if (since >= first + TIME_TO_PAY_MS) throw new PaymentError("meterline_closed", "every copy broke off");
+      yield pollPause(first);
+    }
     let runningAt = since;
     while (this.#isRemembered() && performance.now() < runningAt + TIME_TO_PAY_MS) {
       const reply = yield { payment: this.#header(this.purchase.sign()) };

@@ -148,7 +148,7 @@ function serveChunks(context: TestContext, texts: string[]): Promise<string> {
 }
 
 test("an answer of unknown length goes on where it broke off", async (context) => {
-  const site = await serveChunks(context, ["wo", "w", "wor", "work"]);
+  const site = await serveChunks(context, ["wo", ...Array<string>(6).fill("w"), "wor", "work"]);
   assert.equal(await (await newFetch()(`${site}/paid`)).text(), "work");
 });
 

@@ -2,8 +2,6 @@
 
 from hashlib import sha256
 
-from .payment import MAX_TRIES
-
 #: A gateway keeps an answer of up to this size for a retry.
 MAX_KEPT_BYTES = 16 << 20
 
@@ -14,7 +12,6 @@ class AnswerProgress:
     def __init__(self) -> None:
         self._passed = 0
         self._hash = sha256()
-        self._restarts = 0
         self._to_skip = 0
         self._skipped = sha256()
         #: Whether the present copy is known to be another answer.
@@ -27,9 +24,8 @@ class AnswerProgress:
 
     def restart(self) -> bool:
         """Prepares for another copy, and returns whether one is worth asking for."""
-        self._restarts += 1
         self._to_skip, self._skipped = self._passed, sha256()
-        return self._restarts < MAX_TRIES and self._passed <= MAX_KEPT_BYTES and not self.differs
+        return self._passed <= MAX_KEPT_BYTES and not self.differs
 
     def new_part(self, chunk: bytes) -> bytes:
         if self._to_skip:

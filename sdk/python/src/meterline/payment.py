@@ -95,6 +95,8 @@ class Payer:
         self._url = url
         self._patience_s = patience_s
         self._started_at = time.time()
+        #: When each copy of its answer broke off.
+        self._breaks: list[float] = []
         #: The last order that may have paid, while `on_payment` has not been told of it.
         self._untold: Order | None = None
 
@@ -131,6 +133,11 @@ class Payer:
     def fetch_again(self) -> Flow[None]:
         """Asks for the stored answer of a call that has ended. The last response has it, unless this raises."""
         since = running_at = time.monotonic()
+        self._breaks.append(since)
+        if len(self._breaks) >= MAX_TRIES:
+            if since >= self._breaks[0] + self._patience_s:
+                raise PaymentError("meterline_closed", "every copy of the answer broke off")
+            yield _poll_pause(self._breaks[0])
         while self._is_remembered() and time.monotonic() < running_at + self._patience_s:
             reply = yield Send(payment=self._header(self.purchase.sign()))
             if reply.settlement and not reply.code:
