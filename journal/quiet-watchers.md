@@ -26,7 +26,7 @@ A first version let a look that failed wait for the next round. With 3,000 watch
 | Only queries for one leaf take turns, each for at most the 250 ms after which it is hedged | Worked for 10,000, and collapsed for 40,000 |
 | **The same, but routine queries are not hedged, and keep their turn for 5 s** | Chosen |
 
-**The collapse.** We had reckoned that the validators' threads could absorb the hedges, and they did. The clients could not. Once an answer took 250 ms, each look opened up to three more connections, and closed the slower ones.
+**The collapse.** We had reckoned that the validators' threads could absorb the hedges, and had not counted their cost at the clients. Once an answer took 250 ms, each look opened up to three more connections, and closed the slower ones.
 A thinned run with 40,000 watchers on 16 busy cores opened 14,000 a second. Its profile had 29% of the generators' time in Linux's search for a free port, and much of the rest in handshakes.
 All watchers on one machine have one source address, and `connect` took 16 µs with 14,000 connections to one port, and 329 µs with 14,500. A source address for each watcher should remove that cost. It is not built.
 
@@ -49,15 +49,19 @@ A validator had 7,000 places at 20,000 descriptors, and now has 14,000. The gain
 
 ## Runs
 
-One run each, and none had a violation. In each, receipted equalled paid.
+One run each, and none had a violation. In each, receipted equalled paid. Only the second is a workload of this repository as it stands.
 
 | Workload | Machine | Slowest root | `watcher_lag_s_max` | Cores of a ledger replica, and of a validator |
 |---|---|---|---|---|
 | A quarter of `watchers`, with 200 senders, for 30 s | 16 busy Xeon cores | 4.0 s | Too short to tell | 0.26, 0.16 |
 | `watchers`, with routine queries still hedged | 32 EPYC cores, AVX2 | 6.1 s | **379 s** | 0.50, 0.91 |
+| All 40,000, not hedged, with 16 senders at a twentieth of the rate, for 10 s | 16 busy Xeon cores, debug build | 2.2 s | Too short to tell | Not noted, 0.25 |
 
 In the second the machine had no idle time, and spent 64% in the kernel. The generators took 13.4 cores and 67 GiB, and their senders reconnected 660,000 times. The median voucher waited 4.5 s, and p99 was 259 s.
 **The full size has not been run since the hedges were removed.** On the same machine, `claim-flood` paid everyone in 14.3 s.
+
+The third is the thinned run that had collapsed. Without hedges, 133 failed looks were logged where there had been 17,535, and the machine opened 3,600 connections a second where it had opened 14,000.
+Other work on the machine differed between the two, and the first was sampled earlier in its run, so that shows only a direction.
 
 ## Placing new accounts
 
