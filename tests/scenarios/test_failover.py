@@ -152,4 +152,5 @@ def check_the_work(calls, worked, faults, sales):
     # A stream that breaks is charged its last checkpoint, which is within 100 tokens of what it released.
     for call in unanswered:
         in_doubt[call.account, call.kind] += 100 * (call.kind == "stream")
-    assert all(abs(charged[it] - got[it]) <= in_doubt[it] for it in got | charged), (charged, got, unanswered)
+    for it in got | charged:
+        assert abs(charged[it] - got[it]) <= in_doubt[it], f"{it}: charged {charged[it]} for {got[it]}; {unanswered}"
