@@ -59,3 +59,9 @@ A stream now releases no text while it is 100 tokens ahead of its saved checkpoi
 - If the instance also ends before the store is back, each of its streams loses 100 tokens and one event, and each fixed-price answer that had begun loses its price. That answer may now be whole.
 - At most as much is lost if one instance is cut off for longer than its lease, and the payer spends the freed funds first, or the call's row is dropped after ten minutes.
 - Bytes in the network's buffers [count as having left](bug-new-last-bytes-in-doubt.md).
+
+## A stream that breaks after its last token
+
+`test_failover.py` failed once more, at a load average of 260. One stream had broken at a kill, and was charged its checkpoint of 200 tokens. A checkpoint of 200 follows the release of 100 to 300,
+and of those only 300 fails the test: it took a stream with all its tokens for a whole one, which must cost 300, although it had no bill and no `[DONE]`. The run's calls were not kept, so this is by elimination.
+Such a stream now counts as broken. So it must overlap a fault, which was not demanded before, and has the same 100 tokens as any other.

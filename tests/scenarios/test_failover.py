@@ -58,6 +58,11 @@ class Call(NamedTuple):
     ended: float
     said: str
 
+    @property
+    def is_whole(self):
+        """A stream can break after its last token, while its charge is being saved."""
+        return self.got == WORTH[self.kind] and (self.kind != "stream" or "[DONE]" in self.said)
+
 
 def make_call(client, origin, name, account, kind):
     began, text = time.monotonic(), ""
@@ -105,7 +110,7 @@ def test_every_unit_is_work_or_credit_while_instances_the_database_and_the_hub_f
     def suffer(fault):
         """Each fault lasts until every wallet has had a whole answer to a later call."""
         began, result, since = time.monotonic(), fault(), time.monotonic()
-        served = lambda: {it.name.split("-")[1] for it in calls if it.began > since and it.got == WORTH[it.kind]}  # noqa: E731
+        served = lambda: {it.name.split("-")[1] for it in calls if it.began > since and it.is_whole}  # noqa: E731
         assert within(60, lambda: len(served()) == WALLETS), calls[-WALLETS:]
         faults.append((began, time.monotonic()))
         return result
@@ -138,7 +143,7 @@ def test_every_unit_is_work_or_credit_while_instances_the_database_and_the_hub_f
 def check_the_work(calls, worked, faults, sales):
     require(len(calls) > 10 * WALLETS)
     assert len(set(worked)) == len(worked), "a call was worked for twice"
-    failed = [it for it in calls if it.got != WORTH[it.kind]]
+    failed = [it for it in calls if not it.is_whole]
     print(f"{len(failed)} of {len(calls)} calls failed; the faults lasted {[round(b - a, 1) for a, b in faults]} s")
     assert not [it for it in failed if not any(it.began < end and begin < it.ended for begin, end in faults)]
     # Only a call that is under way at a fault can be worked for and not be answered.

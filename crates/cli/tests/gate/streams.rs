@@ -113,6 +113,8 @@ async fn however_a_stream_ends_it_is_charged_its_last_report_as_far_as_its_funds
     let slow = Prompt { gap_us: 3_600_000_000, ..prompt(2) };
     shop.agent(3).chat(&gate.url, &terms, slow).await.read_to(1).await;
     shop.await_metric(&gate, r#"gate_calls_total{outcome="reported"}"#, 3).await;
+    // A call is counted before its charge is saved, and a stream is under way until then.
+    shop.await_metric(&gate, "gate_streams", 0).await;
     for (series, value) in [
         ("till_received_total", 3 * UNIT_PRICE),
         ("till_owed", 135 + UNIT_PRICE - 2),
