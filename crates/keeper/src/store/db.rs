@@ -22,9 +22,11 @@ use crate::{exposure::Takings, predecessor::Predecessor, sales::Day};
 /// store, so we wait for as long as SQLite can, which is 24 days.
 const BUSY_TIMEOUT: Duration = Duration::from_millis(i32::MAX as u64);
 /// A commit writes about three pages even for one payment, so small pages suit a quiet provider.
-const PAGE_BYTES: u32 = 2048;
-/// SQLite copies its write-ahead log into the main file when the log reaches this size.
-const WAL_BYTES: u32 = 16 << 20;
+/// A busy one pays four system calls for each.
+const PAGE_BYTES: u32 = 4096;
+/// SQLite copies its write-ahead log into the main file when the log reaches this size. Payments
+/// wait meanwhile, for about 3 ms a megabyte.
+const WAL_BYTES: u32 = 2 << 20;
 
 /// It rises whenever any record changes. The first format had no number.
 pub const FORMAT: u32 = 11;
