@@ -1,8 +1,9 @@
 //! Measures how many payments a second the store keeps, and how many bytes it writes for each.
 //!
-//! `cargo run --release -p meterline-keeper --example store_speed -- DIRECTORY [RATE] [SECONDS] [RUN] [bare]`
+//! `cargo run --release -p meterline-keeper --example store_speed -- DIRECTORY [RATE] [SECONDS] [RUN] [bare|answers]`
 //!
 //! Each payment is a gateway's call: an attempt, a receipt, a charge and a confirmation, each synced.
+//! With `answers` it also stores an answer of 300 bytes.
 //! With `bare` it is the library's, which is one synced receipt. It comes from one of 400,000
 //! payers at 40 hubs. `RUN` payments share a hub's group of receipts. No root ever lands, so every
 //! compaction also rewrites each payer's newest receipt, as it would while validators are away.
@@ -22,23 +23,35 @@ use meterline_keeper::{
     sales::Day,
     store::{Deposit, Purpose, Store},
 };
-use meterline_orders::{self as orders, Command, Work};
+use meterline_orders::{self as orders, Command, Item, Work};
 use meterline_payments::{Store as _, Unavailable};
 use meterline_protocol::{AccountId, AccountIndex, Amount, Epoch, HubId, Receipt, Voucher};
 use tokio::{sync::Semaphore, task::JoinSet, time::sleep};
 use traffic::{CHARGE, ITEM, LEDGER, PROVIDER, STEP, order, payments};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const HUBS: u64 = 40;
 const PAYERS_PER_HUB: u64 = 10_000;
 /// The most payments under way. If the store falls this far behind, the rate is not met.
 const MAX_UNDER_WAY: u64 = 65_536;
 
-#[tokio::main(worker_threads = 4)]
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Bare,
+    Call { has_answer: bool },
+}
+
+#[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let argument = |place| std::env::args().nth(place);
     let number = |place, default| argument(place).map_or(Ok(default), |text| text.parse::<u64>());
     let file = PathBuf::from(argument(1).ok_or("name an empty directory")?).join("store");
-    let is_bare = argument(5).is_some_and(|it| it == "bare");
+    let kind = match argument(5).as_deref() {
+        Some("bare") => Kind::Bare,
+        other => Kind::Call { has_answer: other == Some("answers") },
+    };
     let rate = number(2, 30_000)?;
     let seconds = number(3, 60)?;
     let run = number(4, 8)?;
@@ -54,7 +67,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let bytes_before = written_bytes()?;
     let began = Instant::now();
-    let mut latencies = offer(&store, rate, Duration::from_secs(seconds), run, is_bare).await;
+    let mut latencies = offer(&store, rate, Duration::from_secs(seconds), run, kind).await;
     store.synced().await?;
     let elapsed = began.elapsed().as_secs_f64();
     let payments = latencies.len() as u64 * run;
@@ -72,7 +85,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let checked = began.elapsed();
     let accounts = reopened.accounts().await?;
     let read = began.elapsed() - checked;
-    if is_bare {
+    if kind == Kind::Bare {
         let kept =
             reopened.receipts(HubId(0)).await?.into_iter().map(|(voucher, _)| voucher.total.0);
         assert_eq!(kept.sum::<u64>(), (payments / run).div_ceil(HUBS) * run * STEP.0);
@@ -91,7 +104,7 @@ async fn offer(
     rate: u64,
     duration: Duration,
     run: u64,
-    is_bare: bool,
+    kind: Kind,
 ) -> Vec<Duration> {
     let room = Arc::new(Semaphore::new((MAX_UNDER_WAY / run) as usize));
     let began = Instant::now();
@@ -112,7 +125,10 @@ async fn offer(
             let payers =
                 Vec::from_iter((0..run).map(|it| account(hub, (first % turn + it) as u32)));
             let paid = payments(&payers, Amount((first / turn + 1) * STEP.0), Epoch(1));
-            let served = if is_bare { keep(&store, paid).await } else { sell(&store, paid).await };
+            let served = match kind {
+                Kind::Bare => keep(&store, paid).await,
+                Kind::Call { has_answer } => sell(&store, paid, has_answer).await,
+            };
             drop(place);
             served.expect("the store works") - due
         });
@@ -135,12 +151,19 @@ async fn keep(store: &Store, paid: Vec<(Voucher, Receipt)>) -> Result<Instant, U
 }
 
 /// Returns when the answers could leave.
-async fn sell(store: &Store, paid: Vec<(Voucher, Receipt)>) -> Result<Instant, Unavailable> {
-    let start = orders::Purpose::Start { item: ITEM.clone(), funds: STEP, is_whole: true };
+async fn sell(
+    store: &Store,
+    paid: Vec<(Voucher, Receipt)>,
+    has_answer: bool,
+) -> Result<Instant, Unavailable> {
+    // A gateway's requests do not share one item's reference counts either.
+    let item = Item::new(&ITEM.route, ITEM.model.as_deref());
+    let start = orders::Purpose::Start { item, funds: STEP, is_whole: true };
     let calls = order(store, &paid, &start, 0).await?;
     let work = Work { cost: CHARGE, ..Work::default() };
+    let answer = || has_answer.then(|| vec![b'a'; 300].into());
     let finish =
-        |(signer, call)| store.run(signer, Command::Finish { call, work, has_answer: false }, None);
+        |(signer, call)| store.run(signer, Command::Finish { call, work, has_answer }, answer());
     try_join_all(calls.clone().into_iter().map(finish)).await?;
     let charged = Instant::now();
     let confirm = |(signer, call)| store.run(signer, Command::Confirm { call }, None);

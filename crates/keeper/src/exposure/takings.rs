@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterline_orders::Effects;
-use meterline_protocol::{Amount, Epoch};
+use meterline_orders::Revenue;
+use meterline_protocol::{Amount, Epoch, Receipt};
 
 use super::sum;
 
@@ -46,16 +46,20 @@ impl Takings {
     }
 
     /// Counts what a command took at this hub. The rules have kept that within the limit.
-    pub fn add_revenue(&mut self, effects: &Effects) {
+    pub fn add_revenue<'a>(
+        &mut self,
+        revenue: &[Revenue],
+        receipts: impl Iterator<Item = &'a Receipt>,
+    ) {
         let mut late = Amount::ZERO;
-        for (_, receipt) in &effects.receipts {
+        for receipt in receipts {
             let said = &receipt.statement;
             if Some(said.epoch) <= self.began {
                 late = late.saturating_add(said.total.saturating_sub(said.previous));
             }
         }
         let before = self.total;
-        effects.revenue.iter().for_each(|it| self.add(it.epoch, it.amount));
+        revenue.iter().for_each(|it| self.add(it.epoch, it.amount));
         self.late += late.min(self.total - before);
     }
 

@@ -170,21 +170,24 @@ impl Batch {
         let (number, today) = (unit.number, Day::of(self.snapshot.now_ms));
         unit.has_effects = true;
         if let Some(first) = effects.revenue.first() {
-            self.take(number, first.account.hub, limit, |takings| takings.add_revenue(&effects));
+            self.take(number, first.account.hub, limit, |takings| {
+                takings.add_revenue(&effects.revenue, effects.receipts.iter().map(|it| &it.1))
+            });
         }
-        let Effects { changes, receipts, mut revenue, sales } = effects;
+        let Effects { changes, receipts, revenue, sales } = effects;
+        let mut revenue = &revenue[..];
         for change in changes {
             if let Change::Call(id, _) = change {
                 unit.changed_calls.insert(id);
             }
         }
-        for Revenue { account, amount, .. } in &revenue {
+        for Revenue { account, amount, .. } in revenue {
             self.writes.received.push(ReceivedWrite::new(number, today, account.hub, *amount));
         }
         for (voucher, receipt) in &receipts {
             self.keep(number, voucher, receipt, is_step_taken(&receipt.statement, &mut revenue));
         }
-        for Revenue { account, amount, .. } in revenue {
+        for &Revenue { account, amount, .. } in revenue {
             let takings = PairTakings::up_to(amount, unit.signer.rows.pairs[&account].newest);
             self.writes.pairs.push(PairWrite::new(number, account, Epoch(0), takings));
         }

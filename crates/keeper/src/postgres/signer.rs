@@ -78,7 +78,7 @@ impl Signer {
     }
 
     pub fn write_call(&self, unit: i32, id: CallId) -> CallWrite {
-        let call = self.rows.calls.get(&id);
+        let call = self.rows.calls.get(&id).map(Box::as_ref);
         CallWrite {
             unit,
             id: encode(&id),

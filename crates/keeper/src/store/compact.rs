@@ -4,13 +4,17 @@
 //! manifest. A crash before that leaves segments that the next compaction overwrites, and a crash
 //! after it leaves records that the next compaction deletes.
 
-use std::ops::Range;
+use std::{
+    ops::Range,
+    thread,
+    time::{Duration, Instant},
+};
 
 use borsh::BorshSerialize;
 use foldhash::HashMap;
 use meterline_host::{Os, System};
 use meterline_protocol::AccountId;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rusqlite::Connection;
 
 use super::{
@@ -30,6 +34,7 @@ const MAX_POSTPONED_BYTES: u64 = 1 << 30;
 /// These two keep each transaction to about a millisecond.
 const SEGMENT_BYTES: usize = 256 << 10;
 const RECORDS_PER_DELETE: u32 = 32;
+const MAX_TURN: Duration = Duration::from_millis(20);
 
 pub fn is_due(db: &Connection) -> Result<bool> {
     let manifest = Manifest::load(db)?;
@@ -47,8 +52,7 @@ pub fn postpone(db: &Connection) -> Result<()> {
 pub fn run(reader: &Connection, writer: &Mutex<Connection>, today: Day) -> Result<()> {
     let Loaded { state, covered, head, mut manifest, .. } =
         state::load_with_covered(reader, |_| true)?;
-    let put = |id, bytes| db::put_bytes(&writer.lock(), Table::Segments, id, bytes);
-    write_snapshot(&put, state, covered, &mut manifest, today)?;
+    write_snapshot(&|step| in_turns(writer, step), state, covered, &mut manifest, today)?;
     manifest.log_start = head.log_end;
     manifest.log_bytes = head.log_bytes;
     db::commit(&mut writer.lock(), |db, _| {
@@ -72,12 +76,37 @@ pub fn run(reader: &Connection, writer: &Mutex<Connection>, today: Day) -> Resul
     Ok(())
 }
 
-/// Saves one segment under its id.
-type PutSegment<'a> = &'a dyn Fn(u64, Vec<u8>) -> Result<u64>;
+/// One short transaction. It returns whether there may be more to do.
+pub type Step<'a> = &'a mut dyn FnMut(&Connection) -> Result<bool>;
+
+/// Repeats a step until it is done.
+type Repeat<'a> = &'a dyn Fn(Step) -> Result<()>;
+
+/// Repeats `step`, and leaves payments that wait two thirds of the connection's time. A turn lasts in
+/// proportion to the wait for it, so that long commits cannot starve the compaction either.
+fn in_turns(writer: &Mutex<Connection>, step: Step) -> Result<()> {
+    loop {
+        let asked = Instant::now();
+        let db = writer.lock();
+        let (began, length) = (Instant::now(), (asked.elapsed() / 2).min(MAX_TURN));
+        loop {
+            if !step(&db)? {
+                return Ok(());
+            }
+            if began.elapsed() >= length {
+                break;
+            }
+        }
+        MutexGuard::unlock_fair(db);
+        if writer.is_locked() {
+            thread::sleep(2 * began.elapsed().min(MAX_TURN));
+        }
+    }
+}
 
 /// Writes the segments of a new snapshot after those of `manifest`, and lists them there.
 pub fn write_snapshot(
-    put: PutSegment,
+    repeat: Repeat,
     mut state: State,
     covered: HashMap<AccountId, Kept>,
     manifest: &mut Manifest,
@@ -86,35 +115,37 @@ pub fn write_snapshot(
     let mut next_segment = manifest.snapshot.end;
     // Past days are written once, so the cost of a compaction does not grow with history.
     for (day, sales) in state.days.extract_if(..today, |_, _| true) {
-        let (segments, _) = write_segments(put, next_segment, &sales)?;
+        let (segments, _) = write_segments(repeat, next_segment, &sales)?;
         next_segment = segments.end;
         manifest.days.push((day, segments));
     }
     let covered = Vec::from_iter(covered.into_values());
-    (manifest.covered, _) = write_segments(put, next_segment, &covered)?;
+    (manifest.covered, _) = write_segments(repeat, next_segment, &covered)?;
     (manifest.snapshot, manifest.snapshot_bytes) =
-        write_segments(put, manifest.covered.end, &state)?;
+        write_segments(repeat, manifest.covered.end, &state)?;
     Ok(())
 }
 
 /// Writes `value` as consecutive segments. Returns their ids, and its size in bytes.
 fn write_segments(
-    put: PutSegment,
+    repeat: Repeat,
     first: u64,
     value: &impl BorshSerialize,
 ) -> Result<(Range<u64>, u64)> {
     let bytes = borsh::to_vec(value)?;
     let mut ids = first..first;
-    for piece in bytes.chunks(SEGMENT_BYTES) {
-        put(ids.end, piece.to_vec())?;
+    let mut pieces = bytes.chunks(SEGMENT_BYTES);
+    repeat(&mut |db| {
+        let Some(piece) = pieces.next() else { return Ok(false) };
+        db::put_bytes(db, Table::Segments, ids.end, piece.to_vec())?;
         ids.end += 1;
-    }
+        Ok(true)
+    })?;
     Ok((ids, bytes.len() as u64))
 }
 
 fn delete(writer: &Mutex<Connection>, table: Table, ids: Range<u64>) -> Result<()> {
-    while db::delete(&writer.lock(), table, &ids, RECORDS_PER_DELETE)? > 0 {}
-    Ok(())
+    in_turns(writer, &mut |db| Ok(db::delete(db, table, &ids, RECORDS_PER_DELETE)? > 0))
 }
 
 #[cfg(test)]

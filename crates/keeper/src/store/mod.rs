@@ -23,10 +23,12 @@ mod export;
 mod hubs;
 mod mark;
 mod orders;
+mod output;
 mod position;
 mod reader;
 mod retries;
 mod run;
+mod shards;
 mod state;
 mod tally;
 mod witness;
@@ -53,7 +55,7 @@ pub(crate) use self::{
     convert::Merger,
     export::Export,
     hubs::HubView,
-    orders::is_step_taken,
+    output::is_step_taken,
     retries::Step,
     state::{Kept, keep_higher},
 };
@@ -63,7 +65,7 @@ use self::{
     orders::Seller,
     reader::Reader,
     witness::Witness,
-    writer::{Job, Queue},
+    writer::{Jobs, Queue},
 };
 pub use self::{
     state::Accounts,
@@ -78,8 +80,6 @@ use crate::{
 #[derive(Clone)]
 pub struct Store {
     shared: Arc<Shared>,
-    /// Whether [`Self::deposit`] waits for the disk.
-    syncs_receipts: bool,
     _closer: Arc<Closer>,
 }
 
@@ -87,6 +87,8 @@ struct Shared {
     file: PathBuf,
     /// As it was when the store was opened.
     owner: Owner,
+    /// Whether [`Store::deposit`] waits for the disk.
+    syncs_receipts: bool,
     seller: OnceLock<Seller>,
     witness: Witness,
     /// Each process that has the store open holds a shared lock on the write-ahead log.
@@ -165,6 +167,7 @@ impl Store {
         let shared = Arc::new(Shared {
             file: file.into(),
             owner,
+            syncs_receipts,
             seller: OnceLock::new(),
             witness,
             presence,
@@ -180,14 +183,14 @@ impl Store {
         let (to_syncer, commits) = mpsc::channel();
         shared.spawn("store-write", move |shared| writer::write(shared, &to_syncer))?;
         shared.spawn("store-sync", move |shared| writer::sync(shared, &wal, &mark, &commits))?;
-        Ok(Self { shared, syncs_receipts, _closer: closer })
+        Ok(Self { shared, _closer: closer })
     }
 
     /// Saves a receipt and takes its step, if that fits under its limit.
     pub async fn deposit(&self, deposit: Deposit) -> Result<Verdict, Error> {
         let (reply, verdict) = oneshot::channel();
-        let job = Job::Deposit { deposit, wants_sync: self.syncs_receipts, reply };
-        let verdict = self.wait(job, verdict).await?;
+        self.shared.enqueue(|jobs| jobs.deposits.push((deposit, reply)));
+        let verdict = self.wait(verdict).await?;
         if verdict.is_taken {
             self.shared.witness.note_payment();
         }
@@ -207,7 +210,11 @@ impl Store {
 
     async fn sync(&self, is_logged: bool) -> Result<(), Error> {
         let (reply, synced) = oneshot::channel();
-        self.wait(Job::Sync { is_logged, reply }, synced).await
+        self.shared.enqueue(|jobs| {
+            jobs.syncs.push(reply);
+            jobs.needs_record |= is_logged;
+        });
+        self.wait(synced).await
     }
 
     /// Fails if the store has failed.
@@ -244,7 +251,7 @@ impl Store {
         days: impl RangeBounds<Day> + Send + 'static,
     ) -> Result<BTreeMap<Day, Sales>, Error> {
         self.read(move |db| {
-            let loaded = state::load(db, |_| false)?;
+            let loaded = state::load_without_rows(db, None, false)?;
             let mut sales = loaded.state.days;
             sales.retain(|day, _| days.contains(day));
             for (day, segments) in loaded.manifest.days {
@@ -260,7 +267,7 @@ impl Store {
     /// Reads the receipts of `hub` that no root is known to hold: each pair's highest of each epoch.
     pub async fn receipts(&self, hub: HubId) -> Result<Vec<(Voucher, Receipt)>, Error> {
         self.read(move |db| {
-            let receipts = state::load(db, |other| other == hub)?.state.receipts;
+            let receipts = state::load_without_rows(db, Some(hub), false)?.state.receipts;
             Ok(receipts.into_values().map(|kept| (kept.voucher, kept.receipt)).collect())
         })
         .await
@@ -272,7 +279,7 @@ impl Store {
         hub: HubId,
     ) -> Result<Vec<(Voucher, Receipt)>, Error> {
         self.read(move |db| {
-            let loaded = state::load_with_covered(db, |other| other == hub)?;
+            let loaded = state::load_without_rows(db, Some(hub), true)?;
             let all = loaded.state.receipts.into_values().chain(loaded.covered.into_values());
             Ok(all.map(|kept| (kept.voucher, kept.receipt)).collect())
         })
@@ -285,7 +292,7 @@ impl Store {
         hub: HubId,
     ) -> Result<Vec<(Voucher, Receipt)>, Error> {
         self.read(move |db| {
-            let covered = state::load_with_covered(db, |other| other == hub)?.covered;
+            let covered = state::load_without_rows(db, Some(hub), true)?.covered;
             Ok(covered.into_values().map(|kept| (kept.voucher, kept.receipt)).collect())
         })
         .await
@@ -303,11 +310,10 @@ impl Store {
         .await
     }
 
-    async fn wait<T>(&self, job: Job, reply: oneshot::Receiver<T>) -> Result<T, Error> {
-        self.shared.enqueue(job);
+    async fn wait<T>(&self, reply: oneshot::Receiver<T>) -> Result<T, Error> {
         match reply.await {
             Ok(reply) => Ok(reply),
-            Err(_) => Err(self.failed().await),
+            Err(_) => Err(Box::pin(self.failed()).await),
         }
     }
 
@@ -345,12 +351,15 @@ impl Shared {
         Ok(())
     }
 
-    fn enqueue(&self, job: Job) {
+    fn enqueue(&self, add: impl FnOnce(&mut Jobs)) {
         let mut queue = self.queue.lock();
-        if !queue.is_closed {
-            queue.jobs.push(job);
-            self.queue_changed.notify_one();
+        if queue.is_closed {
+            drop(queue);
+            return self.seller.get().into_iter().for_each(Seller::abandon);
         }
+        add(&mut queue.jobs);
+        drop(queue);
+        self.queue_changed.notify_one();
     }
 
     /// Stops all writing, and leaves the files as they are.
@@ -361,6 +370,7 @@ impl Shared {
         });
         *self.queue.lock() = Queue { is_closed: true, ..Queue::default() };
         self.queue_changed.notify_one();
+        self.seller.get().into_iter().for_each(Seller::abandon);
         let _ = self.writer.lock().set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true);
         error
     }

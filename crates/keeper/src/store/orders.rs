@@ -1,7 +1,6 @@
 //! Runs the rules of selling over the log.
 //!
-//! The one process that sells has all signers' rows in memory. Its writer runs each command inside
-//! the commit's transaction, so the cap holds among all the processes that share the file.
+//! The one process that sells has all signers' rows in memory, and logs what each command changes.
 
 use std::{
     collections::BTreeMap,
@@ -15,110 +14,102 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use meterline_host::{Os, System};
-use meterline_orders::{
-    CallId, Command, Context, Effects, InstanceId, RETENTION_MS, Reply, Revenue, Survey, Table,
-    Totals, Verdict,
-};
+use meterline_orders::{CallId, Command, InstanceId, Reply, Survey, Totals};
 use meterline_payments::Unavailable;
-use meterline_protocol::{Amount, HubId, ProviderId, PublicKey, Statement};
+use meterline_protocol::{Amount, HubId, PublicKey};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::{
-    Store,
+    Shared, Store,
     answers::{self, Answers},
+    batch::RowEncoder,
     db::{Fault, Result},
     hubs::takings_of,
     mark::companion,
-    run::Payment,
+    output::Output,
+    shards::{Conflict, Request, Shards},
     state,
-    writer::{Commit, Job},
+    writer::{Commit, Done},
 };
-use crate::{Error, recovery::PairTakings, sales::Day};
+use crate::Error;
 
 /// A seller that is closing may still be writing what it had queued.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
 
 /// What the selling process has in memory.
 pub struct Seller {
-    provider: ProviderId,
-    instance: InstanceId,
-    table: Mutex<Table>,
-    pub answers: Mutex<Answers>,
-    /// Each hub's takings, as of the last command that took money there.
+    pub shards: Shards,
+    answers: Mutex<Answers>,
+    /// Each hub's takings, as of the last commit that had a command.
     taken: Mutex<BTreeMap<HubId, Amount>>,
     _lock: File,
 }
 
-pub struct Request {
-    pub signer: PublicKey,
-    pub command: Command,
-    pub answer: Option<Bytes>,
-}
-
 impl Seller {
-    /// Runs a command, and adds its effects to the commit.
-    pub fn run(&self, commit: &mut Commit, request: Request) -> Result<Reply> {
-        let Request { signer, command, answer } = request;
-        let hub = command.hub().map(|(hub, _)| hub);
-        let takings = hub.and_then(|hub| commit.head.takings.get(&hub));
-        let mut table = self.table.lock();
-        let context = Context {
-            now_ms: commit.now_ms,
-            instance: self.instance,
-            is_alive: &|instance| instance == self.instance,
-            taken: takings.map_or(Amount::ZERO, |it| it.total),
-            hub_attempts: hub.map_or(0, |hub| table.attempts_at(hub)),
-        };
-        let (reply, effects) = table.run(self.provider, signer, &command, &context);
-        if effects.is_empty() {
-            return Ok(reply);
+    /// Moves what commands have done into the commit. The outputs keep their memory.
+    pub fn save(&self, commit: &mut Commit, outputs: &mut [Output]) -> Result<()> {
+        let (mut rows, mut callers, mut replies) = (RowEncoder::default(), Vec::new(), Vec::new());
+        for output in outputs.iter_mut().filter(|output| !output.is_empty()) {
+            count(commit, output)?;
+            rows.append(&mut output.rows);
+            commit.batch.other_takings.append(&mut output.other_takings);
+            output.sales.retain(|_, sold| !sold.is_empty());
+            for (key, sold) in &mut output.sales {
+                commit.batch.sales.entry(key.clone()).or_default().append(sold);
+            }
+            for (key, answer, until_ms) in output.answers.drain(..) {
+                self.answers.lock().save(commit.db, key, &answer, until_ms)?;
+            }
+            commit.receipts.append(&mut output.receipts);
+            callers.append(&mut output.callers);
+            replies.append(&mut output.replies);
+            commit.has_changes |= std::mem::take(&mut output.has_changes);
+            commit.is_urgent |= std::mem::take(&mut output.is_urgent);
         }
-        let pair = effects.revenue.first().and_then(|it| table.get(signer)?.pairs.get(&it.account));
-        let newest = pair.map_or(Amount::ZERO, |pair| pair.newest);
-        drop(table);
-        if let Some(hub) = hub {
-            let takings = takings_of(commit.db, commit.head, hub)?;
-            takings.add_revenue(&effects);
-            self.taken.lock().insert(hub, takings.total);
+        commit.replies.extend([Done::Saved(callers), Done::Commands(replies)]);
+        commit.batch.rows = rows.finish();
+        if commit.has_changes {
+            self.answers.lock().expire(commit.db, commit.now_ms)?;
+            self.taken.lock().extend(commit.head.takings.iter().map(|(hub, it)| (*hub, it.total)));
         }
-        log(commit, signer, effects, newest);
-        if let (Some(answer), Command::Finish { call, work, .. }) = (answer, command) {
-            let is_due = matches!(reply.verdict, Verdict::Due { .. });
-            let wait_ms = if is_due { work.time_to_pay_ms } else { 0 };
-            let until_ms = (commit.now_ms + RETENTION_MS).saturating_add(wait_ms);
-            self.answers.lock().save(commit.db, (signer, call), &answer, until_ms)?;
-        }
-        Ok(reply)
+        Ok(())
+    }
+
+    /// Lets go of the callers whose commands will never be saved, since the store has failed.
+    pub fn abandon(&self) {
+        self.shards.discard_outputs();
     }
 }
 
-/// `newest` is the total of the pair that paid, if one did.
-fn log(commit: &mut Commit, signer: PublicKey, effects: Effects, newest: Amount) {
-    let Effects { changes, receipts, mut revenue, sales } = effects;
-    commit.has_changes = true;
-    let batch = &mut commit.batch;
-    batch.rows.push((signer, changes));
-    for paid in &revenue {
-        *batch.received.entry(paid.account.hub).or_default() += paid.amount;
+/// Adds the commands' revenue to their hubs' takings.
+fn count(commit: &mut Commit, output: &mut Output) -> Result<()> {
+    for (hub, revenue, receipts) in output.at_hubs.drain(..) {
+        let revenue = &output.revenue[revenue];
+        let receipts = output.receipts[receipts].iter().map(|(_, receipt)| receipt);
+        takings_of(commit.db, commit.head, hub)?.add_revenue(revenue, receipts);
+        for paid in revenue {
+            *commit.batch.received.entry(hub).or_default() += paid.amount;
+        }
     }
-    for (voucher, receipt) in receipts {
-        let said = &receipt.statement;
-        let payment = Payment::new(voucher, said, is_step_taken(said, &mut revenue));
-        commit.receipts.push((payment, receipt));
-    }
-    let other = revenue.iter().map(|it| (it.account, PairTakings::up_to(it.amount, newest)));
-    batch.other_takings.extend(other);
-    for sale in sales {
-        let sold = (sale.account, (&sale).into());
-        batch.sales.entry((Day::of(sale.unix_ms), sale.item)).or_default().push(sold);
-    }
+    output.revenue.clear();
+    Ok(())
 }
 
-/// Whether a command's revenue is just the step of this receipt. If so, it is removed.
-pub fn is_step_taken(said: &Statement, revenue: &mut Vec<Revenue>) -> bool {
-    let step = said.total.saturating_sub(said.previous);
-    revenue.len() == 1 && revenue.pop_if(|it| it.amount == step).is_some()
+impl Shared {
+    /// Undoes all commands since the last commit. Their callers then run them again.
+    pub fn reload_rows(&self) -> Result<()> {
+        // A store that has failed has discarded its commands too, and must write no more.
+        if let Some(failure) = &*self.failure.borrow() {
+            return Err(Fault::Other(failure.to_string()));
+        }
+        tracing::warn!("others have suddenly filled a hub's cap, so the store is read anew");
+        let shards = &self.seller.get().expect("only a seller has rows").shards;
+        shards.discard_outputs().into_iter().for_each(|caller| _ = caller.send(Err(Conflict)));
+        let loaded = self.reader.lock().read(|db| state::load(db, |_| false))?;
+        shards.load(loaded.state.accounts.signers);
+        Ok(())
+    }
 }
 
 impl Store {
@@ -129,10 +120,11 @@ impl Store {
             let (state, answers) = shared.reader.lock().read(|db| {
                 Ok((state::load(db, |_| false)?.state, Answers::load(db, answers::MAX_BYTES)?))
             })?;
+            let (provider, instance) = (shared.owner.provider, InstanceId(Os.random()));
+            let shards = Shards::new(provider, instance);
+            shards.load(state.accounts.signers);
             shared.seller.get_or_init(|| Seller {
-                provider: shared.owner.provider,
-                instance: InstanceId(Os.random()),
-                table: Table::from_iter(state.accounts.signers).into(),
+                shards,
                 answers: answers.into(),
                 taken: Mutex::default(),
                 _lock: lock,
@@ -184,10 +176,20 @@ impl meterline_payments::Store for Store {
         command: Command,
         answer: Option<Bytes>,
     ) -> std::result::Result<Reply, Unavailable> {
-        self.seller()?;
-        let (sender, reply) = oneshot::channel();
-        let job = Job::Command(Request { signer, command, answer }, sender);
-        let reply = self.wait(job, reply).await?;
+        let (shards, request) = (&self.seller()?.shards, Request { signer, command, answer });
+        let reply = loop {
+            let Some(ran) = shards.try_run(&request, || Os.unix_ms()) else {
+                let (caller, reply) = oneshot::channel();
+                self.shared.enqueue(|jobs| jobs.requests.push((request, caller)));
+                break self.wait(reply).await?;
+            };
+            if ran.is_first {
+                self.shared.enqueue(|jobs| jobs.has_output = true);
+            }
+            if self.wait(ran.saved).await?.is_ok() {
+                break ran.reply;
+            }
+        };
         if reply.received > Amount::ZERO {
             self.shared.witness.note_payment();
         }
@@ -206,11 +208,10 @@ impl meterline_payments::Store for Store {
 
     async fn survey(&self) -> std::result::Result<Survey, Unavailable> {
         self.check()?;
-        let seller = self.seller()?;
-        Ok(seller.table.lock().survey(Os.unix_ms(), |instance| instance == seller.instance))
+        Ok(self.seller()?.shards.survey(Os.unix_ms()))
     }
 
     fn totals(&self) -> Option<Totals> {
-        Some(self.shared.seller.get()?.table.lock().totals())
+        Some(self.shared.seller.get()?.shards.totals())
     }
 }

@@ -37,8 +37,9 @@ impl Run {
     /// Packs receipts, which have all been verified, into as few runs as possible.
     pub fn pack(receipts: &[(Payment, Receipt)]) -> Vec<Self> {
         let mut receipts = Vec::from_iter(receipts);
-        receipts.sort_unstable_by(|(_, a), (_, b)| {
-            (&a.proof.signature.0, a.proof.first).cmp(&(&b.proof.signature.0, b.proof.first))
+        // Groups whose signatures begin alike would only make shorter runs.
+        receipts.sort_by_cached_key(|(_, Receipt { proof, .. })| {
+            (proof.signature.0.first_chunk().map_or(0, |it| u64::from_le_bytes(*it)), proof.first)
         });
         let mut runs = Vec::new();
         let mut receipts = receipts.into_iter().peekable();

@@ -78,7 +78,14 @@ pub struct Loaded {
 struct Wanted {
     ledger: LedgerId,
     hubs: BTreeMap<HubId, HubRecord>,
-    with_covered: bool,
+    parts: Parts,
+}
+
+/// What a reader needs besides the open receipts, the takings and the sales.
+#[derive(Clone, Copy)]
+struct Parts {
+    covered: bool,
+    rows: bool,
 }
 
 impl Wanted {
@@ -87,7 +94,7 @@ impl Wanted {
     }
 
     fn as_covered(&self, hub: HubId, epoch: Epoch, log_id: u64) -> bool {
-        self.with_covered && self.hubs.get(&hub).is_some_and(|it| it.is_covered(epoch, log_id))
+        self.parts.covered && self.hubs.get(&hub).is_some_and(|it| it.is_covered(epoch, log_id))
     }
 }
 
@@ -96,29 +103,33 @@ impl Wanted {
 ///
 /// The caller holds the mark's lock, so that no compaction deletes records meanwhile.
 pub fn load(db: &Connection, with_receipts: impl Fn(HubId) -> bool) -> Result<Loaded> {
-    read(db, with_receipts, false, HashMap::default())
+    read(db, with_receipts, Parts { covered: false, rows: true }, HashMap::default())
 }
 
 /// As [`load`], with [`Loaded::covered`] too.
 pub fn load_with_covered(db: &Connection, with_receipts: impl Fn(HubId) -> bool) -> Result<Loaded> {
-    read(db, with_receipts, true, HashMap::default())
+    read(db, with_receipts, Parts { covered: true, rows: true }, HashMap::default())
+}
+
+/// As [`load`] or [`load_with_covered`], with no [`State::accounts`], which are most of the work.
+pub fn load_without_rows(db: &Connection, hub: Option<HubId>, covered: bool) -> Result<Loaded> {
+    read(db, |it| Some(it) == hub, Parts { covered, rows: false }, HashMap::default())
 }
 
 /// Loads no receipts, and [`State::pairs`] leaves out the log's above their account's ceiling.
 pub fn load_up_to(db: &Connection, ceilings: HashMap<AccountId, Amount>) -> Result<Loaded> {
-    read(db, |_| false, false, ceilings)
+    read(db, |_| false, Parts { covered: false, rows: true }, ceilings)
 }
 
 fn read(
     db: &Connection,
     with_receipts: impl Fn(HubId) -> bool,
-    with_covered: bool,
+    parts: Parts,
     ceilings: HashMap<AccountId, Amount>,
 ) -> Result<Loaded> {
     let head = Head::load(db)?;
     let manifest = Manifest::load(db)?;
-    let mut wanted =
-        Wanted { ledger: Owner::load(db)?.ledger, hubs: BTreeMap::new(), with_covered };
+    let mut wanted = Wanted { ledger: Owner::load(db)?.ledger, hubs: BTreeMap::new(), parts };
     for &hub in head.takings.keys().filter(|&&hub| with_receipts(hub)) {
         wanted.hubs.insert(hub, db::get(db, Table::Hubs, hub.0.into())?);
     }
@@ -128,7 +139,7 @@ fn read(
         read_segments(db, manifest.snapshot.clone())?
     };
     let mut saved = Vec::<Kept>::new();
-    if with_covered && !manifest.covered.is_empty() {
+    if parts.covered && !manifest.covered.is_empty() {
         saved = read_segments(db, manifest.covered.clone())?;
     }
     let open = std::mem::take(&mut state.receipts).into_values();
@@ -136,15 +147,10 @@ fn read(
     let mut replay = Replay { state, covered, logged, wanted, ceilings };
     saved.into_iter().chain(open).for_each(|kept| replay.keep(kept));
     for id in manifest.log_start..head.log_end {
-        let contradiction = || {
-            Fault::Damaged(format!(
-                "record {id} of the log has receipts that do not fit their proof"
-            ))
-        };
-        replay.apply(db::get(db, Table::Log, id)?, id).ok_or_else(contradiction)?;
+        replay.apply(db::get(db, Table::Log, id)?, id)?;
     }
     let Replay { mut state, covered, logged, .. } = replay;
-    state.accounts.signers.retain(|_, rows| !rows.is_empty());
+    state.accounts.signers.retain(|_, rows| parts.rows && !rows.is_empty());
     Ok(Loaded { state, covered, logged, head, manifest })
 }
 
@@ -167,15 +173,16 @@ struct Replay {
 }
 
 impl Replay {
-    /// Returns `None` if a run's receipts cannot be rebuilt.
-    fn apply(&mut self, batch: Batch, log_id: u64) -> Option<()> {
+    fn apply(&mut self, batch: Batch, log_id: u64) -> Result<()> {
         let State { accounts, pairs, days, .. } = &mut self.state;
         if let Some(now_ms) = batch.restored_ms {
             accounts.signers.values_mut().for_each(|rows| rows.restore(now_ms));
         }
-        for (signer, changes) in batch.rows {
-            let rows = accounts.signers.entry(signer).or_default();
-            changes.into_iter().for_each(|change| rows.apply(change));
+        for part in batch.rows.iter().filter(|_| self.wanted.parts.rows) {
+            part.for_each(|signer, changes| {
+                let rows = accounts.signers.entry(signer).or_default();
+                changes.into_iter().for_each(|change| rows.apply(change));
+            })?;
         }
         // No ceiling applies to these, since they may lie on either side of it.
         for (account, takings) in batch.other_takings {
@@ -187,9 +194,14 @@ impl Replay {
         for ((day, item), payers) in batch.sales {
             days.entry(day).or_default().sell(item, payers);
         }
-        batch.runs.iter().try_for_each(|run| self.apply_run(run, log_id))
+        batch.runs.iter().try_for_each(|run| self.apply_run(run, log_id)).ok_or_else(|| {
+            Fault::Damaged(format!(
+                "record {log_id} of the log has receipts that do not fit their proof"
+            ))
+        })
     }
 
+    /// Returns `None` if its receipts cannot be rebuilt.
     fn apply_run(&mut self, run: &Run, log_id: u64) -> Option<()> {
         let mut vouchers = Vec::with_capacity(run.payments.len());
         let mut statements = Vec::with_capacity(run.payments.len());

@@ -13,7 +13,7 @@ use std::{
 };
 
 use meterline_host::{Os, System};
-use meterline_orders::{Command, Reply};
+use meterline_orders::Reply;
 use meterline_protocol::{Amount, Epoch, Receipt, Voucher};
 use rusqlite::Connection;
 use tokio::sync::oneshot;
@@ -24,9 +24,11 @@ use super::{
     db::{self, Head, Result, Singleton, Table},
     hubs::takings_of,
     mark::Mark,
-    orders::Request,
+    orders::Seller,
+    output::Output,
     retries,
     run::{Payment, Run},
+    shards::{Conflict, Request},
 };
 use crate::{exposure::Takings, sales::Day};
 
@@ -75,41 +77,51 @@ pub struct Verdict {
     pub used: Amount,
 }
 
-/// Work for the next commit. Its sender is dropped unanswered if the store fails.
-pub enum Job {
-    Deposit {
-        deposit: Deposit,
-        wants_sync: bool,
-        reply: oneshot::Sender<Verdict>,
-    },
-    Command(Request, oneshot::Sender<Reply>),
-    /// Waits until all earlier writes are synced. If `is_logged`, it adds a record to the log.
-    Sync {
-        is_logged: bool,
-        reply: oneshot::Sender<()>,
-    },
+/// Work for the next commit. Its senders are dropped unanswered if the store fails.
+#[derive(Default)]
+pub struct Jobs {
+    pub deposits: Vec<(Deposit, oneshot::Sender<Verdict>)>,
+    /// The commands that must run inside the transaction.
+    pub requests: Vec<(Request, oneshot::Sender<Reply>)>,
+    /// Whether other commands have run, and wait for it.
+    pub has_output: bool,
+    /// These wait until all earlier writes are synced.
+    pub syncs: Vec<oneshot::Sender<()>>,
+    /// Whether the log gets a record even if nothing changes.
+    pub needs_record: bool,
+}
+
+impl Jobs {
+    fn is_empty(&self) -> bool {
+        self.deposits.is_empty()
+            && self.requests.is_empty()
+            && self.syncs.is_empty()
+            && !self.has_output
+    }
 }
 
 #[derive(Default)]
 pub struct Queue {
-    pub jobs: Vec<Job>,
+    pub jobs: Jobs,
     /// No more will be added, because every handle was dropped or the store has failed.
     pub is_closed: bool,
 }
 
-/// A job's result, on its way to the caller.
-enum Done {
-    Deposit(oneshot::Sender<Verdict>, Verdict),
-    Command(oneshot::Sender<Reply>, Box<Reply>),
+/// Jobs' results, on their way to the callers.
+pub enum Done {
+    Deposits(Vec<(oneshot::Sender<Verdict>, Verdict)>),
+    Commands(Vec<(oneshot::Sender<Reply>, Reply)>),
+    Saved(Vec<oneshot::Sender<std::result::Result<(), Conflict>>>),
     Sync(oneshot::Sender<()>),
 }
 
 impl Done {
     fn send(self) {
         match self {
-            Self::Deposit(caller, verdict) => drop(caller.send(verdict)),
-            Self::Command(caller, reply) => drop(caller.send(*reply)),
-            Self::Sync(caller) => drop(caller.send(())),
+            Self::Deposits(all) => all.into_iter().for_each(|(caller, it)| _ = caller.send(it)),
+            Self::Commands(all) => all.into_iter().for_each(|(caller, it)| _ = caller.send(it)),
+            Self::Saved(all) => all.into_iter().for_each(|caller| _ = caller.send(Ok(()))),
+            Self::Sync(caller) => _ = caller.send(()),
         }
     }
 }
@@ -133,17 +145,26 @@ pub struct Commit<'a> {
     pub now_ms: u64,
     pub batch: Batch,
     pub receipts: Vec<(Payment, Receipt)>,
+    /// Those that wait for the sync.
+    pub replies: Vec<Done>,
     pub has_changes: bool,
+    /// Whether a payer waits for it.
+    pub is_urgent: bool,
 }
 
 pub fn write(shared: &Shared, syncer: &mpsc::Sender<Unsynced>) -> Result<()> {
-    while let Some(jobs) = next_jobs(shared) {
+    // These change places with those that callers fill, so that both keep their memory.
+    let (mut jobs, mut outputs) = (Jobs::default(), Vec::new());
+    while take_jobs(shared, &mut jobs) {
         let began = Instant::now();
         *shared.committing_since.lock() = Some(began);
-        let (mut unsynced, mut written) = (Unsynced::default(), Vec::new());
-        let has_changes = commit(shared, jobs, &mut unsynced, &mut written)?;
+        let (unsynced, has_changes) = loop {
+            match commit(shared, &mut jobs, &mut outputs)? {
+                Ok(committed) => break committed,
+                Err(Conflict) => shared.reload_rows()?,
+            }
+        };
         *shared.committing_since.lock() = None;
-        written.into_iter().for_each(Done::send);
         let _ = syncer.send(unsynced);
         if has_changes {
             thread::sleep(COMMIT_INTERVAL.saturating_sub(began.elapsed()));
@@ -152,67 +173,58 @@ pub fn write(shared: &Shared, syncer: &mpsc::Sender<Unsynced>) -> Result<()> {
     Ok(())
 }
 
-fn next_jobs(shared: &Shared) -> Option<Vec<Job>> {
+/// Returns false if no more will come.
+fn take_jobs(shared: &Shared, jobs: &mut Jobs) -> bool {
     let mut queue = shared.queue.lock();
-    while queue.jobs.is_empty() {
-        if queue.is_closed {
-            return None;
-        }
-        shared.queue_changed.wait(&mut queue);
-    }
-    Some(std::mem::take(&mut queue.jobs))
+    shared.queue_changed.wait_while(&mut queue, |it| it.jobs.is_empty() && !it.is_closed);
+    std::mem::swap(&mut queue.jobs, jobs);
+    !jobs.is_empty()
 }
 
-/// Does the jobs in one transaction, and returns whether they changed anything. Limits are checked
-/// inside it, so they hold among all the processes that share the file.
+/// Does the jobs in one transaction, and also returns whether they changed anything. Limits are
+/// checked inside it, so they hold among all the processes that share the file.
 fn commit(
     shared: &Shared,
-    jobs: Vec<Job>,
-    unsynced: &mut Unsynced,
-    written: &mut Vec<Done>,
-) -> Result<bool> {
+    jobs: &mut Jobs,
+    outputs: &mut Vec<Output>,
+) -> Result<std::result::Result<(Unsynced, bool), Conflict>> {
     let mut db = shared.writer.lock();
     let db = db::begin(&mut db)?;
     let (mut head, now_ms) = (Head::load(&db)?, Os.unix_ms());
+    if let Some(Seller { shards, .. }) = shared.seller.get()
+        && let Err(conflict) = shards.collect(&mut jobs.requests, &head.takings, now_ms, outputs)
+    {
+        return Ok(Err(conflict));
+    }
+    let of_orders: usize = outputs.iter().map(|output| output.receipts.len()).sum();
+    jobs.has_output = false;
+    let is_sync_asked = !jobs.syncs.is_empty();
     let mut commit = Commit {
         db: &db,
         head: &mut head,
         now_ms,
         batch: Batch { day: Day::of(now_ms), ..Batch::default() },
-        receipts: Vec::with_capacity(jobs.len()),
-        has_changes: false,
+        receipts: Vec::with_capacity(jobs.deposits.len() + of_orders),
+        replies: jobs.syncs.drain(..).map(Done::Sync).collect(),
+        has_changes: std::mem::take(&mut jobs.needs_record),
+        is_urgent: is_sync_asked || (shared.syncs_receipts && !jobs.deposits.is_empty()),
     };
-    for job in jobs {
-        match job {
-            Job::Deposit { deposit, wants_sync, reply } => {
-                let done = Done::Deposit(reply, commit.deposit(deposit)?);
-                unsynced.is_urgent |= wants_sync;
-                if wants_sync { &mut unsynced.replies } else { &mut *written }.push(done);
-            }
-            Job::Command(request, reply) => {
-                let seller = shared.seller.get().expect("only a seller queues commands");
-                unsynced.is_urgent |= !matches!(request.command, Command::Confirm { .. });
-                let done = Done::Command(reply, seller.run(&mut commit, request)?.into());
-                unsynced.replies.push(done);
-            }
-            Job::Sync { is_logged, reply } => {
-                commit.has_changes |= is_logged;
-                (unsynced.needs_sync, unsynced.is_urgent) = (true, true);
-                unsynced.replies.push(Done::Sync(reply));
-            }
-        }
+    if let Some(seller) = shared.seller.get() {
+        seller.save(&mut commit, outputs)?;
     }
-    let Commit { batch, receipts, has_changes, .. } = commit;
+    let verdicts = commit.deposit(&mut jobs.deposits)?;
+    let Commit { batch, receipts, mut replies, has_changes, is_urgent, .. } = commit;
     if has_changes {
-        if let Some(seller) = shared.seller.get() {
-            seller.answers.lock().expire(&db, now_ms)?;
-        }
         append(&db, &mut head, &Batch { runs: Run::pack(&receipts), ..batch })?;
         db::finish(db, &mut head)?;
     }
-    unsynced.needs_sync |= has_changes;
-    (unsynced.commits, unsynced.log_end) = (head.commits, head.log_end);
-    Ok(has_changes)
+    if shared.syncs_receipts {
+        replies.push(verdicts);
+    } else {
+        verdicts.send();
+    }
+    let (Head { commits, log_end, .. }, needs_sync) = (head, has_changes || is_sync_asked);
+    Ok(Ok((Unsynced { commits, log_end, needs_sync, is_urgent, replies }, has_changes)))
 }
 
 pub fn append(db: &Connection, head: &mut Head, batch: &Batch) -> Result<()> {
@@ -222,15 +234,20 @@ pub fn append(db: &Connection, head: &mut Head, batch: &Batch) -> Result<()> {
 }
 
 impl Commit<'_> {
-    fn deposit(&mut self, deposit: Deposit) -> Result<Verdict> {
-        let Decision { verdict, is_kept, is_step_taken } =
-            decide(self.db, self.head, &deposit, self.batch.day)?;
-        self.has_changes = true;
-        if is_kept {
-            let payment = Payment::new(deposit.voucher, &deposit.receipt.statement, is_step_taken);
-            self.receipts.push((payment, deposit.receipt));
+    fn deposit(&mut self, jobs: &mut Vec<(Deposit, oneshot::Sender<Verdict>)>) -> Result<Done> {
+        let mut verdicts = Vec::with_capacity(jobs.len());
+        for (deposit, caller) in jobs.drain(..) {
+            let Decision { verdict, is_kept, is_step_taken } =
+                decide(self.db, self.head, &deposit, self.batch.day)?;
+            self.has_changes = true;
+            if is_kept {
+                let payment =
+                    Payment::new(deposit.voucher, &deposit.receipt.statement, is_step_taken);
+                self.receipts.push((payment, deposit.receipt));
+            }
+            verdicts.push((caller, verdict));
         }
-        Ok(verdict)
+        Ok(Done::Deposits(verdicts))
     }
 }
 

@@ -1,5 +1,6 @@
 //! The store keeps what it confirmed, through compactions, power cuts and damage.
 
+mod conflict;
 mod failed_sync;
 mod power;
 mod slow_syncs;
@@ -93,7 +94,7 @@ async fn compaction_loses_nothing_and_keeps_the_file_small() {
     let payers = payers(400);
     let mut highest_of_each_epoch = Vec::new();
     for round in 1..=400 {
-        // The log of these rounds comes to over 100 MB, and it is compacted while they go on.
+        // The log of these rounds comes to over 50 MB, and it is compacted while they go on.
         let (receipts, compacted) =
             tokio::join!(play(&store, &payers, round), store.compact_if_due());
         compacted.unwrap();

@@ -37,32 +37,43 @@ pub async fn order(
     ahead_ms: u64,
 ) -> Result<Vec<(PublicKey, CallId)>, Unavailable> {
     let order = async |(voucher, receipt): (Voucher, Receipt)| {
-        let signer = signer(voucher.account);
-        let call = CallId::new(Os.unix_ms() + ahead_ms, rand::random());
-        let first = Take {
-            order: Order {
-                signer,
-                voucher,
-                call,
-                seq: 1,
-                limit: STEP,
-                unanswered: Vec::new(),
-                reserve: None,
-            },
-            purpose: purpose.clone(),
-            token: rand::random(),
-            payment: Payment::Unsent(receipt.statement.attempt.0),
-            findings: vec![Finding::NoReceipt],
-            allowance: Allowance { limit: Amount::MAX, rooted: Epoch(0) },
-        };
-        let findings = vec![Finding::Receipt((voucher, receipt).into())];
-        let second = Take { payment: Payment::Reached, findings, ..first.clone() };
+        let [first, second] = takes((voucher, receipt), purpose, ahead_ms);
+        let Order { signer, call, .. } = first.order;
         store.run(signer, Command::Take(first.into()), None).await?;
         let verdict = store.run(signer, Command::Take(second.into()), None).await?.verdict;
         assert!(matches!(verdict, Verdict::Started(_) | Verdict::Settled { .. }), "{verdict:?}");
         Ok((signer, call))
     };
     try_join_all(Vec::from_iter(payments.iter().cloned().map(order))).await
+}
+
+/// The commands of one order, before and after its receipt.
+pub fn takes(
+    (voucher, receipt): (Voucher, Receipt),
+    purpose: &Purpose,
+    ahead_ms: u64,
+) -> [Take; 2] {
+    let signer = signer(voucher.account);
+    let call = CallId::new(Os.unix_ms() + ahead_ms, rand::random());
+    let first = Take {
+        order: Order {
+            signer,
+            voucher,
+            call,
+            seq: 1,
+            limit: STEP,
+            unanswered: Vec::new(),
+            reserve: None,
+        },
+        purpose: purpose.clone(),
+        token: rand::random(),
+        payment: Payment::Unsent(receipt.statement.attempt.0),
+        findings: vec![Finding::NoReceipt],
+        allowance: Allowance { limit: Amount::MAX, rooted: Epoch(0) },
+    };
+    let findings = vec![Finding::Receipt((voucher, receipt).into())];
+    let second = Take { payment: Payment::Reached, findings, ..first.clone() };
+    [first, second]
 }
 
 /// A step up to `total` by each of `payers`, which share a hub and get neighbouring receipts. Those

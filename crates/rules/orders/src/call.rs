@@ -145,11 +145,13 @@ impl Call {
             _ => None,
         }
     }
+}
 
+impl State {
     /// Its part of [`Balance::reserved`](crate::Balance::reserved).
     pub(crate) fn reserved(&self) -> Amount {
-        match &self.state {
-            State::Running { job, is_abandoned: false, .. } => {
+        match self {
+            Self::Running { job, is_abandoned: false, .. } => {
                 job.reserve.saturating_sub(job.funded)
             }
             _ => Amount::ZERO,
@@ -157,6 +159,6 @@ impl Call {
     }
 
     pub(crate) fn has_run(&self) -> bool {
-        !matches!(self.state, State::Unfunded { .. } | State::Withdrawn { .. })
+        !matches!(self, Self::Unfunded { .. } | Self::Withdrawn { .. })
     }
 }

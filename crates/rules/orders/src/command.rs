@@ -1,6 +1,7 @@
 //! What can be asked of the rules.
 
 use meterline_protocol::{AccountId, Amount, Epoch, HubId, Receipt, Voucher};
+use smallvec::{SmallVec, smallvec};
 
 use crate::{AttemptKey, CallId, InstanceId, Item, Order, Token};
 
@@ -177,12 +178,15 @@ impl Command {
     }
 
     /// The only calls whose rows it reads or writes.
-    pub fn calls(&self) -> Vec<CallId> {
+    pub fn calls(&self) -> SmallVec<[CallId; 2]> {
         match self {
             Self::Take(take) => {
-                [&[take.order.call, take.target()], &take.order.unanswered[..]].concat()
+                let mut calls: SmallVec<_> = smallvec![take.order.call, take.target()];
+                calls.dedup();
+                calls.extend_from_slice(&take.order.unanswered);
+                calls
             }
-            Self::Learn { .. } => Vec::new(),
+            Self::Learn { .. } => SmallVec::new(),
             Self::Read { call }
             | Self::Checkpoint { call, .. }
             | Self::Finish { call, .. }
@@ -190,8 +194,8 @@ impl Command {
             | Self::BreakOff { call, .. }
             | Self::TakeBack { call }
             | Self::Unstart { call, .. }
-            | Self::Cancel { call, .. } => vec![*call],
-            Self::Sweep { calls } => calls.clone(),
+            | Self::Cancel { call, .. } => smallvec![*call],
+            Self::Sweep { calls } => calls[..].into(),
         }
     }
 }

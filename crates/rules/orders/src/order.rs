@@ -1,6 +1,6 @@
 //! What a payer signs to spend its balance.
 
-use std::{fmt, str::FromStr};
+use std::{cmp::Ordering, fmt, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{Amount, Domain, LedgerId, PublicKey, Voucher, encode};
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub const MAX_UNANSWERED: usize = 64;
 
 /// Six bytes of Unix milliseconds, big-endian, and ten random ones. Its payer chooses it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct CallId(#[serde(with = "hex")] pub [u8; 16]);
 
@@ -21,6 +21,20 @@ impl CallId {
 
     pub fn unix_ms(self) -> u64 {
         (u128::from_be_bytes(self.0) >> 80) as u64
+    }
+}
+
+/// The order of its bytes, with no call to `memcmp`.
+impl Ord for CallId {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        u128::from_be_bytes(self.0).cmp(&u128::from_be_bytes(other.0))
+    }
+}
+
+impl PartialOrd for CallId {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 

@@ -1,6 +1,7 @@
 //! What the rules give back: a reply for the caller, and effects for the store to save.
 
 use meterline_protocol::{AccountId, Amount, Epoch, Receipt, Voucher};
+use smallvec::SmallVec;
 
 use crate::{Attempt, AttemptKey, CallId, Change, Closed, Item, Progress};
 
@@ -77,16 +78,16 @@ pub struct Standing {
     pub credit: Amount,
 }
 
-/// What one commit must hold. If it is empty, nothing need be written.
+/// What one commit must hold. If it is empty, nothing need be written. A plain call allocates none of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Effects {
     /// At most one for each row.
-    pub changes: Vec<Change>,
+    pub changes: SmallVec<[Change; 4]>,
     /// Evidence, for the watcher.
-    pub receipts: Vec<(Voucher, Receipt)>,
+    pub receipts: SmallVec<[(Voucher, Receipt); 1]>,
     /// Additions to the hub's count.
-    pub revenue: Vec<Revenue>,
-    pub sales: Vec<Sale>,
+    pub revenue: SmallVec<[Revenue; 1]>,
+    pub sales: SmallVec<[Sale; 1]>,
 }
 
 impl Effects {

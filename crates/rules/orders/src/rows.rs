@@ -9,14 +9,16 @@ use crate::{Call, CallId};
 
 /// One signer's rows. A command needs all of them, but of `calls` only [those that it
 /// names](crate::Command::calls).
+///
+/// The rows that last are boxed, because a map's smallest node has room for eleven.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Rows {
     pub balance: Balance,
     pub queue: Vec<Waiter>,
     /// An account that is missing has paid nothing, or its newest total must be asked of its hub.
-    pub pairs: BTreeMap<AccountId, Pair>,
+    pub pairs: BTreeMap<AccountId, Box<Pair>>,
     pub attempts: BTreeMap<AttemptKey, Attempt>,
-    pub calls: BTreeMap<CallId, Call>,
+    pub calls: BTreeMap<CallId, Box<Call>>,
 }
 
 /// A signer's money. It belongs to the key and not to one account, so it outlives a hub.
@@ -116,16 +118,16 @@ impl Rows {
 
     /// Whether a store need not keep them.
     pub fn is_empty(&self) -> bool {
-        *self == Self::default()
+        self.pairs.is_empty() && *self == Self::default()
     }
 
     pub fn apply(&mut self, change: Change) {
         match change {
             Change::Balance(balance) => self.balance = balance,
             Change::Queue(queue) => self.queue = queue,
-            Change::Pair(account, pair) => set(&mut self.pairs, account, pair),
+            Change::Pair(account, pair) => set(&mut self.pairs, account, pair.map(Box::new)),
             Change::Attempt(key, attempt) => set(&mut self.attempts, key, attempt),
-            Change::Call(id, call) => set(&mut self.calls, id, call),
+            Change::Call(id, call) => set(&mut self.calls, id, call.map(Box::new)),
         }
     }
 

@@ -2,18 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use foldhash::{HashMap, HashSet};
 use meterline_protocol::{AccountId, Amount, HubId, ProviderId, PublicKey};
+use smallvec::SmallVec;
 
 use crate::{
-    ATTEMPT_TIMEOUT_MS, Attempt, AttemptKey, Call, CallId, Change, Command, Context, Effects,
-    InstanceId, Reply, Rows,
+    ATTEMPT_TIMEOUT_MS, Attempt, AttemptKey, CallId, Change, Command, Context, Effects, InstanceId,
+    Reply, Rows,
 };
 
 /// What a sweep has to do, and a few figures about the store.
 #[derive(Clone, Debug, Default)]
 pub struct Survey {
-    /// Calls whose [time](Call::deadline_ms) or [instance](Call::instance) has ended. At most
-    /// [`Self::MAX_CALLS`] of each kind.
+    /// Calls whose [time](crate::Call::deadline_ms) or [instance](crate::Call::instance) has ended. At most
+    /// [`Self::MAX_CALLS`] of each kind from each table.
     pub calls: Vec<(PublicKey, CallId)>,
     /// Pairs with money over the cap or with attempts that have timed out, and those attempts.
     pub pairs: BTreeMap<(PublicKey, AccountId), Vec<(AttemptKey, Attempt)>>,
@@ -57,7 +59,7 @@ impl Attempt {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Table {
-    signers: BTreeMap<PublicKey, Rows>,
+    signers: HashMap<PublicKey, Box<Rows>>,
     index: Index,
 }
 
@@ -65,35 +67,39 @@ pub struct Table {
 struct Index {
     deadlines: BTreeSet<(u64, CallId, PublicKey)>,
     running: BTreeSet<(InstanceId, CallId, PublicKey)>,
-    undecided: BTreeSet<PublicKey>,
-    attempts: BTreeMap<HubId, BTreeSet<AttemptKey>>,
+    undecided: HashSet<PublicKey>,
+    attempts: HashMap<HubId, usize>,
     unspent: Amount,
 }
 
 /// Where a call stands in the index.
 type Place = (Option<u64>, Option<InstanceId>);
 
-fn place(call: Option<&Call>) -> Place {
-    (call.and_then(Call::deadline_ms), call.and_then(Call::instance))
+fn place(rows: &Rows, id: CallId) -> Place {
+    rows.calls.get(&id).map(|call| (call.deadline_ms(), call.instance())).unwrap_or_default()
 }
 
 impl Table {
     pub fn get(&self, signer: PublicKey) -> Option<&Rows> {
-        self.signers.get(&signer)
+        self.signers.get(&signer).map(Box::as_ref)
     }
 
+    /// In the order of their keys.
     pub fn iter(&self) -> impl Iterator<Item = (PublicKey, &Rows)> {
-        self.signers.iter().map(|(signer, rows)| (*signer, rows))
+        BTreeMap::from_iter(self.signers.iter().map(|(signer, rows)| (*signer, &**rows)))
+            .into_iter()
     }
 
     /// For [`Context::hub_attempts`].
     pub fn attempts_at(&self, hub: HubId) -> usize {
-        self.index.attempts.get(&hub).map_or(0, BTreeSet::len)
+        self.index.attempts.get(&hub).copied().unwrap_or(0)
     }
 
-    pub fn totals(&self) -> Totals {
-        let attempts = self.index.attempts.iter().map(|(hub, open)| (*hub, open.len())).collect();
-        Totals { attempts, unspent: self.index.unspent }
+    pub fn add_to_totals(&self, totals: &mut Totals) {
+        totals.unspent += self.index.unspent;
+        for (hub, open) in &self.index.attempts {
+            *totals.attempts.entry(*hub).or_default() += open;
+        }
     }
 
     /// As [`Rows::run`].
@@ -105,56 +111,61 @@ impl Table {
         context: &Context,
     ) -> (Reply, Effects) {
         self.update(signer, command.calls(), |rows, index| {
-            let (reply, effects) = rows.run(provider, command, context);
-            effects.changes.iter().for_each(|change| index.note_attempt(change));
-            (reply, effects)
+            let open = rows.attempts.len();
+            let done = rows.run(provider, command, context);
+            if let Some((hub, _)) = command.hub() {
+                index.count_attempts(hub, open, rows.attempts.len());
+                index.note_undecided(signer, rows);
+            }
+            done
         })
     }
 
     /// As [`Rows::apply`].
     pub fn apply(&mut self, signer: PublicKey, change: Change) {
-        let calls = if let Change::Call(id, _) = change { vec![id] } else { Vec::new() };
+        let calls = if let Change::Call(id, _) = change { Some(id) } else { None };
         self.update(signer, calls, |rows, index| {
-            index.note_attempt(&change);
+            if let Change::Attempt(key, new) = &change {
+                let was_open = rows.attempts.contains_key(key);
+                index.count_attempts(key.account.hub, was_open.into(), new.is_some().into());
+            }
             rows.apply(change);
+            index.note_undecided(signer, rows);
         });
     }
 
-    pub fn survey(&self, now_ms: u64, is_alive: impl Fn(InstanceId) -> bool) -> Survey {
+    pub fn add_to_survey(
+        &self,
+        survey: &mut Survey,
+        now_ms: u64,
+        is_alive: impl Fn(InstanceId) -> bool,
+    ) {
         let Index { deadlines, running, undecided, unspent, .. } = &self.index;
         let late = deadlines.iter().take_while(|it| it.0 <= now_ms).map(|it| (it.2, it.1));
         let orphaned = running.iter().filter(|it| !is_alive(it.0)).map(|it| (it.2, it.1));
-        let mut survey = Survey {
-            calls: orphaned.take(Survey::MAX_CALLS).chain(late.take(Survey::MAX_CALLS)).collect(),
-            call_rows: deadlines.len() + running.len(),
-            unspent: *unspent,
-            ..Survey::default()
-        };
+        survey.calls.extend(orphaned.take(Survey::MAX_CALLS).chain(late.take(Survey::MAX_CALLS)));
+        survey.call_rows += deadlines.len() + running.len();
+        survey.unspent += *unspent;
         for signer in undecided {
             survey.add_pairs(*signer, &self.signers[signer], now_ms);
         }
-        survey
     }
 
-    /// Keeps the index right across a change that touches no call but `calls`.
+    /// Makes a change that touches no call but `calls`, and indexes those and the balance anew.
     fn update<T>(
         &mut self,
         signer: PublicKey,
-        calls: Vec<CallId>,
+        calls: impl IntoIterator<Item = CallId>,
         change: impl FnOnce(&mut Rows, &mut Index) -> T,
     ) -> T {
         let (rows, index) = (self.signers.entry(signer).or_default(), &mut self.index);
-        let places = Vec::from_iter(calls.into_iter().map(|id| (id, place(rows.calls.get(&id)))));
+        let places =
+            SmallVec::<[_; 2]>::from_iter(calls.into_iter().map(|id| (id, place(rows, id))));
         index.unspent -= rows.balance.unspent;
         let result = change(rows, index);
         index.unspent += rows.balance.unspent;
         for (id, old) in places {
-            index.move_call(signer, id, old, place(rows.calls.get(&id)));
-        }
-        if rows.undecided().next().is_some() {
-            index.undecided.insert(signer);
-        } else {
-            index.undecided.remove(&signer);
+            index.move_call(signer, id, old, place(rows, id));
         }
         if rows.is_empty() {
             self.signers.remove(&signer);
@@ -164,16 +175,19 @@ impl Table {
 }
 
 impl Index {
-    fn note_attempt(&mut self, change: &Change) {
-        let Change::Attempt(key, attempt) = change else { return };
-        let at_hub = self.attempts.entry(key.account.hub).or_default();
-        if attempt.is_some() {
-            at_hub.insert(*key);
-        } else {
-            at_hub.remove(key);
+    fn count_attempts(&mut self, hub: HubId, before: usize, after: usize) {
+        let open = self.attempts.entry(hub).or_default();
+        *open = *open + after - before;
+        if *open == 0 {
+            self.attempts.remove(&hub);
         }
-        if at_hub.is_empty() {
-            self.attempts.remove(&key.account.hub);
+    }
+
+    fn note_undecided(&mut self, signer: PublicKey, rows: &Rows) {
+        if rows.undecided().next().is_some() {
+            self.undecided.insert(signer);
+        } else {
+            self.undecided.remove(&signer);
         }
     }
 
@@ -197,10 +211,9 @@ impl FromIterator<(PublicKey, Rows)> for Table {
     fn from_iter<I: IntoIterator<Item = (PublicKey, Rows)>>(signers: I) -> Self {
         let mut table = Self::default();
         for (signer, new) in signers {
-            table.update(signer, new.calls.keys().copied().collect(), |rows, index| {
-                for (key, attempt) in &new.attempts {
-                    index.note_attempt(&Change::Attempt(*key, Some(*attempt)));
-                }
+            table.update(signer, Vec::from_iter(new.calls.keys().copied()), |rows, index| {
+                new.attempts.keys().for_each(|key| index.count_attempts(key.account.hub, 0, 1));
+                index.note_undecided(signer, &new);
                 *rows = new;
             });
         }

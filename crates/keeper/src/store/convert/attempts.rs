@@ -78,7 +78,7 @@ mod tests {
         };
         let (pair, attempts) =
             reopen((0..).zip(open).map(step).collect(), takings, Amount(recovered));
-        let mut rows = Rows { pairs: [(account, pair)].into(), attempts, ..Rows::default() };
+        let mut rows = Rows { pairs: [(account, pair.into())].into(), attempts, ..Rows::default() };
         let allowance = Allowance { limit: Amount::MAX, ..Allowance::default() };
         let findings = vec![Finding::Frozen(Amount(rooted))];
         let context = Context {

@@ -51,8 +51,11 @@ pub fn write(db: &mut Connection, old: Contents) -> Result<()> {
     }
     (state.pairs, state.days) = (old.state.pairs.into_iter().collect(), old.state.days);
     let mut manifest = Manifest { log_start: head.log_end, ..Manifest::default() };
-    let put = |id, bytes| db::put_bytes(db, Table::Segments, id, bytes);
-    compact::write_snapshot(&put, state, covered, &mut manifest, Day::today())?;
+    let at_once = |step: compact::Step| {
+        while step(db)? {}
+        Ok(())
+    };
+    compact::write_snapshot(&at_once, state, covered, &mut manifest, Day::today())?;
     manifest.save(db)?;
     head.save(db)?;
 
@@ -91,7 +94,7 @@ fn accounts(Contents { state, hubs, .. }: &Contents) -> Accounts {
         let recovered = recovered.get(&account).copied().unwrap_or_default();
         let (pair, attempts) = attempts::reopen(steps, takings, recovered);
         let rows = signers.entry(signer).or_default();
-        rows.pairs.insert(account, pair);
+        rows.pairs.insert(account, pair.into());
         rows.attempts.extend(attempts);
     }
     Accounts { signers }

@@ -53,13 +53,14 @@ impl Transaction<'_> {
             }
             Err(undecided) => return undecided,
         };
-        self.update_call(order.call, |call| call.last = Some((order.seq, take.token)));
+        let request = (order.seq, take.token);
+        self.note_request(order.call, |call| call.last.replace(request) != Some(request));
         verdict
     }
 
     /// The verdict on an order that can do nothing more. Its voucher is then not sent either.
     fn screen(&self, take: &Take) -> Option<Verdict> {
-        let (order, call) = (&take.order, self.call(take.order.call));
+        let (order, call) = (&take.order, self.rows.calls.get(&take.order.call));
         if !self.can_start(order.call) {
             return Some(Verdict::Expired);
         }
@@ -71,10 +72,12 @@ impl Transaction<'_> {
         {
             return Some(duty);
         }
-        let request = (order.seq, take.token);
-        let is_used = call.last.is_some_and(|last| order.seq <= last.0 && last != request);
-        if is_used || call.cancelled.contains(&take.token) {
-            return Some(Verdict::Replay);
+        if let Some(call) = call {
+            let request = (order.seq, take.token);
+            let is_used = call.last.is_some_and(|last| order.seq <= last.0 && last != request);
+            if is_used || call.cancelled.contains(&take.token) {
+                return Some(Verdict::Replay);
+            }
         }
         let can_fund = match take.purpose {
             Purpose::Start { funds: price, .. } | Purpose::Settle { price, .. } => {
@@ -82,7 +85,7 @@ impl Transaction<'_> {
             }
             _ => false,
         };
-        let is_unfunded = matches!(self.call(take.target()).state, State::Unfunded { .. });
+        let is_unfunded = matches!(self.state(take.target()), State::Unfunded { .. });
         (is_unfunded && !can_fund).then_some(Verdict::NotStarted)
     }
 
@@ -110,7 +113,7 @@ impl Transaction<'_> {
             checkpoint: Amount::ZERO,
             spent_pledge: Amount::ZERO,
         };
-        match (&take.purpose, self.call(id).state) {
+        match (&take.purpose, self.state(id)) {
             (Purpose::Start { item, funds, is_whole }, State::Unfunded { .. }) => {
                 let Balance { due, pledged, .. } = self.rows.balance;
                 let barred = if *is_whole { self.kept_for_due(payment) } else { due + pledged };
@@ -138,7 +141,7 @@ impl Transaction<'_> {
             }
             (Purpose::Decline, _) => self.decline(id, order.seq),
             (Purpose::TopUp(_), _) => {
-                if let State::Unfunded { until_ms } = self.call(order.call).state {
+                if let State::Unfunded { until_ms } = self.state(order.call) {
                     let funded = self.job(id).map_or(Amount::ZERO, |job| job.funded);
                     self.resume(take, payment, funded.saturating_add(order.limit))?;
                     self.set_state(order.call, State::Withdrawn { until_ms });
@@ -151,7 +154,7 @@ impl Transaction<'_> {
 
     fn resume(&mut self, take: &Take, payment: Payment, limit: Amount) -> Result<(), Verdict> {
         let id = take.target();
-        match self.call(id).state {
+        match self.state(id) {
             State::Running { instance, .. } if !self.is_alive(instance) => self.interrupt(id),
             State::Running { job, instance, declined, is_abandoned } if limit > job.funded => {
                 self.require(take, payment, limit - job.funded, self.kept_for_due(payment))?;

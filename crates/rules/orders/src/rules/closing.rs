@@ -15,7 +15,7 @@ const MAX_CANCELLED: usize = 64;
 
 impl Transaction<'_> {
     pub(super) fn checkpoint(&mut self, id: CallId, charge: Amount) {
-        let mut state = self.call(id).state;
+        let mut state = self.state(id);
         if let State::Running { job, .. } = &mut state {
             job.checkpoint = job.checkpoint.max(charge.min(job.funded));
             self.set_state(id, state);
@@ -24,7 +24,7 @@ impl Transaction<'_> {
 
     /// The work of a call that is no longer running is discarded.
     pub(super) fn finish(&mut self, id: CallId, work: Work, has_answer: bool) -> Verdict {
-        if let State::Running { job, .. } = self.call(id).state {
+        if let State::Running { job, .. } = self.state(id) {
             let (owner, funded) = (job.owner, job.funded);
             self.rows.balance.held -= funded;
             self.record_sale(&job, self.context.now_ms, 0, work.written_off);
@@ -67,7 +67,7 @@ impl Transaction<'_> {
     }
 
     pub(super) fn interrupt(&mut self, id: CallId) {
-        if let State::Running { job, .. } = self.call(id).state {
+        if let State::Running { job, .. } = self.state(id) {
             self.rows.balance.held -= job.funded;
             let closed =
                 Closed { charge: job.checkpoint, ending: Ending::Interrupted, has_answer: false };
@@ -76,7 +76,7 @@ impl Transaction<'_> {
     }
 
     pub(super) fn decline(&mut self, id: CallId, seq: u32) {
-        let mut state = self.call(id).state;
+        let mut state = self.state(id);
         if let State::Running { declined, .. } = &mut state {
             *declined = seq;
             self.set_state(id, state);
@@ -87,7 +87,7 @@ impl Transaction<'_> {
 
     /// Closes a due call. Its answer is dropped, so it costs nothing.
     fn withhold(&mut self, id: CallId) {
-        if let State::Due { job, cost, .. } = self.call(id).state {
+        if let State::Due { job, cost, .. } = self.state(id) {
             self.rows.balance.due -= job.funded;
             self.pledge(job.funded);
             self.record_sale(&job, self.context.now_ms, 0, cost);
@@ -99,7 +99,7 @@ impl Transaction<'_> {
     /// Acts on the payer's word that it has left a call. Returns whether the call has ended.
     pub(super) fn end_unanswered(&mut self, id: CallId) -> bool {
         self.leave_queue(id);
-        let mut state = self.call(id).state;
+        let mut state = self.state(id);
         match &mut state {
             State::Unfunded { .. } if !self.can_start(id) => {}
             &mut State::Unfunded { until_ms } => self.set_state(id, State::Withdrawn { until_ms }),
@@ -120,7 +120,7 @@ impl Transaction<'_> {
     /// A retry of a closed call. It takes over an answer that is in doubt. If none is stored, the
     /// retry is the payer's word that it had none.
     pub(super) fn redeliver(&mut self, id: CallId, token: Token) {
-        let State::Closed { closed, delivery, .. } = self.call(id).state else { return };
+        let State::Closed { closed, delivery, .. } = self.state(id) else { return };
         match delivery {
             Delivery::Pending(_, sender) if sender == token => {}
             // Two requests now send the answer, so the failure of one shows nothing.
@@ -138,7 +138,7 @@ impl Transaction<'_> {
     }
 
     pub(super) fn take_back(&mut self, id: CallId) {
-        let mut state = self.call(id).state;
+        let mut state = self.state(id);
         if let State::Closed { job, closed, delivery, at_ms, .. } = &mut state
             && *delivery != Delivery::Sent
         {
@@ -155,7 +155,7 @@ impl Transaction<'_> {
     }
 
     pub(super) fn unstart(&mut self, id: CallId, token: Token) {
-        if let State::Running { job, is_abandoned: false, .. } = self.call(id).state
+        if let State::Running { job, is_abandoned: false, .. } = self.state(id)
             && job.owner == token
         {
             self.rows.balance.held -= job.funded;
@@ -165,7 +165,7 @@ impl Transaction<'_> {
     }
 
     pub(super) fn cancel(&mut self, id: CallId, token: Token) {
-        match self.call(id).state {
+        match self.state(id) {
             State::Running { job, .. } if job.owner == token => return self.interrupt(id),
             State::Closed { delivery: Delivery::Pending(_, sender), .. } if sender == token => {
                 return self.set_delivery(id, Delivery::Failed);
@@ -180,14 +180,17 @@ impl Transaction<'_> {
             State::Due { .. } => {}
             _ => return,
         }
-        self.update_call(id, |call| {
-            let is_full = call.cancelled.len() >= MAX_CANCELLED;
-            if let (true, State::Unfunded { until_ms }) = (is_full, &call.state) {
-                call.state = State::Withdrawn { until_ms: *until_ms };
-            } else if !is_full && !call.cancelled.contains(&token) {
-                call.cancelled.push(token);
-            }
-        });
+        let is_full =
+            self.rows.calls.get(&id).is_some_and(|it| it.cancelled.len() >= MAX_CANCELLED);
+        if !is_full {
+            self.note_request(id, |call| {
+                let is_new = !call.cancelled.contains(&token);
+                call.cancelled.extend(is_new.then_some(token));
+                is_new
+            });
+        } else if let State::Unfunded { until_ms } = self.state(id) {
+            self.set_state(id, State::Withdrawn { until_ms });
+        }
     }
 
     pub(super) fn sweep(&mut self, id: CallId) {
@@ -246,7 +249,7 @@ impl Transaction<'_> {
     }
 
     fn set_delivery(&mut self, id: CallId, new: Delivery) {
-        let mut state = self.call(id).state;
+        let mut state = self.state(id);
         if let State::Closed { delivery, .. } = &mut state {
             *delivery = new;
             self.set_state(id, state);

@@ -12,7 +12,7 @@ impl Transaction<'_> {
     /// A checkpoint that an outage has delayed until after the call was closed. The call's funds
     /// have been credit since then, and what its payer has used of them meanwhile is written off.
     pub(super) fn late_checkpoint(&mut self, id: CallId, released: Amount) {
-        let mut state = self.call(id).state;
+        let mut state = self.state(id);
         let State::Closed { job, closed, at_ms, .. } = &mut state else { return };
         let before = job.checkpoint.max(closed.charge);
         let most = match closed.ending {
@@ -40,7 +40,7 @@ impl Transaction<'_> {
 
     /// A payer can break its connection at will, so the same money is refunded only so often.
     pub(super) fn break_off(&mut self, id: CallId, released: Amount) {
-        let mut state = self.call(id).state;
+        let mut state = self.state(id);
         let State::Closed { job, closed, delivery, at_ms, .. } = &mut state else { return };
         let kept = released.max(job.checkpoint).min(closed.charge);
         let (refund, balance) = (closed.charge - kept, self.rows.balance);

@@ -7,9 +7,8 @@ mod paying;
 mod queue;
 mod reserving;
 
-use std::collections::BTreeSet;
-
 use meterline_protocol::{AccountId, Amount, ProviderId, Voucher};
+use smallvec::SmallVec;
 
 use crate::{
     Allowance, Attempt, AttemptKey, Balance, Call, CallId, Change, Command, Context, Effects, Pair,
@@ -28,13 +27,16 @@ struct Transaction<'a> {
     ended: Vec<CallId>,
 }
 
+/// A key may be listed twice.
 #[derive(Default)]
 struct Changed {
     queue: bool,
-    pairs: BTreeSet<AccountId>,
-    attempts: BTreeSet<AttemptKey>,
-    calls: BTreeSet<CallId>,
+    pairs: Keys<AccountId>,
+    attempts: Keys<AttemptKey>,
+    calls: Keys<CallId>,
 }
+
+type Keys<K> = SmallVec<[K; 2]>;
 
 impl Rows {
     /// Runs a command, and leaves the rows as its effects would. `provider` is the store's.
@@ -125,74 +127,80 @@ impl Transaction<'_> {
 
     fn into_effects(self, before: Balance) -> Effects {
         let Self { rows, mut effects, changed, .. } = self;
-        let changes = &mut effects.changes;
+        let (pairs, attempts) = (distinct(changed.pairs), distinct(changed.attempts));
+        let (calls, changes) = (distinct(changed.calls), &mut effects.changes);
         changes.extend((rows.balance != before).then_some(Change::Balance(rows.balance)));
         changes.extend(changed.queue.then(|| Change::Queue(rows.queue.clone())));
-        for account in changed.pairs {
+        for account in pairs {
             // A pair that has paid nothing leaves no row, since its key may not be the account's.
             if rows.pairs[&account].signature.is_none()
                 && rows.attempts_of(account).next().is_none()
             {
                 rows.apply(Change::Pair(account, None));
             }
-            changes.push(Change::Pair(account, rows.pairs.get(&account).cloned()));
+            changes.push(Change::Pair(account, rows.pairs.get(&account).map(|it| Pair::clone(it))));
         }
         let attempt = |key| Change::Attempt(key, rows.attempts.get(&key).copied());
-        changes.extend(changed.attempts.into_iter().map(attempt));
-        let call = |id| Change::Call(id, rows.calls.get(&id).cloned());
-        changes.extend(changed.calls.into_iter().map(call));
+        changes.extend(attempts.into_iter().map(attempt));
+        let call = |id| Change::Call(id, rows.calls.get(&id).map(|it| Call::clone(it)));
+        changes.extend(calls.into_iter().map(call));
         effects
     }
 
     fn pair(&self, account: AccountId) -> Pair {
-        self.rows.pairs.get(&account).cloned().unwrap_or_default()
+        self.rows.pairs.get(&account).map_or_else(Pair::default, |it| Pair::clone(it))
     }
 
     fn set_pair(&mut self, account: AccountId, pair: Pair) {
-        if self.rows.pairs.get(&account) != Some(&pair) || pair.signature.is_none() {
-            self.changed.pairs.insert(account);
-            self.rows.pairs.insert(account, pair);
+        let row = &mut **self.rows.pairs.entry(account).or_default();
+        if *row != pair || pair.signature.is_none() {
+            self.changed.pairs.push(account);
+            *row = pair;
         }
     }
 
     fn set_attempt(&mut self, key: AttemptKey, attempt: Option<Attempt>) {
         if self.rows.attempts.get(&key) != attempt.as_ref() {
-            self.changed.attempts.insert(key);
+            self.changed.attempts.push(key);
             self.rows.apply(Change::Attempt(key, attempt));
         }
     }
 
-    /// The call's row, or a new one.
-    fn call(&self, id: CallId) -> Call {
-        self.rows.calls.get(&id).cloned().unwrap_or_else(|| Call {
-            last: None,
-            cancelled: Vec::new(),
-            state: State::Unfunded { until_ms: self.retention_end() },
-        })
-    }
-
-    fn update_call(&mut self, id: CallId, change: impl FnOnce(&mut Call)) {
-        let mut call = self.call(id);
-        change(&mut call);
-        let old = self.rows.calls.get(&id);
-        if old == Some(&call) {
-            return;
-        }
-        let unused = &mut self.rows.balance.unused_rows;
-        if old.is_none() && !call.has_run() && *unused >= MAX_UNUSED_ROWS {
-            return self.drop_call(id);
-        }
-        *unused += u32::from(!call.has_run());
-        *unused -= u32::from(old.is_some_and(|old| !old.has_run()));
-        let reserved = &mut self.rows.balance.reserved;
-        *reserved = reserved.saturating_sub(old.map_or(Amount::ZERO, Call::reserved));
-        *reserved = reserved.saturating_add(call.reserved());
-        self.changed.calls.insert(id);
-        self.rows.calls.insert(id, call);
+    /// The state in the call's row, or that of a new one.
+    fn state(&self, id: CallId) -> State {
+        let new = State::Unfunded { until_ms: self.retention_end() };
+        self.rows.calls.get(&id).map_or(new, |call| call.state.clone())
     }
 
     fn set_state(&mut self, id: CallId, state: State) {
-        self.update_call(id, |call| call.state = state);
+        let (balance, row) = (&mut self.rows.balance, self.rows.calls.get_mut(&id));
+        let old = row.as_ref().map(|call| &call.state);
+        if old == Some(&state) {
+            return;
+        }
+        if old.is_none() && !state.has_run() && balance.unused_rows >= MAX_UNUSED_ROWS {
+            return self.drop_call(id);
+        }
+        balance.unused_rows += u32::from(!state.has_run());
+        balance.unused_rows -= u32::from(old.is_some_and(|old| !old.has_run()));
+        let others = balance.reserved.saturating_sub(old.map_or(Amount::ZERO, State::reserved));
+        balance.reserved = others.saturating_add(state.reserved());
+        self.changed.calls.push(id);
+        if let Some(call) = row {
+            call.state = state;
+        } else {
+            self.rows.calls.insert(id, Call { last: None, cancelled: Vec::new(), state }.into());
+        }
+    }
+
+    /// Notes a request in the call's row. `change` leaves the state alone, and says if it did anything.
+    fn note_request(&mut self, id: CallId, change: impl FnOnce(&mut Call) -> bool) {
+        if !self.rows.calls.contains_key(&id) {
+            self.set_state(id, self.state(id));
+        }
+        if self.rows.calls.get_mut(&id).is_some_and(|call| change(call)) {
+            self.changed.calls.push(id);
+        }
     }
 
     /// The floor takes the place of the row, so none of the call's orders can be used again.
@@ -200,8 +208,8 @@ impl Transaction<'_> {
         let balance = &mut self.rows.balance;
         balance.floor_ms = balance.floor_ms.max(id.unix_ms());
         if let Some(call) = self.rows.calls.get(&id) {
-            balance.unused_rows -= u32::from(!call.has_run());
-            self.changed.calls.insert(id);
+            balance.unused_rows -= u32::from(!call.state.has_run());
+            self.changed.calls.push(id);
             self.rows.apply(Change::Call(id, None));
         }
     }
@@ -209,6 +217,12 @@ impl Transaction<'_> {
     fn retention_end(&self) -> u64 {
         self.context.now_ms + RETENTION_MS
     }
+}
+
+fn distinct<K: Ord>(mut keys: Keys<K>) -> Keys<K> {
+    keys.sort_unstable();
+    keys.dedup();
+    keys
 }
 
 /// Payers and hubs choose many of the amounts, so sums are made where they cannot overflow.

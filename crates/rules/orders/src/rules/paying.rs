@@ -6,13 +6,36 @@
 use meterline_protocol::{AccountId, Amount, Epoch, Receipt, Voucher};
 
 use super::Transaction;
-use crate::{Attempt, AttemptKey, Finding, Gap, MAX_ATTEMPTS_PER_HUB, Pair, Revenue, Verdict};
+use crate::{
+    Attempt, AttemptKey, Command, Finding, Gap, MAX_ATTEMPTS_PER_HUB, Pair, Revenue, Rows, Verdict,
+};
 
 /// The most attempts that one account may have open, while its hub is less than half full.
 const MAX_ATTEMPTS_PER_ACCOUNT: usize = 2048;
 /// The other half is kept for each account's first few. So it takes over 2,000 accounts to fill a
 /// hub, and each of them costs a fee on the ledger.
 const RESERVED_PER_ACCOUNT: usize = 8;
+
+impl Rows {
+    /// Room under the cap that is enough for a command: with any more it would do just the same.
+    pub fn ample_room(&self, command: &Command) -> Amount {
+        let (account, offered, findings) = match command {
+            Command::Take(it) => (it.order.voucher.account, it.order.voucher.total, &it.findings),
+            Command::Learn { account, findings, .. } => (*account, Amount::ZERO, findings),
+            _ => return Amount::ZERO,
+        };
+        let proven = findings.iter().filter_map(|finding| match finding {
+            Finding::Receipt(proof) => Some(proof.1.statement.total),
+            // It decides all of the pair's attempts at once, and is too rare to reckon.
+            Finding::Frozen(_) => Some(Amount::MAX),
+            _ => None,
+        });
+        let highest = proven.fold(offered, Amount::max);
+        let Some(pair) = self.pairs.get(&account) else { return highest };
+        let uncredited = pair.gaps.iter().map(|gap| gap.to - gap.from).chain([pair.over_cap]);
+        uncredited.fold(highest.saturating_sub(pair.newest), Amount::saturating_add)
+    }
+}
 
 impl Transaction<'_> {
     /// Returns [`Verdict::Send`], or why the voucher must wait. It must be above the pair's total.
@@ -62,6 +85,7 @@ impl Transaction<'_> {
             let highest = self.rows.attempts_within(account, gap.from, gap.to).next_back();
             highest.inspect(|(key, _)| gap.to = key.total).is_some()
         });
+        pair.gaps.shrink_to_fit();
         self.set_pair(account, pair);
     }
 
@@ -110,7 +134,8 @@ impl Transaction<'_> {
 
     /// Closes the gaps and the attempts within `(from, to]`, and returns how much of it was in gaps.
     fn explain(&mut self, account: AccountId, pair: &mut Pair, from: Amount, to: Amount) -> Amount {
-        for (key, _) in Vec::from_iter(self.rows.attempts_within(account, from, to)) {
+        let lowest = |rows: &Rows| rows.attempts_within(account, from, to).next();
+        while let Some((key, _)) = lowest(self.rows) {
             self.set_attempt(key, None);
         }
         let mut unseen = Amount::ZERO;

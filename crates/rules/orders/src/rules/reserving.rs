@@ -18,7 +18,7 @@ impl Transaction<'_> {
         let pair = self.pair(take.order.voucher.account);
         let credit = self.paid_and_unspent(&pair) - wide(held) - wide(due);
         let wanted = wide(reserved) + wide(amount.max(reserve));
-        if credit >= wanted || matches!(self.call(take.target()).state, State::Running { .. }) {
+        if credit >= wanted || matches!(self.state(take.target()), State::Running { .. }) {
             return Ok(());
         }
         let highest = take.findings.iter().find_map(|finding| match *finding {

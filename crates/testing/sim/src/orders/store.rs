@@ -73,13 +73,19 @@ impl Database {
         let hub_attempts = self.table.attempts_at(HUB);
         let context = Context { now_ms, instance, is_alive, taken, hub_attempts };
         let in_part = named_rows(self.table.get(signer), command).run(PROVIDER, command, &context);
+        let limit = command.hub().unwrap_or_default().1.limit;
+        let mut rows = named_rows(self.table.get(signer), command);
+        let tight =
+            Context { taken: taken.max(limit.saturating_sub(rows.ample_room(command))), ..context };
+        if rows.run(PROVIDER, command, &tight) != in_part {
+            return Err(format!("wrong books: {command:?} needs more room than it says"));
+        }
         let waiting = self.over_cap(signer);
         let whole = self.table.run(PROVIDER, signer, command, &context);
         if in_part != whole {
             return Err(format!("wrong books: {command:?} uses a row that it does not name"));
         }
         let (reply, effects) = whole;
-        let limit = command.hub().unwrap_or_default().1.limit;
         if reply.received > limit.saturating_sub(taken) {
             return Err(format!("over the cap: {taken} and {} pass {limit}", reply.received));
         }
@@ -213,6 +219,10 @@ impl Store for Connection {
             database.lapsed.insert(self.instance);
         }
         database.leases.insert(self.instance, now_ms + LEASE_MS);
-        Ok(database.table.survey(now_ms, |id| database.leases.get(&id) > Some(&now_ms)))
+        let mut survey = Survey::default();
+        database
+            .table
+            .add_to_survey(&mut survey, now_ms, |id| database.leases.get(&id) > Some(&now_ms));
+        Ok(survey)
     }
 }

@@ -1,0 +1,89 @@
+//! What some commands add to a commit. It is gathered apart from the commit, on any thread.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use bytes::Bytes;
+use meterline_orders::{Command, Effects, Item, RETENTION_MS, Reply, Revenue, Table, Verdict};
+use meterline_protocol::{AccountId, Amount, HubId, Receipt, Statement};
+use tokio::sync::oneshot;
+
+use super::{
+    answers,
+    batch::RowEncoder,
+    run::Payment,
+    shards::{Conflict, Request},
+};
+use crate::{
+    recovery::PairTakings,
+    sales::{Day, Totals},
+};
+
+/// The fields that a [`Batch`](super::batch::Batch) has too mean the same.
+#[derive(Default)]
+pub struct Output {
+    pub rows: RowEncoder,
+    pub other_takings: Vec<(AccountId, PairTakings)>,
+    pub sales: BTreeMap<(Day, Item), Vec<(AccountId, Totals)>>,
+    pub receipts: Vec<(Payment, Receipt)>,
+    pub revenue: Vec<Revenue>,
+    /// For each command that has a hub, its parts of `revenue` and of `receipts`.
+    pub at_hubs: Vec<(HubId, Range<usize>, Range<usize>)>,
+    /// Each with the time until which it is kept.
+    pub answers: Vec<(answers::Key, Bytes, u64)>,
+    /// Those that have their replies, and wait to hear that they hold.
+    pub callers: Vec<oneshot::Sender<Result<(), Conflict>>>,
+    pub replies: Vec<(oneshot::Sender<Reply>, Reply)>,
+    pub has_changes: bool,
+    /// Whether a payer waits for any of the commands.
+    pub is_urgent: bool,
+}
+
+impl Output {
+    pub fn is_empty(&self) -> bool {
+        self.callers.is_empty() && self.replies.is_empty()
+    }
+
+    /// Adds a command that has just run on `table`.
+    pub fn add(&mut self, table: &Table, request: &Request, effects: Effects) {
+        let Effects { changes, receipts, revenue, sales } = effects;
+        let (signer, mut revenue) = (request.signer, &revenue[..]);
+        self.has_changes = true;
+        self.rows.push(signer, &changes);
+        if let Some((hub, _)) = request.command.hub() {
+            let (paid, kept) = (self.revenue.len(), self.receipts.len());
+            self.at_hubs.push((hub, paid..paid + revenue.len(), kept..kept + receipts.len()));
+            self.revenue.extend(revenue);
+        }
+        for (voucher, receipt) in receipts {
+            let said = &receipt.statement;
+            let payment = Payment::new(voucher, said, is_step_taken(said, &mut revenue));
+            self.receipts.push((payment, receipt));
+        }
+        for &Revenue { account, amount, .. } in revenue {
+            let pair = table.get(signer).and_then(|rows| rows.pairs.get(&account));
+            let newest = pair.map_or(Amount::ZERO, |pair| pair.newest);
+            self.other_takings.push((account, PairTakings::up_to(amount, newest)));
+        }
+        for sale in sales {
+            let sold = (sale.account, (&sale).into());
+            self.sales.entry((Day::of(sale.unix_ms), sale.item)).or_default().push(sold);
+        }
+    }
+
+    pub fn add_answer(&mut self, request: &Request, verdict: &Verdict, now_ms: u64) {
+        if let (Some(answer), Command::Finish { call, work, .. }) =
+            (request.answer.clone(), &request.command)
+        {
+            let is_due = matches!(verdict, Verdict::Due { .. });
+            let wait_ms = if is_due { work.time_to_pay_ms } else { 0 };
+            let until_ms = (now_ms + RETENTION_MS).saturating_add(wait_ms);
+            self.answers.push(((request.signer, *call), answer, until_ms));
+        }
+    }
+}
+
+/// Whether a command's revenue is just the step of this receipt. If so, it is removed.
+pub fn is_step_taken(said: &Statement, revenue: &mut &[Revenue]) -> bool {
+    let step = said.total.saturating_sub(said.previous);
+    matches!(revenue, [only] if only.amount == step) && revenue.split_off_first().is_some()
+}
