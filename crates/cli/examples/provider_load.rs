@@ -18,7 +18,7 @@ use std::{
 };
 
 use clap::Parser;
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use hdrhistogram::Histogram;
 use meterline_client::{Client, Outcome, Provider, keyfile};
 use meterline_cluster::{Fleet, Launch, Plan};
@@ -183,14 +183,17 @@ async fn measure(keeper: Keeper, options: &Options, key: SecretKey, lanes: Vec<V
     let before = Usage::now();
     let began = Instant::now();
     let start = |lane| tokio::spawn(run_lane(keeper.clone(), lane, began, processor.clone()));
-    let mut latencies = Histogram::<u64>::new(3).unwrap();
-    for lane in Vec::from_iter(lanes.into_iter().map(start)) {
-        latencies += lane.await.unwrap();
-    }
+    let lanes = try_join_all(lanes.into_iter().map(start)).await.unwrap();
     keeper.store().synced().await.unwrap();
     let seconds = began.elapsed().as_secs_f64();
     let after = Usage::now();
 
+    let mut latencies = Histogram::<u64>::new(3).unwrap();
+    let mut by_second = vec![latencies.clone(); options.seconds as usize];
+    for (second, latency_us) in lanes.into_iter().flatten() {
+        latencies += u64::from(latency_us);
+        by_second[second as usize] += u64::from(latency_us);
+    }
     let payments = latencies.len() as f64;
     let [p50, p99, max] =
         [0.5, 0.99, 1.0].map(|it| latencies.value_at_quantile(it) as f64 / 1000.0);
@@ -198,28 +201,30 @@ async fn measure(keeper: Keeper, options: &Options, key: SecretKey, lanes: Vec<V
     println!("{:.0} bytes written for each", (after.written - before.written) as f64 / payments);
     println!("{:.1} cores busy", (after.cpu - before.cpu).as_secs_f64() / seconds);
     println!("from arrival to the synced receipt: p50 {p50:.1}, p99 {p99:.1}, max {max:.1} ms");
+    let p99s = Vec::from_iter(by_second.iter().map(|it| it.value_at_quantile(0.99) / 1000));
+    println!("p99 of each second, in ms: {p99s:?}");
     let statement = keeper.statement().await.unwrap();
     assert_eq!(statement.iter().map(|hub| hub.receipted).sum::<Amount>(), offered);
 }
 
-/// Starts each payment when it is due, and returns the latencies from then, in microseconds.
+/// Starts each payment when it is due, and returns that second and its latency in microseconds.
 async fn run_lane(
     keeper: Keeper,
     payments: Vec<Payment>,
     began: Instant,
     processor: Option<Processor>,
-) -> Histogram<u64> {
+) -> Vec<(u32, u32)> {
     let item = Item::new("/v1/chat/completions", Some("tiny"));
     let pay = async |payment: &Payment| {
         if let Some(processor) = &processor {
-            sell(processor, payment, &item).await;
+            Box::pin(sell(processor, payment, &item)).await;
         } else {
             let outcome = keeper.accept(payment.voucher, Some(payment.price)).await.unwrap();
             assert!(matches!(outcome, Outcome::Paid(_)), "{outcome:?}");
         }
-        began.elapsed() - payment.due
+        (payment.due.as_secs() as u32, (began.elapsed() - payment.due).as_micros() as u32)
     };
-    let mut latencies = Histogram::new(3).unwrap();
+    let mut latencies = Vec::with_capacity(payments.len());
     let mut under_way = FuturesUnordered::new();
     let mut rest = payments.iter().peekable();
     while let Some(next) = rest.peek() {
@@ -227,7 +232,7 @@ async fn run_lane(
         loop {
             tokio::select! {
                 biased;
-                Some(latency) = under_way.next() => record(&mut latencies, latency),
+                Some(latency) = under_way.next() => latencies.push(latency),
                 () = &mut arrival, if under_way.len() < MAX_UNDER_WAY => break,
             }
         }
@@ -239,13 +244,9 @@ async fn run_lane(
         }
     }
     while let Some(latency) = under_way.next().await {
-        record(&mut latencies, latency);
+        latencies.push(latency);
     }
     latencies
-}
-
-fn record(latencies: &mut Histogram<u64>, latency: Duration) {
-    latencies.record(latency.as_micros() as u64).unwrap();
 }
 
 /// Takes one payment with its order, and charges it as a facilitator does.
