@@ -57,3 +57,5 @@ Release builds confirm it. These are `store_speed DIRECTORY 1000000 4 8`, taking
 | After | **25,599, 24,663, 26,933** | 2,103, 2,063, 2,180 |
 
 What that costs a whole gateway is not measured: the runs of `gate_load` beside these were given too little time to finish.
+
+[The next entry](store-speed.md) moves the commands to their callers' threads after all, and measures a gateway.
