@@ -62,6 +62,7 @@ A trace of slow commits at 300,000 bare receipts a second showed two causes. Eac
 | and **checkpoints of 2 MiB** | 2.3 ms | 10.6 ms |
 
 Taking turns with the store as it was, p99 went from 47, 50 and 54 ms to 11, 90 and 11. We did not trace the 90.
+At first every process had the small checkpoints. A conversion then copied all of an old log, and the scenario that kills it at each write took 12 minutes. So only a process that takes payments has them.
 
 Through real hubs we have no sound figure, since other work shared their cores. At 200,000 a second, p99 was 184 ms in one run and 438 in another, and 36 and 56 in the median second. `2e0b9e42` fell 8 s behind beside the second run.
 At 300,000 one run ended when a hub's link shed its backlog, and another was cut off by a time limit.

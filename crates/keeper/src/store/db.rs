@@ -24,9 +24,10 @@ const BUSY_TIMEOUT: Duration = Duration::from_millis(i32::MAX as u64);
 /// A commit writes about three pages even for one payment, so small pages suit a quiet provider.
 /// A busy one pays four system calls for each.
 const PAGE_BYTES: u32 = 4096;
-/// SQLite copies its write-ahead log into the main file when the log reaches this size. Payments
-/// wait meanwhile, for about 3 ms a megabyte.
-const WAL_BYTES: u32 = 2 << 20;
+/// SQLite copies its write-ahead log into the main file when the log has this many pages.
+const WAL_PAGES: u32 = 8192;
+/// The same in a process that takes payments. They wait meanwhile, for about 3 ms a megabyte.
+const WAL_PAGES_FOR_PAYMENTS: u32 = 512;
 
 /// It rises whenever any record changes. The first format had no number.
 pub const FORMAT: u32 = 11;
@@ -229,8 +230,12 @@ pub fn connect(file: &Path) -> Result<Connection> {
     db.busy_timeout(BUSY_TIMEOUT)?;
     // Commits do not wait for the disk. The syncer does that on its own thread.
     db.pragma_update(None, "synchronous", "NORMAL")?;
-    db.pragma_update(None, "wal_autocheckpoint", WAL_BYTES / PAGE_BYTES)?;
+    db.pragma_update(None, "wal_autocheckpoint", WAL_PAGES)?;
     Ok(db)
+}
+
+pub fn shorten_checkpoints(db: &Connection) -> Result<()> {
+    Ok(db.pragma_update(None, "wal_autocheckpoint", WAL_PAGES_FOR_PAYMENTS)?)
 }
 
 /// Writes the write-ahead log's bytes over themselves, so that its next sync saves them all. It

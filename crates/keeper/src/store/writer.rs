@@ -155,9 +155,14 @@ pub struct Commit<'a> {
 pub fn write(shared: &Shared, syncer: &mpsc::Sender<Unsynced>) -> Result<()> {
     // These change places with those that callers fill, so that both keep their memory.
     let (mut jobs, mut outputs) = (Jobs::default(), Vec::new());
+    let mut takes_payments = false;
     while take_jobs(shared, &mut jobs) {
         let began = Instant::now();
         *shared.committing_since.lock() = Some(began);
+        if !takes_payments && (shared.seller.get().is_some() || !jobs.deposits.is_empty()) {
+            takes_payments = true;
+            db::shorten_checkpoints(&shared.writer.lock())?;
+        }
         let (unsynced, has_changes) = loop {
             match commit(shared, &mut jobs, &mut outputs)? {
                 Ok(committed) => break committed,
