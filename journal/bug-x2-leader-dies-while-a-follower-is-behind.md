@@ -14,7 +14,7 @@ A checkpoint is still needed if the follower has lost its disk, has missed more 
 
 Answers used not to wait for the follower to apply its backlog. [That allowed wrong answers](bug-new-unchecked-beside-a-backlog.md), so they now do, which lengthens this outage.
 
-**At full size the outage is now longer than it was.** The workload above ran with one seed on `73de72d` and on `5e5aa5c` in turn, three times each, on 32 cores without AVX-512. All six runs missed the 10 s, and in each the providers were paid exactly what had been receipted.
+**At full size those fixes made the outage longer.** The workload above ran with one seed on `73de72d` and on `5e5aa5c` in turn, three times each, on 32 cores without AVX-512. All six runs missed the 10 s, and in each the providers were paid exactly what had been receipted.
 
 | | Before the fixes | After |
 |---|---|---|
@@ -24,11 +24,13 @@ Answers used not to wait for the follower to apply its backlog. [That allowed wr
 
 The wait for the follower's results is the likely reason, but no run has isolated it. That fix stays, since it prevents wrong answers.
 
+**A follower is now [sent the layers that have changed](catching-up.md),** if they are smaller than the log, and the log is kept only until they are. In two single runs of the same workload, at `14c62d39` and `40b12214`, the longest waits were 6.2 and 8.0 s, and no voucher missed the 10 s.
+
 **Why it stays.** Until the follower has caught up, only one running replica of three has the state. No second one can say whether its results are right, and what the follower lacks can take any time to send.
 Letting the follower acknowledge new entries ahead of the older ones would make them durable sooner, but their answers would wait just as long. So that was not built. A group of five rides out both faults.
 
 The leader could admit commands only as fast as a live follower applies them. That was not built either: one slow replica would then set the pace of the whole hub, which breaks the 10 s with a single fault, and a follower that was paused would be no less behind.
 
-**What is left to try.** Send the follower only the rows that have changed since it fell behind, in place of the log. Under a load that pays the same pairs again and again, that is far less to send and to apply. It shortens the outage, and does not bound it.
+**What is left to try.** [Smaller deltas, applied faster](catching-up.md#what-is-left). That shortens the outage, and does not bound it. The tests below make no checkpoint, so layers do not help them.
 
 **The tests.** `a_failover_does_not_wait_for_a_follower_that_is_far_behind` is a small form of it, in which a narrow link stands for a large state. In `a_failover_does_not_wait_for_a_follower_to_apply_its_backlog`, the follower is slow to apply.
