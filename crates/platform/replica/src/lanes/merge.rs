@@ -1,9 +1,5 @@
-//! The leader's side of the lanes: merges all that is waiting into one log entry.
-//!
-//! With nothing uncommitted, a command leaves at once. Otherwise it waits for room and for a short
-//! gap since the last entry, so under load entries grow instead of multiplying. There is no timer:
-//! whatever waits is behind an entry, and leaves with its commit at the latest.
-//! There is room for `entries_in_flight`, and for as many more as leave in one round trip.
+//! The leader's side of the lanes: merges all that is waiting into one log entry, when its
+//! [`Cadence`] allows.
 
 use std::{
     io,
@@ -11,7 +7,6 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -22,10 +17,13 @@ use openraft::impls::ProgressResponder;
 use parking_lot::Mutex;
 use tokio::{
     sync::mpsc,
-    time::{Instant, sleep},
+    time::{Instant, sleep, sleep_until},
 };
 
-use super::check_batch;
+use super::{
+    cadence::{Cadence, Due},
+    check_batch,
+};
 use crate::{
     ReplicaId,
     error::invalid,
@@ -36,10 +34,6 @@ use crate::{
 
 /// No more pieces join an entry of this size.
 const ENTRY_BYTES: usize = 2 << 20;
-/// An entry costs each replica up to 500 µs of CPU whatever its size.
-const ENTRY_GAP: Duration = Duration::from_millis(2);
-/// The most entries that distance adds to those in flight. It is half of a follower's window.
-const MOST_ON_THE_WAY: usize = 32;
 const PIECES_WAITING: usize = 128;
 const REPORT_HEARTBEATS: u32 = 5;
 
@@ -73,26 +67,28 @@ pub async fn run(node: Arc<Node>, raft: Raft) {
 
 /// Returns when an entry was refused or overwritten.
 async fn merge(node: &Node, raft: &Raft, mut pieces: mpsc::Receiver<Bytes>) {
-    let in_flight = node.config.tuning.entries_in_flight;
     let entry_bytes = node.host.system.threshold(ENTRY_BYTES);
-    let (mut uncommitted, mut last_entry) = (FuturesOrdered::new(), Instant::now());
-    let (mut waiting, mut bytes, mut gap) = (Vec::new(), 0, ENTRY_GAP);
-    let (mut limit, mut uncommitted_bytes) = (in_flight, 0);
+    let mut cadence =
+        Cadence::new(node.config.tuning.entries_in_flight, entry_bytes, Instant::now());
+    let mut uncommitted = FuturesOrdered::new();
+    let (mut waiting, mut bytes, mut due) = (Vec::new(), 0, Due::Later);
     loop {
+        let timer = async {
+            match due {
+                Due::At(at) => sleep_until(at).await,
+                Due::Now | Due::Later => std::future::pending().await,
+            }
+        };
         let mut next = tokio::select! {
             biased;
             Some(committed) = uncommitted.next() => {
                 let Ok((took, size)) = committed else { return };
                 node.peers.throttle.lock().committed(took, size);
-                uncommitted_bytes -= entry_bytes.min(size);
-                let on_the_way = node.peers.farthest_round_trip().div_duration_f64(ENTRY_GAP);
-                limit = in_flight.saturating_add(MOST_ON_THE_WAY.min(on_the_way as usize));
-                // Between distant replicas, entries would otherwise leave in a bunch, and all
-                // that came after them would wait a whole round trip for room.
-                gap = ENTRY_GAP.max(took.div_f64(limit as f64));
+                cadence.committed(took, node.peers.farthest_round_trip());
                 None
             }
             piece = pieces.recv(), if bytes < entry_bytes => piece,
+            () = timer => None,
         };
         while bytes < entry_bytes
             && let Some(piece) = next.take().or_else(|| pieces.try_recv().ok())
@@ -100,10 +96,8 @@ async fn merge(node: &Node, raft: &Raft, mut pieces: mpsc::Receiver<Bytes>) {
             bytes += piece.len();
             waiting.push(piece);
         }
-        let is_due = uncommitted.is_empty() || bytes >= entry_bytes || last_entry.elapsed() >= gap;
-        // A full link also lengthens the round trip, and must not be given more bytes for that.
-        let has_room = uncommitted.len() < limit && uncommitted_bytes / entry_bytes < in_flight;
-        if waiting.is_empty() || !has_room || !is_due {
+        due = cadence.due(bytes, Instant::now());
+        if due != Due::Now {
             continue;
         }
         if bytes >= entry_bytes {
@@ -112,13 +106,13 @@ async fn merge(node: &Node, raft: &Raft, mut pieces: mpsc::Receiver<Bytes>) {
         let batch = if waiting.len() == 1 { waiting.remove(0) } else { waiting.concat().into() };
         waiting.clear();
         let size = std::mem::take(&mut bytes);
-        uncommitted_bytes += entry_bytes.min(size);
-        last_entry = Instant::now();
+        let sent_at = Instant::now();
+        cadence.sent(size, sent_at);
         let (responder, committed, _) = ProgressResponder::new();
         if raft.client_write_ff(Batch(batch), Some(responder)).await.is_err() {
             return;
         }
-        uncommitted.push_back(committed.map_ok(move |_| (last_entry.elapsed(), size)));
+        uncommitted.push_back(committed.map_ok(move |_| (sent_at.elapsed(), size)));
     }
 }
 

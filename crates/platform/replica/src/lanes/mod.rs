@@ -4,6 +4,7 @@
 //! the leader, all of it again whenever anything may have been lost; the leader `merge`s what it is
 //! sent into log entries; and `sessions` drops the repeats.
 
+mod cadence;
 pub mod forward;
 pub mod merge;
 mod sessions;
