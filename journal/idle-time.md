@@ -31,7 +31,7 @@ On a 32-core virtual EPYC without AVX-512, `hot-hub.toml` at `--scale 0.5`, for 
 | `811610ec` | 33.1 | 174 | 86 | 9.6 | 16.1 |
 | [Congestion by time](congestion-by-time.md), and the [trials of wake-ups](wake-ups.md) | 21.1 | 93 | 59 | 7.2 | 14.5 |
 | Those, idle time, and entries 2 ms apart | 19.6 | 48 | 42 | 7.1 | 14.3 |
-| The same with the old beat and the old lending, which we kept | 13.2 | 78 | 26 | 7.2 | 14.4 |
+| The same with a beat of 0.5 ms and the old lending | 13.2 | 78 | 26 | 7.2 | 14.4 |
 
 Idle time was switched together with the gap between entries, so it was not timed wholly alone. The last row shows that a bad second can remain, and we did not find its cause.
 The idle threads ran on 0.27 cores, where the sealer had run on 0.23, and the sealer itself on under 0.01. The certifier still ran on 0.17.

@@ -34,6 +34,21 @@ Signatures are several times dearer on that machine than with AVX-512, where thi
 
 **Entries in flight now follow the round trip:** one more for each 2 ms of it, within the same bytes as before, since a full link lengthens the round trip too. That was not timed.
 
+## Under a moderate load
+
+Fixed costs weigh most between those two loads. On the same kind of machine, with replicas of 6 cores, at 300,000 a second from 5,000 payers over 100 connections. These are three runs of 6 s each, taking turns:
+
+| | Hubs' µs a receipt | p50 ms | p99 |
+|---|---|---|---|
+| With 1 | 27.3, 26.4, 26.7 | 5.4, 4.6, 5.0 | 12.0, 8.6, 10.3 |
+| And 6 | 24.3, 24.0, 23.5 | 5.5, 5.5, 5.4 | 10.5, 11.3, 10.3 |
+| And 7 | 19.7, 20.1, 19.2 | 6.4, 6.6, 5.9 | 12.5, 12.8, 11.5 |
+
+**6. A gap that an entry earns by its size** (`lanes::cadence`). From 8 MB a second, entries are 2 ms apart even with nothing uncommitted, and a quiet hub is not held at all. Kept.
+On a machine with a load average of 300 and a stalling disk, three of five runs with it shed vouchers, and none of three without. The neighbours' load changed from run to run, and the runs above show no such thing.
+
+**7. A plain beat of 1 ms,** for 0.5. So the guess behind 4 was right at this load. It also took a seventh off the senders' cost. Kept. It was not timed at 5,000 a second or at a million.
+
 ## What is left
 
 The aim of 1.5 cores with a p50 under 3 ms is missed: what we kept should take about 3.0. Intake alone spends 150 µs on a lone voucher, with its two wake-ups, a check and a signature.

@@ -40,7 +40,7 @@ use crate::{Hub, Phase};
 
 /// A busy thread works once in this long. That is what makes batches, and small ones are dear:
 /// each costs a wake-up, a signature, and a check of that at the client.
-const BEAT: Duration = Duration::from_micros(500);
+const BEAT: Duration = Duration::from_millis(1);
 
 /// Starts the intake threads, and the threads that accept connections for them.
 pub fn start(hub: &Arc<Hub>, ports: Ports) {
