@@ -60,6 +60,7 @@ After each run the hub's totals had to equal the store's takings and the payee's
 | Trigger | What happened | Cure |
 |---|---|---|
 | A chunked answer of 12 MB breaks at the payer's end only | The gateway noticed after 60 s, stored the answer and charged 250. The wallet had stopped asking a second earlier. | All three wallets ask for as long as the call is running. |
+| `accept` on the file of a busy gateway | Nearly all of 596 runs called the sound store damaged, and advised moving it away. The mark of synced commits was read after the database. `2e0b9e42` read it before. | It is read first again. |
 | The database is silent for 35 s | In four runs of six, one wallet repeated a 410 for 50 s, since it expected a cancellation. Nothing was charged. | A charge of 0 ends the call. |
 | Sixteen answers of 15 MB at once, with the folder on 200 MB | Stored answers filled the disk within 4 s, and the gateway stopped. | They take a quarter of the room at most. All 64 calls pass. An answer that is dropped for room stays charged, as beyond 1 GiB. |
 | The same on PostgreSQL | Another payer's small calls took 2.7 s. They took 0.14 s in a release build that stored no such answers. | Small commits pass the large answers that wait: 1.1 s. Each still shares its commit with one. |

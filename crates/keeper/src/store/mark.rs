@@ -54,18 +54,16 @@ impl Mark {
         Ok(commits)
     }
 
-    /// Fails if a database with this many commits has lost some that were synced.
-    pub fn check(&self, commits: u64) -> db::Result<()> {
-        let synced = self.read()?;
-        if commits < synced {
-            return Err(Fault::Damaged(format!(
-                "{synced} commits were synced, and it has {commits}"
-            )));
-        }
-        Ok(())
-    }
-
     pub fn write(&self, commits: u64) -> io::Result<()> {
         self.file.write_all_at(&borsh::to_vec(&(commits, !commits))?, 0)
     }
+}
+
+/// Fails if a database with this many commits has lost some that were synced. Read the mark first,
+/// because another process may be writing to both.
+pub fn check(synced: u64, commits: u64) -> db::Result<()> {
+    if commits < synced {
+        return Err(Fault::Damaged(format!("{synced} commits were synced, and it has {commits}")));
+    }
+    Ok(())
 }

@@ -409,7 +409,7 @@ fn open_checked(
     }
     let ours = (new_owner.ledger, new_owner.provider);
     convert::upgrade(&mut db, file, &mark, ours)?;
-    mark.check(if db::is_empty(&db)? { 0 } else { db::verify(&db)?.commits })?;
+    mark::check(synced, if db::is_empty(&db)? { 0 } else { db::verify(&db)?.commits })?;
     Owner::load(&db)?.check(ours)?;
     if backup::is_backup(&db)? {
         witness_for(new_owner);

@@ -356,3 +356,18 @@ async fn one_process_sells_at_a_time_and_the_next_has_its_answers_and_ends_its_c
     assert_eq!(next.survey().await.unwrap().calls, calls[1..]);
     assert_eq!(next.totals().unwrap().unspent, STEP + STEP - CHARGE);
 }
+
+#[tokio::test]
+async fn a_store_that_is_being_written_is_not_taken_for_damaged() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, path) = (open_to_sell(folder.path()).await, folder.path().to_owned());
+    // Checking the store must take longer than a sync.
+    for round in 1..20 {
+        play(&store, &payers(200), round).await;
+    }
+    let opening = std::thread::spawn(move || (0..30).try_for_each(|_| open(&path).map(drop)));
+    for round in (20..2000).take_while(|_| !opening.is_finished()) {
+        play(&store, &payers(1), round).await;
+    }
+    opening.join().unwrap().unwrap();
+}

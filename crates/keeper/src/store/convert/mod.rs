@@ -58,8 +58,8 @@ fn read(
     mark: &Mark,
     ours: (LedgerId, ProviderId),
 ) -> Result<Contents> {
-    let old = format10::read(db, file)?;
-    mark.check(old.commits)?;
+    let (synced, old) = (mark.read()?, format10::read(db, file)?);
+    super::mark::check(synced, old.commits)?;
     old.owner.check(ours)?;
     Ok(old)
 }
