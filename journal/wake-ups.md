@@ -55,3 +55,9 @@ The aim of 1.5 cores with a p50 under 3 ms is missed: what we kept should take a
 Untried: deciding and syncing small entries on the Raft thread, which would save a third of the wake-ups, but lets a slow disk or a long command stop the heartbeats.
 
 Under load, copies are a small part. On a Xeon with AVX-512 at 400,000 a second, all of the Raft threads' `memmove` was 2% of the hubs' CPU, and the log's 0.4%. So we left them.
+
+## The simulation stopped catching one planted bug
+
+After these changes and those to catching up, 600 seeds missed `row-not-saved-out-of-turn`, and so did 24 each of four other stories. A simulated hub's checkpoint is five chunks,
+so a row changes during one only if a command arrives just then. We suspect the cadence of entries, and did not confirm it.
+The bug is now planted against the escrow's test that pays between all chunks, which catches it every time. The simulation does not reach that code, and would need a state of many chunks.

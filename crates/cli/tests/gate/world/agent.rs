@@ -265,7 +265,12 @@ impl Reader {
         let (agent, terms, origin) = (self.agent.clone(), self.terms.clone(), self.origin.clone());
         self.paying.push(tokio::spawn(async move {
             let began = Instant::now();
-            let answer = agent.pay(&origin, &terms, &need, need.amount.0.0).await;
+            let mut answer = agent.pay(&origin, &terms, &need, need.amount.0.0).await;
+            // A parallel stream can take this money before its own has come. What is signed covers both.
+            while answer.reason() == "meterline_short" {
+                assert!(answer.settlement().extra.need.unwrap().0.0 <= agent.total());
+                answer = agent.pay(&origin, &terms, &need, 0).await;
+            }
             assert!(["", "meterline_closed"].contains(&&*answer.reason()), "{}", answer.reason());
             answer.text().await;
             began.elapsed()
