@@ -327,3 +327,21 @@ A tester who wrote none of these changes read them. **Added** and **Tightened** 
 | Wallet case "Parallel first calls sign for those ahead" | Its wallet is `exclusive` | Its steps are unchanged. Any other wallet now needs more requests there, which two new cases pin. Eight real processes must fail no call under such ceilings |
 | `the_scrub_repairs_rot_on_every_replica...` | It rots the oldest layer, and not a random one | It now always catches a damaged layer that is kept. But a scrub that read only the oldest would have passed. **Added:** the newest rots too |
 | Solana's `spare()` | A new test exempts some listed accounts | Nothing was replaced. The story has one provider, and each named account is one that its step does not use. The hub, roots and balances are attacked in the steps that do. No call is sent without a spare account |
+
+## Catching up by layers, and the speed rewrites
+
+The same tester read every removed line of a test up to `961b6589`. No test was deleted but the samples of `K1` and `K13` above, and none gained a mark as expected to fail. These verdicts come from reading.
+
+| Test | What changed | The verdict |
+|---|---|---|
+| `test_failover.py` | A stream with all its tokens and no `[DONE]` is broken | The old test was wrong, since such a stream is charged its checkpoint. It has the usual 100 tokens, and must now overlap a fault |
+| `however_a_stream_ends...` | It waits until no stream is under way | As strict. The amounts are the same |
+| The gateway tests' `Reader::pay` | It repeats an order that is short, with no more money | The old helper was wrong for parallel streams. A need above what is signed still fails. It is weaker in one way: a gateway that overlooked a voucher once would pass here |
+| Planted `row-not-saved-out-of-turn` | A test of the escrow must catch it, and not the simulation | The same bug, now caught by no chance. The check no longer shows that the simulation catches it |
+| `a_straggler_gets_the_room_that_commits_leave` | Its ranges end at 1,030 MiB a second, and ended at 260 | That end was the default limit, which rose. No floor fell, two rose, and the narrow network and the 50 ms are unchanged. "Until that is usual" no longer demands nearly the whole limit |
+| `an_owner_needs_the_signers_key_only_to_pay` | It names `--hub 0` | As strict for its subject. The default hub has changed |
+| The lobby, the window, the relay's outbox, hedged requests, the meter, the log's policy, the folder's bytes, the store's traffic | They follow new interfaces | As strict. Times and verdicts are the same, and format 13 keeps its hash |
+| `compaction_loses_nothing...` | The same rounds log 50 MB, and logged 100 | As strict. The file must still be under 12 MiB |
+| The verifier, the fair queue, the simulated store, the wallets' broken answers and their verb `breaks` | More cases, seeds or checks | Stricter |
+| The demo's books | Fees count from hub 0's admission, and on Solana the vault is checked | As strict on the mock ledger, where that is genesis, and stricter on Solana |
+| `workloads/fleet-20.toml` | Real watchers replace repeated claims | Another workload, so its figures do not compare with earlier ones |
