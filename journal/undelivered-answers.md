@@ -65,3 +65,8 @@ A stream now releases no text while it is 100 tokens ahead of its saved checkpoi
 `test_failover.py` failed once more, at a load average of 260. One stream had broken at a kill, and was charged its checkpoint of 200 tokens. A checkpoint of 200 follows the release of 100 to 300,
 and of those only 300 fails the test: it took a stream with all its tokens for a whole one, which must cost 300, although it had no bill and no `[DONE]`. The run's calls were not kept, so this is by elimination.
 Such a stream now counts as broken. So it must overlap a fault, which was not demanded before, and has the same 100 tokens as any other.
+
+## An answer that is dropped for room
+
+A stored answer was charged whole although its connection had ended, because a retry could fetch it. But a store drops answers when it is short of room, and the retry then got 410 with the charge.
+The call now remembers how much had left until a retry has the answer. A retry that finds none gets the same bounded refund as if it had never been stored. This was found by reading, and its test is of the rules only.

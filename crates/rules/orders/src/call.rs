@@ -124,6 +124,8 @@ pub enum Delivery {
     /// The request that was to send it ended without saying that it had.
     Failed,
     Sent,
+    /// The connection ended when only this much of its worth had left, and no retry has fetched it.
+    BrokenOff(Amount),
 }
 
 impl Call {

@@ -250,8 +250,8 @@ impl Transaction<'_> {
                 Verdict::Settled { charge: closed.charge }
             }
             State::Closed { closed, delivery, .. } => {
-                let must_confirm =
-                    matches!(delivery, Delivery::Pending(_, by) if Some(by) == token);
+                let must_confirm = matches!(delivery, Delivery::Pending(_, by) if Some(by) == token)
+                    || matches!(delivery, Delivery::BrokenOff(_));
                 Verdict::Closed { closed, must_confirm }
             }
         }

@@ -112,7 +112,7 @@ impl Transaction<'_> {
             }
             State::Due { .. } => self.withhold(id),
             State::Closed { delivery, .. } if self.is_in_doubt(*delivery) => self.take_back(id),
-            State::Closed { delivery, .. } => return *delivery == Delivery::Sent,
+            State::Closed { delivery, .. } => return !matches!(delivery, Delivery::Pending(..)),
         }
         true
     }
@@ -123,6 +123,8 @@ impl Transaction<'_> {
         let State::Closed { closed, delivery, .. } = self.state(id) else { return };
         match delivery {
             Delivery::Pending(_, sender) if sender == token => {}
+            // The store may have dropped the answer, so the retry confirms it only once it has it.
+            Delivery::BrokenOff(_) => {}
             // Two requests now send the answer, so the failure of one shows nothing.
             _ if !self.is_in_doubt(delivery) && closed.has_answer => self.confirm(id),
             _ if !self.is_in_doubt(delivery) => {}
@@ -139,7 +141,13 @@ impl Transaction<'_> {
 
     pub(super) fn take_back(&mut self, id: CallId) {
         let mut state = self.state(id);
-        if let State::Closed { job, closed, delivery, at_ms, .. } = &mut state
+        if let State::Closed { ref mut closed, delivery: Delivery::BrokenOff(released), .. } = state
+        {
+            // Its payer may have caused this, so the refund has the bound of an answer that was never stored.
+            closed.has_answer = false;
+            self.set_state(id, state);
+            self.break_off(id, released);
+        } else if let State::Closed { job, closed, delivery, at_ms, .. } = &mut state
             && *delivery != Delivery::Sent
         {
             self.refund(job, *at_ms, closed.charge - job.checkpoint);
@@ -222,7 +230,7 @@ impl Transaction<'_> {
         match delivery {
             Delivery::Pending(instance, _) => !self.is_alive(instance),
             Delivery::Failed => true,
-            Delivery::Sent => false,
+            Delivery::Sent | Delivery::BrokenOff(_) => false,
         }
     }
 

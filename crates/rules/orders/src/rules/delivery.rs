@@ -53,7 +53,8 @@ impl Transaction<'_> {
             self.pledge(pledge);
             (closed.charge, closed.ending) = (kept, Ending::TakenBack);
         }
-        *delivery = Delivery::Sent;
+        let awaits_retry = *delivery != Delivery::Sent && closed.has_answer;
+        *delivery = if awaits_retry { Delivery::BrokenOff(released) } else { Delivery::Sent };
         self.set_state(id, state);
     }
 }

@@ -24,6 +24,24 @@ fn a_lost_answer_costs_what_has_left_unless_it_is_stored() {
 }
 
 #[test]
+fn a_lost_answer_that_the_store_drops_before_a_retry_has_it_costs_what_has_left() {
+    for (is_fetched, credit) in [(false, 70), (true, 0)] {
+        let mut store = Store::with_credit(100);
+        let call = store.new_call();
+        store.buy(call, 0, 100, wholly(100));
+        store.finish(call, 100, true);
+        store.run(Command::BreakOff { call, released: Amount(30) });
+        let retry = store.buy(call, 1, 100, wholly(100));
+        assert!(matches!(retry, Verdict::Closed { must_confirm: true, .. }), "{retry:?}");
+        if is_fetched {
+            store.run(Command::Confirm { call });
+        }
+        store.run(Command::TakeBack { call });
+        assert_eq!(store.credit(), credit);
+    }
+}
+
+#[test]
 fn lost_answers_are_worth_at_most_ten_times_what_was_paid() {
     for released in [0, 1, 9, 50] {
         let (mut store, mut unpaid) = (Store::with_credit(1000), 0);
