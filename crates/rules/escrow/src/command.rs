@@ -119,7 +119,8 @@ impl Default for Terms {
     /// The terms of a hub that has not read the ledger yet, and so has no accounts and no lease.
     fn default() -> Self {
         Self {
-            limits: Limits::default(),
+            // A stored log is replayed from these terms, so they do not follow the setting's default.
+            limits: Limits { retry_horizon: 1 << 24 },
             lease_ms: 0,
             name: None,
             owner: None,
