@@ -70,3 +70,11 @@ Such a stream now counts as broken. So it must overlap a fault, which was not de
 
 A stored answer was charged whole although its connection had ended, because a retry could fetch it. But a store drops answers when it is short of room, and the retry then got 410 with the charge.
 The call now remembers how much had left until a retry has the answer. A retry that finds none gets the same bounded refund as if it had never been stored. This was found by reading, and its test is of the rules only.
+
+## A slow reader that was noticed late
+
+`test_reading_slowly_does_not_keep_a_counted_server_working` failed once: its server made 1,263 tokens, where it usually makes 277 to 296. The gateway looked four times a second whether its buffer was full, and read the server
+only at those moments. If the sockets held less than a buffer, a tick just after the payer had taken some counted as no lag, and the count could hover.
+
+With the stand-in server's send buffer cut to 45 to 64 KB, 3 of 28 runs made 533 to 781 tokens. The stream's task now reads on once a tick has found the payer behind, and a buffer that was full at any time since the last tick counts.
+None of 20 such runs then made over 376. That is a small sample, and the original failure did not recur in either. Smaller buffers show nothing, since the server's own link is then slower than the payer.

@@ -46,6 +46,9 @@ pub struct Flow {
     pub checkpoint: Amount,
     /// Whether the next checkpoint has failed or is late. The stream then waits as it would for money.
     pub is_store_away: bool,
+    /// Whether a tick has found input that the payer's connection had left unread. The stream's task then
+    /// reads on, since a slow reader shows only by a full buffer, which one read in each tick may never fill.
+    pub is_payer_behind: bool,
     /// It is told of each request for money, and when a checkpoint is due.
     pub needs_store: Arc<Notify>,
     id: CallId,
@@ -60,6 +63,8 @@ pub struct Flow {
     asked_at: Duration,
     /// For how long the payer's slow reading has kept us from the server, less the time since.
     lag: Duration,
+    /// Whether the payer has let the buffer fill since the last tick.
+    was_full: bool,
     /// When the payer's connection last took what was released.
     last_taken: Instant,
     /// Counts the events of a declined stream that are kept until its report.
@@ -93,6 +98,7 @@ impl Flow {
             stopped: None,
             is_withheld: false,
             is_store_away: false,
+            is_payer_behind: false,
             checkpoint: Amount::ZERO,
             needs_store: Arc::default(),
             id: funds.running.id(),
@@ -104,6 +110,7 @@ impl Flow {
             asked: Amount::ZERO,
             asked_at: Duration::ZERO,
             lag: Duration::ZERO,
+            was_full: false,
             last_taken: now,
             memory: None,
             is_declined: false,
@@ -127,7 +134,8 @@ impl Flow {
 
     /// Hands over what has been released.
     pub fn take_output(&mut self) -> Vec<u8> {
-        self.last_taken = Instant::now();
+        self.was_full |= self.is_payer_behind && self.out.len() >= MAX_BUFFERED;
+        (self.last_taken, self.is_payer_behind) = (Instant::now(), false);
         std::mem::take(&mut self.out)
     }
 
@@ -284,8 +292,10 @@ impl Flow {
         let payment_timeout = gate.open_calls.payment_timeout(gate.config.payment_timeout());
         let waker = self.waker.clone();
         self.advance(&mut Context::from_waker(&waker));
+        self.is_payer_behind |= self.last_read >= now;
         let is_unread = self.out.len() >= MAX_BUFFERED;
-        self.lag = if is_unread { self.lag + TICK } else { self.lag.saturating_sub(TICK) };
+        let lags = std::mem::take(&mut self.was_full) || is_unread;
+        self.lag = if lags { self.lag + TICK } else { self.lag.saturating_sub(TICK) };
 
         let seconds = payment_timeout.as_secs();
         if self.is_overdue(payment_timeout) {
@@ -302,9 +312,13 @@ impl Flow {
         if self.out.is_empty() && self.last_taken.elapsed() >= KEEP_ALIVE_INTERVAL {
             self.out.extend_from_slice(KEEP_ALIVE);
         }
+        self.wake_if_due();
+    }
 
+    /// Wakes the payer's connection, if there is anything for it to do.
+    pub fn wake_if_due(&self) {
         if self.stopped.is_some() || self.has_ended() || !self.out.is_empty() {
-            waker.wake();
+            self.waker.wake_by_ref();
         }
     }
 

@@ -98,10 +98,14 @@ impl Stream {
         let mut has_hung_up = false;
         loop {
             let expects_order = self.flow.lock().expects_order();
-            let read_to_report = poll_fn(|context| {
-                let mut flow = self.flow.lock();
-                flow.advance(context);
-                if flow.has_ended() { Poll::Ready(()) } else { Poll::Pending }
+            let flow = &self.flow;
+            let read_for_the_payer = poll_fn(move |context| {
+                let mut flow = flow.lock();
+                if has_hung_up || flow.is_payer_behind {
+                    flow.advance(context);
+                    flow.wake_if_due();
+                }
+                if has_hung_up && flow.has_ended() { Poll::Ready(()) } else { Poll::Pending }
             });
             tokio::select! {
                 payer = &mut body_ended, if !has_hung_up => {
@@ -112,7 +116,7 @@ impl Stream {
                     self.flow.lock().hang_up();
                     self.save_checkpoint(true);
                 }
-                () = read_to_report, if has_hung_up => return None,
+                () = read_for_the_payer => return None,
                 () = needs_store.notified() => self.save_checkpoint(false),
                 Some(saved) = OptionFuture::from(self.saving.as_mut().map(|it| &mut it.0)) => {
                     self.saving = None;
