@@ -78,3 +78,5 @@ only at those moments. If the sockets held less than a buffer, a tick just after
 
 With the stand-in server's send buffer cut to 45 to 64 KB, 3 of 28 runs made 533 to 781 tokens. The stream's task now reads on once a tick has found the payer behind, and a buffer that was full at any time since the last tick counts.
 None of 20 such runs then made over 376. That is a small sample, and the original failure did not recur in either. Smaller buffers show nothing, since the server's own link is then slower than the payer.
+
+**Its first form leaked answers.** A retry of such a call skipped the test for a used order, and was not recorded, so a copy of its header fetched the answer too. The check of the promises found that on seed 33514, in one of 1,813 copies. The rules' test now replays both orders.

@@ -65,10 +65,13 @@ impl Transaction<'_> {
             return Some(Verdict::Expired);
         }
         // A later order can come between a commit and its repeat, which must still learn its duty.
-        if let duty @ (Verdict::Started(_)
-        | Verdict::Settled { .. }
-        | Verdict::Closed { must_confirm: true, .. }) =
-            self.outcome(take.target(), Some(take.token))
+        // An answer that broke off is no one request's duty, so only a fresh order may fetch it.
+        let state = self.rows.calls.get(&take.target()).map(|call| &call.state);
+        if !matches!(state, Some(State::Closed { delivery: Delivery::BrokenOff(_), .. }))
+            && let duty @ (Verdict::Started(_)
+            | Verdict::Settled { .. }
+            | Verdict::Closed { must_confirm: true, .. }) =
+                self.outcome(take.target(), Some(take.token))
         {
             return Some(duty);
         }

@@ -33,6 +33,9 @@ fn a_lost_answer_that_the_store_drops_before_a_retry_has_it_costs_what_has_left(
         store.run(Command::BreakOff { call, released: Amount(30) });
         let retry = store.buy(call, 1, 100, wholly(100));
         assert!(matches!(retry, Verdict::Closed { must_confirm: true, .. }), "{retry:?}");
+        for used in [0, 1] {
+            assert!(matches!(store.buy(call, used, 100, wholly(100)), Verdict::Replay));
+        }
         if is_fetched {
             store.run(Command::Confirm { call });
         }
