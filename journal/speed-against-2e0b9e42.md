@@ -24,3 +24,35 @@ These are all the runs, in order. None had a violation or an unserved voucher, a
 - The aim for CPU is missed. At 0.6, hubs and relays use about 7% less, and the ledger, which gets only idle time, uses more (1.4 to 1.5 cores, against 0.4 to 1.0).
 - Most of the cores saved are the generators', which run the library's link. We have not told apart how much of the shorter waits comes from them.
 - No relay collapsed. Two of the four are about a quarter busier than the others, at both commits.
+
+## hot-hub.toml
+
+`2e0b9e42` (old) and `69700f2e` (new) took turns on a 32-core AMD EPYC without AVX-512. Runs were shortened from 40 s to 20, with all claims.
+These are all the runs, in order. None had a violation or an unserved voucher, and receipted equalled paid. Waits are in ms.
+
+| | Scale | Seed | Receipts/s | p50 | p99 | Median second's p99 | Longest | Slowest root, s | µs: all tiers, hubs | Cores: hubs, validators, generator | Stolen | GiB |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| old | 0.5 | 277551729 | 1,016,875 | 95.0 | 312.1 | 155.6 | 695 | 15.9 | 19.0, 16.5 | 16.7, 2.0, 7.4 | 0.7 | 3.0 |
+| new | 0.5 | 3672193739 | 1,018,644 | 12.6 | 29.1 | 25.2 | 58 | 7.1 | 19.3, 14.6 | 14.8, 3.9, 4.0 | 0.2 | 3.7 |
+| old | 0.5 | 3280997306 | 1,015,867 | 72.3 | 204.2 | 144.4 | 296 | 14.4 | 18.5, 15.9 | 16.1, 2.0, 7.5 | 0.6 | 3.0 |
+| new | 0.5 | 3430594916 | 1,018,004 | 11.6 | 24.9 | 22.9 | 61 | 5.6 | 19.1, 14.3 | 14.6, 3.9, 4.0 | 0.1 | 3.7 |
+| new | 0.62 | 3708925636 | 1,262,286 | 15.9 | 66.0 | 37.9 | 131 | 7.4 | 17.2, 13.5 | 16.9, 3.8, 4.1 | 0 | 4.1 |
+| old | 0.5 | 766664543 | 1,012,069 | 119.5 | 333.1 | 229.4 | 583 | 16.7 | 17.8, 15.6 | 15.8, 1.9, 7.6 | 2.1 | 2.9 |
+| new | 0.5 | 1248510785 | 1,018,337 | 15.6 | 37.4 | 33.0 | 83 | 7.4 | 18.7, 14.6 | 14.9, 3.4, 4.0 | 1.5 | 3.7 |
+
+The old limit is under 0.5 and the new one at least 0.62: a ratio above 1.24. The aim of 1.5 is not shown.
+Threads by name in one busy 5 s of the new commit, as total cores (and the busiest one's share of a core):
+
+- hot-hub x0.62: intake 7.3 (59%), checker 4.9 (66%), load 4.2 (54%), machine 2.5 (76%), raft 2.4 (88%), check 1.8 (9%), memory 0.8 (28%).
+- market x1.2 (`d860b15a`): load 9.5 (71%), relay 7.1 (68%), intake 3.2 (36%), checker 2.3 (40%), check 1.6 (8%), raft 1.4 (48%), machine 1.3 (35%).
+  The sample also had 19 rows named `meterline`, with 14.1 cores. They would take the sum past 32, so they are probably whole processes counted again. The other sample leaves such rows out.
+
+## watchers.toml
+
+One whole run of `69700f2e`, seed 2340930338, on the same machine: 40,000 watchers, no violation, none unserved, receipted equalled paid.
+**The lag was 341 s, against an aim of 150** (379 before the fix). 83,160 receipts a second; p50 2.8 s, p99 220 s, longest 307 s; slowest root 7.0 s; final claims 14.3 s.
+The machine was full: hubs 14.3 cores, generators with the watchers 11.1, validators 3.2, ledger 2.1; 0.1 stolen. The generator was 3.4 s late at p99.
+
+## Not run
+
+`market-failover.toml`; anything with AVX-512.
