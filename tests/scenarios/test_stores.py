@@ -3,6 +3,7 @@
 import re
 import shutil
 import signal
+import socket
 import sqlite3
 import time
 from contextlib import closing, suppress
@@ -154,6 +155,24 @@ def test_a_gateway_that_starts_while_the_ledger_is_away_sells_once_it_is_back(fl
     fleet.start(*["ledger-0"] * trigger)
     until("the gateway", lambda: fleet.log("gate").count("listening on") == 2)
     fleet.sell(gate)
+
+
+@pytest.mark.parametrize("service", ["gateway", "facilitator"])
+def test_a_service_that_waits_to_start_holds_no_call_of_a_load_balancer(fleet, trigger, service):
+    """Trigger: the ledger is down at the start."""
+    fleet.launch()
+    fleet.write_gate_config()
+    address = f"{fleet.host}:8402"
+    facilitator = f"facilitator --key shop.key --listen {address} --origin http://{address}"
+    fleet.kill(*["ledger-0"] * trigger)
+    fleet.spawn("service", "gate gate.toml" if service == "gateway" else facilitator)
+    if trigger:
+        until("the wait", lambda: "waiting for the ledger" in fleet.log("service"))
+        with pytest.raises(ConnectionRefusedError):
+            socket.create_connection((fleet.host, 8402)).close()
+        fleet.start("ledger-0")
+    until("its start", lambda: "listening on" in fleet.log("service"))
+    socket.create_connection((fleet.host, 8402)).close()
 
 
 @pytest.mark.parametrize("line", ["gate gate.toml", "claim --watch --key shop.key"], ids=["gateway", "watcher"])

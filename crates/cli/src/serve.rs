@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, Write},
+    net::SocketAddr,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -53,8 +54,9 @@ impl GateArgs {
     pub async fn run(self) -> Result<()> {
         let config = Config::read(&self.file)?;
         let folder = config.folder.clone().unwrap_or_default();
-        let (listener, probe) = (listen(&config.listen).await?, self.http.open(&folder).await?);
-        let gate = Gate::open(config, listener.local_addr()?).await?;
+        let (port, probe) = (Port::bind(&config.listen).await?, self.http.open(&folder).await?);
+        let gate = Gate::open(config, port.address).await?;
+        let listener = port.listen()?;
         let vitals = gate.vitals();
         probe.attach(move || vitals.clone());
         let shutdown = ready(&listener)?;
@@ -97,7 +99,7 @@ pub struct FacilitatorArgs {
 
 impl FacilitatorArgs {
     pub async fn run(self, client: Client) -> Result<()> {
-        let (listener, probe) = (listen(&self.listen).await?, self.http.open(&self.folder).await?);
+        let (port, probe) = (Port::bind(&self.listen).await?, self.http.open(&self.folder).await?);
         ensure!(
             self.count_listen.is_empty(),
             "remove --count-listen and --count-address; {SHARED_COUNT_UPGRADE}"
@@ -111,6 +113,7 @@ impl FacilitatorArgs {
             cap: self.cap,
         };
         let facilitator = Facilitator::open(client, settings).await?;
+        let listener = port.listen()?;
         let vitals = facilitator.vitals();
         probe.attach(move || vitals.clone());
         let shutdown = ready(&listener)?;
@@ -134,15 +137,32 @@ impl MonitorArgs {
     }
 }
 
+/// A bound port, which refuses connections until it listens. A wrong address then fails at once,
+/// while a load balancer passes over a service whose start waits for the ledger or the store.
+struct Port {
+    socket: TcpSocket,
+    address: SocketAddr,
+}
+
+impl Port {
+    async fn bind(address: &str) -> Result<Self> {
+        let bind = async {
+            let address = lookup_host(address).await?.next().context("it names no address")?;
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            anyhow::Ok(Self { address: socket.local_addr()?, socket })
+        };
+        bind.await.with_context(|| format!("cannot listen on {address}"))
+    }
+
+    fn listen(self) -> Result<TcpListener> {
+        self.socket.listen(BACKLOG).with_context(|| format!("cannot listen on {}", self.address))
+    }
+}
+
 pub async fn listen(address: &str) -> Result<TcpListener> {
-    let listen = async {
-        let address = lookup_host(address).await?.next().context("it names no address")?;
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        anyhow::Ok(socket.listen(BACKLOG)?)
-    };
-    listen.await.with_context(|| format!("cannot listen on {address}"))
+    Port::bind(address).await?.listen()
 }
 
 /// Says where we are, and gives the signal to stop.
