@@ -34,7 +34,17 @@ Only the last of these was built.
 
 The log also has each pair's highest total. Without that, a voucher that was saved and never sent would count twice. With it, ten kills under 16 parallel callers pay exactly the budget.
 
-An old copy of the whole folder is not noticed. The gateway shows a higher total under our own signature, but so it does for another wallet on the account.
+## Old copies
+
+At first an old copy of the whole folder, or an emptied one, silently had its budget again.
+
+| Option | Outcome |
+|---|---|
+| Believe the gateway's higher total under our own signature | Rejected on paper. It shows the same for another wallet on the account. |
+| The store's witness, found by the folder's path | Rejected on paper. A folder that is renamed would leave a witness that vouches for its old copy. |
+| The store's witness, found by an id in the folder, and a second record that names the id for a path and a key | Chosen. Only the second can notice an emptied folder. |
+
+The witness is synced after the log, so a payment now waits for two syncs. The figures below are from before that.
 
 ## Speed
 

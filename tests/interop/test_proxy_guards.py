@@ -1,5 +1,8 @@
 """What the paying proxy refuses, and what it lets a site see. The sites here are mocks, and need no cluster."""
 
+import os
+import shutil
+import subprocess
 import threading
 from collections.abc import Iterator
 from http.server import ThreadingHTTPServer
@@ -12,7 +15,7 @@ from market import Handler
 from processes import Process
 from proxies import API_KEY, Proxy, code, write_secret
 from receipts import decode, encode
-from world import HERE, PRICE
+from world import HERE, PRICE, PROGRAM
 
 NETWORK, SIGNER = "mline:" + "0" * 16, "07" * 32
 
@@ -130,3 +133,43 @@ def test_bad_files_get_a_clear_error(proxy: Proxy) -> None:
     assert "it is damaged" in proxy.refusal_to_start()
     proxy.api_keys.chmod(0o644)
     assert "chmod 600" in proxy.refusal_to_start()
+
+
+def test_neither_an_old_nor_an_emptied_folder_renews_the_budget(proxy: Proxy, site: Site, tmp_path: Path) -> None:
+    old, newest = tmp_path / "old", tmp_path / "newest"
+    site.answers *= 4
+
+    def adopt(folder: Path) -> str:
+        return subprocess.run([PROGRAM, "adopt-state", "--state", folder], capture_output=True, text=True).stderr
+
+    proxy.api_keys.write_text(f"{API_KEY} budget=2")
+    proxy.start()
+    assert proxy.get("/paid").text == "work"
+    proxy.processes[-1].stop()
+    shutil.copytree(proxy.state, old)
+    proxy.start()
+    twin = Proxy(tmp_path / "old", **proxy.options)
+    try:
+        twin.start(listen=twin.url, state=old)
+        assert proxy.get("/paid").text == "work"
+        assert code(twin.get("/paid")) == (503, "state_unavailable")
+    finally:
+        twin.kill()
+    proxy.kill()
+    assert "it is an old copy" in proxy.refusal_to_start(state=old) and "it is an old copy" in adopt(old)
+    proxy.state.rename(newest)
+    assert "emptied" in proxy.refusal_to_start()
+    shutil.copytree(old, proxy.state, dirs_exist_ok=True)
+    assert "it is an old copy" in proxy.refusal_to_start()
+
+    # The newest files work under any name. On another machine they need their owner's word.
+    proxy.start(state=newest)
+    proxy.kill()
+    for place in "/dev/shm", "/var/tmp":
+        for link in Path(place).glob(f"meterline-{os.geteuid()}*/*proxy-*.folder"):
+            if link.resolve() == newest.resolve():
+                link.with_suffix("").unlink()
+    assert "meterline adopt-state" in proxy.refusal_to_start()
+    assert adopt(newest) == ""
+    proxy.start()
+    assert code(proxy.get("/paid")) == (402, "budget_spent")

@@ -86,6 +86,8 @@ enum Command {
     Proxy(proxy::Args),
     /// As a payer: list what a proxy has paid, to whom and when
     Payments(Reported<commands::payments::Args>),
+    /// As a payer: let a proxy's state folder that has moved to this machine pay here
+    AdoptState(Reported<proxy::AdoptState>),
     /// As a payer: take back what is unspent
     Withdraw(Reported<payer::Withdraw>),
     /// As a payer: raise the number of providers that an account may pay
@@ -234,6 +236,7 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
         Command::Pay(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Proxy(args) => args.run(|| network.client()).await.map(done),
         Command::Payments(it) => it.run(async |args| args.run()).await,
+        Command::AdoptState(it) => it.run(async |args| args.run()).await,
         Command::Withdraw(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::BuyPairs(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Move(it) => it.run(async |args| args.run(&network.client()?).await).await,

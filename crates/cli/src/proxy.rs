@@ -11,9 +11,11 @@ use meterline_gate::{Origin, shared::dollars};
 use meterline_protocol::{AccountId, Amount, LedgerId, PublicKey};
 use meterline_proxy::{ApiKeys, Proxy, Settings, input};
 use meterline_wallet::{Budget, DEFAULT_CEILING, Options};
+use serde_json::json;
 
 use crate::{
     commands::{KeyFile, payer::newest_account},
+    report::Report,
     serve::{listen, ready},
 };
 
@@ -72,6 +74,21 @@ impl Args {
         let _ =
             writeln!(io::stdout(), "Account {account} pays {to}. {spent} of {budget} is spent.");
         proxy.serve(listener, shutdown).await
+    }
+}
+
+#[derive(clap::Args)]
+pub struct AdoptState {
+    /// The proxy's state folder. You vouch that these are its newest files
+    #[arg(long, value_name = "FOLDER")]
+    state: PathBuf,
+}
+
+impl AdoptState {
+    pub fn run(self) -> Result<Report> {
+        meterline_proxy::adopt(&self.state)?;
+        let text = format!("A proxy can now pay from {} on this machine.", self.state.display());
+        Ok(Report::new(text, json!({ "adopted": true })))
     }
 }
 

@@ -18,4 +18,4 @@ mod upstream;
 
 pub use api_keys::ApiKeys;
 pub use server::{Proxy, Settings};
-pub use state::{CallRecord, History};
+pub use state::{CallRecord, History, adopt};

@@ -54,7 +54,7 @@ impl Proxy {
     /// `address` is where it listens.
     pub fn open(settings: Settings, address: SocketAddr) -> Result<Self> {
         let Settings { to, signer, account, limits, api_keys, state } = settings;
-        let (log, books, writer) = Log::open(state)?;
+        let (log, books, writer) = Log::open(state, signer.public())?;
         let wallet = Wallet::new(signer, account, limits, books, log.clone()).into();
         let upstream = Upstream::new(to, log, UPSTREAM_PER_CALL * MAX_CONNECTIONS)?.into();
         let access = Access { keys: api_keys, is_on_loopback: address.ip().is_loopback() };

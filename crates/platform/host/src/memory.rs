@@ -11,6 +11,7 @@
 //! [`open_lasting`] keeps such a file on the machine's own disk instead, where it outlasts a reboot.
 
 mod record;
+mod witnessed;
 
 use std::{
     fs, io,
@@ -19,7 +20,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-pub use self::record::Record;
+pub use self::{record::Record, witnessed::Witnessed};
 
 const MEMORY: &str = "/dev/shm";
 const LASTING: &str = "/var/tmp";

@@ -15,10 +15,13 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterline_host::Folder;
+use meterline_host::{Folder, Os, System};
+use meterline_protocol::PublicKey;
 use meterline_wallet::{Books, Entry};
 
-const FORMAT: u32 = 1;
+use super::copies::{NewestCopy, START_AFRESH};
+
+const FORMAT: u32 = 2;
 const HEAD: &str = "head";
 /// How many segments are kept for the list of calls. The budgets need only the newest.
 pub const SEGMENTS_KEPT: u64 = 64;
@@ -27,6 +30,8 @@ pub const SEGMENT_BYTES: u64 = 16 << 20;
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Head {
     format: u32,
+    /// It is random, and all copies of a folder share it.
+    id: u64,
     /// It is 0 until the first segment has been made.
     segment: u64,
     synced: u64,
@@ -139,16 +144,40 @@ fn read_head(folder: &Path) -> Result<Option<Head>> {
 }
 
 fn damaged(why: &str) -> String {
-    format!(
-        "it is damaged, so what is left of the budgets is unknown: {why}. See what the account has \
-         spent with `meterline status`, and start with a new folder and the budgets that remain"
-    )
+    format!("it is damaged, so what is left of the budgets is unknown: {why}. {START_AFRESH}")
+}
+
+/// It rises with every write.
+fn log_end(segment: u64, length: u64) -> u64 {
+    (segment << 32) + length
+}
+
+fn lock(folder: &Path) -> Result<Folder> {
+    Folder::open(folder).map_err(|error| match error.kind() {
+        ErrorKind::ResourceBusy => anyhow!("another proxy is using it: give each its own"),
+        _ => error.into(),
+    })
+}
+
+/// Lets a folder that has come from another machine pay on this one. The caller vouches that these
+/// are its newest files. It still refuses a copy that is known to be old.
+pub fn adopt(folder: &Path) -> Result<()> {
+    let adopt = || {
+        let head = read_head(folder)?.context("no proxy has used it")?;
+        let _lock = lock(folder)?;
+        let newest = Segment::newest(folder)?.context("no proxy has used it")?;
+        File::open(segment_path(folder, newest.number))?.sync_data()?;
+        NewestCopy::adopt(folder, head.id, log_end(newest.number, newest.length))
+    };
+    adopt().with_context(|| format!("cannot adopt the state folder {}", folder.display()))
 }
 
 /// The end of the log, in a folder that is locked against other proxies.
 pub struct Appender {
     folder: PathBuf,
     _lock: Folder,
+    id: u64,
+    copy: NewestCopy,
     head: File,
     file: File,
     number: u64,
@@ -158,13 +187,14 @@ pub struct Appender {
 }
 
 impl Appender {
-    /// It changes nothing in a folder that is damaged.
-    pub fn open(folder: &Path, segment_bytes: u64) -> Result<Self> {
-        let _lock = Folder::open(folder).map_err(|error| match error.kind() {
-            ErrorKind::ResourceBusy => anyhow!("another proxy is using it: give each its own"),
-            _ => error.into(),
-        })?;
-        let (number, books, length, file) = match Segment::newest(folder)? {
+    /// It changes nothing in a folder that is damaged, or is not the newest copy.
+    pub fn open(folder: &Path, signer: PublicKey, segment_bytes: u64) -> Result<Self> {
+        let _lock = lock(folder)?;
+        let newest = Segment::newest(folder)?;
+        let id = read_head(folder)?.map_or_else(|| Os.random(), |head| head.id);
+        let end = newest.as_ref().map(|it| log_end(it.number, it.length));
+        let copy = NewestCopy::check(folder, signer, id, end)?;
+        let (number, books, length, file) = match newest {
             Some(Segment { number, books, length, .. }) => {
                 let file =
                     File::options().read(true).write(true).open(segment_path(folder, number))?;
@@ -177,19 +207,21 @@ impl Appender {
                 (number, books, length, file)
             }
             None => {
-                create(&folder.join(HEAD), &Head { format: FORMAT, segment: 0, synced: 0 })?;
+                create(&folder.join(HEAD), &Head { format: FORMAT, id, segment: 0, synced: 0 })?;
                 let (file, length) = create(&segment_path(folder, 1), &Books::default())?;
                 (1, Books::default(), length, file)
             }
         };
         let head = File::options().write(true).open(folder.join(HEAD)).context("`head`")?;
         let folder = folder.into();
-        let mut this = Self { folder, _lock, head, file, number, length, segment_bytes, books };
+        let mut this =
+            Self { folder, _lock, id, copy, head, file, number, length, segment_bytes, books };
         this.sync_with_head()?;
         Ok(this)
     }
 
     pub fn append(&mut self, entries: &[Entry]) -> io::Result<()> {
+        self.copy.check_alone()?;
         if self.length >= self.segment_bytes {
             self.start_segment()?;
         }
@@ -202,8 +234,9 @@ impl Appender {
 
     pub fn sync(&mut self) -> io::Result<()> {
         self.file.sync_data()?;
-        let head = Head { format: FORMAT, segment: self.number, synced: self.length };
-        self.head.write_all_at(&frame(&head), 0)
+        let head = Head { format: FORMAT, id: self.id, segment: self.number, synced: self.length };
+        self.head.write_all_at(&frame(&head), 0)?;
+        self.copy.record(log_end(self.number, self.length), self.books.calls > 0)
     }
 
     pub fn sync_with_head(&mut self) -> io::Result<()> {

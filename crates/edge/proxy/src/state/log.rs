@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context, Error, Result};
 use meterline_host::{Os, System};
+use meterline_protocol::PublicKey;
 use meterline_wallet::{Books, Entry, Environment, Payment};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
@@ -39,10 +40,10 @@ struct Queue {
 pub struct Writer(Arc<Log>, Option<JoinHandle<()>>);
 
 impl Log {
-    pub fn open(folder: &Path) -> Result<(Arc<Self>, Books, Writer)> {
+    pub fn open(folder: &Path, signer: PublicKey) -> Result<(Arc<Self>, Books, Writer)> {
         let name = format!("the state folder {}", folder.display());
         let mut appender =
-            Appender::open(folder, SEGMENT_BYTES).context(format!("cannot use {name}"))?;
+            Appender::open(folder, signer, SEGMENT_BYTES).context(format!("cannot use {name}"))?;
         let books = appender.books.clone();
         let log = Arc::new(Self {
             started: Instant::now(),

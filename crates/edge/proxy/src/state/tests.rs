@@ -1,6 +1,6 @@
 use std::{fs, path::Path};
 
-use meterline_protocol::{Amount, ProviderId};
+use meterline_protocol::{Amount, ProviderId, PublicKey};
 use meterline_wallet::{Day, Entry, Environment, PairId};
 use tempfile::tempdir;
 
@@ -8,6 +8,8 @@ use super::{
     History, Log,
     files::{Appender, SEGMENT_BYTES, SEGMENTS_KEPT, Segment, segment_numbers, segment_path},
 };
+
+const SIGNER: PublicKey = PublicKey([7; 32]);
 
 /// A call that signs 10, and holds 10.
 fn call(call: u64) -> [Entry; 3] {
@@ -27,7 +29,7 @@ fn call(call: u64) -> [Entry; 3] {
 }
 
 fn save(folder: &Path, calls: impl IntoIterator<Item = u64>, segment_bytes: u64) -> Appender {
-    let mut log = Appender::open(folder, segment_bytes).unwrap();
+    let mut log = Appender::open(folder, SIGNER, segment_bytes).unwrap();
     calls.into_iter().for_each(|number| log.append(&call(number)).unwrap());
     log.sync().unwrap();
     log
@@ -55,10 +57,10 @@ fn any_loss_of_what_was_synced_is_refused_and_left_as_it_is() {
                 );
             }
         }
-        assert!(Appender::open(folder, SEGMENT_BYTES).is_err());
+        assert!(Appender::open(folder, SIGNER, SEGMENT_BYTES).is_err());
         assert_eq!(fs::read(&path).unwrap(), sound[..sound.len() - 1]);
         fs::remove_file(&path).unwrap();
-        assert!(Appender::open(folder, SEGMENT_BYTES).is_err() && !path.exists());
+        assert!(Appender::open(folder, SIGNER, SEGMENT_BYTES).is_err() && !path.exists());
         fs::write(&path, sound).unwrap();
     }
     assert_eq!(signed(folder), 20);
@@ -99,7 +101,7 @@ fn old_segments_are_removed_and_their_sums_stay() {
 #[tokio::test]
 async fn a_sync_returns_only_once_the_head_covers_its_entries() {
     let folder = tempdir().unwrap();
-    let (log, _, writer) = Log::open(folder.path()).unwrap();
+    let (log, _, writer) = Log::open(folder.path(), SIGNER).unwrap();
     let head = || fs::read(folder.path().join("head")).unwrap();
     for number in 1..=10 {
         let before = head();
