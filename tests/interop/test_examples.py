@@ -7,9 +7,7 @@ import sys
 import pytest
 
 from processes import PATIENCE_S, reserve_port
-from world import GATE, HERE, PROGRAM
-
-EXAMPLES = HERE.parents[1] / "examples"
+from world import EXAMPLES, GATE, PROGRAM
 
 
 def command(example):

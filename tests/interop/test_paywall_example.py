@@ -5,9 +5,9 @@ import subprocess
 import sys
 
 from processes import PATIENCE_S, reserve_port, until
-from world import HERE, PROGRAM, World
+from world import EXAMPLES, PROGRAM, World
 
-PAYWALL = HERE.parents[1] / "examples/paywall"
+PAYWALL = EXAMPLES / "paywall"
 
 
 def test_the_paywall_example_charges_for_a_search_and_a_stream(tmp_path):

@@ -24,6 +24,7 @@ from processes import PATIENCE_S, Process, is_running, reserve_port, until
 from receipts import Receipts, decode, encode
 
 HERE = Path(__file__).parent
+EXAMPLES = Path(os.environ.get("EXAMPLES", HERE.parents[1] / "examples"))
 PROGRAM = os.environ["METERLINE"]
 PRICE = 250
 #: Enough for the fees of registering or opening an account, and of some thousand claims.
