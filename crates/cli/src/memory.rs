@@ -17,6 +17,9 @@ const PAGE: usize = 4096;
 const BLOCK: usize = 31 << 20;
 /// The most that is touched ahead. A hub that gains 500,000 pairs a second needs about 100 MB in one.
 const MOST_AHEAD: usize = 128 << 20;
+/// Nothing is touched ahead in a smaller process. Each size of allocation takes runs of its own, so
+/// touching whole runs would add half to its size.
+const LEAST_RESIDENT: usize = 512 << 20;
 const EVERY: Duration = Duration::from_millis(200);
 
 pub fn keep_warm() {
@@ -24,8 +27,9 @@ pub fn keep_warm() {
     let job = async {
         loop {
             tokio::time::sleep(EVERY).await;
-            // In proportion, so that a small process stays small.
-            touch_ahead((resident_bytes().unwrap_or(0) / 5).min(MOST_AHEAD));
+            if let Some(resident @ LEAST_RESIDENT..) = resident_bytes() {
+                touch_ahead((resident / 5).min(MOST_AHEAD));
+            }
         }
     };
     Os.spawn("memory", Priority::Background, Box::pin(job));

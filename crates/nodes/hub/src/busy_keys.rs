@@ -12,7 +12,7 @@ use crate::directory::Directory;
 /// Their tables take 384 MiB.
 const MOST_KEYS: usize = 8192;
 const PERIOD: Duration = Duration::from_secs(1);
-/// A key's score is its count of checks, which fades by this factor in each period.
+/// A key's score is its count of true signatures, which fades by this factor in each period.
 const FADE: f32 = 31.0 / 32.0;
 /// About as many checks as pay for building a table.
 const LEAST_SCORE: f32 = 64.0;

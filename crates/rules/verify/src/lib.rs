@@ -49,7 +49,7 @@ impl Key {
         &self.bytes
     }
 
-    /// About how many checks it has had since the last call.
+    /// About how many of its signatures have held since the last call. Anyone can send forgeries.
     pub fn take_uses(&self) -> u32 {
         self.tables.take_uses()
     }
@@ -142,6 +142,9 @@ impl Verifier {
         verdicts.clear();
         verdicts.resize(checks.len(), false);
         (self.routines.verify)(checks, verdicts);
+        for (check, _) in checks.iter().zip(verdicts).filter(|(_, holds)| **holds) {
+            check.key.tables.count_use();
+        }
     }
 
     /// Replaces `challenges` with a residue, modulo the group's order, of each input's SHA-512. It is

@@ -15,6 +15,8 @@ const MAX_BLOCKS: usize = 4;
 const MAX_COLUMNS: usize = 16;
 /// Tables are rarely in cache, so addends are fetched this many additions before they are needed.
 const FETCH_AHEAD: usize = 4;
+/// This bounds the memory that building a table takes.
+const SUMS_AN_INVERSION: usize = 512;
 
 /// Multiples of one point. Row r is tooth r / BLOCKS of block r % BLOCKS.
 pub struct Table<const BLOCKS: usize, const TEETH: usize>(Box<[Addend]>);
@@ -76,11 +78,13 @@ impl<const BLOCKS: usize, const TEETH: usize> Table<BLOCKS, TEETH> {
                 }
             }
         }
-        let addends = Vec::from_iter(Affine::all(&sums).map(|sum| sum.addends()));
-        let table = |lane| {
-            Table(addends.iter().map(|parts| parts.each_ref().map(|x| x.residue(lane))).collect())
-        };
-        (0..count).map(table).collect()
+        let mut tables = Vec::from_iter((0..count).map(|_| Vec::with_capacity(sums.len())));
+        for parts in sums.chunks(SUMS_AN_INVERSION).flat_map(Affine::all).map(|sum| sum.addends()) {
+            for (lane, table) in tables.iter_mut().enumerate() {
+                table.push(parts.each_ref().map(|x| x.residue(lane)));
+            }
+        }
+        tables.into_iter().map(|table| Table(table.into())).collect()
     }
 
     /// Lets a test damage the table.

@@ -63,7 +63,6 @@ fn verify<F: Field>(checks: &[Check], verdicts: &mut [bool]) {
         (Vec::with_capacity(checks.len()), Vec::with_capacity(checks.len()));
     for (i, check) in checks.iter().enumerate().filter(|(_, it)| is_below_order(&halves(it)[1])) {
         let tables = &check.key.tables;
-        tables.count_use();
         match tables.large() {
             Some(guard) => guards.push((i, guard)),
             None => small.extend(tables.small().map(|table| (i, table))),

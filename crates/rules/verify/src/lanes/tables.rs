@@ -51,7 +51,7 @@ impl KeyTables {
     }
 
     /// Threads may lose each other's counts, which is cheaper than a locked instruction.
-    pub(super) fn count_use(&self) {
+    pub fn count_use(&self) {
         self.uses.store(self.uses.load(Relaxed).saturating_add(1), Relaxed);
     }
 

@@ -71,6 +71,14 @@ fn a_check_does_not_wait_for_a_table_that_is_being_replaced() {
 }
 
 #[test]
+fn forgeries_do_not_make_a_key_count_as_busy() {
+    let (key, signature) = (&key(1), &sign(1, b"paid"));
+    let checks = [b"paid", b"owed", b"lent"].map(|message| Check { key, message, signature });
+    Verifier::new().verify(&checks, &mut Vec::new());
+    assert_eq!(key.take_uses(), 1);
+}
+
+#[test]
 fn a_damaged_table_changes_no_verdict() {
     let damages: [(&str, Damage); 6] = [
         ("one flipped bit", |table| table[5][0][0] ^= 1),
