@@ -11,6 +11,7 @@ mod outgoing;
 mod relay_pool;
 mod search;
 mod tries;
+mod zone;
 
 use std::{
     sync::{
@@ -78,6 +79,8 @@ struct Endpoint {
     silent: Mutex<Option<(Instant, u64)>>,
     /// Its pulse when it was last found silent or unreachable.
     lost: Mutex<Option<u64>>,
+    /// It is measured only for [`Route::prefer_near_replicas`].
+    round_trip: Mutex<Option<Duration>>,
     handshakes: Semaphore,
     visits: Arc<Semaphore>,
     /// Visits that found it silent, or not serving.
@@ -94,6 +97,7 @@ impl Endpoint {
             pulse: 0.into(),
             silent: None.into(),
             lost: None.into(),
+            round_trip: None.into(),
             handshakes: Semaphore::new(HANDSHAKES),
             visits: Semaphore::new(VISITS).into(),
             begun: 0.into(),

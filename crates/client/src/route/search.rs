@@ -26,6 +26,9 @@ const RETURN_INTERVAL: Duration = Duration::from_secs(20);
 /// How soon it tries if its present replica is overloaded, since its own may be idle. That
 /// doubles with each try, since thousands of links may be overloaded together.
 const OVERLOADED_RETURN_DELAY: Duration = Duration::from_secs(1);
+/// A link that has left a starved endpoint ignores zones for this long, since the replicas in its own
+/// may be too few for the load.
+const ANY_ZONE_FOR: Duration = Duration::from_secs(600);
 /// About how often a link that has no trouble looks for changes to its hub's relays.
 const ROUTINE_LOOKUP_INTERVAL: Duration = Duration::from_secs(3600);
 
@@ -34,7 +37,7 @@ const ROUTINE_LOOKUP_INTERVAL: Duration = Duration::from_secs(3600);
 pub(crate) struct Search {
     pub route: Arc<Route>,
     pub identity: Identity,
-    /// The replica that it prefers. A route deals these out in turn. It is taken modulo their number.
+    /// The replica that it prefers. A route deals these out in turn. It is taken modulo the number of near ones.
     home_replica: usize,
     /// The place in [`Self::candidates`] to try next.
     next: usize,
@@ -71,7 +74,10 @@ impl Search {
     }
 
     fn home(&self) -> usize {
-        self.home_replica % self.route.replica_count()
+        match self.stays_until.is_some_and(|until| Instant::now() < until + ANY_ZONE_FOR) {
+            true => self.home_replica % self.route.replica_count(),
+            false => self.route.near_replica(self.home_replica),
+        }
     }
 
     /// The relays that this client may use, best first. Only providers use relays.
@@ -82,8 +88,8 @@ impl Search {
 
     /// Every endpoint, best first. So a provider reaches the replicas even if all its relays are down.
     fn candidates(&self) -> Vec<usize> {
-        let count = self.route.replica_count();
-        let replicas = (0..count).map(|step| (self.home_replica + step) % count);
+        let (count, home) = (self.route.replica_count(), self.home());
+        let replicas = (0..count).map(|step| (home + step) % count);
         self.relays().chain(replicas).collect()
     }
 

@@ -79,6 +79,7 @@ impl Upstream {
             (status, wanted)
         };
         let threads = (0..workers.count()).map(open).collect();
+        workers.spawn(first_thread % workers.count(), route.prefer_near_replicas());
         let (queries, asking) = Queries::start(Inquirer::new(route, relay.identity.clone()));
         workers.spawn(first_thread % workers.count(), asking);
         Self { id, threads, queries, rates, keys: Arc::default(), absence: Absence::default() }

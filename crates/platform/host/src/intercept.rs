@@ -1,6 +1,6 @@
 //! Changes what a network does with outgoing connections, and leaves listening as it is.
 
-use std::{borrow::Cow, io, sync::Arc};
+use std::{borrow::Cow, io, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use meterline_protocol::{PublicKey, SecretKey};
@@ -48,5 +48,9 @@ impl<I: Interceptor> Net for Intercepted<I> {
 
     fn prepare(&self, address: &str) {
         self.net.prepare(&self.interceptor.redirect(address));
+    }
+
+    async fn round_trip(&self, address: &str) -> Option<Duration> {
+        self.net.round_trip(&self.interceptor.redirect(address)).await
     }
 }

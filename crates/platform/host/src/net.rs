@@ -2,7 +2,7 @@
 //!
 //! Nothing here has a deadline: a frozen peer makes a call wait for ever, so callers set their own.
 
-use std::{io, net::IpAddr};
+use std::{io, net::IpAddr, time::Duration};
 
 use async_trait::async_trait;
 use meterline_protocol::{PublicKey, SecretKey};
@@ -30,6 +30,12 @@ pub trait Net: Send + Sync {
 
     /// Advice that `address` may have to be dialled in a failover. It returns at once.
     fn prepare(&self, _address: &str) {}
+
+    /// Measures the network's round trip to the listener at `address`, without the time that programs
+    /// take at either end. It is `None` if nobody listens there, or this network cannot tell.
+    async fn round_trip(&self, _address: &str) -> Option<Duration> {
+        None
+    }
 }
 
 #[async_trait]

@@ -1,10 +1,10 @@
 //! What Linux's TCP is asked to do differently. A kernel that cannot only costs time.
 
-use std::os::fd::AsRawFd;
+use std::{os::fd::AsRawFd, time::Duration};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::SockRef;
-use tokio::net::TcpSocket;
+use tokio::net::{TcpSocket, TcpStream};
 
 /// Since Linux 6.15.
 const TCP_RTO_MIN_US: i32 = 45;
@@ -33,6 +33,18 @@ pub fn limit_unsent(socket: &std::net::TcpStream) {
 pub fn has_hung_up(socket: &std::net::TcpStream) -> bool {
     let mut sockets = [PollFd::new(socket, PollFlags::RDHUP)];
     poll(&mut sockets, Some(&Timespec::default())) == Ok(1)
+}
+
+/// As the kernel has timed it. On a new connection, that is the time of TCP's handshake.
+#[expect(unsafe_code, reason = "no safe wrapper has this option")]
+pub fn round_trip(socket: &TcpStream) -> Option<Duration> {
+    let (fd, mut size) = (socket.as_raw_fd(), size_of::<libc::tcp_info>() as libc::socklen_t);
+    // SAFETY: it consists of integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let value = (&raw mut info).cast();
+    // SAFETY: the kernel writes at most `size` bytes, which `info` has.
+    unsafe { libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, value, &mut size) };
+    (info.tcpi_rtt > 0).then(|| Duration::from_micros(info.tcpi_rtt.into()))
 }
 
 #[expect(unsafe_code, reason = "no safe wrapper has this option")]
@@ -81,6 +93,13 @@ mod tests {
             }
         };
         timeout(Duration::from_secs(10), seen).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_round_trip_is_measured_although_the_listener_accepts_nothing() {
+        let listener = tcp::bind("127.0.0.1:0").await.unwrap();
+        let dialled = tcp::connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
+        assert!(round_trip(&dialled).is_some());
     }
 
     #[tokio::test]

@@ -86,6 +86,11 @@ impl Net for Tls {
             names::NAMES.prepare(address);
         }
     }
+
+    #[cfg(target_os = "linux")]
+    async fn round_trip(&self, address: &str) -> Option<Duration> {
+        linux::round_trip(&connect(address).await.ok()?)
+    }
 }
 
 struct Door {
