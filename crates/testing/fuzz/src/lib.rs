@@ -6,10 +6,12 @@
 //!
 //! `METERLINE_FUZZ=1000` runs a thousand times as many cases, the usual ones first.
 
-use std::{any::type_name, env, io, thread};
+pub mod targets;
+
+use std::{any::type_name, collections::VecDeque, convert::Infallible, env, io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rand::{RngExt, SeedableRng};
+use rand::{Rng, RngExt, SeedableRng, TryRng};
 use rand_chacha::ChaCha8Rng;
 
 /// Borsh sets aside up to 1 MiB for a string of bytes before it has seen them.
@@ -20,13 +22,43 @@ const GROWTH: usize = 96;
 const LONGEST: usize = 32 << 10;
 
 /// The source of one case's choices.
-pub struct Dice(ChaCha8Rng);
+pub struct Dice(Source);
+
+/// A fuzzer's bytes, one for each choice, and then a seeded generator.
+struct Source {
+    input: VecDeque<u8>,
+    rest: ChaCha8Rng,
+}
+
+impl TryRng for Source {
+    type Error = Infallible;
+
+    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
+        Ok(self
+            .input
+            .pop_front()
+            .map_or_else(|| self.rest.next_u32(), |it| u32::from_le_bytes([it; 4])))
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
+        Ok(self
+            .input
+            .pop_front()
+            .map_or_else(|| self.rest.next_u64(), |it| u64::from_le_bytes([it; 8])))
+    }
+
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Infallible> {
+        let (given, rest) = bytes.split_at_mut(bytes.len().min(self.input.len()));
+        given.fill_with(|| self.input.pop_front().expect("there are that many"));
+        self.rest.try_fill_bytes(rest)
+    }
+}
 
 /// Runs `count` cases, each with dice of its own.
 pub fn cases(count: u64, mut case: impl FnMut(&mut Dice)) {
     let times = env::var("METERLINE_FUZZ")
         .map_or(1, |times| times.parse().expect("METERLINE_FUZZ is a whole number"));
-    (0..count * times).for_each(|seed| case(&mut Dice(ChaCha8Rng::seed_from_u64(seed))));
+    (0..count * times).for_each(|seed| case(&mut Dice::new(&[], seed)));
 }
 
 /// Runs `decode`, which may at no time hold more than `allowance` and a multiple of its input.
@@ -48,20 +80,27 @@ impl Drop for Witness<'_> {
     }
 }
 
-/// Tries `T`'s decoder. Whatever it accepts must encode to the same bytes, and is given to `then`.
+/// Whatever `T`'s decoder accepts must encode to the same bytes.
+pub fn decode<T: BorshSerialize + BorshDeserialize>(bytes: &[u8]) -> Option<T> {
+    let value = bounded(bytes, ALLOWANCE, || borsh::from_slice::<T>(bytes)).ok()?;
+    let _witness = Witness(bytes);
+    assert!(borsh::to_vec(&value).is_ok_and(|again| again == bytes), "two encodings");
+    Some(value)
+}
+
+/// Tries to [`decode`] many spoiled encodings of `T`, and gives each value to `then`.
 pub fn decoder<T: BorshSerialize + BorshDeserialize>(mut then: impl FnMut(T)) {
     let (mut accepted, mut refused) = (0_u64, 0_u64);
     cases(5000, |dice| {
         let valid = dice.encoding::<T>();
         let bytes = dice.spoil(valid);
-        match bounded(&bytes, ALLOWANCE, || borsh::from_slice::<T>(&bytes)) {
-            Ok(value) => {
+        match decode::<T>(&bytes) {
+            Some(value) => {
                 let _witness = Witness(&bytes);
-                assert!(borsh::to_vec(&value).is_ok_and(|again| again == bytes), "two encodings");
                 then(value);
                 accepted += 1;
             }
-            Err(_) => refused += 1,
+            None => refused += 1,
         }
     });
     println!("{}: {accepted} accepted, {refused} refused", type_name::<T>());
@@ -69,9 +108,18 @@ pub fn decoder<T: BorshSerialize + BorshDeserialize>(mut then: impl FnMut(T)) {
 }
 
 impl Dice {
+    /// Dice that follow `input` while it lasts, so that a small change to it changes few choices.
+    pub fn new(input: &[u8], seed: u64) -> Self {
+        Self(Source { input: input.to_vec().into(), rest: ChaCha8Rng::seed_from_u64(seed) })
+    }
+
+    pub fn has_input(&self) -> bool {
+        !self.0.input.is_empty()
+    }
+
     /// Dice for a part of the case that must own them.
     pub fn fork(&mut self) -> Self {
-        Self(ChaCha8Rng::seed_from_u64(self.0.random()))
+        Self::new(&[], self.0.random())
     }
 
     pub fn below(&mut self, end: usize) -> usize {
@@ -80,8 +128,13 @@ impl Dice {
 
     /// A valid encoding of some `T`.
     pub fn encoding<T: BorshDeserialize>(&mut self) -> Vec<u8> {
+        self.encoding_among::<T>(&[])
+    }
+
+    /// The same, with every key and hash taken from `keys`, if there are any.
+    pub fn encoding_among<T: BorshDeserialize>(&mut self, keys: &[[u8; 32]]) -> Vec<u8> {
         loop {
-            let mut source = Improviser { dice: self, said: Vec::new() };
+            let mut source = Improviser { dice: self, keys, said: Vec::new() };
             if T::deserialize_reader(&mut source).is_ok() {
                 return source.said;
             }
@@ -123,6 +176,7 @@ impl Dice {
 
 struct Improviser<'a> {
     dice: &'a mut Dice,
+    keys: &'a [[u8; 32]],
     said: Vec<u8>,
 }
 
@@ -136,6 +190,9 @@ impl io::Read for Improviser<'_> {
         match (field.len(), self.dice.below(16)) {
             (1, 0..8) => field[0] = self.dice.below(2) as u8,
             (1, _) => field[0] = self.dice.below(40) as u8,
+            (32, _) if !self.keys.is_empty() => {
+                field.copy_from_slice(&self.keys[self.dice.below(self.keys.len())])
+            }
             (_, 0) => field.fill(0xff),
             (_, 1) | (9.., _) => self.dice.0.fill(field),
             (_, 2) => field[0] = self.dice.0.random(),

@@ -1,11 +1,12 @@
 //! What a hub reads, and what its clients do.
 
-use meterline_escrow::{Checked, Command, Escrow, Limits, Payment, Restore, Terms};
-use meterline_fuzz::{Dice, bounded, cases, decoder};
+use meterline_escrow::{Checked, Command, Escrow, Payment, Restore};
+use meterline_fuzz::{
+    Dice, bounded, cases, decoder,
+    targets::escrow::{check_balances, escrow},
+};
 use meterline_protocol::{
-    AccountIndex, Amount, Epoch, Group, Hash, Height, PairProof, ProviderId, PublicKey, Receipt,
-    Root,
-    feed::{Cursor, Event, Page},
+    AccountIndex, Epoch, Group, Hash, PairProof, ProviderId, PublicKey, Receipt, Root,
     hub::Answers,
     hub::{Finding, Reply, Request},
     relay::Envelope,
@@ -55,21 +56,6 @@ fn commands() {
     decoder::<Command>(drop);
 }
 
-/// Three providers and three accounts, one of which holds nearly all the money there can be.
-fn escrow() -> Escrow {
-    let (mut escrow, key) = (Escrow::new(1), PublicKey([1; 32]));
-    let limits = Limits { retry_horizon: 8 };
-    escrow.apply(&Command::Terms(Terms { limits, lease_ms: 1, max_pairs: 9, ..Terms::default() }));
-    let providers = (0..3).map(|id| Event::ProviderRegistered { provider: ProviderId(id), key });
-    let accounts = (0..).zip([0, 300, u64::MAX - 300]).map(|(index, deposit)| {
-        let (account, deposit) = (AccountIndex(index), Amount(deposit));
-        Event::AccountOpened { account, owner: key, signer: key, deposit, pairs: 3 }
-    });
-    let (from, to) = (Cursor::default(), Cursor { height: Height(1), offset: 0 });
-    escrow.apply(&Command::Ledger(Page { from, to, events: providers.chain(accounts).collect() }));
-    escrow
-}
-
 fn trade(escrow: &mut Escrow, dice: &mut Dice) {
     let batch = (0..100).map(|_| Checked::Signed(dice.value::<Payment>()));
     escrow.apply(&Command::Vouchers(batch.collect()));
@@ -92,12 +78,7 @@ fn no_voucher_stops_the_escrow_or_overdraws_it() {
         let mut escrow = escrow();
         trade(&mut escrow, dice);
         receipts += escrow.head().receipts;
-        for account in (0..3).map(AccountIndex) {
-            let newest = |id| escrow.newest(Default::default(), account, ProviderId(id));
-            let totals: Amount = (0..3).filter_map(newest).map(|(voucher, _)| voucher.total).sum();
-            let leaf = escrow.balance(account).unwrap();
-            assert!(totals == leaf.spent && totals <= leaf.deposited, "{leaf:?}");
-        }
+        check_balances(&escrow);
     });
     assert!(receipts > 100, "too few got as far as a receipt");
 }

@@ -1,46 +1,17 @@
 //! What the ledger reads, and what its clients do.
 
-use std::sync::LazyLock;
-
-use meterline_fuzz::{ALLOWANCE, Dice, bounded, cases, decoder};
+use meterline_fuzz::{
+    ALLOWANCE, Dice, bounded, cases, decoder,
+    targets::ledger::{KEYS, genesis},
+};
 use meterline_protocol::{
-    Amount, Height, SecretKey, encode,
+    Height, encode,
     ledger::{
-        Action, Admission, Genesis, GenesisAccount, GenesisHub, GenesisProvider, Transaction,
-        ValidatorInfo,
+        Action, Genesis, Transaction,
         wire::{MAX_REPLY, Query, Reply, Request},
     },
 };
 use meterline_settlement::{Chain, Checked, check};
-
-/// A hub, a provider, a payer who also owns the hub, and a validator who is also the admin.
-static KEYS: LazyLock<[SecretKey; 4]> =
-    LazyLock::new(|| [1, 2, 3, 4].map(|seed| SecretKey::from_seed([seed; 32])));
-
-fn genesis() -> Genesis {
-    let [hub, provider, owner, validator] = KEYS.each_ref().map(SecretKey::public);
-    let accounts = vec![GenesisAccount { owner, signer: owner, deposit: Amount(100), pairs: 1 }];
-    let admission = Admission {
-        key: hub,
-        owner,
-        addresses: vec!["hub:1".into()],
-        relays: Vec::new(),
-        validators: vec![validator],
-        quorum: 1,
-        max_pairs: 9,
-    };
-    Genesis {
-        balances: KEYS.iter().map(|key| (key.public(), Amount(u64::MAX / 5))).collect(),
-        providers: vec![GenesisProvider { key: provider, payee: provider }],
-        validators: vec![ValidatorInfo {
-            key: validator,
-            address: "v:1".into(),
-            proof_address: "v:2".into(),
-        }],
-        hubs: vec![GenesisHub { admission, accounts }],
-        ..Genesis::empty(validator)
-    }
-}
 
 #[test]
 fn requests_and_replies() {
