@@ -80,3 +80,14 @@ With the stand-in server's send buffer cut to 45 to 64 KB, 3 of 28 runs made 533
 None of 20 such runs then made over 376. That is a small sample, and the original failure did not recur in either. Smaller buffers show nothing, since the server's own link is then slower than the payer.
 
 **Its first form leaked answers.** A retry of such a call skipped the test for a used order, and was not recorded, so a copy of its header fetched the answer too. The check of the promises found that on seed 33514, in one of 1,813 copies. The rules' test now replays both orders.
+
+## A review of those fixes
+
+Both faults below were found by reading.
+
+- `TakeBack` meant two things: that a retry found the answer dropped, and that a gateway ended while a request for it was under way. For an answer that had broken off, the second also discarded a stored answer,
+  and refunded only the share that had not left, or nothing. The first is now `LoseAnswer`, and the second leaves such a call alone.
+- Once the stream's task read for a slow payer, each read told that same task that a checkpoint was due, so it woke itself until the store answered. It is now told once for each checkpoint. No test measures that.
+
+The refusal of a used order holds for starts, follow-ups and top-ups. The test of what is presented demands the same amount as before, and gave up only an order of events that nothing promises.
+One loss remains: a retry that is turned away for lack of memory counts as having fetched its answer, so it gets no refund if the store then drops that answer too.

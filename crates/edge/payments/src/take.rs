@@ -285,7 +285,7 @@ impl Request {
             return Ok(Accepted::Answered { charge, answer, delivery });
         }
         // The store has dropped the answer. It is free, unless it has been sent before.
-        self.shared.run(signer, Command::TakeBack { call }).await?;
+        self.shared.run(signer, Command::LoseAnswer { call }).await?;
         let reply = self.shared.run(signer, Command::Take(self.take.clone().into())).await?;
         self.standing = Some(reply.standing);
         match reply.verdict {

@@ -68,6 +68,10 @@ pub enum Command {
     TakeBack {
         call: CallId,
     },
+    /// A retry has found that the store no longer has the call's answer.
+    LoseAnswer {
+        call: CallId,
+    },
     /// Undoes what one request did or has yet to do. A call that it runs is closed at its
     /// checkpoint, a settlement becomes credit, and an answer that it was to send is in doubt.
     Cancel {
@@ -193,6 +197,7 @@ impl Command {
             | Self::Confirm { call }
             | Self::BreakOff { call, .. }
             | Self::TakeBack { call }
+            | Self::LoseAnswer { call }
             | Self::Unstart { call, .. }
             | Self::Cancel { call, .. } => smallvec![*call],
             Self::Sweep { calls } => calls[..].into(),

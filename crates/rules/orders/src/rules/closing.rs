@@ -139,7 +139,7 @@ impl Transaction<'_> {
         self.set_delivery(id, Delivery::Sent);
     }
 
-    pub(super) fn take_back(&mut self, id: CallId) {
+    pub(super) fn lose_answer(&mut self, id: CallId) {
         let mut state = self.state(id);
         if let State::Closed { ref mut closed, delivery: Delivery::BrokenOff(released), .. } = state
         {
@@ -147,8 +147,16 @@ impl Transaction<'_> {
             closed.has_answer = false;
             self.set_state(id, state);
             self.break_off(id, released);
-        } else if let State::Closed { job, closed, delivery, at_ms, .. } = &mut state
-            && *delivery != Delivery::Sent
+        } else {
+            self.take_back(id);
+        }
+    }
+
+    /// An answer that broke off is left for its retry, since its charge might not all come back.
+    pub(super) fn take_back(&mut self, id: CallId) {
+        let mut state = self.state(id);
+        if let State::Closed { job, closed, delivery, at_ms, .. } = &mut state
+            && matches!(delivery, Delivery::Pending(..) | Delivery::Failed)
         {
             self.refund(job, *at_ms, closed.charge - job.checkpoint);
             // A payer can crowd its own due answers out of the store, so that they cannot be sent.

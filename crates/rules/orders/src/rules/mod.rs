@@ -85,6 +85,7 @@ impl Transaction<'_> {
             Command::Confirm { call } => self.confirm(call),
             Command::BreakOff { call, released } => self.break_off(call, released),
             Command::TakeBack { call } => self.take_back(call),
+            Command::LoseAnswer { call } => self.lose_answer(call),
             Command::Cancel { call, token } => self.cancel(call, token),
             Command::Unstart { call, token } => self.unstart(call, token),
             Command::Sweep { ref calls } => calls.iter().for_each(|&call| self.sweep(call)),

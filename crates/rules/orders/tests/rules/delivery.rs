@@ -39,9 +39,23 @@ fn a_lost_answer_that_the_store_drops_before_a_retry_has_it_costs_what_has_left(
         if is_fetched {
             store.run(Command::Confirm { call });
         }
-        store.run(Command::TakeBack { call });
+        store.run(Command::LoseAnswer { call });
         assert_eq!(store.credit(), credit);
     }
+}
+
+#[test]
+fn an_answer_that_broke_off_outlasts_a_gateway_that_ends_during_its_retry() {
+    let mut store = Store::with_credit(100);
+    let call = store.new_call();
+    store.buy(call, 0, 100, wholly(100));
+    store.finish(call, 100, true);
+    store.run(Command::BreakOff { call, released: Amount(90) });
+    store.buy(call, 1, 100, wholly(100));
+    store.run(Command::TakeBack { call });
+    let retry = store.buy(call, 2, 100, wholly(100));
+    assert!(matches!(retry, Verdict::Closed { closed, .. } if closed.has_answer), "{retry:?}");
+    assert_eq!(store.credit(), 0);
 }
 
 #[test]

@@ -51,6 +51,9 @@ pub struct Flow {
     pub is_payer_behind: bool,
     /// It is told of each request for money, and when a checkpoint is due.
     pub needs_store: Arc<Notify>,
+    /// Whether it has been told of the checkpoint that is due. The task that hears of it may also be
+    /// the one that reads, and would otherwise wake itself until the store has answered.
+    has_asked_for_checkpoint: bool,
     id: CallId,
     signer: PublicKey,
     path: String,
@@ -101,6 +104,7 @@ impl Flow {
             is_payer_behind: false,
             checkpoint: Amount::ZERO,
             needs_store: Arc::default(),
+            has_asked_for_checkpoint: false,
             id: funds.running.id(),
             signer: funds.running.signer(),
             path: funds.path.clone(),
@@ -160,6 +164,7 @@ impl Flow {
 
     pub fn note_saved(&mut self, checkpoint: Amount) {
         (self.checkpoint, self.is_store_away) = (checkpoint, false);
+        self.has_asked_for_checkpoint = false;
         if self.meter.waiting_since().is_some() {
             self.waker.wake_by_ref();
         }
@@ -219,7 +224,8 @@ impl Flow {
             }
             self.ask_for(cover);
             self.meter.release(funds, self.checkpoint, &mut self.out);
-            if self.meter.wants_checkpoint(self.checkpoint) && !self.is_store_away {
+            let is_due = self.meter.wants_checkpoint(self.checkpoint) && !self.is_store_away;
+            if is_due && !std::mem::replace(&mut self.has_asked_for_checkpoint, true) {
                 self.needs_store.notify_one();
             }
         }
