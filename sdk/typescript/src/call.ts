@@ -4,6 +4,7 @@
 
 import { isDeepStrictEqual } from "node:util";
 
+import { rpcItem, rpcRequest } from "./mcp.js";
 import {
   billsByUsage,
   decodeHeader,
@@ -57,7 +58,7 @@ export class Call {
     this.#wallet = wallet;
     this.#offers = offers;
     this.#approved = approved;
-    this.#route = `${method} ${url.origin}${url.pathname}`;
+    this.#route = `${method} ${url.origin}${url.pathname}${rpcItem(rpcRequest(body))}`;
     this.#url = url;
     this.#body = body;
   }

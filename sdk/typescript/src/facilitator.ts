@@ -9,7 +9,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { FacilitatorClient } from "@x402/core/server";
 import type { PaymentPayload, PaymentRequirements, SettleResponse } from "@x402/core/types";
 
-import { fields, NETWORK_PREFIX } from "./messages.js";
+import { IN_REASON } from "./mcp.js";
+import { encodeHeader, fields, NETWORK_PREFIX } from "./messages.js";
 import { MAX_LISTED } from "./pair.js";
 
 /** The wrapper adds this to each supported kind, so that `ServerScheme` knows that it is in use. */
@@ -53,7 +54,12 @@ export class Facilitator implements FacilitatorClient {
       if (answer.errorReason === BUSY)
         return { success: false, errorReason: BUSY, transaction: "", network: requirements.network };
     }
-    return this.#send(payload, withExtra(requirements, { settlementKey: randomBytes(16).toString("hex") }));
+    const answer = await this.#send(
+      payload,
+      withExtra(requirements, { settlementKey: randomBytes(16).toString("hex") }),
+    );
+    if (answer.success || !fields(payload.payload)[IN_REASON]) return answer;
+    return { ...answer, errorReason: `${answer.errorReason} ${encodeHeader({ ...answer })}` };
   }
 
   async #send(payload: PaymentPayload, keyed: PaymentRequirements) {

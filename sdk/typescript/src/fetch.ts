@@ -9,6 +9,8 @@ import { setImmediate } from "node:timers/promises";
 import { AnswerProgress } from "./answer.js";
 import { type Buyer, Call } from "./call.js";
 import { withItems } from "./items.js";
+import { rpcError, rpcRequest } from "./mcp.js";
+import { withMcpPayments } from "./mcp-fetch.js";
 import { type Need, PaymentError } from "./messages.js";
 import { OfferCache } from "./offers.js";
 import { redirectOf } from "./redirects.js";
@@ -19,8 +21,8 @@ import type { Wallet } from "./wallet.js";
 
 /** For `new OpenAI({ fetch })` or `new Anthropic({ fetch })`. It pays from `wallet` for what `inner` fetches. */
 export function payingFetch(wallet: Wallet, inner: Fetch = fetch): Fetch {
-  const offers = new OfferCache();
-  return withItems((input, init) => payFor(input, init, { wallet, offers, inner }));
+  const payer = { wallet, offers: new OfferCache(), inner: withMcpPayments(inner) };
+  return withItems((input, init) => payFor(input, init, payer));
 }
 
 export async function payFor(
@@ -52,8 +54,11 @@ export async function payFor(
   } catch (error) {
     call.close();
     if (!(error instanceof PaymentError)) throw error;
+    const message = rpcRequest(body);
     // That call was paid for, and the provider lost its answer. Clients try again after a 502.
-    return Response.json(error, { status: error.code === "meterline_closed" ? 502 : 402 });
+    return Response.json(message ? rpcError(message, error) : error, {
+      status: error.code === "meterline_closed" ? 502 : 402,
+    });
   }
   if (call.isPaidAnswer) return watchedResponse(response, call, sender, signal);
   if (!call.isMeteredStream) return response;

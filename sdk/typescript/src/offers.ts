@@ -2,7 +2,7 @@
 
 import type { Json, Terms } from "./messages.js";
 
-const MAX_ROUTES = 1024;
+export const MAX_ROUTES = 1024;
 
 export interface Offer {
   readonly terms: Terms;
@@ -10,7 +10,7 @@ export interface Offer {
   readonly prices: Json;
 }
 
-/** The offers of the routes that named their terms most recently. A route is a method, an origin and a path. */
+/** The offers of the routes that named their terms most recently. A route is a method, a URL and any JSON-RPC item. */
 export class OfferCache {
   readonly #offers = new Map<string, Offer>();
 

@@ -37,9 +37,9 @@ pub use vitals::Vitals;
 /// What the payer's side, a wallet or a paying proxy, does exactly as the gateway does.
 pub mod shared {
     pub use crate::{
-        billing::{Money, PriceTable, Priced, Splitter, dollars, event_data},
+        billing::{Money, PriceTable, Priced, RpcError, RpcRequest, Splitter, dollars, event_data},
         descriptors::fit_connections,
         gate::{Answer, Lines, Reuse, connector, remove_if, strip_hop},
-        http::error,
+        http::{error, json},
     };
 }

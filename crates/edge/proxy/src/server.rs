@@ -6,7 +6,7 @@ use anyhow::Result;
 use hyper::{StatusCode, Version, body::Body as _, header::CONTENT_LENGTH};
 use meterline_gate::{
     Origin,
-    shared::{error, fit_connections},
+    shared::{RpcError, RpcRequest, error, fit_connections, json},
 };
 use meterline_http::{Connection, Request, Response};
 use meterline_protocol::{AccountId, SecretKey};
@@ -110,7 +110,7 @@ impl Handler {
             body: body.clone(),
             spender,
         };
-        let upstream = self.upstream.clone();
+        let (upstream, sent) = (self.upstream.clone(), body.clone());
         let forwarder = Forwarder { upstream, head, body, _resources: (memory, protection) };
         let mut call = Call::new(self.wallet.clone(), request, forwarder);
         match call.start().await {
@@ -123,7 +123,7 @@ impl Handler {
                 *response.version_mut() = Version::HTTP_11;
                 response.map(|content| bodies::deliver(call, content, delivery))
             }
-            Err(failure) => self.log_failure().unwrap_or_else(|| refusal(&failure)),
+            Err(failure) => self.log_failure().unwrap_or_else(|| refusal(&failure, &sent)),
         }
     }
 
@@ -134,11 +134,11 @@ impl Handler {
 }
 
 /// Clients try a new call after a 502, and report a 402.
-fn refusal(PaymentError { code, message }: &PaymentError) -> Response {
+fn refusal(PaymentError { code, message }: &PaymentError, request: &[u8]) -> Response {
     let is_fault = matches!(&**code, "connection_failed" | "meterline_closed");
-    error(
-        if is_fault { StatusCode::BAD_GATEWAY } else { StatusCode::PAYMENT_REQUIRED },
-        code,
-        message,
-    )
+    let status = if is_fault { StatusCode::BAD_GATEWAY } else { StatusCode::PAYMENT_REQUIRED };
+    match RpcRequest::of(request) {
+        Some(request) => json(status, &RpcError::new(request.id, code, message).to_json()),
+        None => error(status, code, message),
+    }
 }

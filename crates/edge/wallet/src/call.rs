@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hyper::{Method, header::CONTENT_TYPE};
 use meterline_gate::{
     Origin,
-    shared::{PriceTable, Priced},
+    shared::{PriceTable, Priced, RpcRequest},
     x402::{self, Bill},
 };
 use meterline_protocol::Amount;
@@ -35,6 +35,14 @@ pub struct Request {
 impl Request {
     pub(crate) fn route(&self) -> String {
         format!("{} {}{}", self.method, self.origin, self.path)
+    }
+
+    /// What its offer is remembered by.
+    fn offer_key(&self) -> String {
+        match RpcRequest::of(&self.body) {
+            Some(request) => format!("{} {}", self.route(), request.item()),
+            None => self.route(),
+        }
     }
 }
 
@@ -73,7 +81,7 @@ pub struct Call<T> {
 
 impl<T: Transport> Call<T> {
     pub fn new(wallet: Arc<Wallet>, request: Request, transport: T) -> Self {
-        let (route, declined) = (request.route(), Mutex::default());
+        let (route, declined) = (request.offer_key(), Mutex::default());
         Self { wallet, request, route, transport, priced: None, payer: None, declined }
     }
 

@@ -9,6 +9,7 @@ import httpx2
 
 from .answer import AnswerProgress
 from .call import Call
+from .mcp_transport import McpTransport
 from .messages import Need, PaymentError, Terms
 from .payment import Flow, Reply, Send
 from .stream import StreamReader, error_event
@@ -40,6 +41,8 @@ class AsyncPayingTransport(TransportBase, httpx2.AsyncBaseTransport):
     def __init__(self, wallet: Wallet, inner: httpx2.AsyncBaseTransport | None = None) -> None:
         super().__init__(wallet)
         self._inner = inner or AsyncNetwork(httpx2.AsyncClient(limits=LIMITS))
+        if self.httpx is httpx2:
+            self._inner = McpTransport(self._inner)
 
     async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
         return await self.pay_for(request)
@@ -50,7 +53,7 @@ class AsyncPayingTransport(TransportBase, httpx2.AsyncBaseTransport):
         try:
             response = await self.run(call.start(), request)
         except PaymentError as error:
-            response = self._refusal(error)
+            response = self._refusal(request, error)
         self._end(request, call, response)
         if call.is_metered_stream:
             response = self._with_body(response, self._stream(call, request, response))

@@ -7,7 +7,7 @@ from .messages import Json, Terms
 
 MAX_ROUTES = 1024
 
-#: A request's method, origin and path.
+#: A request's method, origin and path. A JSON-RPC request's item follows its path.
 Route = tuple[str, str, str]
 
 

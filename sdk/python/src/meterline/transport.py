@@ -15,6 +15,7 @@ import httpx2
 
 from .answer import MAX_KEPT_BYTES, AnswerProgress
 from .call import Call
+from .mcp import rpc_error, rpc_item, rpc_request
 from .messages import Need, PaymentError, Terms, whole
 from .offers import OfferCache
 from .payment import TIME_TO_PAY_S, Flow, Reply, Send
@@ -76,7 +77,7 @@ class TransportBase:
         self._offers = offers or OfferCache()
 
     def _begin(self, request: httpx2.Request, approved: Terms | None) -> Call:
-        route = (request.method, _origin(request), request.url.path)
+        route = (request.method, _origin(request), request.url.path + rpc_item(rpc_request(request.content)))
         patience_s = min(TIME_TO_PAY_S, request.extensions.get("timeout", {}).get("read") or TIME_TO_PAY_S)
         url, used = str(request.url), sum(signed_before(request))
         return Call(self._wallet, self._offers, route, url, request.content, approved, used, patience_s)
@@ -100,9 +101,11 @@ class TransportBase:
             built.headers["payment-signature"] = send.payment
         return built
 
-    def _refusal(self, error: PaymentError) -> Any:
+    def _refusal(self, request: httpx2.Request, error: PaymentError) -> Any:
+        message = rpc_request(request.content)
+        body = rpc_error(message, error) if message else error.to_json()
         # That call was paid for, and the provider lost its answer. Clients try again after a 502.
-        return self.httpx.Response(502 if error.code == "meterline_closed" else 402, json=error.to_json())
+        return self.httpx.Response(502 if error.code == "meterline_closed" else 402, json=body)
 
     def _failure(self, error: Exception) -> Reply:
         is_unsent = isinstance(error, self.httpx.ConnectError | self.httpx.ConnectTimeout | self.httpx.PoolTimeout)
@@ -137,7 +140,7 @@ class PayingTransport(TransportBase, httpx2.BaseTransport):
         try:
             response = self.run(call.start(), request)
         except PaymentError as error:
-            response = self._refusal(error)
+            response = self._refusal(request, error)
         self._end(request, call, response)
         if call.is_metered_stream:
             response = self._with_body(response, _Stream(self, call, request, response))

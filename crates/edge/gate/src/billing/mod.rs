@@ -14,6 +14,7 @@
 mod counts;
 mod events;
 mod json;
+mod mcp;
 mod meter;
 mod model;
 mod money;
@@ -26,6 +27,7 @@ mod skim;
 
 pub use self::{
     events::{Splitter, data as event_data},
+    mcp::{FirstMessage, Message, RpcError, RpcRequest, ToolPrices},
     meter::{End, MAX_BUFFERED, Meter},
     model::{Model, Usage},
     money::{CostUnit, Money, dollars},

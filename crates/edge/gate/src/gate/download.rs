@@ -15,13 +15,14 @@ use futures_util::FutureExt;
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Frame, SizeHint};
 use meterline_protocol::Amount;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{
     lines::{Answer, is_orderly_close},
     pieces::{self, Piece},
     spool::Spool,
     upload::Progress,
+    upstream::Silence,
     whole_answer::MAX_STORED_BYTES,
 };
 use crate::http::End;
@@ -79,9 +80,37 @@ impl Download {
         }
     }
 
-    /// Ask before anything is read.
+    /// What the API has said of the whole body's length.
     pub fn length(&self) -> SizeHint {
-        self.answer.size_hint()
+        let rest = self.answer.size_hint().exact();
+        rest.map_or_else(SizeHint::new, |rest| SizeHint::with_exact(self.received_bytes + rest))
+    }
+
+    /// Reads until `find` finds something in the body's start, and releases nothing. It gives `None`
+    /// if the body or its first piece ends before that.
+    pub async fn peek<T>(
+        &mut self,
+        patience: Duration,
+        find: impl Fn(&[u8]) -> Option<T>,
+    ) -> Result<Option<T>, Silence> {
+        let (is_unframed, deadline) = (self.answer.is_unframed(), Instant::now() + patience);
+        while self.end.is_none() && self.spool.pieces() <= 1 {
+            let frame = timeout_at(deadline, self.answer.frame()).await;
+            self.receive(frame.map_err(|_| Silence::TimedOut)?);
+            if let Some(found) = self.spool.only_piece().and_then(&find) {
+                return Ok(Some(found));
+            }
+        }
+        match self.end {
+            Some(End::Broken) => Err(Silence::Failed),
+            Some(End::Whole) if is_unframed => Err(Silence::Unframed),
+            _ => Ok(None),
+        }
+    }
+
+    /// Takes what has been read for the whole body.
+    pub fn end_here(&mut self) {
+        self.end = Some(End::Whole);
     }
 
     /// All of the body, if it has come already and is one piece.

@@ -23,6 +23,7 @@ mod routes;
 mod served;
 mod spool;
 mod stream;
+mod tool_call;
 mod turns;
 mod upload;
 mod upstream;
@@ -229,6 +230,9 @@ impl Gate {
             }
             (Price::PerToken(endpoint), payment) => {
                 self.sell_call((head, body), payment, path, endpoint).await
+            }
+            (Price::PerTool(prices), payment) => {
+                Box::pin(self.serve_mcp((head, body), payment, path, prices)).await
             }
         }
     }

@@ -97,7 +97,7 @@ impl Gate {
     }
 
     /// Returns `None` if the model server has too many large prompts still to read.
-    fn hold_prompt(&self, mut bytes: Vec<u8>) -> Option<Bytes> {
+    pub(super) fn hold_prompt(&self, mut bytes: Vec<u8>) -> Option<Bytes> {
         bytes.shrink_to_fit();
         if bytes.len() <= SMALL_BODY {
             return Some(bytes.into());

@@ -37,7 +37,8 @@ impl Gate {
         path: &str,
         endpoint: &Arc<Endpoint>,
     ) -> Result<(Call, hyper::Request<Vec<u8>>), Response> {
-        let (call, body) = self.check_prompt(endpoint, body).await?;
+        let endpoint = endpoint.clone();
+        let (call, body) = self.parse(body, move |body| endpoint.check(body)).await??;
         let mut request = hyper::Request::new(body);
         *request.method_mut() = Method::POST;
         *request.uri_mut() = path.parse().expect("a route's path was checked at the start");
@@ -53,21 +54,20 @@ impl Gate {
     }
 
     /// Parsing megabytes would stall the streams on this thread, so large bodies go to another.
-    async fn check_prompt(
+    pub(super) async fn parse<T: Send + 'static>(
         &self,
-        endpoint: &Arc<Endpoint>,
         body: Bytes,
-    ) -> Result<(Call, Vec<u8>), Response> {
+        parse: impl FnOnce(&[u8]) -> T + Send + 'static,
+    ) -> Result<T, Response> {
         if body.len() <= SMALL_BODY {
-            return Ok(endpoint.check(&body)?);
+            return Ok(parse(&body));
         }
         let parser = self.parser_slots.clone().acquire_owned().await;
-        let endpoint = endpoint.clone();
-        let checked = tokio::task::spawn_blocking(move || {
+        let parsed = tokio::task::spawn_blocking(move || {
             let _parser = parser;
-            endpoint.check(&body)
+            parse(&body)
         });
-        Ok(checked.await.map_err(|_| busy("the gateway is stopping"))??)
+        parsed.await.map_err(|_| busy("the gateway is stopping"))
     }
 }
 

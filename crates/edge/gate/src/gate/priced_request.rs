@@ -19,7 +19,7 @@ use super::{
     fairness::Place,
     lines::Answer,
     offer::Offer,
-    orders::Payment,
+    orders::{Paid, Payment},
     pieces,
     routes::RequestPrice,
     served::Served,
@@ -35,10 +35,10 @@ use crate::{
 };
 
 /// A request whose price is held.
-struct PricedRequest {
-    gate: Arc<Gate>,
-    funds: FundedCall,
-    price: RequestPrice,
+pub struct PricedRequest {
+    pub gate: Arc<Gate>,
+    pub funds: FundedCall,
+    pub price: RequestPrice,
 }
 
 impl Gate {
@@ -58,7 +58,7 @@ impl Gate {
             started = self.start_call(&head, payment, &offer, Item::new(path, None)) => started,
             never = upload.read_ahead() => match never {},
         };
-        let (funds, mut paid) = match started {
+        let (funds, paid) = match started {
             Ok(started) => started,
             Err(response) => return response,
         };
@@ -67,14 +67,23 @@ impl Gate {
         }
         let place = self.open_requests.take(paid.report.signer).filter(|_| paid.has_place());
         let request = PricedRequest { gate: self.clone(), funds, price: price.clone() };
-        let (caller, _waiting) = Caller::new();
-        let running = request.run(hyper::Request::from_parts(head, upload), place, caller);
-        let served = self.instance.detach(running).await;
+        let upload = hyper::Request::from_parts(head, upload);
+        self.run_priced(request, paid, |request, caller| request.run(upload, place, caller)).await
+    }
+
+    pub(super) async fn run_priced<F: Future<Output = Served> + Send + 'static>(
+        &self,
+        request: PricedRequest,
+        mut paid: Paid,
+        run: impl FnOnce(PricedRequest, Caller) -> F,
+    ) -> Response {
+        let ((caller, _waiting), funded) = (Caller::new(), request.funds.funded());
+        let served = self.instance.detach(run(request, caller)).await;
         // A head that leaves before its charge counts what that charge will leave as credit.
         if let (Ok(cost), None, Some(standing)) =
             (&served.amount, served.standing, &mut paid.report.standing)
         {
-            standing.credit += price.amount - *cost;
+            standing.credit += funded - *cost;
         }
         self.respond(served, paid)
     }
@@ -93,10 +102,7 @@ impl PricedRequest {
             // The call is dropped, so that a retry with the whole body can run it.
             return Served::new(broken_upload("the payment is now credit"), Amount::ZERO);
         }
-        let Some(place) = place else {
-            let error = busy("too many requests are under way, and the payment is now credit");
-            return self.fail(error, Amount::ZERO).await;
-        };
+        let Some(place) = place else { return self.refuse_for_room().await };
         self.funds.running.begin();
         let gate = self.gate.clone();
         let (method, target) = (request.method().clone(), request.uri().clone());
@@ -115,9 +121,31 @@ impl PricedRequest {
             Err(silence) => return self.fail(silence.into(), Amount::ZERO).await,
         };
         let answer = WholeAnswer { bill: self.bill(cost), ..WholeAnswer::new(head, Bytes::new()) };
-        let (spool, is_firm) = (gate.download_spools.spool(), self.price.earned_at_first_byte);
+        let download = self.download(body, upload);
+        self.deliver(answer, cost, download, place, caller).await
+    }
+
+    pub async fn refuse_for_room(self) -> Served {
+        let error = busy("too many requests are under way, and the payment is now credit");
+        self.fail(error, Amount::ZERO).await
+    }
+
+    pub fn download(&self, body: Answer, upload: Arc<Progress>) -> Download {
+        let Self { gate, price, .. } = self;
         let copy = gate.config.store_answers.then(|| gate.answer_copies.spool());
-        let mut download = Download::new(body, spool, copy, upload, is_firm);
+        Download::new(body, gate.download_spools.spool(), copy, upload, price.earned_at_first_byte)
+    }
+
+    /// Passes on an answer whose head has come, and charges `cost` before its last bytes.
+    pub async fn deliver(
+        self,
+        answer: WholeAnswer,
+        cost: Amount,
+        mut download: Download,
+        place: Place,
+        caller: Caller,
+    ) -> Served {
+        let gate = self.gate.clone();
         let length = download.length();
         // With no body, or a short one, the head is among the last bytes.
         if let Some(body) = download.short_body() {
@@ -206,7 +234,7 @@ impl PricedRequest {
         }
     }
 
-    async fn fail(self, error: Response, cost: Amount) -> Served {
+    pub async fn fail(self, error: Response, cost: Amount) -> Served {
         let answer = WholeAnswer { bill: self.bill(cost), ..WholeAnswer::of_error(error).await };
         self.sell(answer, cost, None).await
     }

@@ -4,7 +4,7 @@
 //! route could lead to priced work. So it ignores what APIs commonly ignore, and refuses what they
 //! disagree on.
 
-use std::{fmt, sync::Arc};
+use std::{collections::BTreeMap, fmt, sync::Arc};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use hyper::{Method, Uri, header::HeaderName};
@@ -12,7 +12,7 @@ use meterline_protocol::Amount;
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 
-use crate::billing::{CostUnit, Endpoint, Format, Model, Money, Server, dollars};
+use crate::billing::{CostUnit, Endpoint, Format, Model, Money, Server, ToolPrices, dollars};
 
 /// The methods in IANA's registry, and those that caches add. A route with any other would match
 /// nothing, and its requests would fall to a later route.
@@ -32,6 +32,12 @@ pub struct RouteConfig {
     cost_header: Option<String>,
     cost_unit: Option<CostUnit>,
     format: Option<Format>,
+    /// With this, the route is an MCP endpoint.
+    tools: Option<BTreeMap<String, Money>>,
+    #[serde(default)]
+    methods: BTreeMap<String, Money>,
+    #[serde(default)]
+    free_errors: Vec<String>,
     /// With this, a payer that makes the API fail partway pays for the part that it got. That gain was
     /// not measured. It is off because an honest payer would then pay for an API's crash. Turn it on if a
     /// request can make the API fail after useful output. See `journal/paying-over-http.md`.
@@ -48,6 +54,7 @@ pub enum Price {
     Free(Free),
     PerRequest(RequestPrice),
     PerToken(Arc<Endpoint>),
+    PerTool(Arc<ToolPrices>),
 }
 
 pub enum Free {
@@ -112,10 +119,12 @@ impl Routes {
                      match decides, so put the narrower route first, or remove one"
                 );
             }
-            if let Some(model_route) = routes.iter().find(|other| route.exposes(other)) {
+            if let Some(priced) = routes.iter().find(|other| route.exposes(other)) {
+                let goods =
+                    if matches!(priced.price, Price::PerTool(_)) { "tools" } else { "models" };
                 bail!(
-                    "the free route `{route}` would give the models away: servers have other paths \
-                     that do the work of `{model_route}`, so list each free path by itself"
+                    "the free route `{route}` would give the {goods} away: servers have other paths \
+                     that do the work of `{priced}`, so list each free path by itself"
                 );
             }
         }
@@ -152,6 +161,13 @@ impl Routes {
 
 impl RouteConfig {
     fn route(&self, server: Option<Server>, models: &[Model]) -> Result<Route> {
+        if let Some(tools) = &self.tools {
+            return self.mcp_route(tools.clone());
+        }
+        ensure!(
+            self.methods.is_empty() && self.free_errors.is_empty(),
+            "`methods` and `free_errors` need `tools`"
+        );
         let mut method = parse_method(self.method.as_deref().unwrap_or("*"))?;
         ensure!(
             self.most.is_some() == self.cost_header.is_some(),
@@ -195,10 +211,27 @@ impl RouteConfig {
                 method = Some(Method::POST);
                 Price::PerToken(endpoint.into())
             }
-            (None, None, None) => bail!("it needs one of `per_request`, `most` and `format`"),
+            (None, None, None) => {
+                bail!("it needs one of `per_request`, `most`, `format` and `tools`")
+            }
             _ => bail!("it may have only one of `per_request`, `most` and `format`"),
         };
         Route::new(method, &self.path, price)
+    }
+
+    fn mcp_route(&self, tools: BTreeMap<String, Money>) -> Result<Route> {
+        let has_price = self.per_request.or(self.most).is_some() || self.format.is_some();
+        let has_cost = self.cost_header.is_some() || self.cost_unit.is_some();
+        let has_switch = self.earned_at_first_byte || self.allow_unframed;
+        ensure!(
+            !(has_price || has_cost || has_switch || self.method.is_some()),
+            "a route with `tools` may have only `path`, `methods` and `free_errors` besides"
+        );
+        ensure!(!self.path.ends_with('*'), "a route with `tools` needs an exact path");
+        let (methods, free_errors) = (self.methods.clone(), self.free_errors.clone());
+        let prices = ToolPrices { tools, methods, free_errors };
+        prices.validate().map_err(|why| anyhow!(why))?;
+        Route::new(None, &self.path, Price::PerTool(prices.into()))
     }
 }
 
@@ -256,10 +289,13 @@ impl Route {
     }
 
     /// Whether this is a free wildcard around a model's route. It would cover paths such as
-    /// `/v1/completions`, which generate text, and `/slots`, which show other people's.
+    /// `/v1/completions`, which generate text, and `/slots`, which show other people's. An MCP server
+    /// may likewise run its tools at `/messages`, for the older transport.
     fn exposes(&self, other: &Self) -> bool {
-        matches!((&self.price, &other.price), (Price::Free(_), Price::PerToken(_)))
-            && self.is_wildcard
+        matches!(
+            (&self.price, &other.price),
+            (Price::Free(_), Price::PerToken(_) | Price::PerTool(_))
+        ) && self.is_wildcard
             && self.method != Some(Method::OPTIONS)
             && self.matches_path(&other.segments)
     }
@@ -279,6 +315,11 @@ impl fmt::Display for Price {
         match self {
             Self::Free(_) => f.write_str("free"),
             Self::PerToken(_) => f.write_str("by model, below"),
+            Self::PerTool(prices) => {
+                let all = prices.tools.iter().chain(&prices.methods);
+                let all = all.map(|(name, price)| format!("{name} {}", dollars(price.0.0)));
+                write!(f, "by tool: {}", Vec::from_iter(all).join(", "))
+            }
             Self::PerRequest(RequestPrice { amount, cost_header: Some(header), .. }) => {
                 write!(f, "what `{header}` says, up to {}", dollars(amount.0))
             }

@@ -34,6 +34,12 @@ pub struct Progress {
 }
 
 impl Progress {
+    /// For a body that the gateway has read before it passes it on.
+    pub fn of_whole_body() -> Arc<Self> {
+        let end = Arc::new(End::Whole.into());
+        Self { has_body: true, end, awaited_since: Mutex::default() }.into()
+    }
+
     /// Whether the API has all that has come, and more is due from the payer.
     pub fn is_awaited(&self) -> bool {
         self.awaited_since.lock().is_some()

@@ -75,7 +75,9 @@ impl Upstream {
     pub fn new(config: &Config, silences: Counter) -> Result<Self> {
         let base: BaseUrl = config.upstream.parse()?;
         config.server.map(|server| base.check_for(server)).transpose()?;
-        let connector = connector(&base.origin, None)?;
+        let patience = Duration::from_secs(config.upstream_timeout_s.get().into());
+        // A timeout may be charged, so an API that cannot be reached must fail before that.
+        let connector = connector(&base.origin, Some(patience.mul_f32(0.9)))?;
         let header = |(name, value): (&String, &String)| {
             let header = name.parse::<HeaderName>().ok().zip(value.parse::<HeaderValue>().ok());
             header.with_context(|| format!("`upstream_headers`: {name} is not a lawful header"))
@@ -97,7 +99,7 @@ impl Upstream {
             headers,
             drains_bodies: config.upstream_drains_bodies,
             silences,
-            patience: Duration::from_secs(config.upstream_timeout_s.get().into()),
+            patience,
         })
     }
 

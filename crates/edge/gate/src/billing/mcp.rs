@@ -1,0 +1,365 @@
+//! Prices a client's message to an MCP server, and tells from the answer whether a tool has begun.
+//!
+//! A server must not read a message otherwise than the gateway did. So one that parsers disagree on
+//! is refused, and the rest are written anew.
+
+use std::collections::BTreeMap;
+
+use meterline_protocol::Amount;
+use serde::{Deserialize, de::IgnoredAny};
+use serde_json::{
+    Map, Value,
+    value::{RawValue, to_raw_value},
+};
+
+use super::{
+    events::{self, Splitter},
+    json::Unambiguous,
+    money::Money,
+};
+
+const CALL: &str = "tools/call";
+const CANCEL: &str = "notifications/cancelled";
+/// These do no work, or only follow a call that was paid for. `resources/read` is work, for one.
+const FREE_METHODS: &str = "initialize server/discover ping tools/list prompts/list resources/list \
+    resources/templates/list logging/setLevel subscriptions/listen tasks/get tasks/result \
+    tasks/cancel notifications/initialized notifications/cancelled notifications/progress \
+    notifications/roots/list_changed";
+/// Both are allow-lists, because some parsers take `Method` or `na_me` for the fields that set the price.
+const MESSAGE_FIELDS: &str = "jsonrpc id method params result error";
+const CALL_FIELDS: &str = "name arguments _meta task inputResponses requestState";
+
+const PARSE_ERROR: i64 = -32700;
+const INVALID_REQUEST: i64 = -32600;
+const METHOD_NOT_FOUND: i64 = -32601;
+const INVALID_PARAMS: i64 = -32602;
+/// JSON-RPC leaves this one to servers. MCP's clients use those down to -32002 for their own faults.
+const SERVER_ERROR: i64 = -32003;
+
+/// What one MCP endpoint sells. `docs/mcp.md` describes the settings.
+pub struct ToolPrices {
+    pub tools: BTreeMap<String, Money>,
+    pub methods: BTreeMap<String, Money>,
+    pub free_errors: Vec<String>,
+}
+
+/// A message that was accepted.
+#[derive(Debug)]
+pub struct Message {
+    pub id: Value,
+    /// The tool, or else the method. It is empty for a reply to one of the server's requests.
+    pub name: String,
+    pub method: String,
+    pub price: Amount,
+    pub has_free_errors: bool,
+    /// What the server gets. It is `None` if the message is only acknowledged.
+    pub body: Option<Vec<u8>>,
+}
+
+/// An error in JSON-RPC's shape, which is the only one whose message MCP clients show.
+#[derive(Debug)]
+pub struct RpcError {
+    id: Value,
+    number: i64,
+    code: String,
+    message: String,
+}
+
+impl RpcError {
+    pub fn new(id: Value, code: &str, message: &str) -> Self {
+        Self { id, number: SERVER_ERROR, code: code.into(), message: message.into() }
+    }
+
+    pub fn to_json(&self) -> Value {
+        let Self { id, number, code, message } = self;
+        serde_json::json!({
+            "jsonrpc": "2.0",
+            "id": id,
+            "error": {"code": number, "message": format!("{code}: {message}"), "data": {"code": code}},
+        })
+    }
+}
+
+impl ToolPrices {
+    pub fn validate(&self) -> Result<(), String> {
+        let mut names = self.tools.keys().chain(self.methods.keys());
+        if let Some(name) = names.find(|it| !it.bytes().all(|byte| byte.is_ascii_graphic())) {
+            return Err(format!("the name `{name}` must be ASCII, with no spaces"));
+        }
+        if self.methods.contains_key(CALL) {
+            return Err(format!("`{CALL}` is priced in `tools`, by each tool's name"));
+        }
+        match self.free_errors.iter().find(|name| !self.tools.contains_key(*name)) {
+            Some(name) => Err(format!("`free_errors` names `{name}`, which is not in `tools`")),
+            None => Ok(()),
+        }
+    }
+
+    /// `name` is as in [`Message`].
+    pub fn price(&self, method: &str, name: &str) -> Option<Amount> {
+        let listed = if method == CALL { self.tools.get(name) } else { self.methods.get(method) };
+        listed.map(|it| it.0).or(is_among(FREE_METHODS, method).then_some(Amount::ZERO))
+    }
+
+    pub fn check(&self, body: &[u8]) -> Result<Message, RpcError> {
+        let fields = parse(body)?;
+        let id = fields.get("id").filter(|it| it.is_string() || it.is_number());
+        let id = id.cloned().unwrap_or_default();
+        let refuse = |number, code, message: &str| {
+            Err(RpcError { number, ..RpcError::new(id.clone(), code, message) })
+        };
+        let (method, name) = match names(&fields) {
+            Ok(names) => names,
+            Err(why) => return refuse(INVALID_REQUEST, "invalid_request", &why),
+        };
+        let price = match self.price(method, name) {
+            _ if !fields.contains_key("method") => Amount::ZERO,
+            Some(price) => price,
+            None if method == CALL => {
+                let sold = Vec::from_iter(self.tools.keys().map(String::as_str)).join(", ");
+                let why = format!("the tool `{name:.64}` has no price here: choose from {sold}");
+                return refuse(INVALID_PARAMS, "unpriced_tool", &why);
+            }
+            None => {
+                let why = format!("the method `{method:.64}` is not on offer here");
+                return refuse(METHOD_NOT_FOUND, "unpriced_method", &why);
+            }
+        };
+        if price > Amount::ZERO && id.is_null() {
+            let why = "a paid call needs an `id`, since it would otherwise get no answer";
+            return refuse(INVALID_REQUEST, "invalid_request", why);
+        }
+        // A payer could cancel a tool to make it fail. MCP lets a receiver ignore a cancellation.
+        let is_ignored = method == CANCEL && !self.free_errors.is_empty();
+        Ok(Message {
+            id,
+            name: name.into(),
+            method: method.into(),
+            price,
+            has_free_errors: method == CALL && self.free_errors.iter().any(|it| it == name),
+            body: (!is_ignored).then(|| rewrite(body, method, name).expect("it has been parsed")),
+        })
+    }
+}
+
+impl Message {
+    /// Refuses a header by which a router behind the gateway would take this for another message.
+    pub fn check_header(&self, name: &str, value: &[u8]) -> Result<(), RpcError> {
+        let ours = match name {
+            "mcp-method" => &self.method,
+            "mcp-name" if self.method == CALL => &self.name,
+            _ => return Ok(()),
+        };
+        if value == ours.as_bytes() {
+            return Ok(());
+        }
+        let why = format!("the header `{name}` differs from the body");
+        let error = RpcError::new(self.id.clone(), "invalid_request", &why);
+        Err(RpcError { number: INVALID_REQUEST, ..error })
+    }
+}
+
+fn is_among(list: &str, name: &str) -> bool {
+    list.split(' ').any(|it| it == name)
+}
+
+fn parse(body: &[u8]) -> Result<Map<String, Value>, RpcError> {
+    let (number, why) = match serde_json::from_slice(body) {
+        Ok(Unambiguous(Value::Object(fields))) => return Ok(fields),
+        Ok(Unambiguous(Value::Array(_))) => {
+            (INVALID_REQUEST, "a batch is not accepted: send each message by itself".into())
+        }
+        Ok(_) => (INVALID_REQUEST, "the body must be a JSON-RPC message".into()),
+        Err(error) => (PARSE_ERROR, format!("the body is not valid JSON: {error}")),
+    };
+    Err(RpcError { number, ..RpcError::new(Value::Null, "invalid_request", &why) })
+}
+
+/// A message's method and name.
+fn names(fields: &Map<String, Value>) -> Result<(&str, &str), String> {
+    let only = |fields: &Map<_, _>, known| match fields.keys().find(|it| !is_among(known, it)) {
+        Some(name) => Err(format!("the field `{name:.64}` is not accepted here")),
+        None => Ok(()),
+    };
+    only(fields, MESSAGE_FIELDS)?;
+    if fields.get("jsonrpc").is_none_or(|it| it != "2.0") {
+        return Err("`jsonrpc` must be \"2.0\"".into());
+    }
+    let is_reply = fields.contains_key("result") || fields.contains_key("error");
+    match (fields.get("method"), is_reply) {
+        (None, true) => Ok(("", "")),
+        (Some(Value::String(method)), false) if method != CALL => Ok((method, method)),
+        (Some(Value::String(method)), false) => {
+            let params = fields.get("params").and_then(Value::as_object);
+            params.map(|params| only(params, CALL_FIELDS)).transpose()?;
+            let name = params.and_then(|it| it.get("name")?.as_str());
+            Ok((method, name.ok_or("`params.name` must name a tool")?))
+        }
+        _ => Err("a message needs either a `method`, or a `result` or an `error`".into()),
+    }
+}
+
+/// Spells the method and the name plainly. Arguments keep their text, and so numbers their precision.
+fn rewrite(body: &[u8], method: &str, name: &str) -> serde_json::Result<Vec<u8>> {
+    type Fields = BTreeMap<String, Box<RawValue>>;
+    let mut fields: Fields = serde_json::from_slice(body)?;
+    if let Some(text) = fields.get_mut("method") {
+        *text = to_raw_value(method)?;
+    }
+    if let Some(text) = fields.get_mut("params").filter(|_| method == CALL) {
+        let mut params: Fields = serde_json::from_str(text.get())?;
+        params.insert("name".into(), to_raw_value(name)?);
+        *text = to_raw_value(&params)?;
+    }
+    serde_json::to_vec(&fields)
+}
+
+/// What the first message of a server's answer to a call is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FirstMessage {
+    /// The server has not run the call.
+    Refusal,
+    /// A result with `isError`.
+    ToolError,
+    /// Any other result or error.
+    Response,
+    /// Progress, a log line or a question for the client.
+    Interim,
+}
+
+impl FirstMessage {
+    /// It is `None` if the answer's `start` has no whole message yet.
+    pub fn of(start: &[u8], is_event_stream: bool) -> Option<Self> {
+        if !is_event_stream {
+            return serde_json::from_slice::<IgnoredAny>(start).ok().map(|_| Self::read(start));
+        }
+        let mut splitter = Splitter::default();
+        splitter.push(start).ok()?;
+        loop {
+            let data = events::data(splitter.next()?);
+            if !data.is_empty() {
+                return Some(Self::read(&data));
+            }
+        }
+    }
+
+    fn read(json: &[u8]) -> Self {
+        let message: Value = serde_json::from_slice(json).unwrap_or_default();
+        match message["error"]["code"].as_i64() {
+            Some(PARSE_ERROR | INVALID_REQUEST | METHOD_NOT_FOUND | INVALID_PARAMS) => {
+                Self::Refusal
+            }
+            None if message["result"]["isError"] == true => Self::ToolError,
+            None if message.get("result").is_none() => Self::Interim,
+            _ => Self::Response,
+        }
+    }
+}
+
+/// What a wallet reads of a JSON-RPC request, since one URL has a price for each method and tool.
+#[derive(Deserialize)]
+pub struct RpcRequest {
+    #[serde(rename = "jsonrpc")]
+    _version: IgnoredAny,
+    #[serde(default)]
+    pub id: Value,
+    #[serde(default)]
+    method: String,
+    #[serde(default)]
+    params: Named,
+}
+
+#[derive(Default, Deserialize)]
+struct Named {
+    #[serde(default)]
+    name: String,
+}
+
+impl RpcRequest {
+    pub fn of(body: &[u8]) -> Option<Self> {
+        memchr::memmem::find(body, b"\"jsonrpc\"")?;
+        serde_json::from_slice(body).ok()
+    }
+
+    /// Requests to one URL with the same item have the same price.
+    pub fn item(&self) -> String {
+        format!("{:.128} {:.128}", self.method, self.params.name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn check(fields: &str) -> Result<Message, RpcError> {
+        let prices = ToolPrices {
+            tools: toml::from_str("dear=9\ngift=0").unwrap(),
+            methods: toml::from_str("'resources/read'=2").unwrap(),
+            free_errors: Vec::new(),
+        };
+        prices.check(format!(r#"{{"jsonrpc":"2.0",{}}}"#, fields.replace('\'', "\"")).as_bytes())
+    }
+
+    #[test]
+    fn a_message_has_the_price_of_its_tool_or_method() {
+        let cases = [
+            ("'id':1,'method':'tools/call','params':{'name':'dear'}", 9),
+            ("'id':1,'method':'tools/call','params':{'name':'gift'}", 0),
+            ("'id':1,'method':'resources/read','params':{'name':'gift'}", 2),
+            ("'id':1,'method':'ping'", 0),
+            ("'method':'notifications/initialized'", 0),
+            ("'id':1,'result':{}", 0),
+        ];
+        for (fields, price) in cases {
+            assert_eq!(check(fields).unwrap().price, Amount(price), "{fields}");
+        }
+    }
+
+    #[test]
+    fn a_message_that_a_server_could_read_otherwise_is_refused() {
+        let cases = [
+            ("'id':1,'method':'ping','m\\u0065thod':'tools/call'", "twice"),
+            ("'id':1,'method':'ping','Method':'tools/call'", "`Method`"),
+            ("'id':1,'method':'tools/call','params':{'name':'gift','NAME':'dear'}", "`NAME`"),
+            ("'id':1,'method':'tools/call','params':['dear']", "must name a tool"),
+            ("'id':1,'method':'tools/call','params':{'name':'ping'}", "choose from dear, gift"),
+            ("'id':1,'method':'tools/call','params':{'name':'dear'},'result':1", "either"),
+            ("'id':1,'method':['tools/call']", "either"),
+            ("'id':1,'method':'Tools/Call'", "not on offer"),
+            ("'id':1,'method':''", "not on offer"),
+            ("'id':1,'method':'prompts/get'", "not on offer"),
+            ("'method':'tools/call','params':{'name':'dear'}", "needs an `id`"),
+        ];
+        for (fields, advice) in cases {
+            let RpcError { message, .. } = check(fields).unwrap_err();
+            assert!(message.contains(advice), "{fields}: {message}");
+        }
+    }
+
+    #[test]
+    fn the_server_gets_plain_names_and_the_arguments_as_they_were_written() {
+        let params =
+            r"{'n\u0061me':'d\u0065ar','arguments':{'z':12345678901234567890123,'a':1.10}}";
+        let message = check(&format!(r"'id':1,'method':'tools\/call','params':{params}")).unwrap();
+        assert_eq!(
+            String::from_utf8(message.body.unwrap()).unwrap().replace('"', "'"),
+            "{'id':1,'jsonrpc':'2.0','method':'tools/call','params':\
+             {'arguments':{'z':12345678901234567890123,'a':1.10},'name':'dear'}}"
+        );
+    }
+
+    #[test]
+    fn only_the_first_message_of_an_answer_counts() {
+        let refusal = "data: {\"error\":{\"code\":-32602}}\r\n\r\n";
+        let cases = [
+            (format!("id: 1\ndata:\n\n: ping\n\n{refusal}"), Some(FirstMessage::Refusal)),
+            (format!("data: {{\"method\":\"m\"}}\n\n{refusal}"), Some(FirstMessage::Interim)),
+            ("data: {\"error\":{\"code\":0}}\n\n".into(), Some(FirstMessage::Response)),
+            ("data: {\"result\":{\"isError\":true}}\n\n".into(), Some(FirstMessage::ToolError)),
+            (refusal.trim_end().into(), None),
+        ];
+        for (start, expected) in cases {
+            assert_eq!(FirstMessage::of(start.as_bytes(), true), expected, "{start}");
+        }
+    }
+}
