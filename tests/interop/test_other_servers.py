@@ -64,15 +64,19 @@ def charged(response):
 
 
 def test_a_call_goes_to_the_upstream_as_it_was_typed_and_tells_nothing_of_the_providers_account(shop, http):
+    seen, count, counted = [], "/v1/messages/count_tokens", {"input_tokens": 30}
+
     def answer(handler):
-        seen = {"target": handler.path, "authorization": handler.headers["authorization"]}
-        handler.reply({**ANSWER, **seen}, openai_organization="org-1", set_cookie="a=b", x_request_id="r1")
+        seen.append((handler.path, handler.headers["authorization"]))
+        handler.reply({**ANSWER, **counted}, openai_organization="org-1", set_cookie="a=b", x_request_id="r1")
 
     shop.answer = answer
     paid = http.post(CHAT, json=QUESTION)
     assert charged(paid) == COST
-    for path, response in [(CHAT, paid), ("/v1/models", http.get("/v1/models"))]:
-        assert response.json() == {**ANSWER, "target": f"{path}?api-version=7", "authorization": "Basic c2hvcDpwQHNz"}
+    free = http.post(count, json=QUESTION)
+    assert seen == [(f"{path}?api-version=7", "Basic c2hvcDpwQHNz") for path in (CHAT, count)]
+    for response, body in [(paid, {**ANSWER, **counted}), (free, counted)]:
+        assert response.json() == body
         assert {"openai-organization", "set-cookie", "x-request-id"} & set(response.headers) == {"x-request-id"}
 
 

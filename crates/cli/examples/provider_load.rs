@@ -108,7 +108,7 @@ fn main() {
         // The default cap would have to grow first, as at any hub that is new to a large provider.
         let policy = Policy { cap: Some(Amount::MAX), ..Policy::default() };
         let keeper = Keeper::open_to_sell(provider, &Location::File(file), policy).await;
-        measure(keeper.unwrap(), &options, key, lanes).await;
+        measure(keeper.unwrap(), &options, lanes).await;
     });
     fleet.crashed().unwrap();
 }
@@ -172,11 +172,11 @@ fn sign_lane(
     times.into_iter().map(sign).collect()
 }
 
-async fn measure(keeper: Keeper, options: &Options, key: SecretKey, lanes: Vec<Vec<Payment>>) {
+async fn measure(keeper: Keeper, options: &Options, lanes: Vec<Vec<Payment>>) {
     let watcher = keeper.clone();
     tokio::spawn(async move { panic!("{}", watcher.watch().await) });
     let (provider, exposure) = (keeper.provider().clone(), Arc::new(keeper.clone()));
-    let processor = Processor::new(provider, key, Arc::new(Os), keeper.orders(), exposure);
+    let processor = Processor::new(provider, Arc::new(Os), keeper.orders(), exposure);
     let processor = options.as_gateway.then_some(processor);
     let offered: Amount = lanes.iter().flatten().map(|payment| payment.price).sum();
 

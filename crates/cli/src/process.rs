@@ -4,7 +4,7 @@ use std::io;
 
 use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::log::{self, LogFormat};
 
@@ -44,10 +44,10 @@ fn forbid_core_files() {
 
 /// Resolves on SIGTERM or Ctrl-C. From this call on, neither ends the process by itself.
 ///
-/// Without a terminal that could hang up, SIGHUP asks for a reload. There is nothing to reload, so
-/// it is ignored from this call on.
+/// Without a terminal that could hang up, SIGHUP asks for a reload. It is ignored from this call
+/// on, unless there are [`Reloads`].
 pub fn interrupted() -> Result<impl Future<Output = ()> + Send + 'static> {
-    if std::fs::File::open("/dev/tty").is_err() {
+    if !has_terminal() {
         // The handler outlasts this stream.
         drop(signal(SignalKind::hangup())?);
     }
@@ -59,6 +59,27 @@ pub fn interrupted() -> Result<impl Future<Output = ()> + Send + 'static> {
             _ = interrupt.recv() => {}
         }
     })
+}
+
+/// The SIGHUPs that ask for a reload.
+pub struct Reloads {
+    hangups: Signal,
+    had_terminal: bool,
+}
+
+impl Reloads {
+    pub fn listen() -> Result<Self> {
+        Ok(Self { hangups: signal(SignalKind::hangup())?, had_terminal: has_terminal() })
+    }
+
+    /// Waits for the next. It gives false if the signal came because the terminal has hung up.
+    pub async fn next(&mut self) -> bool {
+        self.hangups.recv().await.is_some() && (!self.had_terminal || has_terminal())
+    }
+}
+
+fn has_terminal() -> bool {
+    std::fs::File::open("/dev/tty").is_ok()
 }
 
 /// Ends the process as soon as standard input closes, which it does however the parent ends.

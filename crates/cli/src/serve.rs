@@ -4,12 +4,15 @@ use std::{
     io::{self, Write},
     net::SocketAddr,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use meterline_client::{Client, Network};
-use meterline_gate::{Config, Facilitator, Gate, Origin, SHARED_COUNT_UPGRADE, Settings};
+use meterline_gate::{
+    Config, Facilitator, Gate, Origin, SHARED_COUNT_UPGRADE, SLOW_PAYMENT_MS, Settings,
+};
 use meterline_host::Probe;
 use meterline_metrics::{Process, Vitals};
 use meterline_protocol::Amount;
@@ -19,6 +22,7 @@ use crate::{commands::KeyFile, process};
 
 /// Room for a thousand agents that connect at once.
 const BACKLOG: u32 = 4096;
+const FACILITATOR_DRAIN: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Exposure {
@@ -52,6 +56,7 @@ pub struct GateArgs {
 
 impl GateArgs {
     pub async fn run(self) -> Result<()> {
+        let mut reloads = process::Reloads::listen()?;
         let config = Config::read(&self.file)?;
         let folder = config.folder.clone().unwrap_or_default();
         let (port, probe) = (Port::bind(&config.listen).await?, self.http.open(&folder).await?);
@@ -62,7 +67,32 @@ impl GateArgs {
         let shutdown = ready(&listener)?;
         // Whoever started the gateway may have read the first line and closed the pipe.
         let _ = writeln!(io::stdout(), "\n{}", gate.price_table());
-        gate.serve(listener, shutdown).await
+        let gate = Arc::new(gate);
+        let reloading = async {
+            while reloads.next().await {
+                let (gate, file) = (gate.clone(), self.file.clone());
+                let _ = tokio::task::spawn_blocking(move || reload(&gate, &file)).await;
+            }
+        };
+        let shutdown = async {
+            tokio::select! {
+                () = shutdown => {}
+                () = reloading => {}
+            }
+        };
+        gate.clone().serve(listener, shutdown).await
+    }
+}
+
+fn reload(gate: &Gate, file: &Path) {
+    match Config::read(file).and_then(|config| gate.reload(&config)) {
+        Ok(()) => {
+            tracing::info!("reloaded the prices");
+            let _ = writeln!(io::stdout(), "\n{}", gate.price_table());
+        }
+        Err(error) => {
+            tracing::error!(error = format!("{error:#}"), "cannot reload, so nothing has changed");
+        }
     }
 }
 
@@ -106,11 +136,14 @@ impl FacilitatorArgs {
         );
         let settings = Settings {
             key: self.key.read()?,
+            next_key: None,
             origins: self.origins,
             store: self.store.as_deref(),
             folder: Some(&self.folder),
             claim_every: Duration::from_secs(self.claim_every_s.into()),
             cap: self.cap,
+            drain: FACILITATOR_DRAIN,
+            slow_payment: Duration::from_millis(SLOW_PAYMENT_MS.into()),
         };
         let facilitator = Facilitator::open(client, settings).await?;
         let listener = port.listen()?;

@@ -70,7 +70,7 @@ impl ReplaceKey {
             format!(
                 "The hot key of provider {provider} is now {}. Give it money for fees, and start \
                  every gateway and watcher again with it: they stop, and until then nobody guards \
-                 their receipts.",
+                 their receipts. A gateway that has it as its `next_key_file` goes on by itself.",
                 new_key.key
             ),
             json!({ "provider": provider, "key": new_key.key }),

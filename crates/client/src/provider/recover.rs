@@ -64,7 +64,7 @@ impl Provider {
         }
         for batch in due.chunks(MAX_PROOFS) {
             let accounts = Vec::from_iter(batch.iter().map(|it| it.statement.account.index));
-            let proven = self.client.pair_leaves(hub, self.id, &self.key, &accounts).await?;
+            let proven = self.client.pair_leaves(hub, self.id, &self.key(), &accounts).await?;
             for (&receipt, pair) in batch.iter().zip(proven.items) {
                 if pair.total < receipt.statement.total {
                     let fraud = FraudProof {
@@ -81,7 +81,7 @@ impl Provider {
     }
 
     async fn prove_fraud(&self, hub: HubId, fraud: FraudProof) -> Error {
-        match self.client.ledger().execute(&self.key, Action::ProveFraud(Box::new(fraud))).await {
+        match self.client.ledger().execute(&self.key(), Action::ProveFraud(Box::new(fraud))).await {
             Ok(_) | Err(ledger::Error::Failed(Failure::Frozen)) => Error::Frozen(hub),
             Err(error) => error.into(),
         }
@@ -93,7 +93,7 @@ impl Provider {
         hub: &HubInfo,
         accounts: &[AccountIndex],
     ) -> Result<Proven<ProvenPair>, Error> {
-        self.client.pair_leaves(hub, self.id, &self.key, accounts).await
+        self.client.pair_leaves(hub, self.id, &self.key(), accounts).await
     }
 
     /// Fetches what presenting these accounts' receipts would need, under the hub's newest root.
@@ -111,7 +111,7 @@ impl Provider {
         hub: &HubInfo,
         accounts: &[AccountIndex],
     ) -> Result<Vec<ExitProof>, Error> {
-        let pairs = self.client.pair_leaves(hub, self.id, &self.key, accounts).await?;
+        let pairs = self.client.pair_leaves(hub, self.id, &self.key(), accounts).await?;
         let leaves = self.client.account_leaves(hub, accounts).await?;
         if pairs.root != leaves.root {
             return Err(Error::Alive(hub.id));
@@ -161,13 +161,13 @@ impl Provider {
 
     /// As [`crate::Client::freeze`], with the provider's hot key paying the fee.
     pub async fn freeze(&self, hub: HubId) -> Result<Freeze, Error> {
-        self.client.freeze(&self.key, hub).await
+        self.client.freeze(&self.key(), hub).await
     }
 
     /// Asks once for a silent hub to be frozen. If a root or another freeze comes first, that does
     /// nothing.
     pub async fn try_freeze(&self, hub: HubId) -> Result<(), Error> {
-        Ok(self.client.ledger().submit(&self.key, Action::Freeze { hub }).await.map(drop)?)
+        Ok(self.client.ledger().submit(&self.key(), Action::Freeze { hub }).await.map(drop)?)
     }
 
     /// Presents each pair's highest receipt, if the frozen root lacks it and the window is open.
@@ -259,7 +259,7 @@ impl Provider {
     async fn spare_fees(&self) -> Result<(usize, Amount), Error> {
         let fee = self.client.terms().await?.fee;
         let keep = Amount(fee.0.saturating_mul(KEPT_FEES));
-        let spare = self.client.ledger().balance(self.key.public()).await?.saturating_sub(keep);
+        let spare = self.client.ledger().balance(self.key().public()).await?.saturating_sub(keep);
         Ok((spare.0.checked_div(fee.0).unwrap_or(u64::MAX) as usize, keep))
     }
 

@@ -114,7 +114,7 @@ impl Provider {
     pub async fn prove(&self, account: AccountId) -> Result<Inclusion, Error> {
         let hub = self.client.hub(account.hub).await?;
         let mut proven =
-            self.client.pair_leaves(&hub, self.id, &self.key, &[account.index]).await?;
+            self.client.pair_leaves(&hub, self.id, &self.key(), &[account.index]).await?;
         let pair = proven.items.remove(0);
         Ok(Inclusion { root: proven.root, total: pair.total, proof: pair.proof })
     }

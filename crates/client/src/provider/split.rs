@@ -19,7 +19,8 @@ impl Provider {
     /// Sends the actions all at once, each in as many transactions as it takes. Rows that need more
     /// than `most` transactions in all are left out.
     pub(super) async fn execute_all(&self, actions: Vec<Action>, most: usize) -> Vec<Part> {
-        execute_all(&|action| self.client.ledger().execute(&self.key, action), actions, most).await
+        let key = self.key();
+        execute_all(&|action| self.client.ledger().execute(&key, action), actions, most).await
     }
 }
 

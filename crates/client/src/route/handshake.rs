@@ -50,11 +50,11 @@ impl Route {
         let (address, key) = target.ok_or(Goodbye::Elsewhere)?;
         let reader = frame::Reader::new(MAX_REPLY);
         if !self.is_relay(endpoint) {
-            let stream = self.net.dial(&address, key, identity.key.as_ref()).await?;
+            let stream = self.net.dial(&address, key, identity.key().as_ref()).await?;
             return Ok(Connection { endpoint, key, stream, reader, port: None });
         }
         let relay = RelayInfo { key, address };
-        let channel = self.relay_pool.open(&self.net, &relay, identity.key.as_ref());
+        let channel = self.relay_pool.open(&self.net, &relay, identity.key().as_ref());
         let port = Some(channel.port());
         Ok(Connection { endpoint, key, stream: Box::new(channel), reader, port })
     }

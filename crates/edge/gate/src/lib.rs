@@ -30,7 +30,7 @@ pub mod x402;
 pub use billing::{Basis, Outcome, Quote, Usage};
 pub use facilitator::Facilitator;
 pub use gate::{Config, Gate};
-pub use instance::{SHARED_COUNT_UPGRADE, Settings};
+pub use instance::{SHARED_COUNT_UPGRADE, SLOW_PAYMENT_MS, Settings};
 pub use origin::Origin;
 pub use vitals::Vitals;
 
@@ -39,7 +39,7 @@ pub mod shared {
     pub use crate::{
         billing::{Money, PriceTable, Priced, RpcError, RpcRequest, Splitter, dollars, event_data},
         descriptors::fit_connections,
-        gate::{Answer, Lines, Reuse, connector, remove_if, strip_hop},
+        gate::{Answer, KEY_HEADERS, Lines, Reuse, connector, remove_if, strip_hop},
         http::{error, json},
     };
 }

@@ -1,5 +1,6 @@
 //! What a payer is told of its order.
 
+use hyper::header::HeaderValue;
 use meterline_client::Reason;
 use meterline_orders::{CallId, Standing};
 use meterline_payments::Refused;
@@ -24,6 +25,8 @@ pub struct OrderReport {
     pub clock: Option<(u64, Instant)>,
     pub ended: Vec<CallId>,
     pub receipt: Option<Receipt>,
+    /// The value of `Server-Timing`, if the order was slow.
+    pub timing: Option<HeaderValue>,
 }
 
 impl OrderReport {

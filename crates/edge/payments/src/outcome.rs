@@ -1,5 +1,7 @@
 //! What became of an order.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use meterline_client::Reason;
 use meterline_orders::{CallId, Closed, Progress, Standing};
@@ -17,6 +19,8 @@ pub struct Outcome {
     pub ended: Vec<CallId>,
     /// If it was this request that paid the order's voucher.
     pub receipt: Option<Receipt>,
+    /// How long its commits took. The rest of its time went to the hub and the ledger.
+    pub store_time: Duration,
 }
 
 pub enum Accepted {

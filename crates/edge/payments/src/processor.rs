@@ -7,10 +7,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use meterline_client::{Identity, Provider};
+use meterline_client::Provider;
 use meterline_host::System;
 use meterline_orders::{AttemptKey, CallId, Command, Order, RETENTION_MS, Reply, Token, Verdict};
-use meterline_protocol::{Amount, HubId, PublicKey, SecretKey, hub::Party};
+use meterline_protocol::{Amount, HubId, PublicKey};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, watch},
@@ -72,15 +72,13 @@ pub struct Health {
 }
 
 impl Processor {
-    /// `key` is the provider's hot key.
     pub fn new(
         provider: Provider,
-        key: SecretKey,
         system: Arc<dyn System>,
         store: Arc<dyn Store>,
         exposure: Arc<dyn Exposure>,
     ) -> Self {
-        let identity = Identity::new(Party::Provider(provider.id()), key);
+        let identity = provider.identity().clone();
         Self(Arc::new(Shared {
             lookup: Lookup::new(provider.client().clone(), identity, provider.id()),
             provider: provider.with_patience(HUB_TIMEOUT),

@@ -49,6 +49,7 @@ struct Request {
     now_ms: Option<u64>,
     ended: Vec<CallId>,
     receipt: Option<Receipt>,
+    store_time: Duration,
 }
 
 impl Processor {
@@ -76,6 +77,7 @@ impl Processor {
             standing: None,
             now_ms: None,
             ended: Vec::new(),
+            store_time: Duration::ZERO,
             receipt: None,
         };
         let stopped = |_| Outcome {
@@ -83,6 +85,7 @@ impl Processor {
             standing: None,
             now_ms: None,
             ended: vec![],
+            store_time: Duration::ZERO,
             receipt: None,
         };
         tokio::spawn(request.run()).await.unwrap_or_else(stopped)
@@ -99,7 +102,8 @@ impl Request {
         };
         drop(self.guard(self.is_in_doubt));
         let (ended, receipt) = (std::mem::take(&mut self.ended), self.receipt.take());
-        Outcome { result, standing: self.standing, now_ms: self.now_ms, ended, receipt }
+        let Self { standing, now_ms, store_time, .. } = self;
+        Outcome { result, standing, now_ms, ended, receipt, store_time }
     }
 
     async fn decide(&mut self) -> Result<Accepted, Refused> {
@@ -155,7 +159,10 @@ impl Request {
         // A copy of a settlement has the same token, and may be the one that its service acts on.
         let is_settlement = matches!(self.take.purpose, Purpose::Settle { .. });
         self.is_in_doubt = !self.take.order.is_inquiry() && !is_settlement;
-        let reply = self.shared.run(signer, command).await?;
+        let began = Instant::now();
+        let reply = self.shared.run(signer, command).await;
+        self.store_time += began.elapsed();
+        let reply = reply?;
         self.is_in_doubt = false;
         self.forget_attempt();
         self.shared.announce(signer, self.take.target(), &reply.verdict);

@@ -8,14 +8,12 @@ use hyper::{
     http::{request::Parts, uri::Authority},
 };
 use memchr::memmem;
-use meterline_gate::x402::CALL_QUERY;
+use meterline_gate::{shared::KEY_HEADERS, x402::CALL_QUERY};
 use meterline_wallet::Spender;
 use percent_encoding::percent_decode_str;
 
 use crate::{ApiKeys, input::host_address};
 
-/// Where the clients of OpenAI, Anthropic, Azure and Google put a key.
-const KEY_HEADERS: [&str; 4] = ["authorization", "x-api-key", "api-key", "x-goog-api-key"];
 /// Browsers set these, and a page cannot. `Sec-Fetch-Mode` is no sign: Node's `fetch` sends it too.
 const BROWSER_HEADERS: [&str; 2] = ["origin", "sec-fetch-site"];
 

@@ -1,6 +1,6 @@
 //! A model's prices and limits, and the price of a usage.
 
-use std::num::NonZeroU64;
+use std::{collections::BTreeMap, num::NonZeroU64};
 
 use meterline_protocol::Amount;
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,10 @@ impl Usage {
 #[serde(deny_unknown_fields)]
 pub struct Model {
     pub name: String,
+    /// Its own server, which gets only its own headers.
+    pub upstream: Option<String>,
+    #[serde(default)]
+    pub upstream_headers: BTreeMap<String, String>,
     input: Rate,
     cached: Option<Rate>,
     written: Option<Rate>,
@@ -171,6 +175,8 @@ impl TableRow {
     pub fn into_model(self, name: &str) -> Model {
         Model {
             name: name.into(),
+            upstream: None,
+            upstream_headers: BTreeMap::new(),
             input: Rate(self.input.0),
             cached: Some(Rate(self.cached.0)),
             written: Some(Rate(self.written.0)),

@@ -179,6 +179,11 @@ impl Endpoint {
         Ok((call, self.rewrite(raw, &edits)))
     }
 
+    /// The model that a request names. Nothing else of it is checked.
+    pub fn model_in(&self, body: &[u8]) -> Result<Arc<Model>, BadRequest> {
+        self.model_of(&parse(body)?.1)
+    }
+
     /// Checks a request's tools and its history, and leaves out what the server must not get.
     fn check_context(
         &self,

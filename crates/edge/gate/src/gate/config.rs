@@ -13,14 +13,19 @@ use meterline_protocol::Amount;
 use serde::{Deserialize, de::IgnoredAny};
 
 use super::{
+    base_url::BaseUrl,
     routes::{RouteConfig, Routes},
     whole_answer::MAX_STORED_BYTES,
 };
 use crate::{
     billing::{Model, STEP_TOKENS, Server, dollars},
-    instance::SHARED_COUNT_UPGRADE,
+    instance::{SHARED_COUNT_UPGRADE, SLOW_PAYMENT_MS},
     origin::Origin,
 };
+
+/// The settings that a reload may change.
+const RELOADED: [&str; 6] =
+    ["model", "route", "server", "api_key_file", "next_key_file", "price_grace_s"];
 
 /// `docs/providers.md` describes each field.
 #[derive(Deserialize)]
@@ -43,6 +48,8 @@ pub struct Config {
     pub upstream_drains_bodies: bool,
     pub network_file: PathBuf,
     pub key_file: PathBuf,
+    pub next_key_file: Option<PathBuf>,
+    pub api_key_file: Option<PathBuf>,
     /// Where the store is, unless `store` is set.
     pub folder: Option<PathBuf>,
     /// The URL of a PostgreSQL database that all of the provider's instances share.
@@ -52,7 +59,7 @@ pub struct Config {
     pub store_answers: bool,
     pub(super) server: Option<Server>,
     #[serde(default, rename = "model")]
-    models: Vec<Model>,
+    pub(super) models: Vec<Model>,
     #[serde(default, rename = "route")]
     routes: Vec<RouteConfig>,
     /// It has no effect, since any instance takes any payment.
@@ -74,6 +81,19 @@ pub struct Config {
     pub max_connections: NonZeroUsize,
     #[serde(default = "size::<{ 4 << 20 }>")]
     pub max_prompt_bytes: NonZeroUsize,
+    #[serde(default = "number::<10>")]
+    pub drain_s: u32,
+    #[serde(default = "number::<120>")]
+    pub price_grace_s: u32,
+    #[serde(default = "number::<SLOW_PAYMENT_MS>")]
+    pub slow_payment_ms: u32,
+    /// The file's settings as they were written.
+    #[serde(skip)]
+    written: toml::Table,
+}
+
+fn number<const N: u32>() -> u32 {
+    N
 }
 
 fn seconds<const N: u32>() -> NonZeroU32 {
@@ -98,14 +118,15 @@ impl Config {
         let read = || Self::parse(&fs::read_to_string(path)?);
         let mut config = read().with_context(|| format!("gate file {}", path.display()))?;
         let files = [&mut config.network_file, &mut config.key_file];
-        for file in files.into_iter().chain(&mut config.folder) {
+        let optional = [&mut config.folder, &mut config.next_key_file, &mut config.api_key_file];
+        for file in files.into_iter().chain(optional.into_iter().flatten()) {
             *file = path.parent().unwrap_or(path).join(&file);
         }
         Ok(config)
     }
 
     fn parse(text: &str) -> Result<Self> {
-        let config: Self = toml::from_str(text)?;
+        let config = Self { written: toml::from_str(text)?, ..toml::from_str(text)? };
         ensure!(
             config.ask_ahead_tokens < STEP_TOKENS,
             "`ask_ahead_tokens` must be below {STEP_TOKENS}"
@@ -143,13 +164,34 @@ impl Config {
             model.max_n.get() == 1 || server.reports_every_choice(),
             "`max_n` must be 1, since this server reports the tokens of only one of several answers"
         );
+        ensure!(
+            model.upstream.is_some() || model.upstream_headers.is_empty(),
+            "its `upstream_headers` need an `upstream` of its own"
+        );
         let has_same_prices =
             |other: &Model| other.rates() == model.rates() && other.fee == model.fee;
+        let address = |it: &Model| {
+            let url = it.upstream.as_ref().unwrap_or(&self.upstream).parse::<BaseUrl>().ok()?;
+            Some((url.origin, url.path.trim_end_matches("/v1").to_owned()))
+        };
+        let mut on_same_server = earlier.iter().filter(|other| address(other) == address(model));
         ensure!(
-            server.obeys_model_field() || earlier.iter().all(has_same_prices),
-            "this server ignores a request's `model`, so payers would name the cheapest: run a \
-             gateway for each price"
+            server.obeys_model_field() || on_same_server.all(has_same_prices),
+            "this server ignores a request's `model`, so payers would name the cheapest: give each \
+             price an `upstream` of its own"
         );
+        Ok(())
+    }
+
+    /// Refuses a file that could take effect only in part.
+    pub(super) fn check_reload(&self, new: &Self) -> Result<()> {
+        for name in self.written.keys().chain(new.written.keys()) {
+            ensure!(
+                RELOADED.contains(&name.as_str())
+                    || self.written.get(name) == new.written.get(name),
+                "`{name}` has changed, which needs a restart"
+            );
+        }
         Ok(())
     }
 

@@ -87,6 +87,11 @@ impl Lines {
         Self { connector, origin, idle: Idle::default(), descriptors }
     }
 
+    /// Connections to another origin, within the same limit.
+    pub fn sibling(&self, connector: HttpsConnector<HttpConnector>, origin: Uri) -> Self {
+        Self { connector, origin, idle: Idle::default(), descriptors: self.descriptors.clone() }
+    }
+
     pub async fn send(&self, mut request: Request<Body>, reuse: Reuse) -> Result<Response<Answer>> {
         if reuse == Reuse::Forbidden {
             request.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));

@@ -1,8 +1,10 @@
 //! The gateway: a reverse proxy that releases work only once it is paid for.
 
 mod base_url;
+mod catalog;
 mod charge;
 mod config;
+mod customers;
 mod download;
 mod fairness;
 mod framing;
@@ -18,6 +20,7 @@ mod orders;
 mod paid_answer;
 mod pieces;
 mod priced_request;
+mod reload;
 mod request_cost;
 mod routes;
 mod served;
@@ -35,26 +38,28 @@ use anyhow::{Result, ensure};
 use hyper::StatusCode;
 use meterline_client::{Client, Network, keyfile};
 use meterline_orders::Purpose;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::{
     net::TcpListener,
     sync::Semaphore,
     time::{Instant, sleep},
 };
 
-pub use self::{
-    config::Config,
-    headers::{remove_if, strip_hop},
-    lines::{Answer, Lines, Reuse},
-    upstream::connector,
-};
 use self::{
+    catalog::{Catalog, Catalogs},
     fairness::{MIN_PAYMENT_TIMEOUT, Places},
     memory::MemoryBudget,
-    routes::{Price, Routes},
+    routes::Price,
     spool::SpoolBudget,
     turns::Turns,
     upstream::Upstream,
+};
+pub use self::{
+    config::Config,
+    customers::KEY_HEADERS,
+    headers::{remove_if, strip_hop},
+    lines::{Answer, Lines, Reuse},
+    upstream::connector,
 };
 use crate::{
     descriptors,
@@ -81,10 +86,11 @@ const PROMPT_BYTES: usize = 256 << 20;
 const PARSERS: usize = 2;
 
 pub struct Gate {
+    /// As it was at the start. What a reload changes is in `catalogs`.
     config: Config,
-    routes: Routes,
+    catalogs: RwLock<Arc<Catalogs>>,
     instance: Arc<Instance>,
-    upstream: Upstream,
+    upstream: Arc<Upstream>,
     /// The connections that are safe from eviction, because they carry paid work.
     protected_connections: Places,
     /// A call can outlive its connection, so the limit on connections does not bound calls.
@@ -127,20 +133,23 @@ impl Gate {
         // Each client's connection may need one to the API.
         let connections = descriptors::fit_connections(config.max_connections.get(), 2);
         config.max_connections = connections.try_into()?;
-        let routes = config.routes()?;
         let metrics = Arc::<GateMetrics>::default();
-        let upstream = Upstream::new(&config, metrics.silences.clone())?;
+        let upstream = Arc::new(Upstream::new(&config, metrics.silences.clone())?);
+        let catalogs = Catalogs::new(Catalog::new(&config, &upstream)?);
         let settings = Settings {
             key: keyfile::read(&config.key_file)?,
+            next_key: config.next_key_file.as_deref().map(keyfile::read).transpose()?,
             origins: config.origins.clone(),
             store: config.store.as_deref(),
             folder: config.folder.as_deref(),
             claim_every: Duration::from_secs(config.claim_every_s.get().into()),
             cap: config.cap,
+            drain: Duration::from_secs(config.drain_s.into()),
+            slow_payment: Duration::from_millis(config.slow_payment_ms.into()),
         };
         let client = Client::connect(&Network::read(&config.network_file)?);
         Ok(Self {
-            routes,
+            catalogs: RwLock::new(catalogs.into()),
             instance: Instance::open(client, settings).await?,
             upstream,
             protected_connections: Places::new(config.max_connections.get()),
@@ -173,22 +182,25 @@ impl Gate {
         let origins: Vec<String> = self.config.origins.iter().map(Origin::to_string).collect();
         format!(
             "{}\nPayments must be sent to {}.",
-            self.config.price_table(&self.routes),
+            self.catalogs.read().current.price_table,
             origins.join(" or ")
         )
     }
 
-    pub async fn serve(self, on: TcpListener, shutdown: impl Future<Output = ()>) -> Result<()> {
-        let this = Arc::new(self);
-        let gate = this.clone();
+    pub async fn serve(
+        self: Arc<Self>,
+        on: TcpListener,
+        shutdown: impl Future<Output = ()>,
+    ) -> Result<()> {
+        let gate = self.clone();
         let answer = move |request| gate.clone().answer(request);
         let calls_ended = async {
-            while this.expects_payments() {
+            while self.expects_payments() {
                 sleep(TICK).await;
             }
         };
-        let most = this.config.max_connections.get();
-        this.instance.serve(on, most, answer, shutdown, calls_ended).await
+        let most = self.config.max_connections.get();
+        self.instance.serve(on, most, answer, shutdown, calls_ended).await
     }
 
     /// A call that is under way, or has just become due, pays through a second connection.
@@ -199,7 +211,7 @@ impl Gate {
     }
 
     async fn answer(self: Arc<Self>, request: Request) -> Response {
-        let (head, body) = request.into_parts();
+        let (mut head, body) = request.into_parts();
         if let Some(call) = orders::call_in_query(&head.uri) {
             return self.follow_up(&head, call).await;
         }
@@ -207,7 +219,9 @@ impl Gate {
             return busy("the gateway is stopping");
         }
         let (method, path) = (&head.method, head.uri.path());
-        let route = match self.routes.find(method, path) {
+        let catalogs = self.catalogs.read().clone();
+        let catalog = &*catalogs.current;
+        let route = match catalog.routes.find(method, path) {
             Ok(Some(route)) => route,
             Ok(None) => {
                 let message = format!("{method} {path} is not on offer here");
@@ -216,23 +230,33 @@ impl Gate {
             Err(why) => return http::error(StatusCode::BAD_REQUEST, "ambiguous_path", why),
         };
         let is_free = matches!(route.price, Price::Free(_));
+        if !is_free && let Some(customer) = catalog.customers.find(&head.headers) {
+            head.extensions.insert(customer.clone());
+            let request = Request::from_parts(head, body);
+            return Box::pin(self.serve_customer(request, &route.price, catalog)).await;
+        }
         let payment = if is_free { None } else { self.read_payment(&head) };
         let path = &route.path;
         match (&route.price, payment) {
             (Price::Free(kind), _) => {
-                self.serve_free(Request::from_parts(head, body), path, kind).await
+                self.serve_free(Request::from_parts(head, body), path, kind, catalog).await
             }
             (_, Some(Ok((order, _)))) if order.is_inquiry() => {
                 self.answer_order(&head, order, Purpose::Resume).await
             }
             (Price::PerRequest(price), payment) => {
-                self.sell_request((head, body), payment, path, price).await
+                self.sell_request((head, body), payment, path, price, &catalogs).await
             }
             (Price::PerToken(endpoint), payment) => {
-                self.sell_call((head, body), payment, path, endpoint).await
+                let accepted = payment.as_ref().and_then(|it| it.as_ref().ok());
+                let id = accepted.and_then(|(_, terms)| terms.extra.prices_id.as_deref());
+                let stale = id.filter(|id| *id != endpoint.prices_id());
+                let earlier = stale.and_then(|id| catalogs.earlier_endpoint(&head, id));
+                self.sell_call((head, body), payment, path, earlier.unwrap_or((catalog, endpoint)))
+                    .await
             }
             (Price::PerTool(prices), payment) => {
-                Box::pin(self.serve_mcp((head, body), payment, path, prices)).await
+                Box::pin(self.serve_mcp((head, body), payment, path, prices, &catalogs)).await
             }
         }
     }

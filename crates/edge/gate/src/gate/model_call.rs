@@ -14,6 +14,7 @@ use tokio::{
 
 use super::{
     Gate, PROMPT_BYTES, busy,
+    catalog::Catalog,
     charge::{Caller, Charged, FundedCall},
     fairness::Place,
     memory::SMALL_BODY,
@@ -22,6 +23,7 @@ use super::{
     orders::Payment,
     served::Served,
     stream,
+    upstream::Upstream,
     whole_answer::WholeAnswer,
 };
 use crate::{
@@ -35,6 +37,7 @@ const MAX_ANSWER_BYTES: usize = 64 << 20;
 /// A call to a model that has its first funds.
 struct ModelCall {
     gate: Arc<Gate>,
+    upstream: Arc<Upstream>,
     call: Call,
     funds: FundedCall,
     caller: Caller,
@@ -59,7 +62,7 @@ impl Gate {
         (head, body): (Parts, RequestBody),
         payment: Payment,
         path: &str,
-        endpoint: &Arc<Endpoint>,
+        (catalog, endpoint): (&Catalog, &Arc<Endpoint>),
     ) -> Response {
         let _arriving = self.arriving_calls.clone();
         let (caller, _waiting) = Caller::new();
@@ -70,7 +73,8 @@ impl Gate {
             let offer = Offer::Call(endpoint, call.quote);
             let item = Item::new(path, Some(&call.model.name));
             let (funds, paid) = self.start_call(&head, payment, &offer, item).await?;
-            Ok((ModelCall { gate: self.clone(), call, funds, caller }, paid, request))
+            let upstream = catalog.upstream(&call.model).clone();
+            Ok((ModelCall { gate: self.clone(), upstream, call, funds, caller }, paid, request))
         };
         let admitted = tokio::select! {
             admitted = admit => admitted,
@@ -114,7 +118,7 @@ impl ModelCall {
         let gate = self.gate.clone();
         let began = Instant::now();
         self.funds.running.begin();
-        let (head, body) = match gate.upstream.call(request, Some(self.funds.payer)).await {
+        let (head, body) = match self.upstream.call(request, Some(self.funds.payer)).await {
             Ok(answer) => answer.into_parts(),
             Err(silence) => return self.give_for_free(silence.into()).await,
         };
@@ -154,7 +158,7 @@ impl ModelCall {
     /// Charges for the work up to `limit`, and gives its answer. If that is above the call's funds,
     /// the answer waits in the store, and an order at any instance can pay for it.
     async fn sell(self, mut answer: WholeAnswer, done: Outcome, limit: Amount) -> Served {
-        let Self { gate, call, funds, caller } = self;
+        let Self { gate, call, funds, caller, .. } = self;
         // An estimate is for an answer that was too long, and is owed whether or not its refusal arrives.
         let is_refundable = done.basis == Basis::Reported;
         let (work, bill) = bill(&call, done, limit, &gate.metrics);

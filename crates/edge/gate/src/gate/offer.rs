@@ -13,24 +13,34 @@ use crate::{
 };
 
 pub enum Offer<'a> {
-    /// One amount, which is paid before the request is passed on.
-    Fixed(Amount),
+    /// One amount, which is paid before the request is passed on. Payments may still accept the
+    /// `earlier` ones, and are charged the lower of what they accept and `price`.
+    Fixed { price: Amount, earlier: Vec<Amount> },
     /// A call to a model.
     Call(&'a Endpoint, Quote),
 }
 
 impl Offer<'_> {
+    /// Whether a request that starts with these funds can need no more.
+    pub fn is_covered_by(&self, funds: Amount) -> bool {
+        matches!(self, Self::Fixed { .. }) || funds == self.most()
+    }
+
     /// The most that the request can cost.
-    pub fn most(&self) -> Amount {
+    fn most(&self) -> Amount {
         match self {
-            Self::Fixed(price) => *price,
+            Self::Fixed { price, .. } => *price,
             Self::Call(_, quote) => quote.most.0,
         }
     }
 
     fn requirements(&self, instance: &Instance) -> Requirements {
         match self {
-            Self::Fixed(price) => instance.requirements(*price, None),
+            // A stock client pays no more than it was first told, and its payment may reach an instance
+            // that has not been reloaded yet.
+            Self::Fixed { price, earlier } => {
+                instance.requirements(earlier.iter().copied().fold(*price, Ord::max), None)
+            }
             Self::Call(endpoint, quote) => {
                 instance.requirements(quote.most.0, Some(endpoint.prices_id()))
             }
@@ -46,6 +56,11 @@ impl Offer<'_> {
         limit: Amount,
     ) -> Result<Amount, Failure> {
         let mut ours = self.requirements(instance);
+        if let Self::Fixed { price, earlier } = self
+            && (accepted.amount.0 == *price || earlier.contains(&accepted.amount.0))
+        {
+            ours.amount = accepted.amount;
+        }
         let mut least = ours.amount.0;
         // A wallet pays for a model from the price table, so it has seen no `amount` for this body.
         if let Self::Call(_, quote) = self {
@@ -61,7 +76,7 @@ impl Offer<'_> {
     /// The 402 for a request that has no payment.
     pub fn payment_required(&self, instance: &Instance, head: &Parts) -> Response {
         let cost = match self {
-            Self::Fixed(price) => format!("this route costs {price} per request"),
+            Self::Fixed { price, .. } => format!("this route costs {price} per request"),
             Self::Call(_, quote) => format!("this call costs at most {}", quote.most.0),
         };
         let why = format!("{cost}: send a PAYMENT-SIGNATURE header");

@@ -76,13 +76,13 @@ impl Gate {
                 }
                 _ => error_response(&failure),
             };
-            with_header(response, &self.instance.refusal(report, &failure))
+            with_header(response, &self.instance.refusal(report, &failure), report)
         };
         let payment = payment.ok_or_else(|| offer.payment_required(&self.instance, head))?;
         let (order, accepted) = payment.map_err(|failure| refuse(failure, None))?;
         let (taken, report) = match offer.check(&self.instance, &accepted, order.limit) {
             Ok(funds) => {
-                let purpose = Purpose::Start { item, funds, is_whole: funds == offer.most() };
+                let purpose = Purpose::Start { item, funds, is_whole: offer.is_covered_by(funds) };
                 self.take(head, Order { limit: funds, ..order }, purpose).await
             }
             // A call that has begun keeps its terms.
@@ -124,7 +124,7 @@ impl Gate {
         match read() {
             Ok((order, purpose)) => self.answer_order(head, order, purpose).await,
             Err(failure) => {
-                with_header(error_response(&failure), &self.instance.refusal(None, &failure))
+                with_header(error_response(&failure), &self.instance.refusal(None, &failure), None)
             }
         }
     }
@@ -161,7 +161,7 @@ impl Gate {
             (Ok(_), _) => response = http::json(StatusCode::OK, &settlement),
             (Err(failure), _) => response = error_response(failure),
         }
-        with_header(response, &settlement)
+        with_header(response, &settlement, Some(&report))
     }
 
     /// It goes on if the payer hangs up, who could otherwise pay for a due answer, disown that
@@ -226,11 +226,19 @@ impl Gate {
             let _ = (&protection, &place);
             error
         };
-        with_header(response, &settlement).map(|body| body.map_err(keep_protection).boxed_unsync())
+        with_header(response, &settlement, Some(&report))
+            .map(|body| body.map_err(keep_protection).boxed_unsync())
     }
 }
 
-fn with_header(mut response: Response, settlement: &Settlement) -> Response {
+fn with_header(
+    mut response: Response,
+    settlement: &Settlement,
+    report: Option<&OrderReport>,
+) -> Response {
+    if let Some(timing) = report.and_then(|it| it.timing.clone()) {
+        response.headers_mut().append("server-timing", timing);
+    }
     response.headers_mut().insert(x402::RESPONSE, x402::to_header(settlement));
     headers::make_private(response.headers_mut());
     response

@@ -14,14 +14,14 @@ use tokio::time::{Instant, timeout};
 
 use super::{
     Gate, TICK, busy,
+    catalog::Catalogs,
     charge::{Caller, Charged, FundedCall, MAX_STORE_DELAY},
     download::Download,
     fairness::Place,
     lines::Answer,
-    offer::Offer,
     orders::{Paid, Payment},
     pieces,
-    routes::RequestPrice,
+    routes::{Price, RequestPrice},
     served::Served,
     spool::PIECE_BYTES,
     upload::{Progress, Upload},
@@ -49,10 +49,14 @@ impl Gate {
         payment: Payment,
         path: &str,
         price: &RequestPrice,
+        catalogs: &Catalogs,
     ) -> Response {
         let connection: &Connection = head.extensions.get().expect("every request has one");
         let mut upload = Upload::new(body, self.upload_spools.spool(), connection.watch_upload());
-        let offer = Offer::Fixed(price.amount);
+        let offer = catalogs.fixed_offer(&head, price.amount, |earlier| match earlier {
+            Price::PerRequest(price) => Some(price.amount),
+            _ => None,
+        });
         let started = tokio::select! {
             biased;
             started = self.start_call(&head, payment, &offer, Item::new(path, None)) => started,
@@ -66,7 +70,8 @@ impl Gate {
             upload.await_short_body().await;
         }
         let place = self.open_requests.take(paid.report.signer).filter(|_| paid.has_place());
-        let request = PricedRequest { gate: self.clone(), funds, price: price.clone() };
+        let price = RequestPrice { amount: funds.funded(), ..price.clone() };
+        let request = PricedRequest { gate: self.clone(), funds, price };
         let upload = hyper::Request::from_parts(head, upload);
         self.run_priced(request, paid, |request, caller| request.run(upload, place, caller)).await
     }

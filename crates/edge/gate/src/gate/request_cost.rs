@@ -67,8 +67,9 @@ impl Gate {
         };
         // Most clients follow a 301 to a POST with a GET, and some do not.
         let may_change = answer.status() == StatusCode::MOVED_PERMANENTLY && method == Method::POST;
+        let catalogs = self.catalogs.read();
         let routes = [method, if may_change { &Method::GET } else { method }]
-            .map(|method| self.routes.find(method, &path).ok().flatten());
+            .map(|method| catalogs.current.routes.find(method, &path).ok().flatten());
         let is_free = routes.iter().flatten().any(|route| matches!(route.price, Price::Free(_)));
         routes.iter().any(Option::is_some) && !is_free
     }

@@ -15,10 +15,21 @@ use meterline_orders::Item;
 use meterline_protocol::{AccountId, Amount};
 
 use super::{
-    Gate, busy, charge::Caller, fairness::Place, framing::may_hold_request, headers::remove_if,
-    lines::Answer, memory::Reservation, offer::Offer, orders::Payment,
-    priced_request::PricedRequest, routes::RequestPrice, served::Served, upload::Progress,
-    upstream::Silence, whole_answer::WholeAnswer,
+    Gate, busy,
+    catalog::Catalogs,
+    charge::Caller,
+    fairness::Place,
+    framing::may_hold_request,
+    headers::remove_if,
+    lines::Answer,
+    memory::Reservation,
+    orders::Payment,
+    priced_request::PricedRequest,
+    routes::{Price, RequestPrice},
+    served::Served,
+    upload::Progress,
+    upstream::{Silence, passed_on},
+    whole_answer::WholeAnswer,
 };
 use crate::{
     billing::{FirstMessage, Message, RpcError, ToolPrices, dollars},
@@ -33,6 +44,7 @@ impl Gate {
         payment: Payment,
         path: &str,
         prices: &Arc<ToolPrices>,
+        catalogs: &Catalogs,
     ) -> Response {
         match head.method {
             Method::POST => {}
@@ -56,7 +68,10 @@ impl Gate {
                     self.send_message(head.clone(), path, body.into(), None).await,
                 ));
             }
-            let offer = Offer::Fixed(message.price);
+            let offer = catalogs.fixed_offer(&head, message.price, |earlier| match earlier {
+                Price::PerTool(prices) => prices.price(&message.method, &message.name),
+                _ => None,
+            });
             if payment.is_none() {
                 let required = offer.payment_required(&self.instance, &head);
                 return Err(required.map(|_| http::full(payment_required(&message).to_string())));
@@ -76,7 +91,7 @@ impl Gate {
         let place = self.open_requests.take(paid.report.signer).filter(|_| paid.has_place());
         let room = place.zip(self.hold_prompt(body));
         let price = RequestPrice {
-            amount: message.price,
+            amount: funds.funded(),
             cost_header: None,
             cost_unit: None,
             earned_at_first_byte: true,
@@ -179,10 +194,6 @@ impl PricedRequest {
         let error = RpcError::new(message.id.clone(), code, why).to_json();
         self.fail(http::json(status, &error), cost).await
     }
-}
-
-fn passed_on(answer: Result<hyper::Response<Answer>, Silence>) -> Response {
-    answer.map_or_else(Into::into, |answer| answer.map(http::boxed))
 }
 
 /// A wallet reads the terms from the header. This is for a client that has none.

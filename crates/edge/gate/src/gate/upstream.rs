@@ -1,13 +1,12 @@
 //! The provider's API, behind the gate.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use hyper::{
     HeaderMap, StatusCode, Uri, Version,
     body::Body as _,
     header::{self, HeaderName, HeaderValue},
-    http::request::Parts,
 };
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -19,10 +18,12 @@ use tokio::time::timeout;
 use super::{
     Config,
     base_url::BaseUrl,
+    customers::Customer,
     headers::{strip_account, strip_ambiguous, strip_hop},
     lines::{Answer, Lines, Reuse},
 };
 use crate::{
+    billing::Model,
     descriptors,
     http::{self, Body, Response},
     x402,
@@ -30,6 +31,8 @@ use crate::{
 
 /// Tells the API who is paying. An agent cannot set it.
 const PAYER: HeaderName = HeaderName::from_static("meterline-payer");
+/// The same for a customer that passes unpaid.
+const CUSTOMER: HeaderName = HeaderName::from_static("meterline-customer");
 
 pub struct Upstream {
     lines: Lines,
@@ -73,7 +76,26 @@ pub fn connector(
 
 impl Upstream {
     pub fn new(config: &Config, silences: Counter) -> Result<Self> {
-        let base: BaseUrl = config.upstream.parse()?;
+        let most = descriptors::spare().saturating_sub(config.max_connections.get());
+        let lines = |connector, origin| Lines::new(connector, origin, most);
+        Self::at(&config.upstream, &config.upstream_headers, config, lines, silences)
+    }
+
+    /// The model's own server, or else this one.
+    pub fn for_model(self: &Arc<Self>, config: &Config, model: &Model) -> Result<Arc<Self>> {
+        let Some(url) = &model.upstream else { return Ok(self.clone()) };
+        let lines = |connector, origin| self.lines.sibling(connector, origin);
+        Ok(Self::at(url, &model.upstream_headers, config, lines, self.silences.clone())?.into())
+    }
+
+    fn at(
+        url: &str,
+        headers: &BTreeMap<String, String>,
+        config: &Config,
+        lines: impl FnOnce(HttpsConnector<HttpConnector>, Uri) -> Lines,
+        silences: Counter,
+    ) -> Result<Self> {
+        let base: BaseUrl = url.parse()?;
         config.server.map(|server| base.check_for(server)).transpose()?;
         let patience = Duration::from_secs(config.upstream_timeout_s.get().into());
         // A timeout may be charged, so an API that cannot be reached must fail before that.
@@ -82,8 +104,7 @@ impl Upstream {
             let header = name.parse::<HeaderName>().ok().zip(value.parse::<HeaderValue>().ok());
             header.with_context(|| format!("`upstream_headers`: {name} is not a lawful header"))
         };
-        let mut headers: HeaderMap =
-            config.upstream_headers.iter().map(header).collect::<Result<_>>()?;
+        let mut headers: HeaderMap = headers.iter().map(header).collect::<Result<_>>()?;
         let host = base.origin.authority().expect("an origin has a host");
         headers.entry(header::HOST).or_insert(host.as_str().parse()?);
         if let Some(basic) = base.authorization.clone() {
@@ -92,9 +113,8 @@ impl Upstream {
                 "`upstream` has a user, and `upstream_headers` has `authorization`: remove one"
             );
         }
-        let most_lines = descriptors::spare().saturating_sub(config.max_connections.get());
         Ok(Self {
-            lines: Lines::new(connector, base.origin.clone(), most_lines),
+            lines: lines(connector, base.origin.clone()),
             base,
             headers,
             drains_bodies: config.upstream_drains_bodies,
@@ -138,13 +158,6 @@ impl Upstream {
         Ok(hyper::Response::from_parts(head, body))
     }
 
-    /// Sends the model server a client's request for its models, without any body.
-    pub async fn list_models(&self, mut head: Parts) -> Result<hyper::Response<Answer>, Silence> {
-        strip_ambiguous(&mut head.headers);
-        head.headers.remove(header::CONTENT_LENGTH);
-        self.call(hyper::Request::from_parts(head, http::full("")), None).await
-    }
-
     /// Sends a request as its client wrote it. By default, one with a body ends its connection.
     ///
     /// That prevents request smuggling. An API that answers without reading a body may read it as
@@ -178,18 +191,20 @@ impl Upstream {
         *request.uri_mut() = target.parse().map_err(|_| Silence::TargetTooLong)?;
         *request.version_mut() = Version::HTTP_11;
         let is_chunked = request.body().size_hint().exact().is_none();
+        let customer = request.extensions_mut().remove::<Customer>();
         let headers = request.headers_mut();
         strip_hop(headers);
         if is_chunked {
             // Without this, hyper leaves out the body of a GET.
             headers.insert(header::TRANSFER_ENCODING, HeaderValue::from_static("chunked"));
         }
-        for name in [header::EXPECT, x402::SIGNATURE, PAYER] {
+        for name in [header::EXPECT, x402::SIGNATURE, PAYER, CUSTOMER] {
             headers.remove(name);
         }
         headers.extend(self.headers.clone());
         let text = |payer: AccountId| payer.to_string().try_into().expect("digits and a slash");
         headers.extend(payer.map(|payer| (PAYER, text(payer))));
+        headers.extend(customer.map(|Customer(name)| (CUSTOMER, name)));
         let silence = |silence, error: anyhow::Error| {
             tracing::warn!(error = format!("{error:#}"), "the API did not answer");
             self.silences.inc();
@@ -202,6 +217,11 @@ impl Upstream {
         *response.version_mut() = Version::HTTP_11;
         Ok(response)
     }
+}
+
+/// The response to a request that costs nothing.
+pub fn passed_on(answer: Result<hyper::Response<Answer>, Silence>) -> Response {
+    answer.map_or_else(Into::into, |answer| answer.map(http::boxed))
 }
 
 impl Silence {

@@ -2,6 +2,7 @@
 
 mod closed_hubs;
 mod serve;
+mod slow_payments;
 mod unsent;
 
 use std::{
@@ -22,8 +23,8 @@ use meterline_protocol::{Amount, HubId, LedgerId, SecretKey};
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
-use self::{closed_hubs::ClosedHubs, unsent::Unsent};
-pub use self::{serve::CutOff, unsent::Delivery};
+use self::{closed_hubs::ClosedHubs, slow_payments::SlowPayments, unsent::Unsent};
+pub use self::{serve::CutOff, slow_payments::SLOW_PAYMENT_MS, unsent::Delivery};
 use crate::{
     failure::Failure,
     metrics::PaymentMetrics,
@@ -43,6 +44,8 @@ pub const SHARED_COUNT_UPGRADE: &str = "instances now share one store, and no lo
 pub struct Settings<'a> {
     /// The hot key of a registered provider.
     pub key: SecretKey,
+    /// The key that will replace it, or has.
+    pub next_key: Option<SecretKey>,
     /// Where agents reach the provider.
     pub origins: Vec<Origin>,
     /// The URL of a database that all of the provider's instances share.
@@ -51,6 +54,10 @@ pub struct Settings<'a> {
     pub folder: Option<&'a Path>,
     pub claim_every: Duration,
     pub cap: Option<Amount>,
+    /// How long the calls under way may go on after the signal to stop.
+    pub drain: Duration,
+    /// A payment that takes this long is logged.
+    pub slow_payment: Duration,
 }
 
 pub struct Instance {
@@ -60,6 +67,8 @@ pub struct Instance {
     pub unsent: Arc<Unsent>,
     pub metrics: PaymentMetrics,
     pub closed_hubs: ClosedHubs,
+    drain: Duration,
+    slow_payments: SlowPayments,
     is_stopping: AtomicBool,
     /// Tells paid work to end at once. Each task that does such work holds a receiver.
     is_cut_off: watch::Sender<bool>,
@@ -69,11 +78,18 @@ pub struct Instance {
 
 impl Instance {
     pub async fn open(client: Client, settings: Settings<'_>) -> Result<Arc<Self>> {
-        let Settings { key, origins, store, folder, claim_every, cap } = settings;
+        let Settings { key, next_key, origins, store, folder, claim_every, cap, .. } = settings;
         let shared = store.map(parse_store).transpose()?;
         let folder = folder.filter(|_| shared.is_none());
         let _lock = folder.map(|it| lock(it).with_context(|| about(it))).transpose()?;
-        let provider = despite_outages(|| Provider::resume(&client, key.clone())).await?;
+        let resume = async |key: &SecretKey| {
+            despite_outages(|| Provider::resume(&client, key.clone())).await
+        };
+        let provider = match (resume(&key).await, &next_key) {
+            (Err(error), Some(next)) => resume(next).await.or(Err(error))?,
+            (resumed, _) => resumed?,
+        };
+        provider.expect_key(next_key);
         let (ledger, id) = (client.ledger().id(), provider.id());
         // Credit is owed by one provider on one ledger, and means nothing to another.
         let owner = format!("{ledger}-{id}");
@@ -86,7 +102,7 @@ impl Instance {
         let policy = Policy { threshold, age, cap, sync: true, ..Policy::default() };
         let keeper = Keeper::open_to_sell(provider.clone(), &location, policy).await?;
         let exposure = Arc::new(keeper.clone());
-        let processor = Processor::new(provider, key, Arc::new(Os), keeper.orders(), exposure);
+        let processor = Processor::new(provider, Arc::new(Os), keeper.orders(), exposure);
         let mut unsent = Unsent::default();
         if let Some(own) = folder.map(|folder| folder.join(&owner)) {
             let name = format!("unsent-{owner}-{}", own.metadata()?.ino());
@@ -100,6 +116,8 @@ impl Instance {
             unsent: unsent.into(),
             metrics: PaymentMetrics::default(),
             closed_hubs: ClosedHubs::default(),
+            drain: settings.drain,
+            slow_payments: SlowPayments::new(settings.slow_payment),
             is_stopping: AtomicBool::new(false),
             is_cut_off: watch::Sender::new(false),
             warned_of_cap: Mutex::default(),
@@ -129,8 +147,8 @@ impl Instance {
         token: Token,
     ) -> (Result<Accepted, Failure>, OrderReport) {
         let (Order { signer, voucher, .. }, began) = (&order, Instant::now());
-        let (signer, voucher) = (*signer, *voucher);
-        let Outcome { result, standing, now_ms, ended, receipt } =
+        let (signer, voucher, call) = (*signer, *voucher, order.call);
+        let Outcome { result, standing, now_ms, ended, receipt, store_time } =
             self.processor.take(order, purpose, token).await;
         self.metrics.latency.observe(began.elapsed().as_secs_f64());
         if receipt.is_some() {
@@ -143,9 +161,17 @@ impl Instance {
             Err(Refused::AtCap) => self.warn_of_cap(hub),
             _ => {}
         }
+        let timing = self.slow_payments.note(call, voucher.account, began.elapsed(), store_time);
         let clock = now_ms.map(|now_ms| (now_ms, Instant::now()));
-        let report =
-            OrderReport { signer, voucher: voucher.into(), standing, clock, ended, receipt };
+        let report = OrderReport {
+            signer,
+            voucher: voucher.into(),
+            standing,
+            clock,
+            ended,
+            receipt,
+            timing,
+        };
         (result.map_err(Failure::Refused), report)
     }
 

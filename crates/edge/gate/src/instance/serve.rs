@@ -12,11 +12,13 @@ use meterline_keeper::Error;
 use tokio::{
     net::TcpListener,
     sync::{SetOnce, watch},
-    time::{Instant, interval, timeout, timeout_at},
+    time::{Instant, interval, sleep, timeout, timeout_at},
 };
 
 use super::Instance;
 use crate::http::{self, Request, Response};
+
+const NEXT_KEY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The signal to end paid work at once. The instance does not stop until each one is dropped.
 pub struct CutOff(watch::Receiver<bool>);
@@ -35,8 +37,8 @@ impl CutOff {
 impl Instance {
     /// As [`http::serve`], with the sweep and the watcher beside it. Fails if the store does.
     ///
-    /// After `shutdown` it still takes connections until `no_payments_expected`, within the same 10 s.
-    /// It stops in that way too if the hot key is replaced, and then fails.
+    /// After `shutdown` it still takes connections until `no_payments_expected`, within the time to drain.
+    /// It stops in that way too if a key that it does not have replaces its own, and then fails.
     pub async fn serve<F: Future<Output = Response> + Send + 'static>(
         &self,
         on: TcpListener,
@@ -52,7 +54,7 @@ impl Instance {
                 error = key_replaced.wait() => tracing::warn!(%error, "stopping"),
             }
             self.is_stopping.store(true, Relaxed);
-            let deadline = Instant::now() + http::DRAIN;
+            let deadline = Instant::now() + self.drain;
             let _ = timeout_at(deadline, no_payments_expected).await;
             deadline
         }));
@@ -69,6 +71,7 @@ impl Instance {
         let ended = tokio::select! {
             unfinished = &mut serving => Ok(unfinished),
             never = self.processor.sweep() => match never {},
+            () = self.keep_looking_for_next_key() => unreachable!("it never ends"),
             () = self.keep_connecting() => unreachable!("it never ends"),
             () = self.closed_hubs.keep_looking(&self.keeper) => unreachable!("it never ends"),
             error = watching => Err(error),
@@ -112,6 +115,17 @@ impl Instance {
             match task.await {
                 Ok(Some(done)) => done,
                 Ok(None) | Err(_) => pending().await,
+            }
+        }
+    }
+
+    /// Hubs refuse a replaced key at once, so payments wait until we have noticed too.
+    async fn keep_looking_for_next_key(&self) {
+        loop {
+            sleep(NEXT_KEY_INTERVAL).await;
+            if self.keeper.provider().expects_key() {
+                // The watcher stops the instance if some other key has replaced ours.
+                let _ = self.keeper.provider().check_key().await;
             }
         }
     }

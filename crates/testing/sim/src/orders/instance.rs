@@ -76,8 +76,7 @@ pub async fn run(host: Host, seller: Arc<Seller>, index: usize) -> Exit {
     let connection = Connection { seller: seller.clone(), store, instance, dice: dice.into() };
     let limits = HubLimits { allowance: Allowance::default(), cap: seller.cap, is_frozen: false };
     let roots = Arc::new(Roots { provider: provider.clone(), limits: limits.into() });
-    let key = seller.scenario.providers[0].clone();
-    let processor = Processor::new(provider, key, host.system, Arc::new(connection), roots.clone());
+    let processor = Processor::new(provider, host.system, Arc::new(connection), roots.clone());
     while processor.recover().await.is_err() {}
     let (inbox, mut requests) = mpsc::unbounded_channel();
     seller.inboxes.lock().insert(index, inbox);
