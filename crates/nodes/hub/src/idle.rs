@@ -29,7 +29,7 @@ type Job = Box<dyn FnOnce() + Send>;
 
 /// Whether the work on this seal is for idle threads.
 pub fn suits(hub: &Hub, sealed: &Sealed) -> bool {
-    (hub.host.system.threshold(SMALL_SEAL)..LARGE_SEAL).contains(&(sealed.pairs.count() as usize))
+    (hub.host.system.threshold(SMALL_SEAL)..LARGE_SEAL).contains(&(sealed.pair_count() as usize))
 }
 
 /// Until when the work on a seal that has just been made may be left to them.

@@ -23,6 +23,7 @@ mod queries;
 mod rates;
 mod restore;
 mod sealer;
+mod signatures;
 mod steward;
 mod tally;
 #[cfg(test)]
@@ -53,6 +54,7 @@ use self::{
     duties::Fees,
     machine::{Machine, View},
     sealer::Roots,
+    signatures::Readers,
     tally::Tally,
 };
 
@@ -82,6 +84,7 @@ struct Hub {
     replica: Replica<Machine>,
     view: Arc<View>,
     roots: Roots,
+    readers: Readers,
     validators: ValidatorStates,
     /// What this replica last read on the ledger about the hot key's money.
     fees: Mutex<Option<Fees>>,
@@ -134,6 +137,7 @@ pub async fn run_with(
     );
     let hub = Arc::new(Hub {
         roots: Roots::default(),
+        readers: Readers::default(),
         validators: ValidatorStates::default(),
         fees: Mutex::default(),
         tally: Tally::default(),

@@ -1,7 +1,7 @@
 //! The escrow as a replicated machine, and what it shows to the replica's other threads.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io,
     sync::{
         Arc,
@@ -12,14 +12,16 @@ use std::{
 use meterline_escrow::{Applied, Checked, Checksummed, Command, Escrow, Head, Sealed, Verdicts};
 use meterline_host::System;
 use meterline_protocol::{ProviderId, feed::Event, hub::Answer};
-use meterline_replica::ChunkReader;
+use meterline_replica::{ChunkReader, Completer, OnDemandLayer};
 use tokio::sync::{mpsc, watch};
 
-use crate::{delta, directory::Directory, rates::Load, restore::restore, sealer::Work};
+use crate::{delta, directory::Directory, rates::Load, restore::restore, sealer::Work, signatures};
 
 /// Replaying the log of an idle hub yields seals far faster than they are hashed, but empty ones.
 /// What the queue holds is never larger than the log that it came from.
 const SEALS_QUEUED: usize = 1 << 20;
+/// Up to so many pairs, which take 420 MB, are kept whole in memory however long they go unpaid.
+const MOST_ACTIVE_PAIRS: usize = 3_000_000;
 
 /// This replica's copy of the state, which may lag. No verdict rests on it (R3).
 pub struct View {
@@ -45,6 +47,7 @@ pub struct Machine {
     pub escrow: Escrow,
     system: Arc<dyn System>,
     salt: u64,
+    most_active_pairs: u32,
     view: Arc<View>,
     sealer: mpsc::Sender<Work>,
 }
@@ -61,7 +64,8 @@ impl Machine {
             receipts: AtomicU64::new(0),
         });
         let (sealer, seals) = mpsc::channel(SEALS_QUEUED);
-        (Self { escrow, system, salt, view: view.clone(), sealer }, view, seals)
+        let most_active_pairs = system.threshold(MOST_ACTIVE_PAIRS) as u32;
+        (Self { escrow, system, salt, most_active_pairs, view: view.clone(), sealer }, view, seals)
     }
 
     fn publish_counts(&self) {
@@ -115,8 +119,12 @@ impl meterline_replica::Machine for Machine {
 
     fn apply(&mut self, command: &[u8]) -> Verdicts {
         let command = Command::decode(command).expect("it was decoded before it was appended");
+        let idle_pairs = self.escrow.idle_pair_count();
         match self.escrow.apply(&command) {
             Applied::Answers(verdicts) => {
+                if self.escrow.idle_pair_count() < idle_pairs {
+                    meterline_host::note_rare("idle-pair-woken");
+                }
                 self.publish_counts();
                 self.count_served(&command, &verdicts);
                 return verdicts;
@@ -150,6 +158,22 @@ impl meterline_replica::Machine for Machine {
 
     fn next_chunk(&mut self) -> Option<(u64, Vec<u8>)> {
         self.escrow.next_chunk()
+    }
+
+    fn completer(&self, may_lose: bool) -> Completer {
+        signatures::completer(&self.escrow, may_lose)
+    }
+
+    fn note_saved(&mut self, layers: BTreeMap<u64, OnDemandLayer>) {
+        signatures::note_saved(&mut self.escrow, layers);
+    }
+
+    fn needs_tidying(&self) -> bool {
+        self.escrow.needs_tidying(self.most_active_pairs)
+    }
+
+    fn tidy(&mut self) {
+        self.escrow.tidy(self.most_active_pairs);
     }
 
     async fn restore(&mut self, chunks: ChunkReader) -> io::Result<()> {

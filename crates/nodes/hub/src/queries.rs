@@ -9,7 +9,7 @@ use meterline_protocol::{
 };
 use meterline_verify::Verifier;
 
-use crate::{Hub, Phase};
+use crate::{Hub, Phase, signatures};
 
 const KEYS_A_PAGE: usize = 4096;
 
@@ -97,20 +97,18 @@ async fn drain(hub: &Hub) -> Result<Finding, Denied> {
 }
 
 async fn pair(hub: &Hub, account: AccountIndex, provider: ProviderId) -> Result<Finding, Denied> {
-    let id = hub.config.hub;
     let read = hub.replica.read(move |machine| {
-        (machine.escrow.head().verified().frozen, machine.escrow.newest(id, account, provider))
+        (machine.escrow.head().verified().frozen, machine.escrow.newest(account, provider))
     });
-    match read.await.map_err(|_| Denied::Again)? {
-        (true, _) => Err(Denied::Frozen),
-        (_, None) => Ok(Finding::Pair(None)),
-        _ if !hub.holds_lease() => Err(Denied::Again),
-        (_, Some((voucher, step))) => {
-            let statement = step.statement(hub.config.network.ledger, &voucher);
-            let proof = Group::sign(&[statement.hash()], &hub.key).prove(0..1);
-            Ok(Finding::Pair(Some(Box::new((voucher, Receipt { statement, proof })))))
-        }
-    }
+    let newest = match read.await.map_err(|_| Denied::Again)? {
+        (true, _) => return Err(Denied::Frozen),
+        (_, None) => return Ok(Finding::Pair(None)),
+        (_, Some(newest)) => signatures::read(hub, newest).await,
+    };
+    let (voucher, step) = newest.filter(|_| hub.holds_lease()).ok_or(Denied::Again)?;
+    let statement = step.statement(hub.config.network.ledger, &voucher);
+    let proof = Group::sign(&[statement.hash()], &hub.key).prove(0..1);
+    Ok(Finding::Pair(Some(Box::new((voucher, Receipt { statement, proof })))))
 }
 
 pub fn status(hub: &Hub) -> Status {

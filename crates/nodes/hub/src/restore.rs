@@ -10,7 +10,7 @@ use meterline_replica::ChunkReader;
 use tokio::{sync::oneshot, time::Instant};
 
 /// With more, they would only wait for the disk.
-const MAX_THREADS: usize = 8;
+const MAX_THREADS: usize = 16;
 
 /// Returns what [`Loaded::finish`] does.
 pub async fn restore(
@@ -35,7 +35,11 @@ pub async fn restore(
         move |(loaded, scans): &(Loaded, Vec<Scan>), share| Ok(loaded.index(scans, share, threads));
     let ((loaded, scans), shares) = on_threads(system, threads, scanned, index).await?;
     let restored = loaded.finish(scans, shares)?;
-    tracing::info!(?loading, indexing = ?began.elapsed() - loading, "restored the escrow");
+    let idle_pairs = restored.0.idle_pair_count();
+    if idle_pairs > 0 {
+        meterline_host::note_rare("idle-pairs-restored");
+    }
+    tracing::info!(idle_pairs, ?loading, indexing = ?began.elapsed() - loading, "restored the escrow");
     Ok(restored)
 }
 

@@ -150,7 +150,7 @@ async fn seal_pairs(
     shares: &mut Vec<PairTrees>,
     sealed: &Arc<Sealed>,
 ) -> Vec<Resealed> {
-    if sealed.pairs.count() as usize >= hub.host.system.threshold(LARGE_SEAL) {
+    if sealed.pair_count() as usize >= hub.host.system.threshold(LARGE_SEAL) {
         meterline_host::note_rare("large-seal");
         return seal_in_parallel(hub, shares, sealed).await;
     }

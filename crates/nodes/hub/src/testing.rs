@@ -64,6 +64,7 @@ impl TestHub {
             replication_sent_bytes: Arc::default(),
             replica: replica.await.unwrap(),
             roots: Roots::default(),
+            readers: Default::default(),
             validators: Default::default(),
             fees: Default::default(),
             tally: Default::default(),

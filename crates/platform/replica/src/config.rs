@@ -123,6 +123,11 @@ impl Config {
         Self { group: format!("hub-{hub}-on-ledger-{ledger}"), ..self }
     }
 
+    /// Whether it goes on with what it has, since no peer could repair it or the operator has said so.
+    pub(crate) fn may_lose_data(&self) -> bool {
+        self.members.len() == 1 || self.unsafe_skip_restart_barrier
+    }
+
     pub(crate) fn group_hash(&self) -> [u8; 8] {
         *Hash::of(&[self.group.as_bytes()]).0.first_chunk().expect("a hash is longer")
     }

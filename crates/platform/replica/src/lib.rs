@@ -60,9 +60,12 @@ mod timeouts;
 mod trim;
 mod watermark;
 
-use std::{collections::BTreeSet, io};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
-pub use checkpoint::{ChunkReader, UnreadChunk};
+pub use checkpoint::{ChunkReader, Completer, FIRST_ON_DEMAND_LABEL, OnDemandLayer, UnreadChunk};
 pub use config::{Config, Member, ReplicaId, Tuning};
 pub use error::{Broken, Error, Full, Unknown};
 pub use format::NAME as FOLDER_FORMAT;
@@ -113,7 +116,25 @@ pub trait Machine: Send + 'static {
     /// that it belongs to. Called between commands.
     fn next_chunk(&mut self) -> Option<(u64, Vec<u8>)>;
 
+    /// For the [on-demand layers](FIRST_ON_DEMAND_LABEL) of the checkpoint that has just begun. If no
+    /// peer can repair this replica, the machine `may_lose` what it cannot read of the older ones.
+    fn completer(&self, _may_lose: bool) -> Completer {
+        Box::new(Ok)
+    }
+
+    /// The checkpoint that the machine last began or restored is durable, and has these on-demand layers.
+    fn note_saved(&mut self, _: BTreeMap<u64, OnDemandLayer>) {}
+
+    /// Whether [`Machine::tidy`] has work to do.
+    fn needs_tidying(&self) -> bool {
+        false
+    }
+
+    /// Does a little work that changes no result. Called between commands.
+    fn tidy(&mut self) {}
+
     /// Replaces the whole state with a checkpoint's, and abandons an unfinished checkpoint.
+    /// It is given no chunks of on-demand layers.
     ///
     /// Damage shows only when its chunk is read. If this fails, a machine that has applied nothing
     /// yet must be as it was, since the replica will then start without the checkpoint.

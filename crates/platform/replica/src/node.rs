@@ -292,6 +292,7 @@ async fn assemble<M: Machine>(
 
     let (applier, mut jobs) = Applier::new(checkpoints.clone());
     let mut worker = Worker::new(machine, log.clone(), lanes.clone(), progress.clone(), peeks);
+    worker.may_lose_data = config.may_lose_data();
     if let Some(checkpoint) = checkpoints.current() {
         worker.resume_from(checkpoint);
     }

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::{
     Config, Error, Machine,
-    checkpoint::{self, Checkpoint, Folder},
+    checkpoint::{self, Checkpoint, Folder, UNREADABLE},
     error::invalid,
     format, identity,
     log::{self, Found, generation::Extent},
@@ -24,6 +24,8 @@ use crate::{
 pub const LOST: &str = "lost-data";
 /// An empty file: this replica's results differed from the majority's (R8).
 pub const DIVERGED: &str = "diverged";
+/// A start checks the on-demand layers that are this small, and leaves the others to the scrub.
+const CHECKED_AT_ONCE: u64 = 4 << 20;
 
 /// The explicit act that founds a group: run it once on each member's empty folder, offline.
 /// Never run it to replace a member. An empty folder is filled from the others by itself.
@@ -63,8 +65,12 @@ pub async fn recover(
     let has = |wanted| names.iter().any(|name| name == wanted);
     let scanned = folder.disk.clone();
     let scan = folder.chores.run(async move { log::scan(&*scanned) });
-    let (log, restored) =
-        tokio::join!(biased; scan, restore_checkpoint(folder, has(DIVERGED), machine));
+    let checked_bytes = match () {
+        () if config.may_lose_data() => 0,
+        () if has(UNREADABLE) => u64::MAX,
+        () => CHECKED_AT_ONCE,
+    };
+    let (log, restored) = tokio::join!(biased; scan, restore_checkpoint(folder, has(DIVERGED), checked_bytes, machine));
     let log = log?;
     let (checkpoint, unusable) = match restored {
         Ok(checkpoint) => {
@@ -107,8 +113,10 @@ pub async fn recover(
     format::mark(disk, &names)?;
     identity::mark(disk, config, &names)?;
     disk.sync().await?;
-    if has(DIVERGED) {
-        remove_note(disk, DIVERGED).await?;
+    for note in [DIVERGED, UNREADABLE] {
+        if has(note) {
+            remove_note(disk, note).await?;
+        }
     }
     Ok(Recovered { log, checkpoint, lost_data })
 }
@@ -117,6 +125,7 @@ pub async fn recover(
 async fn restore_checkpoint(
     folder: &Folder,
     has_diverged: bool,
+    checked_bytes: u64,
     machine: &mut impl Machine,
 ) -> io::Result<Option<Arc<Checkpoint>>> {
     if has_diverged {
@@ -125,6 +134,7 @@ async fn restore_checkpoint(
     let checkpoint = Checkpoint::find(folder)?;
     if let Some(checkpoint) = &checkpoint {
         let began = Instant::now();
+        checkpoint.check_on_demand_layers(checked_bytes)?;
         checkpoint.restore(machine).await?;
         tracing::info!(bytes = checkpoint.bytes(), took = ?began.elapsed(), "restored a checkpoint");
     }

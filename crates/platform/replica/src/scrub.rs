@@ -1,7 +1,7 @@
 //! Rereads the checkpoint and the log in the background, so that rot and missing files are found
 //! before a restart depends on them.
 //!
-//! A running replica has its whole state in memory, so it fetches nothing for the repair. The scrub
+//! A running replica has all but its on-demand layers in memory, so it fetches nothing. The scrub
 //! only marks what is damaged. The `monitor` then has a checkpoint written that shares nothing with
 //! a damaged one, or purges the log past a damaged segment. A damaged file is removed only after
 //! that, like any other file that a durable checkpoint has replaced.
@@ -38,8 +38,9 @@ pub async fn run(
     log: Log,
 ) -> io::Result<()> {
     let interval = Duration::from_millis(config.tuning.scrub_interval_ms);
-    // A start has just read everything.
-    let mut next_pass = Instant::now() + interval;
+    // A start has just read everything else.
+    let has_unread = checkpoints.current().is_some_and(|it| !it.on_demand_layers().is_empty());
+    let mut next_pass = Instant::now() + if has_unread { Duration::ZERO } else { interval };
     loop {
         sleep_until(next_pass).await;
         next_pass = Instant::now() + interval;

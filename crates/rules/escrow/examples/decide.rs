@@ -1,7 +1,8 @@
 //! Times decoding and deciding: `cargo run --release -p meterline-escrow --example decide [PAIRS]`.
 //!
-//! It fills a hub with pairs, pays 16 of each account's at random, and seals. Then it
-//! saves a checkpoint after every five million more payments, and restores the last on 8 threads.
+//! It fills a hub with pairs, five million an epoch, and pays 16 of each account's at random. Then it
+//! saves a checkpoint after every five million more payments, restores the last on 8 threads, and
+//! hashes its trees.
 
 use std::{
     collections::BTreeMap,
@@ -9,7 +10,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use meterline_escrow::{Applied, Checked, Command, Escrow, PairTrees, Payment, Restore};
+use meterline_escrow::{
+    Checked, Command, Escrow, FIRST_SIGNATURES_LABEL, PairTrees, Payment, Restore,
+};
 use meterline_protocol::{feed::*, *};
 
 #[global_allocator]
@@ -18,6 +21,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const ACCOUNTS: u64 = 75_000;
 const PROVIDERS: u64 = 40_000;
 const THREADS: u32 = 8;
+const NEW_PAIRS_AN_EPOCH: u64 = 5_000_000;
+const MOST_ACTIVE: u32 = 3_000_000;
 
 /// The chunks of each layer, by its label.
 type Saved = BTreeMap<u64, Vec<Vec<u8>>>;
@@ -39,26 +44,48 @@ fn main() {
     let (from, to) = (Cursor::default(), Cursor { height: Height(1), offset: 0 });
     escrow.apply(&Command::Ledger(Page { from, to, events: providers.chain(accounts).collect() }));
 
-    pay(&mut escrow, "new pairs", (0..pairs).map(|pair| (pair, 1)));
+    let mut saved = Saved::new();
+    // The last two epochs are empty, so that all pairs of a large hub turn idle.
+    for first in (0..pairs + 2 * NEW_PAIRS_AN_EPOCH).step_by(NEW_PAIRS_AN_EPOCH as usize) {
+        let new = first..pairs.min(first + NEW_PAIRS_AN_EPOCH);
+        pay(&mut escrow, "new pairs", new.map(|pair| (pair, 1)));
+        end_epoch(&mut escrow);
+        save(&mut escrow, &mut saved);
+    }
     let at_random =
         |n: u64| (n.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 20) % (16 * ACCOUNTS).min(pairs);
-    pay(&mut escrow, "old pairs", (2..20_000_000).map(|n| (at_random(n), n)));
+    pay(&mut escrow, "pairs unpaid for two epochs", (2..200_000).map(|n| (at_random(n), n)));
+    pay(&mut escrow, "old pairs", (200_000..20_000_000).map(|n| (at_random(n), n)));
 
-    let start = Instant::now();
-    let Applied::Sealed(sealed) = escrow.apply(&Command::Seal { epoch: Epoch(1), at_ms: 0 }) else {
-        unreachable!()
-    };
-    println!("seal: {:?}", start.elapsed());
-    PairTrees::shares(1)[0].seal(&sealed);
-    println!("pair trees, on one thread: {:?}", start.elapsed());
-
-    let mut saved = Saved::new();
+    end_epoch(&mut escrow);
     save(&mut escrow, &mut saved);
     for first in (20_000_000..45_000_000).step_by(5_000_000) {
         pay(&mut escrow, "old pairs", (first..first + 5_000_000).map(|n| (at_random(n), n)));
         save(&mut escrow, &mut saved);
     }
+    drop(escrow);
     restore(&saved);
+}
+
+fn end_epoch(escrow: &mut Escrow) {
+    let (epoch, from) = (escrow.head().epochs.open, escrow.head().cursor);
+    escrow.apply(&Command::Seal { epoch, at_ms: 0 });
+    let ((ledger, hub, previous, seen), empty) = (Default::default(), Node::EMPTY);
+    let root = Root { ledger, hub, epoch, previous, seen, accounts: empty, providers: empty };
+    escrow.apply(&Command::Computed { replica: 0, root });
+    let to = Cursor { height: Height(from.height.0 + 1), offset: 0 };
+    let events = vec![Event::RootPosted { epoch, id: root.id() }];
+    escrow.apply(&Command::Ledger(Page { from, to, events }));
+    tidy(escrow);
+}
+
+fn tidy(escrow: &mut Escrow) {
+    let (start, mut calls) = (Instant::now(), 0);
+    while escrow.needs_tidying(MOST_ACTIVE) {
+        escrow.tidy(MOST_ACTIVE);
+        calls += 1;
+    }
+    println!("tidying: {:?} in {calls} calls; {} idle", start.elapsed(), escrow.idle_pair_count());
 }
 
 fn save(escrow: &mut Escrow, saved: &mut Saved) {
@@ -69,11 +96,18 @@ fn save(escrow: &mut Escrow, saved: &mut Saved) {
     let mut written = 0;
     while let Some((label, chunk)) = escrow.next_chunk() {
         written += chunk.len();
-        saved.entry(label).or_default().push(chunk);
+        if label < FIRST_SIGNATURES_LABEL {
+            saved.entry(label).or_default().push(chunk);
+        }
     }
     let all: usize = saved.values().flatten().map(Vec::len).sum();
     let [written, all] = [written, all].map(|bytes| bytes / 1_000_000);
-    println!("checkpoint: begun in {beginning:?}; {written} of {all} MB in {:?}", start.elapsed());
+    println!(
+        "checkpoint: begun in {beginning:?}; {written} MB in {:?}; a start reads {all}",
+        start.elapsed()
+    );
+    escrow.note_saved(std::iter::empty());
+    tidy(escrow);
 }
 
 fn restore(saved: &Saved) {
@@ -89,8 +123,14 @@ fn restore(saved: &Saved) {
     let scans = on_threads(THREADS + 1, |part| loaded.scan(part, THREADS).expect("sound pairs"));
     println!("restore: pairs scanned and history indexed after {:?}", start.elapsed());
     let shares = on_threads(THREADS, |share| loaded.index(&scans, share, THREADS));
-    let _restored = loaded.finish(scans, shares).expect("sound accounts");
+    let (_restored, seals) = loaded.finish(scans, shares).expect("sound accounts");
     println!("restore: pairs indexed after {:?}", start.elapsed());
+    let _trees = on_threads(THREADS, |share| {
+        let mut trees = PairTrees::shares(THREADS).swap_remove(share as usize);
+        seals.iter().for_each(|sealed| _ = trees.seal(sealed));
+        trees
+    });
+    println!("restore: trees hashed after {:?}", start.elapsed());
 }
 
 fn on_threads<T: Send>(count: u32, job: impl Fn(u32) -> T + Sync) -> Vec<T> {
@@ -124,6 +164,8 @@ fn pay(escrow: &mut Escrow, name: &str, vouchers: impl Iterator<Item = (u64, u64
         escrow.apply(&Command::decode(&bytes).expect("it was just encoded"));
         (all, worst) = (all + start.elapsed(), worst.max(start.elapsed()));
     }
-    let each = all.as_nanos() as u64 / (escrow.head().receipts - before);
+    let Some(each) = (all.as_nanos() as u64).checked_div(escrow.head().receipts - before) else {
+        return;
+    };
     println!("{name}: {each} ns a voucher; the slowest batch of 64 took {worst:?}");
 }

@@ -48,7 +48,7 @@ impl<K: Copy, V: Copy> Changes<K, V> {
             Some(former) if former.value == value => {}
             _ => _ = self.push(key, value),
         }
-        Former { value, slot: None }
+        Former::unlisted(value)
     }
 }
 
@@ -58,6 +58,13 @@ pub struct Former<V> {
     value: V,
     /// Its place in the changes of the epoch that was open.
     slot: Option<u32>,
+}
+
+impl<V> Former<V> {
+    /// One that had not changed in the epoch that was open.
+    pub fn unlisted(value: V) -> Self {
+        Self { value, slot: None }
+    }
 }
 
 /// A leaf's value, which lists itself in the open epoch's [`Changes`] when it is set.
@@ -75,6 +82,11 @@ pub struct Tracked<V> {
 }
 
 impl<V: Copy> Tracked<V> {
+    /// A value that has not changed since the last two seals, so that its older ones no longer matter.
+    pub fn settled(now: V, changed_in: Epoch) -> Self {
+        Self { now, changed_in, slot: 0, sealed: [now; 2] }
+    }
+
     pub fn now(&self) -> V {
         self.now
     }

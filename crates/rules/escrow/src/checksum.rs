@@ -172,7 +172,7 @@ mod tests {
     use std::panic::{AssertUnwindSafe, catch_unwind};
 
     use meterline_protocol::{
-        AccountIndex, Amount, Epoch, Height, HubId, ProviderId, PublicKey, Signature,
+        AccountIndex, Amount, Epoch, Height, ProviderId, PublicKey, Signature,
         feed::{Cursor, Event, Page},
         rules::{Rule, RuleChange},
     };
@@ -217,7 +217,7 @@ mod tests {
     }
 
     fn read_pair(escrow: &mut Escrow) {
-        escrow.newest(HubId(0), PAYER, SHOP);
+        escrow.newest(PAYER, SHOP);
     }
 
     fn save(escrow: &mut Escrow) {
@@ -254,6 +254,31 @@ mod tests {
         assert_stops(|it| it.pairs.change_derived(0).previous.0 ^= 1, &actions);
         assert_stops(|it| it.pairs.change_derived(0).attempt.0[7] ^= 128, &actions);
         assert_stops(|it| it.pairs.change_derived(0).signature.0[63] ^= 1, &actions);
+    }
+
+    #[test]
+    fn no_flipped_bit_of_an_idle_pair_is_read_changed_or_saved() {
+        let with_idle_pairs = || {
+            let mut escrow = with_two_pairs();
+            escrow.pairs.note_sealed();
+            escrow.pairs.tidy(0, Epoch(1));
+            save(&mut escrow);
+            escrow.note_saved(std::iter::empty());
+            escrow.pairs.tidy(0, Epoch(1));
+            assert_eq!(escrow.idle_pair_count(), 2);
+            escrow
+        };
+        let read: Action = |it| _ = [SHOP, OTHER_SHOP].map(|shop| it.newest(PAYER, shop));
+        let repeat: Action = |it| _ = [SHOP, OTHER_SHOP].map(|shop| pay(it, shop, 10));
+        let raise: Action = |it| _ = [SHOP, OTHER_SHOP].map(|shop| pay(it, shop, 100));
+        for action in [read, repeat, raise, save] {
+            action(&mut with_idle_pairs());
+            for bit in 0..8 * with_idle_pairs().pairs.packed_bytes().len() {
+                let mut escrow = with_idle_pairs();
+                escrow.pairs.packed_bytes()[bit / 8] ^= 1 << (bit % 8);
+                assert!(catch_unwind(AssertUnwindSafe(|| action(&mut escrow))).is_err(), "{bit}");
+            }
+        }
     }
 
     #[test]
@@ -321,7 +346,7 @@ mod tests {
     fn a_damaged_index_never_hides_a_pair() {
         let mut escrow = with_two_pairs();
         index_entry(&mut escrow).0.0 ^= 4;
-        let read = catch_unwind(AssertUnwindSafe(|| escrow.newest(HubId(0), PAYER, SHOP)));
+        let read = catch_unwind(AssertUnwindSafe(|| escrow.newest(PAYER, SHOP)));
         assert!(!matches!(read, Ok(None)), "it said that the payer has never paid the provider");
     }
 }

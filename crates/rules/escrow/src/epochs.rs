@@ -16,7 +16,7 @@ use meterline_protocol::{
     Root, hub::Retirement,
 };
 
-use crate::{Changes, Escrow, Head, Terms};
+use crate::{Changes, Escrow, Head, Terms, pairs::Snapshot};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Epochs {
@@ -53,11 +53,24 @@ pub struct Sealed {
     pub seal: Seal,
     pub accounts: Changes<AccountIndex, AccountLeaf>,
     pub pairs: Changes<(ProviderId, AccountIndex), Amount>,
+    /// More changed pairs, only in the first seal after a restore. Its root is on the ledger
+    /// already, so validators need none of them.
+    pub(crate) idle: Snapshot,
 }
 
 impl Sealed {
+    /// How many pairs' leaves must be hashed.
+    pub fn pair_count(&self) -> u32 {
+        self.pairs.count() + self.idle.count()
+    }
+
     pub(crate) fn empty(seal: Seal) -> Self {
-        Self { seal, accounts: Changes::default(), pairs: Changes::default() }
+        Self {
+            seal,
+            accounts: Changes::default(),
+            pairs: Changes::default(),
+            idle: Snapshot::default(),
+        }
     }
 }
 
@@ -211,10 +224,12 @@ impl Escrow {
         epochs.attested.clear();
         epochs.signatures.clear();
         self.head.record([epoch.0.into(), self.changed_pairs.count().into()]);
+        self.pairs.note_sealed();
         Some(Sealed {
             seal,
             accounts: take(&mut self.changed_accounts),
             pairs: take(&mut self.changed_pairs),
+            idle: Snapshot::default(),
         })
     }
 }

@@ -31,6 +31,12 @@ pub struct PairIndex {
 }
 
 impl PairIndex {
+    /// An empty index that will not grow before it has `len` entries.
+    pub fn with_room_for(len: usize, salt: u64) -> Self {
+        let size = if len == 0 { 0 } else { (4 * len).div_ceil(3).next_power_of_two() };
+        Self { entries: vec![EMPTY; size].into(), salt: salt as u32, ..Self::default() }
+    }
+
     pub fn len(&self) -> usize {
         self.len as usize
     }

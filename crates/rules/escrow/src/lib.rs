@@ -23,7 +23,9 @@ mod epochs;
 mod events;
 mod history;
 mod index;
+mod newest;
 mod paged;
+mod pairs;
 mod table;
 mod trees;
 mod voids;
@@ -31,8 +33,7 @@ mod vouchers;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
-    AccountId, AccountIndex, AccountLeaf, Amount, AttemptId, Epoch, HubId, ProviderId, PublicKey,
-    Signature, Voucher,
+    AccountIndex, AccountLeaf, Amount, AttemptId, Epoch, ProviderId, PublicKey, Signature,
     feed::Cursor,
     hub::{Answer, ForeignRoot, Releases, Step},
     ledger::Closed,
@@ -41,14 +42,23 @@ use meterline_protocol::{
 
 pub use self::{
     changes::Changes,
-    checkpoint::{Delta, Loaded, Piece, Restore, Scan, Share},
+    checkpoint::{
+        Delta, Loaded, Piece, Restore, Scan, Share,
+        signatures::{Completer, FIRST_SIGNATURES_LABEL, SIGNATURES_CHUNK_BYTES, SignatureFile},
+    },
     checksum::{Checksummed, Guarded},
     command::{Attempt, Checked, Command, Limits, Payment, Terms},
     epochs::{Epochs, Seal, Sealed},
+    newest::Newest,
     trees::{PairTrees, PublicTrees, Resealed, SealedPair},
 };
 use self::{
-    changes::Tracked, checkpoint::Saving, history::History, index::PairIndex, table::Table,
+    changes::Tracked,
+    checkpoint::{Saving, signatures::Signatures},
+    history::History,
+    index::PairIndex,
+    pairs::Pairs,
+    table::Table,
     voids::Voids,
 };
 
@@ -57,7 +67,8 @@ pub struct Escrow {
     head: Head,
     providers: Table<Provider>,
     accounts: Table<Account>,
-    pairs: Table<Pair>,
+    pairs: Pairs,
+    signatures: Signatures,
     history: History,
     voids: Voids,
     changed_accounts: Changes<AccountIndex, AccountLeaf>,
@@ -167,7 +178,8 @@ impl Escrow {
             head,
             providers: Table::default(),
             accounts: Table::default(),
-            pairs: Table::default(),
+            pairs: Pairs::default(),
+            signatures: Signatures::default(),
             voids: Voids::default(),
             changed_accounts: Changes::default(),
             changed_pairs: Changes::default(),
@@ -225,6 +237,11 @@ impl Escrow {
         self.pairs.len()
     }
 
+    /// How many pairs have their signatures only on the disk.
+    pub fn idle_pair_count(&self) -> u32 {
+        self.pairs.idle_count()
+    }
+
     pub fn provider_key(&self, provider: ProviderId) -> Option<PublicKey> {
         self.providers.get(provider.0).map(|provider| PublicKey(*provider.key.get()))
     }
@@ -242,31 +259,15 @@ impl Escrow {
         Some(self.accounts.get(account.0)?.releases.get().clone())
     }
 
-    /// A pair's newest voucher, and the rest of its statement.
-    pub fn newest(
-        &self,
-        hub: HubId,
-        index: AccountIndex,
-        provider: ProviderId,
-    ) -> Option<(Voucher, Step)> {
-        let row = self.accounts.get(index.0)?.pairs.verified_row_of(provider)?;
-        let pair = self.pairs[row].verified();
-        let is_its_row = (pair.account, pair.provider) == (index, provider);
-        assert!(is_its_row, "an index leads to another pair: check this replica's memory");
-        let (account, total) = (AccountId { hub, index }, pair.total.now());
-        Some((Voucher { account, provider, total, signature: pair.signature }, pair.step()))
+    /// Whether [`Self::tidy`] has work to do.
+    pub fn needs_tidying(&self, most_active: u32) -> bool {
+        self.pairs.needs_tidying(most_active)
     }
 
-    /// The total and the signature of each pair's newest voucher, or `None` if a pair is unknown.
-    ///
-    /// A payment overwrites its pair's voucher, so the total may be above the sealed one. That is
-    /// enough for a validator (S2). The lookup goes one level at a time, so that the cache misses
-    /// of different pairs overlap.
-    pub fn newest_vouchers(&self, pairs: &[SealedPair]) -> Option<Vec<(Amount, Signature)>> {
-        let row = |&(index, provider, _): &SealedPair| self.accounts.get(index.0)?.row_of(provider);
-        let rows: Vec<_> = pairs.iter().map(row).collect::<Option<_>>()?;
-        let pairs = rows.into_iter().map(|row| &self.pairs[row]);
-        Some(pairs.map(|pair| (pair.total.now(), pair.signature)).collect())
+    /// Works briefly at turning pairs idle, which changes no result. That begins when there are over
+    /// `most_active` pairs, and spares those that were paid in the open epoch or the one before.
+    pub fn tidy(&mut self, most_active: u32) {
+        self.pairs.tidy(most_active, self.head.epochs.seal_before.epoch);
     }
 }
 

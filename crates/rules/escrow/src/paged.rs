@@ -37,10 +37,19 @@ impl<T> Paged<T> {
 
     pub fn push(&mut self, row: T) -> &mut T {
         if self.len as usize == self.pages.len() * PAGE {
-            self.pages.push(Vec::with_capacity(PAGE));
+            // The first page starts small, because most short lists stay short.
+            self.pages.push(Vec::with_capacity(if self.len == 0 { 0 } else { PAGE }));
         }
         self.len += 1;
         self.pages.last_mut().expect("there is a page with room").push_mut(row)
+    }
+
+    /// There must be a row. A page that becomes empty is freed.
+    pub fn pop(&mut self) -> T {
+        let row = self.pages.last_mut().and_then(Vec::pop).expect("no page is empty");
+        self.pages.pop_if(|page| page.is_empty());
+        self.len -= 1;
+        row
     }
 
     /// Adds the rows of `page`, which must not be longer than a page. The last page must be full.

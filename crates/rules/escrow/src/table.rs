@@ -38,24 +38,67 @@ pub struct Table<T> {
     saving: Option<Saving>,
 }
 
-struct Saving {
+/// The sweep that writes one layer.
+pub struct Saving {
     layer: NewLayer,
     /// The rows that the sweep has still to pass.
-    unswept: Range<u32>,
+    pub unswept: Range<u32>,
     saved: u32,
     /// Saved rows not yet handed out: at most one copy of each.
     full: VecDeque<Vec<u8>>,
     filling: Vec<u8>,
     /// The number of the last row in `filling`. Each number is saved as the step from the last.
     last_number: u32,
+    is_done: bool,
 }
 
 impl Saving {
-    fn wants(&self, stamp: Generation) -> bool {
+    pub fn new(layer: NewLayer, len: u32) -> Self {
+        let (full, filling) = Default::default();
+        Self { layer, unswept: 0..len, saved: 0, full, filling, last_number: 0, is_done: false }
+    }
+
+    /// Whether its last piece has been handed out.
+    pub fn is_done(&self) -> bool {
+        self.is_done
+    }
+
+    /// Whether a row must be saved out of turn before it changes.
+    pub fn awaits(&self, number: u32, stamp: Generation) -> bool {
+        self.unswept.contains(&number) && self.wants(stamp)
+    }
+
+    /// There is at least one piece, and a piece may be empty. `sweep_page` must save the wanted rows
+    /// of the first page that is unswept, and move past it.
+    pub fn next_piece(
+        &mut self,
+        mut sweep_page: impl FnMut(&mut Self),
+    ) -> Option<(Generation, Vec<u8>)> {
+        if self.is_done {
+            return None;
+        }
+        for _ in 0..PAGES_SWEPT_AT_ONCE {
+            if self.unswept.is_empty() || !self.full.is_empty() {
+                break;
+            }
+            sweep_page(self);
+        }
+        if let Some(piece) = self.full.pop_front() {
+            return Some((self.layer.generation, piece));
+        }
+        if self.unswept.is_empty() {
+            // Stamps and counts are kept apart. If they disagree, stop before the log is purged.
+            assert_eq!(self.saved, self.layer.rows, "a layer lacks some of its rows");
+            self.is_done = true;
+        }
+        Some((self.layer.generation, take(&mut self.filling)))
+    }
+
+    pub fn wants(&self, stamp: Generation) -> bool {
         self.layer.since < stamp && stamp <= self.layer.generation
     }
 
-    fn save(&mut self, number: u32, row: &impl Row) {
+    pub fn save(&mut self, number: u32, row: &impl Row) {
         if self.filling.is_empty() {
             self.filling.reserve(PIECE_BYTES + 1024);
             self.last_number = 0;
@@ -92,8 +135,7 @@ impl<T: Row> Table<T> {
         if stamp != open {
             self.layers.overwrite(stamp);
             if let Some(saving) = &mut self.saving
-                && saving.unswept.contains(&number)
-                && saving.wants(stamp)
+                && saving.awaits(number, stamp)
             {
                 saving.save(number, row);
             }
@@ -113,25 +155,13 @@ impl<T: Row> Table<T> {
 
     /// Fixes the rows of a new layer, and returns the table's shape with that layer.
     pub fn begin_saving(&mut self, may_keep: bool) -> Shape {
-        self.saving = Some(Saving {
-            layer: self.layers.add(self.len(), may_keep),
-            unswept: 0..self.len(),
-            saved: 0,
-            full: VecDeque::new(),
-            filling: Vec::new(),
-            last_number: 0,
-        });
+        self.saving = Some(Saving::new(self.layers.add(self.len(), may_keep), self.len()));
         Shape { len: self.len(), layers: self.layers.clone() }
     }
 
-    /// Some more of the new layer's rows, as they were at [`Self::begin_saving`]. There is at least
-    /// one piece, and a piece may be empty.
+    /// Some more of the new layer's rows, as they were at [`Self::begin_saving`].
     pub fn next_piece(&mut self) -> Option<(Generation, Vec<u8>)> {
-        let saving = self.saving.as_mut()?;
-        for _ in 0..PAGES_SWEPT_AT_ONCE {
-            if saving.unswept.is_empty() || !saving.full.is_empty() {
-                break;
-            }
+        self.saving.as_mut()?.next_piece(|saving| {
             let stamps = self.stamps.rest_of_page(saving.unswept.start);
             for (number, stamp) in saving.unswept.clone().zip(stamps) {
                 if saving.wants(*stamp) {
@@ -139,18 +169,7 @@ impl<T: Row> Table<T> {
                 }
             }
             saving.unswept.start += stamps.len() as u32;
-        }
-        let generation = saving.layer.generation;
-        if let Some(piece) = saving.full.pop_front() {
-            return Some((generation, piece));
-        }
-        let piece = take(&mut saving.filling);
-        if saving.unswept.is_empty() {
-            // Stamps and counts are kept apart. If they disagree, stop before the log is purged.
-            assert_eq!(saving.saved, saving.layer.rows, "a layer lacks some of its rows");
-            self.saving = None;
-        }
-        Some((generation, piece))
+        })
     }
 }
 
@@ -193,6 +212,32 @@ impl<T: Row + Default> LoadingPage<T> {
     }
 }
 
+/// Calls `put` with each row of a piece, its number and its page. Returns how many rows there were.
+pub fn load_into_pages<T: Row, P>(
+    pages: &[Mutex<P>],
+    len: u32,
+    piece: &[u8],
+    mut put: impl FnMut(&mut P, u32, T),
+) -> io::Result<u64> {
+    let mut count = 0;
+    let mut locked = None;
+    for row in numbered_rows(piece) {
+        let (number, row) = row?;
+        if number >= len {
+            return Err(malformed("a saved row lies outside its table"));
+        }
+        let page_number = number as usize / PAGE;
+        // One page is unlocked before the next is locked, so threads cannot deadlock.
+        locked.take_if(|(held, _)| *held != page_number);
+        let (_, page) = locked.get_or_insert_with(|| {
+            (page_number, pages[page_number].lock().expect("a panic ends the process"))
+        });
+        put(page, number, row);
+        count += 1;
+    }
+    Ok(count)
+}
+
 impl<T: Row + Default> LoadingTable<T> {
     pub fn new(shape: Shape) -> io::Result<Self> {
         shape.check()?;
@@ -202,22 +247,9 @@ impl<T: Row + Default> LoadingTable<T> {
 
     pub fn load(&self, generation: Generation, piece: &[u8]) -> io::Result<()> {
         self.shape.check_has(generation)?;
-        let mut count = 0;
-        let mut locked = None;
-        for row in numbered_rows(piece) {
-            let (number, row) = row?;
-            if number >= self.shape.len {
-                return Err(malformed("a saved row lies outside its table"));
-            }
-            let page_number = number as usize / PAGE;
-            // One page is unlocked before the next is locked, so threads cannot deadlock.
-            locked.take_if(|(held, _)| *held != page_number);
-            let (_, page) = locked.get_or_insert_with(|| {
-                (page_number, self.pages[page_number].lock().expect("a panic ends the process"))
-            });
+        let count = load_into_pages(&self.pages, self.shape.len, piece, |page, number, row| {
             page.put(number as usize % PAGE, generation, row);
-            count += 1;
-        }
+        })?;
         self.rows_read.fetch_add(count, Relaxed);
         Ok(())
     }

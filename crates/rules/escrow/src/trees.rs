@@ -3,14 +3,14 @@
 //! Pairs are nearly all of the work, and each provider's tree stands alone, so they are split
 //! into shares that can be sealed on different threads.
 
-use std::ops::Range;
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
 use meterline_protocol::{
     AccountIndex, AccountLeaf, Amount, HubId, LedgerId, PairLeaf, ProviderId, ProviderLeaf, Root,
 };
 use meterline_sumtree::Tree;
 
-use crate::Sealed;
+use crate::{Sealed, checkpoint::row::Row, pairs::Snapshot};
 
 /// About how many changes are sorted out to their providers at a time, which takes 32 MB. All at
 /// once would use up the memory that is kept ready, and then verdicts would wait for fresh pages.
@@ -35,7 +35,42 @@ impl PairTrees {
 
     /// Takes in this share's changes, and returns what became of each provider that had any.
     pub fn seal(&mut self, sealed: &Sealed) -> Vec<Resealed> {
-        self.seal_in_waves(sealed, WAVE)
+        if sealed.idle.count() == 0 {
+            return self.seal_in_waves(sealed, WAVE);
+        }
+        let mut resealed = self.seal_idle(&sealed.idle);
+        resealed.extend(self.seal_in_waves(sealed, WAVE));
+        resealed.into_iter().collect()
+    }
+
+    /// There may be hundreds of waves of these, so they are sorted out in one pass, as varints.
+    fn seal_idle(&mut self, idle: &Snapshot) -> BTreeMap<ProviderId, ProviderLeaf> {
+        let (share, of) = (self.share, self.of);
+        let mut lists = vec![Vec::new(); self.trees.len()];
+        idle.for_each(|pair| {
+            if pair.provider.0 % of == share {
+                let place = (pair.provider.0 / of) as usize;
+                lists.resize_with(lists.len().max(place + 1), Vec::new);
+                pair.account.0.put(&mut lists[place]);
+                pair.total.0.put(&mut lists[place]);
+            }
+        });
+        self.trees.resize_with(lists.len(), Tree::new);
+        let mut resealed = BTreeMap::new();
+        for ((place, tree), list) in (0..).zip(&mut self.trees).zip(lists) {
+            let (mut leaves, bytes) = (Vec::new(), &mut &list[..]);
+            while let (Ok(account), Ok(total)) = (u32::take(bytes), u64::take(bytes)) {
+                leaves.push((account, PairLeaf { total: Amount(total) }));
+            }
+            leaves.sort_unstable_by_key(|(account, leaf)| (*account, Reverse(leaf.total)));
+            leaves.dedup_by_key(|(account, _)| *account);
+            if !leaves.is_empty() {
+                tree.update(&leaves);
+                resealed
+                    .insert(ProviderId(place * of + share), ProviderLeaf { pairs: tree.root() });
+            }
+        }
+        resealed
     }
 
     fn seal_in_waves(&mut self, sealed: &Sealed, wave: usize) -> Vec<Resealed> {

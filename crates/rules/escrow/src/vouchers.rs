@@ -12,8 +12,18 @@ use crate::{
 
 /// This many vouchers are decided between a fetch and its use, which takes longer than a cache miss.
 const FETCH_GAP: usize = 4;
-/// A voucher needs four fetches, each of which gives the addresses of the next.
-const FETCH_AHEAD: usize = 4 * FETCH_GAP;
+/// A voucher needs five fetches, each of which gives the addresses of the next.
+const FETCH_AHEAD: usize = 5 * FETCH_GAP;
+
+/// The rows that the fetches have found for the next few vouchers, so that each is looked up once.
+#[derive(Default)]
+struct Found([Option<u32>; 4 * FETCH_GAP]);
+
+impl Found {
+    fn at(&mut self, place: usize) -> &mut Option<u32> {
+        &mut self.0[place % (4 * FETCH_GAP)]
+    }
+}
 
 impl Escrow {
     pub(crate) fn decide_all(&mut self, batch: &[Checked]) -> Verdicts {
@@ -24,12 +34,12 @@ impl Escrow {
         let mut answers = Vec::with_capacity(batch.len());
         let mut repeats = Vec::new();
         let voids_before = self.voids.count();
-        let mut rows = [None; FETCH_GAP];
+        let mut rows = Found::default();
         (0..FETCH_AHEAD).for_each(|front| self.warm(batch, front, &mut rows));
         for (place, checked) in batch.iter().enumerate() {
             self.warm(batch, place + FETCH_AHEAD, &mut rows);
             let receipts = self.head.receipts;
-            let answer = self.answer(checked);
+            let answer = self.answer(checked, *rows.at(place));
             if matches!(answer, Answer::Refused(refusal) if !refusal.is_final()) {
                 self.void_other_copies(checked);
             }
@@ -49,11 +59,11 @@ impl Escrow {
         Verdicts { answers, repeats, voids: self.voids.count() }
     }
 
-    fn answer(&mut self, checked: &Checked) -> Answer {
+    fn answer(&mut self, checked: &Checked, row: Option<u32>) -> Answer {
         match checked {
             // It is not refused either, or a voucher would be early only because its predecessor was put off.
             Checked::Signed(payment) if self.is_below_floor(payment) => Answer::Again,
-            Checked::Signed(payment) => self.decide(payment).unwrap_or_else(Answer::Refused),
+            Checked::Signed(payment) => self.decide(payment, row).unwrap_or_else(Answer::Refused),
             Checked::KeyUnknown(account) | Checked::KeyUnknownRepeat(Attempt { account, .. }) => {
                 let is_known = account.0 < self.accounts.len();
                 if is_known { Answer::Again } else { Answer::Refused(Refusal::UnknownAccount) }
@@ -72,7 +82,7 @@ impl Escrow {
     }
 
     /// A repeat is recognised before the deposit is looked at, so it is answered alike for ever.
-    fn decide(&mut self, payment: &Payment) -> Result<Answer, Refusal> {
+    fn decide(&mut self, payment: &Payment, row: Option<u32>) -> Result<Answer, Refusal> {
         let account = self.accounts.get(payment.account.0).ok_or(Refusal::UnknownAccount)?;
         if self.head.frozen {
             return Err(Refusal::Frozen);
@@ -80,8 +90,9 @@ impl Escrow {
         if payment.provider.0 >= self.providers.len() {
             return Err(Refusal::UnknownProvider);
         }
-        let row = account.row_of(payment.provider);
-        let total = row.map_or(Amount::ZERO, |row| self.pairs[row].total.now());
+        // One of the vouchers just before may have made the pair.
+        let row = row.or_else(|| account.row_of(payment.provider));
+        let total = row.map_or(Amount::ZERO, |row| self.pairs.total(row));
         if payment.total <= total {
             return row
                 .and_then(|row| self.original(row, payment))
@@ -121,9 +132,9 @@ impl Escrow {
     /// The statement that a voucher already has: the pair's newest for anyone, and an older one
     /// only for the attempt that earned it (R4).
     fn original(&self, row: u32, payment: &Payment) -> Option<Step> {
-        let pair = &self.pairs[row];
-        if payment.total == pair.total.now() {
-            return Some(pair.step());
+        if payment.total == self.pairs.total(row) {
+            let unpacked = self.pairs.unpacked(row);
+            return Some(unpacked.map_or_else(|| self.pairs.read(row).0.step, Pair::step));
         }
         self.history.find(row, payment.total).filter(|step| step.attempt == payment.attempt)
     }
@@ -157,9 +168,9 @@ impl Escrow {
         step
     }
 
-    /// Takes four vouchers one fetch further, from the one at `front` backwards. Their cache misses
-    /// overlap with each other and with the deciding. `rows` carries the third's pair to the fourth.
-    fn warm(&self, batch: &[Checked], front: usize, rows: &mut [Option<u32>; FETCH_GAP]) {
+    /// Takes five vouchers one fetch further, from the one at `front` backwards. Their cache misses
+    /// overlap with each other and with the deciding.
+    fn warm(&self, batch: &[Checked], front: usize, rows: &mut Found) {
         let behind = |gaps: usize| match batch.get(front.checked_sub(gaps * FETCH_GAP)?)? {
             Checked::Signed(payment) => Some((self.accounts.get(payment.account.0)?, payment)),
             _ => None,
@@ -174,13 +185,17 @@ impl Escrow {
             account.leaf.warm(&self.changed_accounts);
         }
         let found = behind(2).and_then(|(account, payment)| account.row_of(payment.provider));
+        let place = |gaps: usize| front.wrapping_sub(gaps * FETCH_GAP);
+        *rows.at(place(2)) = found;
         if let Some(row) = found {
-            prefetch(&self.pairs[row].total);
-            prefetch(&self.pairs[row].checksum);
-            self.pairs.warm(row);
+            self.pairs.warm_entry(row);
         }
-        if let Some(row) = std::mem::replace(&mut rows[front % FETCH_GAP], found) {
-            let total = &self.pairs[row].total;
+        if let Some(row) = *rows.at(place(3)) {
+            self.pairs.warm_row(row);
+        }
+        if let Some(row) = *rows.at(place(4))
+            && let Some(Pair { total, .. }) = self.pairs.unpacked(row)
+        {
             self.history.warm(row, total.now());
             total.warm(&self.changed_pairs);
         }

@@ -53,6 +53,7 @@ fn every_promise_holds_and_everything_is_tried() {
                     damaged-file-removed damaged-file-kept \
                     whole-checkpoint incremental-checkpoint layer-replaced transfer-resumed \
                     whole-received delta-received delta-applied \
+                    idle-pair-read idle-pair-woken idle-pairs-restored \
                     scrub-found-layer-damage scrub-found-log-damage";
     // This is the other way to a handover by silence.
     assert!(counts.contains_key("resigned"));
@@ -129,7 +130,8 @@ fn a_replica_that_forgets_loses_no_receipt() {
 
 #[test]
 fn a_follower_catches_up_from_the_layers_that_changed_whatever_happens_meanwhile() {
-    let ways = "delta-received delta-applied delta-restored backlog-skipped";
+    let ways = "delta-received delta-applied delta-restored backlog-skipped \
+                idle-pair-read idle-pair-woken idle-pairs-restored";
     run("catch-up", "40", &format!("{ways} StallMachine Fuse FullDisk"));
 }
 

@@ -23,7 +23,7 @@ use tokio::sync::{mpsc, oneshot};
 use self::worker::{Begun, Job};
 pub use self::worker::{Peek, Progress, Worker};
 use crate::{
-    checkpoint::{CHUNKS_AHEAD, Checkpoint, Checkpoints, Chunks, Header, Layers},
+    checkpoint::{CHUNKS_AHEAD, Checkpoint, Checkpoints, Chunks, Completer, Header, Layers},
     raft::{LogId, Types},
     threads::stopping,
 };
@@ -94,7 +94,7 @@ impl RaftStateMachine<Types> for Applier {
         let (reply, begun) = oneshot::channel();
         let index = self.last.map_or(0, |last| last.index);
         self.jobs.send(Job::Checkpoint(index, reply, to_disk)).await.ok()?;
-        let Begun { sessions, digest, kept, on_saved } = begun.await.ok()?;
+        let Begun { sessions, digest, kept, completer, on_saved } = begun.await.ok()?;
         let header = Header {
             last: self.last.map(Into::into),
             members: self.members.membership().voter_ids().collect(),
@@ -102,7 +102,7 @@ impl RaftStateMachine<Types> for Applier {
             sessions,
             digest: Some(digest),
         };
-        let parts = Some(Parts { header, kept, chunks, on_saved });
+        let parts = Some(Parts { header, kept, chunks, completer, on_saved });
         Some(Builder { checkpoints: self.checkpoints.clone(), parts })
     }
 
@@ -133,6 +133,7 @@ struct Parts {
     header: Header,
     kept: Layers,
     chunks: Chunks,
+    completer: Completer,
     on_saved: oneshot::Sender<Arc<Checkpoint>>,
 }
 
@@ -140,10 +141,10 @@ impl RaftSnapshotBuilder<Types> for Builder {
     type SnapshotData = Arc<Checkpoint>;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let Parts { header, kept, chunks, on_saved } =
+        let Parts { header, kept, chunks, completer, on_saved } =
             self.parts.take().expect("a builder is used once");
         self.checkpoints.is_building.store(true, Ordering::Relaxed);
-        let saved = self.checkpoints.save(header, kept, chunks).await?;
+        let saved = self.checkpoints.save(header, kept, chunks, completer).await?;
         if let Some(saved) = &saved {
             let _ = on_saved.send(saved.clone());
         }

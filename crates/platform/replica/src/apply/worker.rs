@@ -18,7 +18,7 @@ use tokio::{
 use super::{Jobs, digests::Digests};
 use crate::{
     MAX_CHUNK_BYTES, Machine,
-    checkpoint::{Checkpoint, ChunkSender, Header, Layers, apply_deltas},
+    checkpoint::{Checkpoint, ChunkSender, Completer, Header, Layers, apply_deltas},
     confirm::{Outbox, Sample},
     lanes::{Item, Lanes, Sessions, Ticket},
     log::Log,
@@ -44,6 +44,7 @@ pub struct Begun {
     pub digest: u64,
     /// The layers that it shares with the one before.
     pub kept: Layers,
+    pub completer: Completer,
     /// Takes the checkpoint once it is durable, so that the next one can share its layers.
     pub on_saved: oneshot::Sender<Arc<Checkpoint>>,
 }
@@ -116,7 +117,11 @@ pub struct Worker<M: Machine> {
     chunks: Option<ChunkSender>,
     /// The last checkpoint that the machine began or restored, once it is durable. The machine
     /// tracks its changes since that one, which need not be the newest on disk.
-    last_checkpoint: oneshot::Receiver<Arc<Checkpoint>>,
+    last_checkpoint: Option<Arc<Checkpoint>>,
+    /// Yields that checkpoint.
+    saved: oneshot::Receiver<Arc<Checkpoint>>,
+    /// See [`Machine::completer`].
+    pub may_lose_data: bool,
 }
 
 impl<M: Machine> Worker<M> {
@@ -135,7 +140,9 @@ impl<M: Machine> Worker<M> {
             progress,
             peeks,
             chunks: None,
-            last_checkpoint: oneshot::channel().1,
+            last_checkpoint: None,
+            saved: oneshot::channel().1,
+            may_lose_data: false,
         }
     }
 
@@ -145,6 +152,7 @@ impl<M: Machine> Worker<M> {
         *self.progress.digests.lock() = Digests::default();
         self.skip_to(&checkpoint.header);
         let _ = self.expect_checkpoint().send(checkpoint);
+        self.notice_saved_checkpoint();
     }
 
     fn skip_to(&mut self, header: &Header) {
@@ -188,6 +196,8 @@ impl<M: Machine> Worker<M> {
                 Some(job) = jobs.recv() => self.work(job).await?,
                 Some(peek) = self.peeks.recv() => peek(&self.machine),
                 Some(()) = chunk_wanted => self.send_chunk(),
+                Ok(saved) = &mut self.saved, if !self.saved.is_terminated() => self.note_saved(saved),
+                () = tokio::task::yield_now(), if self.machine.needs_tidying() => self.machine.tidy(),
                 else => return Ok(()),
             }
         }
@@ -297,19 +307,32 @@ impl<M: Machine> Worker<M> {
     }
 
     fn begin_checkpoint(&mut self) -> Begun {
-        let last = self.last_checkpoint.try_recv().ok().filter(|last| !last.is_damaged());
+        self.notice_saved_checkpoint();
+        let last = self.last_checkpoint.take().filter(|last| !last.is_damaged());
         let labels = self.machine.begin_checkpoint(last.is_some());
         let mut kept = last.map(|last| last.layers.base.clone()).unwrap_or_default();
         kept.retain(|label, _| labels.contains(label));
         assert_eq!(kept.len(), labels.len(), "the machine keeps a layer that it never saved");
         note_rare(if kept.is_empty() { "whole-checkpoint" } else { "incremental-checkpoint" });
         let (sessions, digest) = (self.sessions.clone(), self.machine.digest());
-        Begun { sessions, digest, kept, on_saved: self.expect_checkpoint() }
+        let completer = self.machine.completer(self.may_lose_data);
+        Begun { sessions, digest, kept, completer, on_saved: self.expect_checkpoint() }
+    }
+
+    fn notice_saved_checkpoint(&mut self) {
+        if let Ok(checkpoint) = self.saved.try_recv() {
+            self.note_saved(checkpoint);
+        }
+    }
+
+    fn note_saved(&mut self, checkpoint: Arc<Checkpoint>) {
+        self.machine.note_saved(checkpoint.on_demand_layers());
+        self.last_checkpoint = Some(checkpoint);
     }
 
     fn expect_checkpoint(&mut self) -> oneshot::Sender<Arc<Checkpoint>> {
         let (sender, receiver) = oneshot::channel();
-        self.last_checkpoint = receiver;
+        self.saved = receiver;
         sender
     }
 
@@ -326,6 +349,8 @@ impl<M: Machine> Worker<M> {
             peek(&self.machine);
         }
         self.send_chunk();
+        self.notice_saved_checkpoint();
+        self.machine.tidy();
     }
 
     fn send_chunk(&mut self) {

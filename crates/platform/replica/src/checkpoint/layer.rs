@@ -47,6 +47,7 @@ pub struct Layer {
     written_at: u64,
     stage: Mutex<Stage>,
     is_damaged: AtomicBool,
+    is_kept: AtomicBool,
     folder: Folder,
 }
 
@@ -102,6 +103,7 @@ impl Layer {
             written_at,
             stage: stage.into(),
             is_damaged: false.into(),
+            is_kept: false.into(),
             folder: folder.clone(),
         })
     }
@@ -190,6 +192,11 @@ impl Layer {
         *self.stage.lock() = Stage::Replaced;
     }
 
+    /// Its replacement may lack what could not be read of it, so the file is left to the operator.
+    pub fn keep_when_replaced(&self) {
+        self.is_kept.store(true, Relaxed);
+    }
+
     fn salt(&self, offset: u64) -> u64 {
         self.id.wrapping_add(offset)
     }
@@ -208,11 +215,17 @@ impl Written for Arc<Layer> {
     fn written_at(&self) -> u64 {
         self.written_at
     }
+
+    fn written_bytes(&self) -> u64 {
+        self.bytes()
+    }
 }
 
 impl Drop for Layer {
     fn drop(&mut self) {
-        if *self.stage.get_mut() != Stage::Listed {
+        if *self.stage.get_mut() == Stage::Replaced && *self.is_kept.get_mut() {
+            let _ = self.folder.disk.rename(&self.name(), &format!("kept-{}", self.name()));
+        } else if *self.stage.get_mut() != Stage::Listed {
             let disk = self.folder.disk.clone();
             self.folder.chores.spawn(discard(disk, self.name(), self.file.clone(), self.bytes()));
         }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_host::Disk;
 
-use super::NAME;
+use super::{FIRST_ON_DEMAND_LABEL, NAME};
 use crate::{
     ReplicaId,
     error::invalid,
@@ -17,6 +17,8 @@ use crate::{
 
 /// Each layout of the manifest has its own, so that none can be taken for another.
 const SALT: u64 = 14;
+/// A machine holds the on-demand layers of a delta in memory until it has saved them itself.
+const MOST_ON_DEMAND_IN_DELTAS: u64 = 1 << 30;
 
 /// All replicated state other than the machine's.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -83,11 +85,16 @@ pub struct Stack<L> {
 
 pub trait Written: Clone {
     fn written_at(&self) -> u64;
+    fn written_bytes(&self) -> u64;
 }
 
 impl Written for Listed {
     fn written_at(&self) -> u64 {
         self.written_at
+    }
+
+    fn written_bytes(&self) -> u64 {
+        self.bytes
     }
 }
 
@@ -104,13 +111,22 @@ impl<L: Written> Stack<L> {
         self.parts().flat_map(BTreeMap::values)
     }
 
-    /// The deltas that lead here from the state at `index`. `None` if that would take every layer.
+    /// Whether the deltas from the state at `index` might not fit in memory.
+    pub fn is_too_far_from(&self, index: u64) -> bool {
+        let on_demand = self.parts().flat_map(|part| part.range(FIRST_ON_DEMAND_LABEL..));
+        let newer = on_demand.filter(|(_, layer)| layer.written_at() > index);
+        let bytes = newer.map(|(_, layer)| layer.written_bytes()).fold(0, u64::saturating_add);
+        bytes > MOST_ON_DEMAND_IN_DELTAS
+    }
+
+    /// The deltas that lead here from the state at `index`. `None` if that would take every layer,
+    /// or too much memory.
     pub fn after(&self, index: u64) -> Option<Vec<BTreeMap<u64, L>>> {
         let is_newer = |layer: &L| layer.written_at() > index;
         let mut deltas = Vec::from_iter(self.parts().cloned());
         deltas.iter_mut().for_each(|delta| delta.retain(|_, layer| is_newer(layer)));
         deltas.retain(|delta| !delta.is_empty());
-        (!self.base.values().all(is_newer)).then_some(deltas)
+        (!self.base.values().all(is_newer) && !self.is_too_far_from(index)).then_some(deltas)
     }
 
     pub fn try_map<T, E>(&self, mut map: impl FnMut(&L) -> Result<T, E>) -> Result<Stack<T>, E> {
@@ -140,5 +156,13 @@ mod tests {
         assert_eq!(stack.after(29), Some(vec![part(&[30]), part(&[35, 45])]));
         assert_eq!(stack.after(40), Some(vec![part(&[45])]));
         assert_eq!(stack.after(45), Some(vec![]));
+    }
+
+    #[test]
+    fn no_delta_has_more_of_on_demand_layers_than_fits_in_memory() {
+        let layer = |at| Listed { id: at, bytes: MOST_ON_DEMAND_IN_DELTAS, written_at: at };
+        let stack =
+            Stack::whole([1, 2, 3].map(|at| (FIRST_ON_DEMAND_LABEL + at, layer(at))).into());
+        assert_eq!([1, 2].map(|index| stack.after(index).is_some()), [false, true]);
     }
 }

@@ -9,6 +9,7 @@
 mod appender;
 mod layer;
 mod manifest;
+mod on_demand;
 mod receive;
 mod store;
 
@@ -30,6 +31,7 @@ use tokio::sync::mpsc;
 pub use self::{
     layer::{Folder, LAYER_PREFIX, Layer, UNFINISHED_PREFIX},
     manifest::{Header, Listed, Manifest, Stack},
+    on_demand::{Completer, FIRST_ON_DEMAND_LABEL, OnDemandLayer, UNREADABLE},
     receive::Receiving,
     store::Checkpoints,
 };
@@ -89,6 +91,9 @@ impl Checkpoint {
 
     /// What it takes to send this to a replica that has the state at `index`.
     pub fn bytes_after(&self, index: u64) -> u64 {
+        if self.layers.is_too_far_from(index) {
+            return self.bytes();
+        }
         let layers = self.layers.values().map(|layer| layer.listed());
         layers.filter(|layer| layer.written_at > index).map(|layer| layer.bytes).sum()
     }
@@ -106,7 +111,9 @@ impl Checkpoint {
             let chunks = ChunkReader::new(delta);
             while chunks.next_chunk()?.is_some() {}
         }
-        match machine.restore(ChunkReader::new(&self.layers.base)).await {
+        let mut in_memory = self.layers.base.clone();
+        in_memory.retain(|label, _| *label < FIRST_ON_DEMAND_LABEL);
+        match machine.restore(ChunkReader::new(&in_memory)).await {
             Ok(()) => apply_deltas(&self.layers.deltas, machine).await.map_err(io::Error::other),
             Err(error) if self.is_damaged() => Err(invalid(error.to_string())),
             Err(error) => Err(io::Error::other(Error::Incompatible(error.to_string()))),

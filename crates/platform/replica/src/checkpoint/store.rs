@@ -11,10 +11,10 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::{
-    Checkpoint, Chunks, Digests, Folder, Header, Layer, Layers, Manifest, NAME, Stack,
-    UNFINISHED_PREFIX, appender::Appender, receive::Transfers,
+    Checkpoint, Chunks, Completer, Digests, FIRST_ON_DEMAND_LABEL, Folder, Header, Layer, Layers,
+    Manifest, NAME, Stack, UNFINISHED_PREFIX, UNREADABLE, appender::Appender, receive::Transfers,
 };
-use crate::{log::DiskThreads, threads::stopping};
+use crate::{log::DiskThreads, recover::leave_note, threads::stopping};
 
 /// This replica's checkpoints.
 pub struct Checkpoints {
@@ -82,10 +82,12 @@ impl Checkpoints {
         header: Header,
         kept: Layers,
         chunks: Chunks,
+        complete: Completer,
     ) -> io::Result<Option<Arc<Checkpoint>>> {
         let this = self.clone();
         let save = async move {
-            let Some(mut layers) = this.write_new_layers(header.index(), &kept, chunks).await?
+            let Some(mut layers) =
+                this.write_new_layers(header.index(), &kept, chunks, complete).await?
             else {
                 return Ok(None);
             };
@@ -118,6 +120,7 @@ impl Checkpoints {
         index: u64,
         kept: &Layers,
         mut chunks: Chunks,
+        mut complete: Completer,
     ) -> io::Result<Option<Layers>> {
         let mut appender = Appender::paced(&*self.host.system, self.bytes_per_s);
         let mut layers = Layers::new();
@@ -131,7 +134,12 @@ impl Checkpoints {
                 Entry::Occupied(layer) => layer.into_mut(),
                 Entry::Vacant(place) => place.insert(self.create_layer(index, None)?),
             };
-            appender.append(layer, &chunk).await?;
+            let chunk = if label < FIRST_ON_DEMAND_LABEL { Ok(chunk) } else { complete(chunk) };
+            if chunk.is_err() {
+                note_rare("on-demand-layer-unreadable");
+                leave_note(&*self.host.disk, UNREADABLE).await?;
+            }
+            appender.append(layer, &chunk?).await?;
         }
         Ok(None)
     }

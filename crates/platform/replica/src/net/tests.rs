@@ -136,7 +136,8 @@ async fn a_long_transfer_of_a_checkpoint_does_not_stall() {
     chunks.try_send(None).unwrap();
     let checkpoints =
         Checkpoints::new(host.clone(), disk.clone(), u64::MAX, watch::channel(0).1, None);
-    let saved = Arc::new(checkpoints).save(Header::default(), BTreeMap::new(), to_save).await;
+    let saved =
+        Arc::new(checkpoints).save(Header::default(), BTreeMap::new(), to_save, Box::new(Ok)).await;
 
     let peers = Arc::new(Peers::new(&host, Arc::new(config), keyfile::generate()));
     let (network, vote) =

@@ -1,7 +1,7 @@
 //! A machine that remembers every command, so that a test can see any loss, repeat or reordering.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io,
     ops::Range,
     sync::{
@@ -13,7 +13,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use meterline_replica::{ChunkReader, Machine, Publication};
+use meterline_replica::{
+    ChunkReader, Completer, FIRST_ON_DEMAND_LABEL, Machine, OnDemandLayer, Publication,
+};
 
 const COMMANDS_PER_CHUNK: usize = 100;
 /// A checkpoint keeps the oldest layers of the last one, up to this many.
@@ -22,6 +24,11 @@ const LAYERS_KEPT: usize = 3;
 /// Each command of this writer makes its chunk 300,000 bytes longer.
 pub const BULKY_WRITER: u32 = 0xb01c;
 const PADDING: u64 = u64::MAX;
+
+/// If this writer wrote the first command, each checkpoint copies an on-demand layer from the last.
+pub const ARCHIVING_WRITER: u32 = 0xa4c1;
+/// More than a start checks.
+pub const ARCHIVE_BYTES: usize = 5 << 20;
 
 /// Command number `count` of one `writer`.
 pub fn command(writer: u32, count: u32) -> Bytes {
@@ -35,6 +42,8 @@ pub struct Tape<const CHECKS: bool = true> {
     ids: Vec<u64>,
     digest: u64,
     saving: Range<usize>,
+    is_archive_unsaved: bool,
+    archive: Option<Arc<OnDemandLayer>>,
     /// Where each layer of the last checkpoint ends, which is also its label.
     layer_ends: Vec<usize>,
     /// How many deltas it has taken since it was last restored.
@@ -98,6 +107,7 @@ impl<const CHECKS: bool> Machine for Tape<CHECKS> {
     }
 
     fn begin_checkpoint(&mut self, may_keep: bool) -> BTreeSet<u64> {
+        self.is_archive_unsaved = self.ids.first() == Some(&(u64::from(ARCHIVING_WRITER) << 32));
         self.layer_ends.truncate(if may_keep { LAYERS_KEPT } else { 0 });
         let kept = self.layer_ends.iter().map(|end| *end as u64).collect();
         self.saving = self.layer_ends.last().copied().unwrap_or(0)..self.ids.len();
@@ -109,6 +119,9 @@ impl<const CHECKS: bool> Machine for Tape<CHECKS> {
 
     /// A chunk is its layer's label, and then some ids.
     fn next_chunk(&mut self) -> Option<(u64, Vec<u8>)> {
+        if std::mem::take(&mut self.is_archive_unsaved) {
+            return Some((FIRST_ON_DEMAND_LABEL, vec![0; ARCHIVE_BYTES]));
+        }
         if self.saving.is_empty() {
             return None;
         }
@@ -118,6 +131,18 @@ impl<const CHECKS: bool> Machine for Tape<CHECKS> {
             |id: u64| vec![PADDING; if id >> 32 == u64::from(BULKY_WRITER) { 37_500 } else { 0 }];
         let words = ids.flat_map(|id: u64| [id].into_iter().chain(padding(id)));
         Some((label, [label].into_iter().chain(words).flat_map(u64::to_le_bytes).collect()))
+    }
+
+    fn completer(&self, may_lose: bool) -> Completer {
+        let archive = self.archive.clone();
+        Box::new(move |blank| match archive.as_ref().map(|it| it.read_chunk(0, ARCHIVE_BYTES)) {
+            Some(read) if read.is_ok() || !may_lose => read,
+            _ => Ok(blank),
+        })
+    }
+
+    fn note_saved(&mut self, mut layers: BTreeMap<u64, OnDemandLayer>) {
+        self.archive = layers.remove(&FIRST_ON_DEMAND_LABEL).map(Arc::new);
     }
 
     async fn restore(&mut self, chunks: ChunkReader) -> io::Result<()> {
@@ -137,7 +162,7 @@ impl<const CHECKS: bool> Machine for Tape<CHECKS> {
     /// The ids are the end of a tape whose length is the last label.
     async fn apply_delta(&mut self, chunks: ChunkReader) -> io::Result<()> {
         let (mut length, mut newest) = (0, Vec::new());
-        while let Some(chunk) = chunks.next_chunk()? {
+        while let Some(chunk) = chunks.next_chunk()?.filter(|it| it.len() != ARCHIVE_BYTES) {
             let (label, ids) = decode(&chunk);
             length = label;
             newest.extend(ids);

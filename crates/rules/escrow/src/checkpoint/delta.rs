@@ -7,23 +7,24 @@
 //! ```
 //!
 //! Rows change as they do for a command. So this escrow's own checkpoints go on as before, even one
-//! that is under way.
+//! that is under way. A pair that has changed becomes active, even if the peer has it as idle.
 
 use std::{
     io,
     mem::{replace, take},
 };
 
-use meterline_protocol::{AccountIndex, AccountLeaf, Amount, Epoch, ProviderId};
+use meterline_protocol::{AccountIndex, AccountLeaf, Amount, Epoch, ProviderId, Signature};
 
 use super::{
-    ACCOUNTS, HISTORY, Outline, PAIRS, PROVIDERS,
+    ACCOUNTS, HISTORY, IDLE_PAIRS, Outline, PAIRS, PROVIDERS, SIGNATURES,
     row::{Row, malformed, numbered_rows},
+    signatures::{self, LOST},
     split,
 };
 use crate::{
     Account, Changes, Checksummed, Escrow, Pair, Provider, Seal, Sealed, changes::Former,
-    history::Run, paged::Paged, table::Table, voids::Voids,
+    history::Run, paged::Paged, pairs::Packed, table::Table, voids::Voids,
 };
 
 /// A decoded chunk, other than the outline. Decoding is most of the work, and any thread can do it.
@@ -34,6 +35,8 @@ enum Section {
     Accounts(Vec<(u32, Account)>),
     Pairs(Vec<(u32, Pair)>),
     History(Run),
+    IdlePairs(Vec<(u32, Packed)>),
+    Signatures(Vec<(u32, Signature)>),
 }
 
 impl Piece {
@@ -46,6 +49,8 @@ impl Piece {
             (ACCOUNTS, _, body) => Section::Accounts(rows(body)?),
             (PAIRS, _, body) => Section::Pairs(rows(body)?),
             (HISTORY, _, body) => Section::History(Run::decode(body)?),
+            (IDLE_PAIRS, _, body) => Section::IdlePairs(rows(body)?),
+            (SIGNATURES, _, body) => Section::Signatures(signatures::decode(body)?),
             _ => return Err(malformed("a checkpoint's chunk is unknown or out of place")),
         }))
     }
@@ -59,6 +64,10 @@ pub struct Delta<'a> {
     accounts: Replaced<Former<AccountLeaf>>,
     pairs: Replaced<Former<Amount>>,
     has_history_begun: bool,
+    /// The pairs that were taken from layers of idle pairs. Their signatures come last.
+    unsigned: RowSet,
+    /// How many more idle pairs have come than signatures.
+    signatures_owed: i64,
 }
 
 impl<'a> Delta<'a> {
@@ -68,10 +77,18 @@ impl<'a> Delta<'a> {
         if outline.head.epochs.open < escrow.head.verified().epochs.open {
             return Err(malformed("a delta is of an earlier epoch than the state"));
         }
+        let Escrow { providers, accounts, pairs, .. } = escrow;
+        let pair_count = outline.pairs.len + outline.idle_pairs.len;
         Ok(Self {
-            providers: Replaced::grow(&mut escrow.providers, outline.providers.len)?,
-            accounts: Replaced::grow(&mut escrow.accounts, outline.accounts.len)?,
-            pairs: Replaced::grow(&mut escrow.pairs, outline.pairs.len)?,
+            providers: Replaced::grow(providers.len(), outline.providers.len, || {
+                providers.push(Provider::default());
+            })?,
+            accounts: Replaced::grow(accounts.len(), outline.accounts.len, || {
+                accounts.push(Account::default());
+            })?,
+            pairs: Replaced::grow(pairs.len(), pair_count, || _ = pairs.push(Pair::default()))?,
+            unsigned: RowSet::new(pair_count),
+            signatures_owed: 0,
             has_history_begun: false,
             escrow,
             outline,
@@ -92,6 +109,8 @@ impl<'a> Delta<'a> {
             Section::Providers(rows) => rows.into_iter().try_for_each(|it| self.put_provider(it)),
             Section::Accounts(rows) => rows.into_iter().try_for_each(|it| self.put_account(it)),
             Section::Pairs(rows) => rows.into_iter().try_for_each(|it| self.put_pair(it)),
+            Section::IdlePairs(rows) => rows.into_iter().try_for_each(|it| self.put_idle_pair(it)),
+            Section::Signatures(rows) => rows.into_iter().try_for_each(|it| self.put_signature(it)),
             Section::History(run) => {
                 let Outline { head, history: shape, statements, .. } = &self.outline;
                 if !replace(&mut self.has_history_begun, true) {
@@ -120,35 +139,73 @@ impl<'a> Delta<'a> {
     }
 
     fn put_pair(&mut self, (number, pair): (u32, Pair)) -> io::Result<()> {
-        let Escrow { pairs, head, .. } = &mut *self.escrow;
-        let old = existing(pairs, number)?;
         // Every change raises the total. A compacted layer is mostly pairs that have not changed.
-        if pair.total.now() > old.total.now() {
-            self.pairs.note(number, || old.verified().total.former(head.epochs.open));
+        let total = self.total_of(number)?;
+        if pair.total.now() > total {
+            let Escrow { pairs, head, .. } = &mut *self.escrow;
+            self.pairs.note(number, || match pairs.unpacked(number) {
+                Some(old) => old.verified().total.former(head.epochs.open),
+                None => Former::unlisted(total),
+            });
             *pairs.change(number) = pair;
         }
         Ok(())
+    }
+
+    fn put_idle_pair(&mut self, (number, packed): (u32, Packed)) -> io::Result<()> {
+        self.signatures_owed += 1;
+        if packed.total > self.total_of(number)? {
+            check_epoch(packed.step.epoch, self.outline.head.epochs.seal_before.epoch)?;
+            self.unsigned.insert(number);
+            self.put_pair((number, packed.unpack(LOST)))?;
+        }
+        Ok(())
+    }
+
+    /// A pair may get several, of which the last belongs to its highest total.
+    fn put_signature(&mut self, (number, signature): (u32, Signature)) -> io::Result<()> {
+        self.signatures_owed -= 1;
+        self.check_has_pair(number)?;
+        if self.unsigned.contains(number) {
+            let pair = self.escrow.pairs.change(number);
+            pair.verified();
+            pair.signature = signature;
+            pair.checksum = pair.computed();
+        }
+        Ok(())
+    }
+
+    fn total_of(&self, number: u32) -> io::Result<Amount> {
+        self.check_has_pair(number).map(|()| self.escrow.pairs.total(number))
+    }
+
+    fn check_has_pair(&self, number: u32) -> io::Result<()> {
+        if number < self.escrow.pairs.len() { Ok(()) } else { Err(outside_its_table()) }
     }
 
     /// Returns those of the two newest seals that the escrow had not made yet, to be applied in order
     /// to its trees. The first has every leaf that has changed since the escrow's own last seal, and
     /// the newest has exactly those that it changed.
     pub fn finish(self) -> io::Result<Vec<Sealed>> {
-        let Self { escrow, outline, providers, accounts, pairs, .. } = self;
+        let Self { escrow, outline, providers, accounts, pairs, signatures_owed, .. } = self;
         let horizon = outline.head.terms.limits.retry_horizon;
         let is_whole = [providers.missing, accounts.missing, pairs.missing] == [0; 3]
+            && signatures_owed == 0
             && escrow.history.matches(outline.statements, outline.history.len, horizon);
         if !is_whole {
             return Err(malformed("a delta lacks some of the rows or statements that are new"));
         }
         let was_open = replace(&mut escrow.head, outline.head).epochs.open;
+        escrow.pairs.note_sealed();
         escrow.voids = Voids::restore(outline.voids);
         let newest = [escrow.head.epochs.seal_before, escrow.head.epochs.seal];
         let missed = Vec::from_iter(newest.into_iter().filter(|seal| seal.epoch >= was_open));
         let accounts = escrow.relist_accounts(&accounts, &missed)?;
         let pairs = escrow.relist_pairs(&pairs, &missed)?;
         let seals = missed.into_iter().zip(accounts).zip(pairs);
-        Ok(seals.map(|((seal, accounts), pairs)| Sealed { seal, accounts, pairs }).collect())
+        Ok(seals
+            .map(|((seal, accounts), pairs)| Sealed { accounts, pairs, ..Sealed::empty(seal) })
+            .collect())
     }
 }
 
@@ -210,7 +267,11 @@ impl Escrow {
 type PairChanges = Changes<(ProviderId, AccountIndex), Amount>;
 
 fn existing<T: Row>(table: &Table<T>, number: u32) -> io::Result<&T> {
-    table.get(number).ok_or_else(|| malformed("a delta names a row outside its table"))
+    table.get(number).ok_or_else(outside_its_table)
+}
+
+fn outside_its_table() -> io::Error {
+    malformed("a delta names a row outside its table")
 }
 
 fn check_epoch(changed_in: Epoch, open: Epoch) -> io::Result<()> {
@@ -221,8 +282,7 @@ fn check_epoch(changed_in: Epoch, open: Epoch) -> io::Result<()> {
 struct Replaced<F> {
     /// Once each, with what must be remembered of the old row, unless the row is new.
     rows: Paged<(u32, Option<F>)>,
-    /// One bit for each row of the table.
-    is_listed: Vec<u64>,
+    listed: RowSet,
     old_len: u32,
     /// How many of the new rows have yet to come.
     missing: u32,
@@ -230,21 +290,35 @@ struct Replaced<F> {
 
 impl<F> Replaced<F> {
     /// Gives the table blank rows up to `len`, since new rows come in any order.
-    fn grow<T: Row + Default>(table: &mut Table<T>, len: u32) -> io::Result<Self> {
-        let old_len = table.len();
+    fn grow(old_len: u32, len: u32, mut push_blank: impl FnMut()) -> io::Result<Self> {
         let missing = len.checked_sub(old_len);
         let missing = missing.ok_or_else(|| malformed("a delta has fewer rows than the state"))?;
-        (0..missing).for_each(|_| _ = table.push(T::default()));
-        let is_listed = vec![0; len.div_ceil(u64::BITS) as usize];
-        Ok(Self { rows: Paged::default(), is_listed, old_len, missing })
+        (0..missing).for_each(|_| push_blank());
+        Ok(Self { rows: Paged::default(), listed: RowSet::new(len), old_len, missing })
     }
 
     fn note(&mut self, number: u32, former: impl FnOnce() -> F) {
-        let (word, bit) = ((number / u64::BITS) as usize, 1 << (number % u64::BITS));
-        if self.is_listed[word] & bit == 0 {
-            self.is_listed[word] |= bit;
+        if !self.listed.contains(number) {
+            self.listed.insert(number);
             self.missing -= u32::from(number >= self.old_len);
             self.rows.push((number, (number < self.old_len).then(former)));
         }
+    }
+}
+
+/// One bit for each row of a table.
+struct RowSet(Vec<u64>);
+
+impl RowSet {
+    fn new(len: u32) -> Self {
+        Self(vec![0; len.div_ceil(u64::BITS) as usize])
+    }
+
+    fn contains(&self, number: u32) -> bool {
+        self.0[(number / u64::BITS) as usize] >> (number % u64::BITS) & 1 == 1
+    }
+
+    fn insert(&mut self, number: u32) {
+        self.0[(number / u64::BITS) as usize] |= 1 << (number % u64::BITS);
     }
 }

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub type Generation = u32;
 
 /// A table has no more layers than this.
-const MAX_LAYERS: usize = 32;
+const MAX_LAYERS: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Layer {
@@ -82,7 +82,11 @@ impl Layers {
 
     /// Adds the layer for a checkpoint of `len` rows. Unless `may_keep`, it replaces all others.
     pub fn add(&mut self, len: u32, may_keep: bool) -> NewLayer {
-        let generation = self.open_generation();
+        self.add_as(self.open_generation(), len, may_keep)
+    }
+
+    /// The same, for a table that earlier checkpoints may have left out.
+    pub fn add_as(&mut self, generation: Generation, len: u32, may_keep: bool) -> NewLayer {
         self.0.truncate(if may_keep { self.worth_keeping() } else { 0 });
         let since = self.newest_generation();
         let rows = len - self.live() as u32;

@@ -9,11 +9,12 @@ use std::{io, sync::Mutex};
 
 use meterline_protocol::{AccountIndex, Amount, Epoch, ProviderId};
 
-use super::{ACCOUNTS, HISTORY, Outline, PAIRS, PROVIDERS, row::malformed, split};
+use super::{ACCOUNTS, HISTORY, IDLE_PAIRS, Outline, PAIRS, PROVIDERS, row::malformed, split};
 use crate::{
-    Account, Changes, Escrow, Head, Pair, PairIndex, Provider, Sealed,
+    Account, Changes, Escrow, Head, PairIndex, Provider, Sealed,
     history::{History, LoadingHistory},
     paged::Paged,
+    pairs::LoadingPairs,
     table::LoadingTable,
     voids::Voids,
 };
@@ -28,7 +29,7 @@ pub struct Restore {
     head: Head,
     providers: LoadingTable<Provider>,
     accounts: LoadingTable<Account>,
-    pairs: LoadingTable<Pair>,
+    pairs: LoadingPairs,
     history: LoadingHistory,
     voids: Voids,
 }
@@ -36,25 +37,26 @@ pub struct Restore {
 impl Restore {
     /// `outline` is the chunk with the lowest label. `salt` is as for [`Escrow::new`].
     pub fn new(salt: u64, outline: &[u8]) -> io::Result<Self> {
-        let Outline { head, providers, accounts, pairs, history, statements, voids } =
+        let Outline { head, providers, accounts, pairs, history, statements, voids, idle_pairs } =
             Outline::decode(outline)?;
         Ok(Self {
             salt,
             providers: LoadingTable::new(providers)?,
             accounts: LoadingTable::new(accounts)?,
-            pairs: LoadingTable::new(pairs)?,
+            pairs: LoadingPairs::new(pairs, idle_pairs)?,
             history: LoadingHistory::new(history, statements)?,
             voids: Voids::restore(voids),
             head,
         })
     }
 
-    /// Takes any other chunk. They may come in any order, and from several threads at once.
+    /// Takes any other chunk but those of signatures, in any order, and from several threads at once.
     pub fn load(&self, chunk: &[u8]) -> io::Result<()> {
         match split(chunk)? {
             (PROVIDERS, generation, body) => self.providers.load(generation, body),
             (ACCOUNTS, generation, body) => self.accounts.load(generation, body),
-            (PAIRS, generation, body) => self.pairs.load(generation, body),
+            (PAIRS, generation, body) => self.pairs.load_active(generation, body),
+            (IDLE_PAIRS, generation, body) => self.pairs.load_idle(generation, body),
             (HISTORY, generation, body) => self.history.load(generation, body),
             _ => Err(malformed("a checkpoint's chunk is unknown or out of place")),
         }
@@ -83,6 +85,7 @@ impl Restore {
             providers: self.providers.finish()?,
             accounts: self.accounts.finish()?,
             pairs: self.pairs.finish()?,
+            signatures: Default::default(),
             history: History::new(self.salt, 0),
             head: self.head,
             voids: self.voids,
@@ -108,7 +111,7 @@ pub struct Scan {
     history: Option<History>,
     /// The pairs and their rows, by the bins of their accounts.
     bins: Vec<Paged<(AccountIndex, ProviderId, u32)>>,
-    /// The pairs' totals at the older seal, and those that the newest seal changed.
+    /// The active pairs' totals at the older seal, and those that the newest seal changed.
     older: Changes<(ProviderId, AccountIndex), Amount>,
     newest: Changes<(ProviderId, AccountIndex), Amount>,
     /// The rows that have changed in the open epoch.
@@ -129,14 +132,22 @@ impl Loaded {
         }
         let Escrow { head: Head { epochs, .. }, accounts, pairs, .. } = &self.escrow;
         let bound = |part| (u64::from(pairs.len()) * u64::from(part) / u64::from(of)) as u32;
-        let mut found = Scan::default();
+        let (mut found, settled) = (Scan::default(), epochs.seal_before.epoch);
         found.bins.resize_with(BINS as usize, Paged::default);
         for row in bound(part)..bound(part + 1) {
-            let pair = &pairs[row];
-            if pair.account.0 >= accounts.len() {
+            let unpacked = pairs.unpacked(row);
+            let (account, provider) = match unpacked {
+                Some(pair) => (pair.account, pair.provider),
+                None => match pairs.read(row).0 {
+                    idle if idle.step.epoch <= settled => (idle.account, idle.provider),
+                    _ => return Err(malformed("a checkpoint has an idle pair that was just paid")),
+                },
+            };
+            if account.0 >= accounts.len() {
                 return Err(malformed("a checkpoint has a pair without an account"));
             }
-            found.bins[(pair.account.0 % BINS) as usize].push((pair.account, pair.provider, row));
+            found.bins[(account.0 % BINS) as usize].push((account, provider, row));
+            let Some(pair) = unpacked else { continue };
             if pair.total.changed_in() > epochs.open {
                 return Err(malformed("a checkpoint has a pair from a later epoch"));
             }
@@ -158,17 +169,20 @@ impl Loaded {
 
     /// Indexes the pairs of every `of`-th bin, starting with bin `share`. It takes all the scans.
     pub fn index(&self, scans: &[Scan], share: u32, of: u32) -> Share {
-        let mut indexes = Vec::new();
+        let (mut indexes, salt) = (Vec::new(), self.escrow.salt);
         for bin in (share..BINS).step_by(of as usize) {
             let first = indexes.len();
             let accounts = (bin..self.escrow.accounts.len()).step_by(BINS as usize);
-            indexes.extend(accounts.map(|account| (account, PairIndex::default())));
-            for pairs in scans.iter().filter_map(|scan| scan.bins.get(bin as usize)) {
-                for &(account, provider, row) in pairs.iter() {
-                    let (_, index) = &mut indexes[first + (account.0 / BINS) as usize];
-                    index.insert(provider, row, self.escrow.salt);
-                }
-            }
+            let pairs =
+                || scans.iter().filter_map(|it| it.bins.get(bin as usize)).flat_map(Paged::iter);
+            let mut counts = vec![0; accounts.len()];
+            pairs().for_each(|(account, ..)| counts[(account.0 / BINS) as usize] += 1);
+            let empty = counts.into_iter().map(|count| PairIndex::with_room_for(count, salt));
+            indexes.extend(accounts.zip(empty));
+            pairs().for_each(|&(account, provider, row)| {
+                let (_, index) = &mut indexes[first + (account.0 / BINS) as usize];
+                index.insert(provider, row, salt);
+            });
         }
         Share(indexes)
     }
@@ -180,6 +194,7 @@ impl Loaded {
     pub fn finish(self, scans: Vec<Scan>, shares: Vec<Share>) -> io::Result<(Escrow, Vec<Sealed>)> {
         let mut escrow = self.escrow;
         let mut older = Sealed::empty(escrow.head.epochs.seal_before);
+        older.idle = escrow.pairs.idle_snapshot();
         let mut newest = Sealed::empty(escrow.head.epochs.seal);
         let open = escrow.head.epochs.open;
         for (account, index) in shares.into_iter().flat_map(|Share(indexes)| indexes) {

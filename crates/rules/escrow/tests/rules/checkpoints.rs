@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeMap, io};
 
-use meterline_escrow::{Command, Limits, Restore, Terms};
-use meterline_protocol::{AccountIndex, HubId, ProviderId, Root};
+use meterline_escrow::{Command, FIRST_SIGNATURES_LABEL, Limits, Restore, SignatureFile, Terms};
+use meterline_protocol::Root;
 
 use crate::{Hub, PROVIDERS, payment};
 
@@ -20,7 +20,14 @@ impl Saved {
 
     /// Saves one more chunk, and returns its size.
     pub fn step(&mut self, hub: &mut Hub) -> Option<usize> {
-        let (label, chunk) = hub.escrow.next_chunk()?;
+        let Some((label, mut chunk)) = hub.escrow.next_chunk() else {
+            note_saved(hub, &self.chunks());
+            hub.tidy();
+            return None;
+        };
+        if label >= FIRST_SIGNATURES_LABEL {
+            chunk = hub.escrow.completer(hub.may_lose).complete(&chunk).unwrap().0;
+        }
         Some(self.0.entry(label).or_default().push_mut(chunk).len())
     }
 
@@ -36,17 +43,55 @@ impl Saved {
     fn bytes(&self) -> usize {
         self.chunks().iter().map(|chunk| chunk.len()).sum()
     }
+
+    /// Makes a chunk of signatures fail its reads.
+    pub fn damage(chunk: &mut Vec<u8>) {
+        chunk.splice(..DAMAGE.len(), DAMAGE);
+    }
+}
+
+const DAMAGE: [u8; 4] = [0xff; 4];
+const SIGNATURES_SECTION: u8 = 6;
+
+struct File(Vec<Vec<u8>>);
+
+impl SignatureFile for File {
+    fn chunk_count(&self) -> u64 {
+        self.0.len() as u64
+    }
+
+    fn read_chunk(&self, place: u64) -> io::Result<Vec<u8>> {
+        let chunk = Some(&self.0[place as usize]).filter(|chunk| !chunk.starts_with(&DAMAGE));
+        chunk.cloned().ok_or(io::ErrorKind::InvalidData.into())
+    }
+}
+
+/// Gives the hub the layers of signatures among a checkpoint's chunks.
+fn note_saved(hub: &mut Hub, chunks: &[&[u8]]) {
+    let mut files = BTreeMap::<u64, Vec<_>>::new();
+    for chunk in chunks {
+        if let [.., a, b, c, d, SIGNATURES_SECTION] = **chunk {
+            let label = FIRST_SIGNATURES_LABEL + u64::from(u32::from_le_bytes([a, b, c, d]));
+            files.entry(label).or_default().push(chunk.to_vec());
+        }
+    }
+    hub.escrow.note_saved(files.into_iter().map(|(label, it)| (label, Box::new(File(it)) as _)));
+}
+
+pub fn is_restored(chunk: &[u8]) -> bool {
+    chunk.last() != Some(&SIGNATURES_SECTION)
 }
 
 /// Returns the hub with its two newest roots. Threads may load chunks in any order, so this can
 /// load them last first.
-pub fn restore(chunks: &[&[u8]], backwards: bool) -> io::Result<(Hub, Vec<Root>)> {
-    let mut chunks = chunks.to_vec();
+pub fn restore(all: &[&[u8]], backwards: bool) -> io::Result<(Hub, Vec<Root>)> {
+    let mut chunks = Vec::from_iter(all.iter().filter(|chunk| is_restored(chunk)));
     if backwards {
         chunks[1..].reverse();
     }
     let (escrow, seals) = Restore::in_one_go(2, &chunks, 3)?;
     let mut hub = Hub::around(escrow);
+    note_saved(&mut hub, all);
     let roots = seals.iter().map(|sealed| hub.root_of(sealed)).collect();
     Ok((hub, roots))
 }
@@ -57,12 +102,14 @@ pub fn set_horizon(hub: &mut Hub, retry_horizon: u32) {
 }
 
 pub const ACCOUNTS: u32 = 5000;
-const PAIRS: u32 = ACCOUNTS * PROVIDERS;
+pub const PAIRS: u32 = ACCOUNTS * PROVIDERS;
 
-/// Raises some scattered pairs to `total`.
+/// Raises some scattered pairs to `total`, each with a signature of its own.
 pub fn pay(hub: &mut Hub, pairs: std::ops::Range<u32>, total: u64) {
     for n in pairs.map(|n| n * 7919 % PAIRS) {
-        hub.pay(payment(n / PROVIDERS, n % PROVIDERS, total, total));
+        let mut payment = payment(n / PROVIDERS, n % PROVIDERS, total, total);
+        payment.signature.0[..4].copy_from_slice(&n.to_le_bytes());
+        hub.pay(payment);
     }
 }
 
@@ -110,9 +157,7 @@ fn layers_of_many_pages_restore_every_pair_and_every_statement_within_the_horizo
         twin = restore(&saved.chunks(), total % 2 == 0).unwrap().0;
         for n in 0..PAIRS {
             let (account, provider) = (n / PROVIDERS, n % PROVIDERS);
-            let newest = |hub: &Hub| {
-                hub.escrow.newest(HubId(0), AccountIndex(account), ProviderId(provider))
-            };
+            let newest = |hub: &Hub| hub.newest(account, provider);
             assert_eq!(newest(&twin), newest(&hub));
             for old in 1..newest(&hub).map_or(0, |(voucher, _)| voucher.total.0) {
                 let retry = payment(account, provider, old, old);

@@ -3,13 +3,13 @@
 use std::{collections::BTreeMap, io};
 
 use meterline_escrow::Delta;
-use meterline_protocol::{AccountIndex, HubId, ProviderId, PublicKey, Root, feed::Event};
+use meterline_protocol::{AccountIndex, ProviderId, PublicKey, Root, feed::Event};
 use proptest::{collection::vec, prelude::*};
 
 use crate::{
     Hub, PROVIDERS,
     checkpoints::{ACCOUNTS, Saved, pay, restore, set_horizon},
-    model::{op, run},
+    model::{most_active, op, run},
     payment,
 };
 
@@ -50,7 +50,7 @@ fn assert_alike(hubs: [&mut Hub; 3]) {
         let (mut rows, mut retries) = (Vec::new(), Vec::new());
         for n in 0..hub.escrow.account_count() * PROVIDERS {
             let (account, provider) = (AccountIndex(n / PROVIDERS), ProviderId(n % PROVIDERS));
-            let newest = hub.escrow.newest(HubId(0), account, provider);
+            let newest = hub.newest(account.0, provider.0);
             rows.push((newest, hub.escrow.balance(account), hub.escrow.provider_key(provider)));
             let older = 1..newest.map_or(0, |(voucher, _)| voucher.total.0);
             retries.extend(older.map(|old| hub.pay(payment(account.0, provider.0, old, old))));
@@ -66,8 +66,10 @@ proptest! {
         // The commands, whether they are missed, and any new horizon.
         rounds in vec((vec(op(), 0..40), any::<bool>(), proptest::option::weighted(0.2, 0..20u32)), 1..8),
         pace in 1..20usize,
+        most_active in [most_active(), most_active()],
     ) {
         let [mut peer, mut behind] = [(); 2].map(|()| Replica::new(&[700, 400]));
+        [peer.hub.most_active, behind.hub.most_active] = most_active;
         for (round, (ops, is_missed, horizon)) in rounds.into_iter().enumerate() {
             let mut roots = Vec::new();
             horizon.inspect(|horizon| set_horizon(&mut peer.hub, *horizon));

@@ -4,6 +4,7 @@ mod checkpoints;
 mod deltas;
 mod epochs;
 mod format;
+mod idle;
 mod model;
 mod voids;
 mod vouchers;
@@ -12,9 +13,9 @@ use meterline_escrow::{
     Applied, Checked, Command, Escrow, PairTrees, Payment, PublicTrees, Sealed, SealedPair,
 };
 use meterline_protocol::{
-    AccountIndex, Amount, Height, HubId, LedgerId, ProviderId, PublicKey, Root, Signature,
+    AccountIndex, Amount, Height, HubId, LedgerId, ProviderId, PublicKey, Root, Signature, Voucher,
     feed::{Cursor, Event, Page},
-    hub::Answer,
+    hub::{Answer, Step},
 };
 
 const PROVIDERS: u32 = 3;
@@ -26,6 +27,10 @@ struct Hub {
     public: PublicTrees,
     /// The pairs that the newest seal changed.
     changed: Vec<SealedPair>,
+    /// With more, pairs turn idle after each seal and each checkpoint.
+    most_active: u32,
+    /// Whether its checkpoints go on without the signatures that they cannot read.
+    may_lose: bool,
 }
 
 impl Hub {
@@ -35,6 +40,8 @@ impl Hub {
             pairs: PairTrees::shares(2),
             public: PublicTrees::default(),
             changed: Vec::new(),
+            most_active: u32::MAX,
+            may_lose: false,
         }
     }
 
@@ -80,7 +87,24 @@ impl Hub {
         }
     }
 
+    fn tidy(&mut self) {
+        while self.escrow.needs_tidying(self.most_active) {
+            self.escrow.tidy(self.most_active);
+        }
+    }
+
+    fn newest(&self, account: u32, provider: u32) -> Option<(Voucher, Step)> {
+        let newest = self.escrow.newest(AccountIndex(account), ProviderId(provider))?;
+        Some(newest.read(HubId(0)).unwrap())
+    }
+
+    fn all_newest(&self) -> Vec<Option<(Voucher, Step)>> {
+        let pairs = 0..self.escrow.account_count() * PROVIDERS;
+        pairs.map(|n| self.newest(n / PROVIDERS, n % PROVIDERS)).collect()
+    }
+
     fn root_of(&mut self, sealed: &Sealed) -> Root {
+        self.tidy();
         let providers: Vec<_> =
             self.pairs.iter_mut().flat_map(|share| share.seal(sealed)).collect();
         self.changed = sealed.pairs_by_account().flatten().collect();

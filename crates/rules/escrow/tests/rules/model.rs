@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 
 use meterline_escrow::Payment;
 use meterline_protocol::{
-    AccountIndex, AccountLeaf, Amount, Epoch, HubId, Node, PairLeaf, ProviderId, ProviderLeaf,
-    Refusal, Root,
+    AccountIndex, AccountLeaf, Amount, Epoch, Node, PairLeaf, ProviderLeaf, Refusal, Root,
     feed::Event,
     hub::{Answer, Step},
 };
@@ -13,7 +12,7 @@ use proptest::prelude::*;
 
 use crate::{
     Hub, PROVIDERS,
-    checkpoints::{Saved, restore},
+    checkpoints::{Saved, is_restored, restore},
     opened, payment,
 };
 
@@ -46,6 +45,10 @@ pub fn op() -> impl Strategy<Value = Op> {
         1 => (0..2u32, 0..30u64).prop_map(|(account, amount)| Op::Withdraw(account, amount)),
         2 => Just(Op::Seal),
     ]
+}
+
+pub fn most_active() -> impl Strategy<Value = u32> {
+    proptest::sample::select(&[0, 4, u32::MAX][..])
 }
 
 /// Keeps every statement ever made, and adds them up afresh each time.
@@ -162,8 +165,9 @@ proptest! {
         after in proptest::collection::vec(op(), 0..80),
         pace in 1..20usize,
         backwards in any::<bool>(),
+        most_active in most_active(),
     ) {
-        let mut hub = Hub::with_deposits(&[70, 40]);
+        let mut hub = Hub { most_active, ..Hub::with_deposits(&[70, 40]) };
         let mut roots = Vec::new();
         let mut model = Model { funds: vec![(70, 0), (40, 0)], statements: Vec::new(), epoch: Epoch(1) };
         let mut saved = Saved::default();
@@ -191,7 +195,7 @@ proptest! {
 
         let chunks = saved.chunks();
         // A chunk that is this short has no rows.
-        for lost in (0..chunks.len()).filter(|lost| chunks[*lost].len() > 8) {
+        for lost in (0..chunks.len()).filter(|lost| chunks[*lost].len() > 8 && is_restored(chunks[*lost])) {
             let rest = [&chunks[..lost], &chunks[lost + 1..]].concat();
             prop_assert!(restore(&rest, backwards).is_err());
         }
@@ -200,8 +204,7 @@ proptest! {
         prop_assert_eq!(&twin.changed, &changed_by_newest);
         prop_assert_eq!(after.iter().map(|op| run(&mut twin, *op, &mut rebuilt)).collect::<Vec<_>>(), seen);
         prop_assert_eq!(twin.escrow.head(), hub.escrow.head());
-        let voucher = |hub: &Hub| hub.escrow.newest(HubId(0), AccountIndex(0), ProviderId(1));
-        prop_assert_eq!(voucher(&twin), voucher(&hub));
+        prop_assert_eq!(twin.all_newest(), hub.all_newest());
     }
 }
 

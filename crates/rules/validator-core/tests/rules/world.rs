@@ -125,7 +125,8 @@ impl Hub {
     }
 
     pub fn total(&self, account: u32, provider: u32) -> u64 {
-        let newest = self.escrow.newest(self.id, AccountIndex(account), ProviderId(provider));
+        let newest = self.escrow.newest(AccountIndex(account), ProviderId(provider));
+        let newest = newest.map(|it| it.read(self.id).unwrap());
         newest.map_or(0, |(voucher, _)| voucher.total.0)
     }
 
@@ -182,7 +183,8 @@ impl Hub {
             pairs.map(|(account, provider, total)| ((account, provider), total)),
         );
         let with_voucher = |((account, provider), total)| {
-            let (voucher, _) = self.escrow.newest(self.id, account, provider).unwrap();
+            let (voucher, _) =
+                self.escrow.newest(account, provider).unwrap().read(self.id).unwrap();
             let Voucher { total: signed_total, signature, .. } = voucher;
             PairChange { account, provider, total, signed_total, signature }
         };

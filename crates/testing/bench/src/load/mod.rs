@@ -7,6 +7,7 @@
 
 mod generators;
 mod outlet;
+mod prefill;
 mod shard;
 mod thread;
 mod wallet;
@@ -28,6 +29,7 @@ use meterline_protocol::{Amount, Epoch, HubId, ledger::HubInfo};
 use tokio::sync::{oneshot, watch};
 
 pub use self::generators::{Generators, Script, play_for_parent};
+use self::prefill::Prefill;
 use crate::{
     check::Record,
     machine::{self, Seat},
@@ -60,6 +62,7 @@ struct Shared {
     hubs: Vec<HubInfo>,
     watchers: Option<Arc<Watchers>>,
     manner: Manner,
+    prefill: Prefill,
     news: watch::Receiver<News>,
     progress: Arc<Progress>,
 }
@@ -172,8 +175,18 @@ impl Load {
         let hubs = try_join_all((0..scene.workload.hubs).map(|hub| client.hub(HubId(hub)))).await?;
         let signer = Signer::new(scene.seed, network.ledger);
         let watchers = Watchers::start(&scene, &senders, network).await?.map(Arc::new);
-        let shared =
-            Arc::new(Shared { scene, signer, client, hubs, watchers, manner, news, progress });
+        let prefill = Prefill::new(scene.workload.resident_pairs);
+        let shared = Arc::new(Shared {
+            scene,
+            signer,
+            client,
+            hubs,
+            watchers,
+            manner,
+            prefill,
+            news,
+            progress,
+        });
 
         let seats = &shared.manner.seats;
         let weights = Vec::from_iter(seats.iter().map(|seat| seat.share));
@@ -185,7 +198,11 @@ impl Load {
         let sockets_before = machine::own_sockets();
         let spawn = |(senders, seat): (_, &Seat)| thread::spawn(&shared, senders, seat);
         let (ready, harvests): (Vec<_>, _) = by_thread.into_iter().zip(seats).map(spawn).unzip();
-        try_join_all(ready).await.context("a thread of the generator could not start")?;
+        let routes = || shared.hubs.iter().map(|hub| shared.client.route_to(hub)).collect();
+        tokio::select! {
+            ready = try_join_all(ready) => ready.context("a thread of the generator could not start")?,
+            never = shared.prefill.pace(routes) => match never {},
+        };
         let sockets = machine::own_sockets().zip(sockets_before);
         Ok(Self {
             shared,

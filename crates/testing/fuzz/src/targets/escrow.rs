@@ -37,7 +37,7 @@ pub fn escrow() -> Escrow {
 /// Each account has spent the sum of its totals, and no more than its deposit.
 pub fn check_balances(escrow: &Escrow) {
     for account in (0..3).map(AccountIndex) {
-        let newest = |id| escrow.newest(Default::default(), account, ProviderId(id));
+        let newest = |id| escrow.newest(account, ProviderId(id))?.read(Default::default()).ok();
         let totals: Amount = (0..3).filter_map(newest).map(|(voucher, _)| voucher.total).sum();
         let leaf = escrow.balance(account).unwrap();
         assert!(totals == leaf.spent && totals <= leaf.deposited, "{leaf:?}");

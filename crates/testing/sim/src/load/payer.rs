@@ -213,6 +213,10 @@ async fn read(
         let floor = market.record.lock().floor((account, provider));
         let asked = inquirer.ask(Query::Pair { account: account.index, provider }, PATIENCE).await;
         if let Ok(Finding::Pair(pair)) = asked {
+            if let Some((voucher, _)) = pair.as_deref() {
+                let is_signed = voucher.is_signed_by(&keys.signer.public(), market.scenario.ledger);
+                ensure!(is_signed, "forged read: the payer never signed {voucher:?}");
+            }
             let newest = pair.map(|pair| pair.1.statement);
             let total = newest.map_or(Amount::ZERO, |statement| statement.total);
             ensure!(total >= floor, "stale read: {newest:?}, after a receipt for {floor}");

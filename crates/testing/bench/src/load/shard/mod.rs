@@ -81,6 +81,9 @@ pub struct Shard {
     capped: caps::Capped,
     /// Flows with pairs left to make resident, and the first of those pairs.
     residents: VecDeque<(u32, usize)>,
+    /// How many pairs those flows have, and how many of them have had their turn.
+    prefill_pairs: u64,
+    prefilled: u64,
     /// By hub.
     checkers: Vec<Checker>,
     epochs: Vec<Epoch>,
@@ -109,6 +112,8 @@ impl Shard {
             capped: caps::Capped::default(),
             agenda: Agenda::default(),
             residents: VecDeque::new(),
+            prefill_pairs: 0,
+            prefilled: 0,
             checkers: hubs.map(|(payers, top_ups)| Checker::new(payers.clone(), top_ups)).collect(),
             epochs: vec![Epoch(0); scene.payers.len()],
             tally: Tally::new(&scene.workload),
@@ -126,6 +131,7 @@ impl Shard {
             let index = self.flows.len() as u32;
             self.agenda.add(index, source.traffic.due());
             self.residents.push_back((index, 0));
+            self.prefill_pairs += source.pairs.len() as u64;
             let stream = &self.shared.scene.workload.streams[source.stream];
             self.flows.push(Flow {
                 link: links.start + usize::from(source.hub.0),
@@ -145,11 +151,14 @@ impl Shard {
 
     /// Sends resident pairs' vouchers until `window` are out. False once all are answered.
     pub fn make_residents(&mut self, window: u64) -> bool {
+        let allowed = self.shared.prefill.allowed_of(self.prefill_pairs);
         while self.in_flight < window
+            && self.prefilled < allowed
             && let Some((flow, first)) = self.residents.pop_front()
         {
             let count = self.flows[flow as usize].source.pairs.len();
             let end = count.min(first + RESIDENT_BATCH);
+            self.prefilled += (end - first) as u64;
             for pair in first..end {
                 let amount = self.flows[flow as usize].source.pairs[pair].signed;
                 if amount > Amount::ZERO {
@@ -163,7 +172,7 @@ impl Shard {
             }
         }
         self.submit_drafts();
-        self.is_waiting()
+        self.is_waiting() || !self.residents.is_empty()
     }
 
     pub fn begin(&mut self, clock: Clock) {
