@@ -90,6 +90,8 @@ enum Command {
     AdoptState(Reported<proxy::AdoptState>),
     /// As a payer: take back what is unspent
     Withdraw(Reported<payer::Withdraw>),
+    /// As a payer: get unused credit back from a provider
+    Refund(Reported<commands::refund::Request>),
     /// As a payer: raise the number of providers that an account may pay
     BuyPairs(Reported<payer::BuyPairs>),
     /// As a payer: move a deposit to another hub, such as the successor of one that is closed
@@ -108,6 +110,8 @@ enum Command {
     Accept(Reported<accept::Args>),
     /// As a provider: claim earnings from every hub
     Claim(Reported<provider::Claim>),
+    /// As a provider: list the refunds that are open, or decide one that the ledger has forgotten
+    Refunds(Reported<commands::refund::List>),
     /// As a provider: prove what one account has paid, under a root on the ledger
     Proof(Reported<provider::Proof>),
     /// As a provider: charge for an HTTP API, from a reverse proxy in front of it
@@ -238,6 +242,8 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
         Command::Payments(it) => it.run(async |args| args.run()).await,
         Command::AdoptState(it) => it.run(async |args| args.run()).await,
         Command::Withdraw(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::Refund(it) => it.run(async |args| args.run(|| network.client()).await).await,
+        Command::Refunds(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::BuyPairs(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Move(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::ReplaceKey(it) => it.run(async |args| args.run(&network.client()?).await).await,

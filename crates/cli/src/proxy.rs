@@ -5,16 +5,16 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Error, Result};
 use meterline_client::Client;
 use meterline_gate::{Origin, shared::dollars};
-use meterline_protocol::{AccountId, Amount, LedgerId, PublicKey};
-use meterline_proxy::{ApiKeys, Proxy, Settings, input};
+use meterline_protocol::{AccountId, Amount};
+use meterline_proxy::{ApiKeys, Proxy, RefundRoute, Settings, input};
 use meterline_wallet::{Budget, DEFAULT_CEILING, Options};
 use serde_json::json;
 
 use crate::{
-    commands::{KeyFile, payer::newest_account},
+    commands::{KeyFile, payer::signers_account},
     report::Report,
     serve::{listen, ready},
 };
@@ -49,6 +49,10 @@ pub struct Args {
     /// is missing, it is made with one new key
     #[arg(long, value_name = "FILE")]
     api_key_file: PathBuf,
+    /// Ask for the unused credit when stopped. A refund renews no budget, so leave this out if the
+    /// proxy is to start again on the same folder
+    #[arg(long)]
+    refund_on_stop: bool,
 }
 
 impl Args {
@@ -56,24 +60,34 @@ impl Args {
         let Self { to, budget, daily, per_call, .. } = self;
         let signer = self.key.read()?;
         let api_keys = ApiKeys::open(&self.api_key_file, &signer)?;
-        let (account, ledger) = match self.account {
-            Some(account) => (account, None),
-            None => (own_account(client(), signer.public()).await)
-                .map(|(account, ledger)| (account, Some(ledger)))
-                .context("give --account, since the key's account cannot be looked up")?,
-        };
+        let (account, ledger) = signers_account(self.account, client, signer.public()).await?;
         let limits = Options::new(Budget { total: budget, daily: daily.unwrap_or(Amount::MAX) });
         let limits = Options { per_call, ledger, ..limits };
         let listener = listen(&input::listen_address(&self.listen)).await?;
-        let settings =
-            Settings { to: to.clone(), signer, account, limits, api_keys, state: &self.state };
+        let settings = Settings {
+            to: to.clone(),
+            signer: signer.clone(),
+            account,
+            limits,
+            api_keys,
+            state: &self.state,
+        };
         let proxy = Proxy::open(settings, listener.local_addr()?)?;
         let (spent, budget) = (dollars(proxy.books().signed.total.0), dollars(budget.0));
         let shutdown = ready(&listener)?;
         // Whoever started the proxy may have read the first line and closed the pipe.
         let _ =
             writeln!(io::stdout(), "Account {account} pays {to}. {spent} of {budget} is spent.");
-        proxy.serve(listener, shutdown).await
+        let wallet = proxy.wallet();
+        proxy.serve(listener, shutdown).await?;
+        if self.refund_on_stop {
+            let (method, url) = wallet.paid_route().unwrap_or((String::new(), to.to_string()));
+            let route = RefundRoute::new(input::url(&url).map_err(Error::msg)?, method == "POST")?;
+            let state = route.request(signer, account).send().await;
+            let pending = state.context("the credit stays: try `meterline refund`")?.pending;
+            let _ = writeln!(io::stdout(), "{to} will refund {}.", dollars(pending.0));
+        }
+        Ok(())
     }
 }
 
@@ -90,10 +104,4 @@ impl AdoptState {
         let text = format!("A proxy can now pay from {} on this machine.", self.state.display());
         Ok(Report::new(text, json!({ "adopted": true })))
     }
-}
-
-async fn own_account(client: Result<Client>, key: PublicKey) -> Result<(AccountId, LedgerId)> {
-    let client = client?;
-    let account = newest_account(&client, key, |it| it.signer == key).await?;
-    Ok((account.context("it owns none that it signs for")?.id, client.ledger().id()))
 }

@@ -13,7 +13,7 @@ use meterline_client::{Client, Network};
 use meterline_gate::{
     Config, Facilitator, Gate, Origin, SHARED_COUNT_UPGRADE, SLOW_PAYMENT_MS, Settings,
 };
-use meterline_host::Probe;
+use meterline_host::{Probe, keyfile};
 use meterline_metrics::{Process, Vitals};
 use meterline_protocol::Amount;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
@@ -120,6 +120,12 @@ pub struct FacilitatorArgs {
     /// takings there, and at least 1000000000]
     #[arg(long)]
     cap: Option<Amount>,
+    /// The key that pays unused credit back. Without it there are no refunds
+    #[arg(long, value_name = "FILE")]
+    refund_key: Option<PathBuf>,
+    /// Credit that is idle for this long is refunded unasked
+    #[arg(long, default_value_t = 86_400, value_parser = clap::value_parser!(u32).range(1..))]
+    refund_after_s: u32,
     /// It is read only to be refused with the steps of the upgrade.
     #[arg(long, alias = "count-address", hide = true)]
     count_listen: Vec<String>,
@@ -144,6 +150,8 @@ impl FacilitatorArgs {
             cap: self.cap,
             drain: FACILITATOR_DRAIN,
             slow_payment: Duration::from_millis(SLOW_PAYMENT_MS.into()),
+            refund_key: self.refund_key.as_deref().map(keyfile::read).transpose()?,
+            refund_after: Duration::from_secs(self.refund_after_s.into()),
         };
         let facilitator = Facilitator::open(client, settings).await?;
         let listener = port.listen()?;

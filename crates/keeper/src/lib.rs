@@ -35,6 +35,7 @@ mod pace;
 pub mod postgres;
 mod predecessor;
 mod recovery;
+pub mod refunds;
 mod requests;
 mod restart;
 pub mod sales;

@@ -9,8 +9,9 @@ use std::{
 
 use futures_util::future::Either;
 use meterline_client::ExitProof;
+use meterline_orders::OpenRefund;
 use meterline_protocol::{
-    AccountId, AccountIndex, Amount, AttemptId, HubId, Receipt, Submission, Voucher,
+    AccountId, AccountIndex, Amount, AttemptId, HubId, PublicKey, Receipt, Submission, Voucher,
     ledger::StorePosition,
 };
 
@@ -84,6 +85,12 @@ impl Storage {
                 &self,
                 days: impl RangeBounds<Day> + Send + 'static,
             ) -> Result<BTreeMap<Day, Sales>>;
+            pub(crate) async fn open_refunds(
+                &self,
+                after: Option<PublicKey>,
+                most: usize,
+            ) -> Result<Vec<(PublicKey, OpenRefund)>>;
+            pub(crate) async fn idle_signers(&self, since_s: u32, most: usize) -> Result<Vec<PublicKey>>;
             pub(crate) async fn steps_of(&self, pair: AccountId) -> Result<Vec<(Step, bool)>>;
             pub(crate) async fn attempts_of(&self, pair: AccountId) -> Result<Vec<Submission>>;
             async fn steps_at(&self, hub: HubId) -> Result<Vec<(Step, bool)>>;

@@ -213,6 +213,7 @@ export class Call {
     if (this.#payer?.purchase.terms.pair !== terms.pair) {
       this.close();
       const opened = this.#wallet.open(terms, this.#url.origin, this.#payer?.purchase.used);
+      opened.noteRoute(this.#route.split(" ")[0]!, this.path);
       this.#payer = new Payer(this.#wallet, opened, this.#url.href);
     }
     const [payer, { purchase }] = [this.#payer, this.#payer];

@@ -3,5 +3,6 @@
 
 export { payingFetch } from "./fetch.js";
 export { PaymentError } from "./messages.js";
+export type { Refund } from "./refund.js";
 export { newCallId, Signer, type Voucher } from "./voucher.js";
 export { type Payment, Wallet, type WalletOptions } from "./wallet.js";

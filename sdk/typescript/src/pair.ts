@@ -14,6 +14,9 @@ export class Site {
   version = 0;
   /** How far its clock is ahead of ours. */
   skewMs = 0;
+  /** The route that was last paid for, where a refund can be asked for. */
+  method = "GET";
+  path = "/";
   /** The calls that we have given up, until it says that they have ended. */
   readonly unanswered = new Set<string>();
 

@@ -96,6 +96,10 @@ export class Purchase {
     this.renewId();
   }
 
+  noteRoute(method: string, path: string): void {
+    [this.#site.method, this.#site.path] = [method, path];
+  }
+
   renewId(): void {
     this.id = newCallId(Date.now() + this.#site.skewMs);
   }

@@ -1,7 +1,8 @@
-// An agent's key, limits and callbacks. It does no I/O, and keeps nothing on disk.
+// An agent's key, limits and callbacks. It keeps nothing on disk.
 
 import { isNetwork, NETWORK_PREFIX, PaymentError, type Terms } from "./messages.js";
 import { type Limits, Purchase, Purchases } from "./purchase.js";
+import { type Refund, requestRefund } from "./refund.js";
 import { Signer } from "./voucher.js";
 
 /** 1.00 of the currency. */
@@ -83,6 +84,17 @@ export class Wallet implements Limits {
 
   static fromKeyFile(path: string, { account, ...options }: WalletOptions & { account: string }): Wallet {
     return new Wallet(Signer.fromFile(path, account), options);
+  }
+
+  /**
+   * Asks each provider that this wallet has dealt with to pay the unused credit back. It renews no budget.
+   *
+   * It does not wait for the money. `send` is a plain `fetch`, for providers that need your headers or certificates.
+   */
+  close(send: typeof fetch = fetch): Promise<Refund[]> {
+    const used = [...this.#pairs].filter(([, { allowed }]) => allowed);
+    const sites = used.flatMap(([pair, { sites }]) => [...sites].map(([origin, site]) => ({ pair, origin, site })));
+    return Promise.all(sites.map((it) => requestRefund({ send, signer: this.#signer, ...it })));
   }
 
   canPay(terms: Terms): boolean {

@@ -9,6 +9,7 @@ pub mod overload;
 pub mod payer;
 pub mod payments;
 pub mod provider;
+pub mod refund;
 pub mod resend;
 pub mod sales;
 pub mod solana;

@@ -8,7 +8,7 @@ use meterline_client::{Client, Error, Keys, Moved, Payer, Provider, Withdrawal};
 use meterline_gate::{Origin, x402::Payload};
 use meterline_host::keyfile;
 use meterline_protocol::{
-    AccountId, Amount, HubId, ProviderId, PublicKey, SecretKey,
+    AccountId, Amount, HubId, LedgerId, ProviderId, PublicKey, SecretKey,
     ledger::{AccountInfo, Action, HubInfo},
 };
 use serde_json::json;
@@ -74,6 +74,26 @@ pub async fn newest_account(
 ) -> Result<Option<AccountInfo>> {
     let owned = client.ledger().accounts_of(owner).await?;
     Ok(owned.into_iter().filter(wanted).max_by_key(|account| (account.opened, account.id)))
+}
+
+/// The `given` account, or else the newest that the key both owns and signs for, with its ledger.
+pub async fn signers_account(
+    given: Option<AccountId>,
+    client: impl FnOnce() -> Result<Client>,
+    key: PublicKey,
+) -> Result<(AccountId, Option<LedgerId>)> {
+    if let Some(account) = given {
+        return Ok((account, None));
+    }
+    let look_up = async {
+        let client = client()?;
+        let account = newest_account(&client, key, |it| it.signer == key).await?;
+        anyhow::Ok((
+            account.context("it owns none that it signs for")?.id,
+            Some(client.ledger().id()),
+        ))
+    };
+    look_up.await.context("give --account, since the key's account cannot be looked up")
 }
 
 /// It tops up the key's newest account that fits --hub and --signer, or opens one if none does.

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use chrono::{Datelike, NaiveDate};
 use meterline_client::Client;
-use meterline_keeper::sales::Day;
+use meterline_keeper::sales::{Day, Item};
 use serde_json::json;
 
 use super::ProviderFiles;
@@ -28,7 +28,7 @@ impl Args {
         let keeper = self.files.inspect(client).await?;
         let mut csv = String::from("day,route,model,payer,calls,charged,written_off\n");
         let mut sold = Vec::new();
-        let mut received = Vec::new();
+        let (mut received, mut refunded) = (Vec::new(), Vec::new());
         for (day, sales) in keeper.store().sales(days).await? {
             let day = date(day);
             // Amounts are strings, because a JavaScript reader would round a large number.
@@ -38,6 +38,12 @@ impl Args {
             for (item, payers) in sales.sold {
                 let mut payers = Vec::from_iter(payers);
                 payers.sort_unstable_by_key(|(payer, _)| *payer);
+                if item == Item::refund() {
+                    refunded.extend(payers.iter().map(|(payer, it)| {
+                        json!({ "day": day, "payer": payer, "amount": it.charged.to_string() })
+                    }));
+                    continue;
+                }
                 let route = field(&item.route);
                 let model = field(item.model.as_deref().unwrap_or_default());
                 for (payer, totals) in payers {
@@ -53,7 +59,7 @@ impl Args {
                 }
             }
         }
-        Ok(Report::new(csv, json!({ "sold": sold, "received": received })))
+        Ok(Report::new(csv, json!({ "sold": sold, "received": received, "refunded": refunded })))
     }
 }
 

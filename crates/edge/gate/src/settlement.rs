@@ -41,6 +41,8 @@ impl OrderReport {
             voucher: self.standing.and_then(|it| it.newest).map(Into::into),
             standing: self.standing.map(|it| Text(it.spent_total)),
             credit: self.standing.map(|it| Text(it.credit)),
+            refund: (self.standing.and_then(|it| it.refund))
+                .map(|it| x402::Refund { pending: Text(it.pending), paid: Text(it.paid) }),
             now: self.clock.map(|(now_ms, heard)| now_ms + heard.elapsed().as_millis() as u64),
             ended: self.ended.iter().take(MAX_ENDED).copied().collect(),
             receipt: self.receipt.as_ref().map(|receipt| hex::encode(encode(receipt))),

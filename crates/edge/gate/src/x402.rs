@@ -25,6 +25,9 @@ pub const RESPONSE: HeaderName = HeaderName::from_static("payment-response");
 /// The query of a request that pays for a call under way is this, and then the call's id.
 pub const CALL_QUERY: &str = "meterline-call=";
 
+/// The whole query of a request for a refund.
+pub const REFUND_QUERY: &str = "meterline-refund";
+
 /// A network's id is this, and then its ledger's.
 pub const NETWORK_PREFIX: &str = "mline:";
 
@@ -253,6 +256,16 @@ pub struct Standing {
     pub due: Option<Need>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bill: Option<Bill>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub refund: Option<Refund>,
+}
+
+/// The answer to a request for a refund. Both amounts include the ledger's fees.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refund {
+    pub pending: Text<Amount>,
+    /// Over all time.
+    pub paid: Text<Amount>,
 }
 
 /// A request for a payment during a call.

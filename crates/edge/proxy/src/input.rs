@@ -32,6 +32,14 @@ pub fn origin(text: &str) -> Result<Origin, String> {
     format!("{}://{text}", if is_plain { "http" } else { "https" }).parse()
 }
 
+/// An [origin], and the path after it.
+pub fn url(text: &str) -> Result<(Origin, String), String> {
+    let text = text.trim().split(['?', '#']).next().unwrap_or_default();
+    let host = text.find("://").map_or(0, |at| at + "://".len());
+    let (site, path) = text[host..].find('/').map_or((text, "/"), |at| text.split_at(host + at));
+    Ok((origin(site)?, path.into()))
+}
+
 /// A port alone is on loopback.
 pub fn listen_address(text: &str) -> String {
     let text = text.trim().trim_start_matches("http://").trim_end_matches('/');

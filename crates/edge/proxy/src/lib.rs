@@ -12,10 +12,12 @@ mod access;
 mod api_keys;
 mod bodies;
 pub mod input;
+mod refund;
 mod server;
 mod state;
 mod upstream;
 
 pub use api_keys::ApiKeys;
+pub use refund::RefundRoute;
 pub use server::{Proxy, Settings};
 pub use state::{CallRecord, History, adopt};

@@ -46,6 +46,7 @@ pub struct Proxy {
 struct Handler {
     access: Access,
     wallet: Arc<Wallet>,
+    log: Arc<Log>,
     upstream: Arc<Upstream>,
     body_bytes: Arc<Semaphore>,
 }
@@ -56,10 +57,14 @@ impl Proxy {
         let Settings { to, signer, account, limits, api_keys, state } = settings;
         let (log, books, writer) = Log::open(state, signer.public())?;
         let wallet = Wallet::new(signer, account, limits, books, log.clone()).into();
-        let upstream = Upstream::new(to, log, UPSTREAM_PER_CALL * MAX_CONNECTIONS)?.into();
+        let upstream = Upstream::new(to, UPSTREAM_PER_CALL * MAX_CONNECTIONS)?.into();
         let access = Access { keys: api_keys, is_on_loopback: address.ip().is_loopback() };
         let body_bytes = Semaphore::new(BODIES_BYTES).into();
-        Ok(Self { handler: Handler { access, wallet, upstream, body_bytes }.into(), writer })
+        Ok(Self { handler: Handler { access, wallet, log, upstream, body_bytes }.into(), writer })
+    }
+
+    pub fn wallet(&self) -> Arc<Wallet> {
+        self.handler.wallet.clone()
     }
 
     pub fn books(&self) -> Books {
@@ -69,7 +74,7 @@ impl Proxy {
     /// It also stops, with an error, once the state folder cannot be written.
     pub async fn serve(self, on: TcpListener, shutdown: impl Future<Output = ()>) -> Result<()> {
         let Self { handler, writer } = self;
-        let log = handler.upstream.log.clone();
+        let log = handler.log.clone();
         let stop = async {
             tokio::select! {
                 () = shutdown => {}
@@ -110,8 +115,8 @@ impl Handler {
             body: body.clone(),
             spender,
         };
-        let (upstream, sent) = (self.upstream.clone(), body.clone());
-        let forwarder = Forwarder { upstream, head, body, _resources: (memory, protection) };
+        let (upstream, log, sent) = (self.upstream.clone(), self.log.clone(), body.clone());
+        let forwarder = Forwarder { upstream, log, head, body, _resources: (memory, protection) };
         let mut call = Call::new(self.wallet.clone(), request, forwarder);
         match call.start().await {
             Ok((mut response, delivery)) => {
@@ -128,7 +133,7 @@ impl Handler {
     }
 
     fn log_failure(&self) -> Option<Response> {
-        let why = self.upstream.log.check().err()?;
+        let why = self.log.check().err()?;
         Some(error(StatusCode::SERVICE_UNAVAILABLE, "state_unavailable", &why))
     }
 }

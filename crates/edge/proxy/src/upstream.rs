@@ -34,17 +34,16 @@ const MAX_WHOLE_BYTES: u64 = 256 << 10;
 
 pub struct Upstream {
     pub origin: Origin,
-    pub log: Arc<Log>,
     host: HeaderValue,
     lines: Lines,
 }
 
 impl Upstream {
-    pub fn new(origin: Origin, log: Arc<Log>, most_connections: usize) -> Result<Self> {
+    pub fn new(origin: Origin, most_connections: usize) -> Result<Self> {
         let uri: Uri = origin.to_string().parse()?;
         let host = uri.authority().expect("an origin has a host").as_str().parse()?;
         let lines = Lines::new(connector(&uri, Some(CONNECT_TIMEOUT))?, uri, most_connections);
-        Ok(Self { origin, log, host, lines })
+        Ok(Self { origin, host, lines })
     }
 
     pub fn prepare_request(&self, headers: &mut HeaderMap, body: &[u8]) {
@@ -57,6 +56,23 @@ impl Upstream {
         headers.insert(header::HOST, self.host.clone());
         // The wallet must read price tables and streams.
         headers.insert(header::ACCEPT_ENCODING, HeaderValue::from_static("identity"));
+    }
+
+    pub async fn exchange(&self, request: hyper::Request<Body>) -> Result<Response<Answer>, Lost> {
+        let response = self.lines.send(request, Reuse::Allowed).await.map_err(|error| {
+            // Any other error is from before there was a connection.
+            let lost = if error.is::<hyper::Error>() { Lost::Broken } else { Lost::Unsent };
+            lost(format!("{error:#}"))
+        })?;
+        let is_short = response.size_hint().exact().is_some_and(|it| it <= MAX_WHOLE_BYTES);
+        if !is_short && !names_terms(&response) {
+            return Ok(response.map(Content::Arriving));
+        }
+        let (head, body) = response.into_parts();
+        match Limited::new(body, MAX_OFFER_BYTES).collect().await {
+            Ok(body) => Ok(Response::from_parts(head, Content::Whole(body.to_bytes()))),
+            Err(error) => Err(Lost::Broken(error.to_string())),
+        }
     }
 
     pub fn prepare_response(&self, headers: &mut HeaderMap) {
@@ -75,6 +91,7 @@ impl Upstream {
 /// One client's request, which may have to be sent several times.
 pub struct Forwarder {
     pub upstream: Arc<Upstream>,
+    pub log: Arc<Log>,
     pub head: Parts,
     pub body: Bytes,
     /// The request's share of memory, and its connection's place.
@@ -102,24 +119,6 @@ impl Forwarder {
         *request.headers_mut() = headers;
         Ok(request)
     }
-
-    async fn exchange(&self, request: hyper::Request<Body>) -> Result<Response<Answer>, Lost> {
-        let response =
-            self.upstream.lines.send(request, Reuse::Allowed).await.map_err(|error| {
-                // Any other error is from before there was a connection.
-                let lost = if error.is::<hyper::Error>() { Lost::Broken } else { Lost::Unsent };
-                lost(format!("{error:#}"))
-            })?;
-        let is_short = response.size_hint().exact().is_some_and(|it| it <= MAX_WHOLE_BYTES);
-        if !is_short && !names_terms(&response) {
-            return Ok(response.map(Content::Arriving));
-        }
-        let (head, body) = response.into_parts();
-        match Limited::new(body, MAX_OFFER_BYTES).collect().await {
-            Ok(body) => Ok(Response::from_parts(head, Content::Whole(body.to_bytes()))),
-            Err(error) => Err(Lost::Broken(error.to_string())),
-        }
-    }
 }
 
 impl Transport for Forwarder {
@@ -132,11 +131,11 @@ impl Transport for Forwarder {
     ) -> Result<Response<Answer>, Lost> {
         let mut request = self.request(target).map_err(|error| Lost::Unsent(error.to_string()))?;
         if let Some(payment) = payment {
-            self.upstream.log.sync().await.map_err(Lost::Unsent)?;
+            self.log.sync().await.map_err(Lost::Unsent)?;
             request.headers_mut().insert(x402::SIGNATURE, payment);
         }
         let patience = if target == Target::Call { ANSWER_TIMEOUT } else { PAYMENT_TIMEOUT };
-        timeout(patience, self.exchange(request)).await.unwrap_or(Err(Lost::TimedOut))
+        timeout(patience, self.upstream.exchange(request)).await.unwrap_or(Err(Lost::TimedOut))
     }
 
     async fn pause(&self, duration: Duration) {

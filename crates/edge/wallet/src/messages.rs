@@ -48,6 +48,10 @@ pub(crate) struct Terms {
 impl Terms {
     /// It is `None` unless this is a well-formed offer of Meterline's.
     pub fn parse(offer: &Value) -> Option<Self> {
+        Self::parse_at_any_price(offer).filter(|it| it.price > Amount::ZERO)
+    }
+
+    pub fn parse_at_any_price(offer: &Value) -> Option<Self> {
         let it: Requirements = serde::Deserialize::deserialize(offer).ok()?;
         let is_ours = offer.is_object() && it.scheme == x402::SCHEME && it.asset == x402::ASSET;
         let terms = Self {
@@ -57,7 +61,7 @@ impl Terms {
             bills_by_usage: it.extra.prices_id.is_some(),
             accepted: offer.clone().into(),
         };
-        (is_ours && terms.price > Amount::ZERO).then_some(terms)
+        is_ours.then_some(terms)
     }
 
     pub fn with_price(mut self, price: Amount) -> Self {

@@ -180,6 +180,12 @@ impl Wallet {
         }
     }
 
+    /// The method and the URL of some route that has named its terms.
+    pub fn paid_route(&self) -> Option<(String, String)> {
+        let offers = self.offers.read();
+        offers.keys().min()?.split_once(' ').map(|(method, url)| (method.into(), url.into()))
+    }
+
     pub(crate) fn offer(&self, route: &str) -> Option<Arc<Offer>> {
         self.offers.read().get(route).cloned()
     }

@@ -36,6 +36,7 @@ pub enum Work {
     Deposit(Box<Deposit>),
 }
 
+#[expect(clippy::large_enum_variant, reason = "a box would cost every call an allocation")]
 pub enum Outcome {
     Reply(Reply),
     Verdict(Verdict),

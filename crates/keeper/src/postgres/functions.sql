@@ -49,7 +49,7 @@ BEGIN
 END $$;
 
 CREATE TYPE signer_write AS (unit int4, key bytea, version int8, body bytea, unspent int8, calls int8,
-    is_undecided bool, is_empty bool, losses int4);
+    is_undecided bool, is_refunding bool, idle_since_s int8, is_empty bool, losses int4);
 CREATE TYPE call_write AS (unit int4, id bytea, signer bytea, body bytea, deadline_ms int8, instance int8);
 CREATE TYPE answer_write AS (unit int4, call bytea, signer bytea, body bytea, until_ms int8);
 CREATE TYPE sale_write AS (unit int4, day int4, route text, model text, hub int4, account int8, calls int8,
@@ -96,7 +96,7 @@ BEGIN
         WHERE s.next_until_ms < locked_ms OR s.next_session = me FOR NO KEY UPDATE OF s SKIP LOCKED),
     won AS (
         UPDATE signer s SET version = new_version, body = w.body, unspent = w.unspent, calls = w.calls,
-            is_undecided = w.is_undecided, next_until_ms = 0
+            is_undecided = w.is_undecided, is_refunding = w.is_refunding, idle_since_s = w.idle_since_s, next_until_ms = 0
         FROM unchanged w WHERE s.key = w.key RETURNING w.unit)
     SELECT ARRAY(SELECT unit FROM unnest(signers) EXCEPT SELECT unit FROM won) INTO lost;
     IF lost <> '{}' THEN

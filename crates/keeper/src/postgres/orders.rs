@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::atomic::Ordering::SeqCst, time::Duration}
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use meterline_orders::{CallId, Command, Reply, Survey};
+use meterline_orders::{CallId, Command, OpenRefund, Reply, Survey};
 use meterline_payments::Unavailable;
 use meterline_protocol::{Amount, HubId, PublicKey};
 use tokio::time::Instant;
@@ -15,6 +15,7 @@ use super::{
     checksum::{decode, encode, unseal},
     signer::Signer,
 };
+use crate::Error;
 
 /// The sums over all signers are paced to read this many rows a second.
 const SIGNERS_PER_SECOND: u64 = 20_000;
@@ -72,6 +73,41 @@ impl meterline_payments::Store for Database {
         self.shared.is_selling.store(true, SeqCst);
         self.check()?;
         Ok(self.shared.checked(self.shared.survey()).await?)
+    }
+}
+
+impl Database {
+    pub(crate) async fn open_refunds(
+        &self,
+        after: Option<PublicKey>,
+        most: usize,
+    ) -> Result<Vec<(PublicKey, OpenRefund)>, Error> {
+        let sql =
+            "SELECT key, body FROM signer WHERE is_refunding AND key > $1 ORDER BY key LIMIT $2";
+        let (after, most) = (after.as_ref().map(encode).unwrap_or_default(), most as i64);
+        let read = async {
+            let mut open = Vec::new();
+            for row in self.shared.scans.query(sql, &[&after, &most]).await? {
+                let Signer { key, rows, .. } =
+                    Signer::read(decode("signer", row.try_get(0)?)?, 0, row.try_get(1)?)?;
+                open.extend(rows.open_refund().map(|refund| (key, refund)));
+            }
+            Ok(open)
+        };
+        self.shared.checked(read).await
+    }
+
+    pub(crate) async fn idle_signers(
+        &self,
+        since_s: u32,
+        most: usize,
+    ) -> Result<Vec<PublicKey>, Error> {
+        let sql = "SELECT key FROM signer WHERE idle_since_s <= $1 LIMIT $2";
+        let read = async {
+            let rows = self.shared.scans.query(sql, &[&i64::from(since_s), &(most as i64)]).await?;
+            rows.iter().map(|row| decode("signer", row.try_get(0)?)).collect()
+        };
+        self.shared.checked(read).await
     }
 }
 

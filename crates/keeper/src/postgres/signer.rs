@@ -11,9 +11,11 @@ use super::{
 
 /// Saves signers whatever their versions, while no instance can be selling.
 pub const REPLACE: &str = "
-    INSERT INTO signer SELECT key, 1, body, unspent, calls, is_undecided FROM unnest($1::signer_write[])
+    INSERT INTO signer SELECT key, 1, body, unspent, calls, is_undecided, is_refunding, idle_since_s
+    FROM unnest($1::signer_write[])
     ON CONFLICT (key) DO UPDATE SET version = 1, body = excluded.body, unspent = excluded.unspent,
-        calls = excluded.calls, is_undecided = excluded.is_undecided";
+        calls = excluded.calls, is_undecided = excluded.is_undecided,
+        is_refunding = excluded.is_refunding, idle_since_s = excluded.idle_since_s";
 
 pub struct Signer {
     pub key: PublicKey,
@@ -34,6 +36,8 @@ pub struct SignerWrite {
     unspent: i64,
     calls: i64,
     is_undecided: bool,
+    is_refunding: bool,
+    idle_since_s: Option<i64>,
     is_empty: bool,
     losses: i32,
 }
@@ -72,6 +76,8 @@ impl Signer {
             unspent: rows.balance.unspent.0.cast_signed(),
             calls,
             is_undecided: rows.undecided().next().is_some(),
+            is_refunding: rows.has_open_refund(),
+            idle_since_s: rows.idle_since_s().map(Into::into),
             is_empty: rows.is_empty() && calls == 0,
             losses,
         }

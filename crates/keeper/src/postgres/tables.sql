@@ -31,12 +31,16 @@ CREATE TABLE signer (
     unspent int8 NOT NULL DEFAULT 0,
     calls int8 NOT NULL DEFAULT 0,
     is_undecided bool NOT NULL DEFAULT false,
+    is_refunding bool NOT NULL DEFAULT false,
+    -- It is null unless there is credit to refund. It has no index, which every call would have to write.
+    idle_since_s int8,
     -- The session that has lost most often in a row writes next, if it does so in time.
     next_session int8 NOT NULL DEFAULT 0,
     next_losses int4 NOT NULL DEFAULT 0,
     next_until_ms int8 NOT NULL DEFAULT 0
 ) WITH (fillfactor = 70, autovacuum_vacuum_scale_factor = 0.02);
 CREATE INDEX ON signer (is_undecided) WHERE is_undecided;
+CREATE INDEX ON signer (key) WHERE is_refunding;
 
 CREATE TABLE call (
     id bytea,

@@ -14,7 +14,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use meterline_host::{Os, System};
-use meterline_orders::{CallId, Command, InstanceId, Reply, Survey, Totals};
+use meterline_orders::{CallId, Command, InstanceId, OpenRefund, Reply, Survey, Totals};
 use meterline_payments::Unavailable;
 use meterline_protocol::{Amount, HubId, PublicKey};
 use parking_lot::Mutex;
@@ -140,6 +140,36 @@ impl Store {
     pub(crate) fn taken(&self, hub: HubId) -> Amount {
         let seller = self.shared.seller.get();
         seller.and_then(|it| it.taken.lock().get(&hub).copied()).unwrap_or_default()
+    }
+
+    /// The first `most` open refunds after that signer's, in the order of their keys.
+    pub(crate) async fn open_refunds(
+        &self,
+        after: Option<PublicKey>,
+        most: usize,
+    ) -> std::result::Result<Vec<(PublicKey, OpenRefund)>, Error> {
+        self.check()?;
+        let Some(Seller { shards, .. }) = self.shared.seller.get() else {
+            let signers =
+                self.accounts().await?.signers.into_iter().filter(|it| Some(it.0) > after);
+            let open = signers.filter_map(|(signer, rows)| Some((signer, rows.open_refund()?)));
+            return Ok(BTreeMap::from_iter(open).into_iter().take(most).collect());
+        };
+        let signers = shards.find(most, |table| table.refunding(after).take(most).collect());
+        Ok(signers.into_iter().filter_map(|it| Some((it, shards.open_refund(it)?))).collect())
+    }
+
+    /// Up to `most` of the signers that have had credit to refund, and no change to it, since then.
+    pub(crate) async fn idle_signers(
+        &self,
+        since_s: u32,
+        most: usize,
+    ) -> std::result::Result<Vec<PublicKey>, Error> {
+        self.blocking(move |shared| {
+            let Some(Seller { shards, .. }) = shared.seller.get() else { return Ok(Vec::new()) };
+            Ok(shards.find(most, |table| table.idle_since(since_s).take(most).collect()))
+        })
+        .await
     }
 
     fn seller(&self) -> std::result::Result<&Seller, Unavailable> {

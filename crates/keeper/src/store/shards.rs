@@ -12,7 +12,8 @@ use std::{collections::BTreeMap, hash::BuildHasher, sync::Arc};
 use bytes::Bytes;
 use foldhash::{HashMap, quality::RandomState};
 use meterline_orders::{
-    Command, Context, InstanceId, MAX_ATTEMPTS_PER_HUB, Reply, Rows, Survey, Table, Totals,
+    Command, Context, InstanceId, MAX_ATTEMPTS_PER_HUB, OpenRefund, Reply, Rows, Survey, Table,
+    Totals,
 };
 use meterline_protocol::{Amount, HubId, ProviderId, PublicKey};
 use parking_lot::Mutex;
@@ -221,6 +222,18 @@ impl Shards {
             shard.lock().table.add_to_survey(&mut all, now_ms, |it| it == self.instance);
         }
         all
+    }
+
+    /// The first `most` of the signers that `find` gives for any shard, in the order of their keys.
+    pub fn find(&self, most: usize, find: impl Fn(&Table) -> Vec<PublicKey>) -> Vec<PublicKey> {
+        let mut found = Vec::from_iter(self.shards.iter().flat_map(|it| find(&it.lock().table)));
+        found.sort_unstable();
+        found.truncate(most);
+        found
+    }
+
+    pub fn open_refund(&self, signer: PublicKey) -> Option<OpenRefund> {
+        self.shards[self.number_of(signer)].lock().table.get(signer)?.open_refund()
     }
 
     fn number_of(&self, signer: PublicKey) -> usize {

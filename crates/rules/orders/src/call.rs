@@ -25,6 +25,11 @@ impl Item {
     pub fn new(route: &str, model: Option<&str>) -> Self {
         Self { route: route.into(), model: model.map(Into::into) }
     }
+
+    /// Refunds are recorded beside the sales, under this name. No route has it, since those are paths.
+    pub fn refund() -> Self {
+        Self::new("refund", None)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -3,7 +3,7 @@
 use meterline_protocol::{AccountId, Amount, Epoch, HubId, Receipt, Voucher};
 use smallvec::{SmallVec, smallvec};
 
-use crate::{AttemptKey, CallId, InstanceId, Item, Order, Token};
+use crate::{AttemptKey, CallId, InstanceId, Item, Order, RefundStep, Token};
 
 /// What the store knows besides the signer's rows.
 #[derive(Clone, Copy)]
@@ -88,6 +88,7 @@ pub enum Command {
     Sweep {
         calls: Vec<CallId>,
     },
+    Refund(RefundStep),
 }
 
 /// One step of taking an order. It is run again, with what has been found since, for as long as its
@@ -190,7 +191,7 @@ impl Command {
                 calls.extend_from_slice(&take.order.unanswered);
                 calls
             }
-            Self::Learn { .. } => SmallVec::new(),
+            Self::Learn { .. } | Self::Refund(_) => SmallVec::new(),
             Self::Read { call }
             | Self::Checkpoint { call, .. }
             | Self::Finish { call, .. }

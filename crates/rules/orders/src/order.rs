@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 /// The most calls that one order may list as unanswered.
 pub const MAX_UNANSWERED: usize = 64;
 
+/// An inquiry with this `seq` asks for a refund.
+pub const REFUND_SEQ: u32 = u32::MAX;
+
 /// Six bytes of Unix milliseconds, big-endian, and ten random ones. Its payer chooses it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -91,5 +94,9 @@ impl Order {
 
     pub fn is_inquiry(&self) -> bool {
         self.limit == Amount::ZERO
+    }
+
+    pub fn asks_for_refund(&self) -> bool {
+        self.is_inquiry() && self.seq == REFUND_SEQ
     }
 }

@@ -3,7 +3,7 @@
 use meterline_protocol::{AccountId, Amount, Epoch, Receipt, Voucher};
 use smallvec::SmallVec;
 
-use crate::{Attempt, AttemptKey, CallId, Change, Closed, Item, Progress};
+use crate::{Attempt, AttemptKey, CallId, Change, Closed, Item, Progress, RefundStatus};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reply {
@@ -76,6 +76,8 @@ pub struct Standing {
     pub spent_total: i128,
     /// What it has paid, and no call has spent or holds.
     pub credit: Amount,
+    /// Only for an order that asks for one.
+    pub refund: Option<RefundStatus>,
 }
 
 /// What one commit must hold. If it is empty, nothing need be written. A plain call allocates none of it.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Bound};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{AccountId, Amount, Epoch, Signature};
 
-use crate::{Call, CallId};
+use crate::{Call, CallId, Refunds};
 
 /// One signer's rows. A command needs all of them, but of `calls` only [those that it
 /// names](crate::Command::calls).
@@ -19,6 +19,7 @@ pub struct Rows {
     pub pairs: BTreeMap<AccountId, Box<Pair>>,
     pub attempts: BTreeMap<AttemptKey, Attempt>,
     pub calls: BTreeMap<CallId, Box<Call>>,
+    pub refunds: Option<Box<Refunds>>,
 }
 
 /// A signer's money. It belongs to the key and not to one account, so it outlives a hub.
@@ -39,6 +40,8 @@ pub struct Balance {
     pub unused_rows: u32,
     /// A call with no row has expired if its id is no later than this.
     pub floor_ms: u64,
+    /// When `unspent` last changed, in Unix seconds.
+    pub changed_s: u32,
 }
 
 /// A call that was short of money. Later calls leave `amount` for it, so that wallets on one account
@@ -108,6 +111,7 @@ pub enum Change {
     Pair(AccountId, Option<Pair>),
     Attempt(AttemptKey, Option<Attempt>),
     Call(CallId, Option<Call>),
+    Refunds(Option<Box<Refunds>>),
 }
 
 impl Rows {
@@ -128,14 +132,17 @@ impl Rows {
             Change::Pair(account, pair) => set(&mut self.pairs, account, pair.map(Box::new)),
             Change::Attempt(key, attempt) => set(&mut self.attempts, key, attempt),
             Change::Call(id, call) => set(&mut self.calls, id, call.map(Box::new)),
+            Change::Refunds(refunds) => self.refunds = refunds,
         }
     }
 
     /// What a restored backup keeps: the credit. The store that it was made from went on to decide
     /// its attempts, to raise its totals and to take orders, so every order from before now expires.
+    /// It may have paid the refunds that were requested, so those must be asked for again.
     pub fn restore(&mut self, now_ms: u64) {
         let Balance { unspent, pledged, floor_ms, .. } = self.balance;
-        *self = Self::with_credit(unspent);
+        let refunds = self.refunds.take().map(|it| Refunds { request: None, ..*it }.into());
+        *self = Self { refunds, ..Self::with_credit(unspent) };
         (self.balance.pledged, self.balance.floor_ms) = (pledged, floor_ms.max(now_ms));
     }
 

@@ -1,6 +1,9 @@
 //! The rows of all signers in memory, with the indexes that a sweep needs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+};
 
 use foldhash::{HashMap, HashSet};
 use meterline_protocol::{AccountId, Amount, HubId, ProviderId, PublicKey};
@@ -68,6 +71,7 @@ struct Index {
     deadlines: BTreeSet<(u64, CallId, PublicKey)>,
     running: BTreeSet<(InstanceId, CallId, PublicKey)>,
     undecided: HashSet<PublicKey>,
+    refunding: BTreeSet<PublicKey>,
     attempts: HashMap<HubId, usize>,
     unspent: Amount,
 }
@@ -88,6 +92,19 @@ impl Table {
     pub fn iter(&self) -> impl Iterator<Item = (PublicKey, &Rows)> {
         BTreeMap::from_iter(self.signers.iter().map(|(signer, rows)| (*signer, &**rows)))
             .into_iter()
+    }
+
+    /// The signers with an open refund, in the order of their keys.
+    pub fn refunding(&self, after: Option<PublicKey>) -> impl Iterator<Item = PublicKey> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        self.index.refunding.range((start, Bound::Unbounded)).copied()
+    }
+
+    /// It reads every signer, since an index would cost each call a write.
+    pub fn idle_since(&self, since_s: u32) -> impl Iterator<Item = PublicKey> {
+        let is_idle =
+            move |rows: &Rows| rows.balance.changed_s <= since_s && rows.idle_since_s().is_some();
+        self.signers.iter().filter(move |it| is_idle(it.1)).map(|it| *it.0)
     }
 
     /// For [`Context::hub_attempts`].
@@ -162,7 +179,13 @@ impl Table {
         let places =
             SmallVec::<[_; 2]>::from_iter(calls.into_iter().map(|id| (id, place(rows, id))));
         index.unspent -= rows.balance.unspent;
+        let was_refunding = rows.has_open_refund();
         let result = change(rows, index);
+        match (was_refunding, rows.has_open_refund()) {
+            (false, true) => drop(index.refunding.insert(signer)),
+            (true, false) => drop(index.refunding.remove(&signer)),
+            _ => {}
+        }
         index.unspent += rows.balance.unspent;
         for (id, old) in places {
             index.move_call(signer, id, old, place(rows, id));

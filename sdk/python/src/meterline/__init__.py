@@ -5,6 +5,7 @@ The plug-ins for the official x402 packages are in `meterline.x402`.
 
 from .async_transport import AsyncPayingTransport, async_paying_client
 from .messages import PaymentError
+from .refund import Refund
 from .transport import PayingTransport, paying_client
 from .voucher import Signer, Voucher, new_call_id
 from .wallet import Payment, Wallet
@@ -14,6 +15,7 @@ __all__ = [
     "PayingTransport",
     "Payment",
     "PaymentError",
+    "Refund",
     "Signer",
     "Voucher",
     "Wallet",

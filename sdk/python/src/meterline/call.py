@@ -201,6 +201,7 @@ class Call:
         if not self._payer or self._payer.purchase.terms.pair != terms.pair:
             self.close()
             purchase = self._wallet.open(terms, self._origin, self.used)
+            purchase.note_route(self._route[0], self.path)
             self._payer = Payer(self._wallet, purchase, self._url, self._patience_s)
         payer, purchase = self._payer, self._payer.purchase
         purchase.terms, purchase.most = terms, self._quote.most if self._quote else terms.price

@@ -20,6 +20,9 @@ class Site:
     version: int = 0
     #: How far its clock is ahead of ours.
     skew_ms: int = 0
+    #: The route that was last paid for, where a refund can be asked for.
+    method: str = "GET"
+    path: str = "/"
     #: The calls that we have given up, until it says that they have ended. This is an ordered set.
     unanswered: dict[str, None] = field(default_factory=dict)
 

@@ -98,6 +98,10 @@ class Purchase:
         self._has_ended = False
         self.renew_id()
 
+    def note_route(self, method: str, path: str) -> None:
+        with self._limits.lock:
+            self._site.method, self._site.path = method, path
+
     def renew_id(self) -> None:
         self.id = new_call_id(unix_ms() + self._site.skew_ms)
 

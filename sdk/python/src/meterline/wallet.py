@@ -1,14 +1,20 @@
-"""An agent's key, limits and callbacks. It does no I/O, and keeps nothing on disk."""
+"""An agent's key, limits and callbacks. It keeps nothing on disk."""
 
+import asyncio
 import logging
 import os
 from collections.abc import Callable, Iterable
+from contextlib import nullcontext
+from copy import deepcopy
 from dataclasses import dataclass
 from typing import NotRequired, Self, TypedDict, Unpack
 from urllib.parse import urlsplit
 
+import httpx2
+
 from .messages import NETWORK_PREFIX, PaymentError, Terms, is_network
 from .purchase import Limits, Purchase, Purchases
+from .refund import TIMEOUT_S, Refund, request_refund
 from .voucher import Signer
 
 #: 1.00 of the currency.
@@ -82,6 +88,20 @@ class Wallet(Limits):
     @classmethod
     def from_key_file(cls, path: str | os.PathLike[str], *, account: str, **options: Unpack[WalletOptions]) -> Self:
         return cls(Signer.from_file(path, account), **options)
+
+    def close(self, http: httpx2.Client | None = None) -> list[Refund]:
+        """Asks each provider that this wallet has dealt with to pay the unused credit back. It renews no budget.
+
+        It does not wait for the money. `http` is a plain client, for providers that need your headers or certificates.
+        """
+        with self.lock:
+            used = [(key, pair) for key, pair in self._pairs.items() if pair.allowed]
+            sites = [(key, origin, deepcopy(site)) for key, pair in used for origin, site in pair.sites.items()]
+        with nullcontext(http) if http else httpx2.Client(timeout=TIMEOUT_S) as client:
+            return [request_refund(client, self._signer, *site) for site in sites]
+
+    async def aclose(self, http: httpx2.Client | None = None) -> list[Refund]:
+        return await asyncio.to_thread(self.close, http)
 
     def can_pay(self, terms: Terms) -> bool:
         return self.network in (None, terms.network)

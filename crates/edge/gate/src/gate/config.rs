@@ -68,6 +68,10 @@ pub struct Config {
     #[serde(default = "seconds::<3600>")]
     pub claim_every_s: NonZeroU32,
     pub cap: Option<Amount>,
+    /// The key that pays unused credit back. Without it there are no refunds.
+    pub refund_key_file: Option<PathBuf>,
+    #[serde(default = "seconds::<86_400>")]
+    pub refund_after_s: NonZeroU32,
     /// These two are read only to be refused with the steps of the upgrade.
     count_listen: Option<IgnoredAny>,
     count_address: Option<IgnoredAny>,
@@ -118,7 +122,12 @@ impl Config {
         let read = || Self::parse(&fs::read_to_string(path)?);
         let mut config = read().with_context(|| format!("gate file {}", path.display()))?;
         let files = [&mut config.network_file, &mut config.key_file];
-        let optional = [&mut config.folder, &mut config.next_key_file, &mut config.api_key_file];
+        let optional = [
+            &mut config.folder,
+            &mut config.next_key_file,
+            &mut config.api_key_file,
+            &mut config.refund_key_file,
+        ];
         for file in files.into_iter().chain(optional.into_iter().flatten()) {
             *file = path.parent().unwrap_or(path).join(&file);
         }

@@ -20,6 +20,7 @@ mod orders;
 mod paid_answer;
 mod pieces;
 mod priced_request;
+mod refund;
 mod reload;
 mod request_cost;
 mod routes;
@@ -146,6 +147,8 @@ impl Gate {
             cap: config.cap,
             drain: Duration::from_secs(config.drain_s.into()),
             slow_payment: Duration::from_millis(config.slow_payment_ms.into()),
+            refund_key: config.refund_key_file.as_deref().map(keyfile::read).transpose()?,
+            refund_after: Duration::from_secs(config.refund_after_s.get().into()),
         };
         let client = Client::connect(&Network::read(&config.network_file)?);
         Ok(Self {
@@ -217,6 +220,9 @@ impl Gate {
         }
         if self.instance.is_stopping() {
             return busy("the gateway is stopping");
+        }
+        if refund::is_in_query(&head.uri) {
+            return Box::pin(self.answer_refund(&head)).await;
         }
         let (method, path) = (&head.method, head.uri.path());
         let catalogs = self.catalogs.read().clone();

@@ -16,7 +16,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use meterline_client::{Client, Provider};
 use meterline_host::Os;
-use meterline_keeper::{Keeper, Location, Policy, despite_outages};
+use meterline_keeper::{Keeper, Location, Policy, despite_outages, refunds::RefundPolicy};
 use meterline_orders::{Order, Purpose, Token};
 use meterline_payments::{Accepted, Outcome, Processor, Refused};
 use meterline_protocol::{Amount, HubId, LedgerId, SecretKey};
@@ -58,6 +58,9 @@ pub struct Settings<'a> {
     pub drain: Duration,
     /// A payment that takes this long is logged.
     pub slow_payment: Duration,
+    /// It pays unused credit back: when asked, and once that has been idle for `refund_after`.
+    pub refund_key: Option<SecretKey>,
+    pub refund_after: Duration,
 }
 
 pub struct Instance {
@@ -69,6 +72,7 @@ pub struct Instance {
     pub closed_hubs: ClosedHubs,
     drain: Duration,
     slow_payments: SlowPayments,
+    refunds: Option<RefundPolicy>,
     is_stopping: AtomicBool,
     /// Tells paid work to end at once. Each task that does such work holds a receiver.
     is_cut_off: watch::Sender<bool>,
@@ -79,6 +83,11 @@ pub struct Instance {
 impl Instance {
     pub async fn open(client: Client, settings: Settings<'_>) -> Result<Arc<Self>> {
         let Settings { key, next_key, origins, store, folder, claim_every, cap, .. } = settings;
+        let Settings { refund_key, refund_after, .. } = settings;
+        ensure!(
+            refund_key.as_ref().is_none_or(|it| it.public() != key.public()),
+            "refunds could take the hot key's money for fees: give them a key of their own"
+        );
         let shared = store.map(parse_store).transpose()?;
         let folder = folder.filter(|_| shared.is_none());
         let _lock = folder.map(|it| lock(it).with_context(|| about(it))).transpose()?;
@@ -118,6 +127,7 @@ impl Instance {
             closed_hubs: ClosedHubs::default(),
             drain: settings.drain,
             slow_payments: SlowPayments::new(settings.slow_payment),
+            refunds: refund_key.map(|key| RefundPolicy { key, idle: refund_after }),
             is_stopping: AtomicBool::new(false),
             is_cut_off: watch::Sender::new(false),
             warned_of_cap: Mutex::default(),
@@ -142,10 +152,14 @@ impl Instance {
     /// As [`Processor::take`], and keeps the metrics.
     pub async fn take(
         &self,
-        order: Order,
+        mut order: Order,
         purpose: Purpose,
         token: Token,
     ) -> (Result<Accepted, Failure>, OrderReport) {
+        if self.refunds.is_none() && order.asks_for_refund() {
+            // The answer to a plain inquiry promises nothing.
+            order.seq = 0;
+        }
         let (Order { signer, voucher, .. }, began) = (&order, Instant::now());
         let (signer, voucher, call) = (*signer, *voucher, order.call);
         let Outcome { result, standing, now_ms, ended, receipt, store_time } =

@@ -37,6 +37,9 @@ impl Transaction<'_> {
                 self.ended.push(call);
             }
         }
+        if order.asks_for_refund() {
+            return self.take_refund_order(order.call);
+        }
         if order.is_inquiry() {
             return Verdict::Done;
         }

@@ -5,6 +5,7 @@ mod closing;
 mod delivery;
 mod paying;
 mod queue;
+mod refunding;
 mod reserving;
 
 use meterline_protocol::{AccountId, Amount, ProviderId, Voucher};
@@ -31,6 +32,7 @@ struct Transaction<'a> {
 #[derive(Default)]
 struct Changed {
     queue: bool,
+    refunds: bool,
     pairs: Keys<AccountId>,
     attempts: Keys<AttemptKey>,
     calls: Keys<CallId>,
@@ -89,6 +91,7 @@ impl Transaction<'_> {
             Command::Cancel { call, token } => self.cancel(call, token),
             Command::Unstart { call, token } => self.unstart(call, token),
             Command::Sweep { ref calls } => calls.iter().for_each(|&call| self.sweep(call)),
+            Command::Refund(ref step) => self.refund_step(step),
         }
         Verdict::Done
     }
@@ -104,10 +107,13 @@ impl Transaction<'_> {
         let left = self.paid_and_unspent(&pair) - wide(pledged);
         let voucher =
             |(account, signature)| Voucher { account, provider, total: pair.newest, signature };
+        let asks = matches!(command, Command::Take(take) if take.order.asks_for_refund());
+        let refunds = self.rows.refunds.as_ref();
         Standing {
             newest: account.zip(pair.signature).map(voucher),
             spent_total: wide(pair.newest) - left,
             credit: unspent - held,
+            refund: asks.then(|| refunds.map(|it| it.status()).unwrap_or_default()),
         }
     }
 
@@ -127,11 +133,17 @@ impl Transaction<'_> {
     }
 
     fn into_effects(self, before: Balance) -> Effects {
-        let Self { rows, mut effects, changed, .. } = self;
+        let Self { rows, mut effects, changed, context, .. } = self;
+        if rows.balance.unspent != before.unspent {
+            rows.balance.changed_s = (context.now_ms / 1000) as u32;
+        }
         let (pairs, attempts) = (distinct(changed.pairs), distinct(changed.attempts));
         let (calls, changes) = (distinct(changed.calls), &mut effects.changes);
         changes.extend((rows.balance != before).then_some(Change::Balance(rows.balance)));
         changes.extend(changed.queue.then(|| Change::Queue(rows.queue.clone())));
+        if changed.refunds {
+            changes.push(Change::Refunds(rows.refunds.clone()));
+        }
         for account in pairs {
             // A pair that has paid nothing leaves no row, since its key may not be the account's.
             if rows.pairs[&account].signature.is_none()

@@ -3,5 +3,6 @@
 mod buying;
 mod delivery;
 mod paying;
+mod refunding;
 mod reserving;
 mod store;

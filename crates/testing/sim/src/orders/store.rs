@@ -146,12 +146,19 @@ impl Database {
 
 /// What a store that keeps no rows in memory would read for a command.
 fn named_rows(rows: Option<&Rows>, command: &Command) -> Rows {
-    let Some(Rows { balance, queue, pairs, attempts, calls }) = rows else {
+    let Some(Rows { balance, queue, pairs, attempts, calls, refunds }) = rows else {
         return Rows::default();
     };
     let named = command.calls().into_iter().filter_map(|id| Some((id, calls.get(&id)?.clone())));
     let (queue, pairs, attempts) = (queue.clone(), pairs.clone(), attempts.clone());
-    Rows { balance: *balance, queue, pairs, attempts, calls: named.collect() }
+    Rows {
+        balance: *balance,
+        queue,
+        pairs,
+        attempts,
+        calls: named.collect(),
+        refunds: refunds.clone(),
+    }
 }
 
 /// One instance's connection to its store.

@@ -1,0 +1,119 @@
+//! A signer's row of refunds, by which unused credit goes back to an account's owner.
+//!
+//! A request takes nothing: the credit stays spendable until one commit debits it and saves the
+//! signed transfer. So a provider that cannot pay leaves its payers no worse off.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_protocol::{
+    AccountId, Amount,
+    ledger::{Transaction, TransactionId},
+};
+
+use crate::{Balance, Rows};
+
+/// 0.10 of the currency. Less stays credit.
+pub const MIN_REFUND: Amount = Amount(100_000);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Refunds {
+    /// It rises with each change, so that a step which is late or repeated does nothing.
+    pub version: u64,
+    pub request: Option<RefundRequest>,
+    pub transfer: Option<Transfer>,
+    /// All that has gone back for each account, with the fees.
+    pub paid: BTreeMap<AccountId, Amount>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RefundRequest {
+    /// The most that is still to go back, with the transfer under way.
+    pub amount: Amount,
+    /// The pairs' totals at the time. Roots must hold them first, so that no false receipt becomes cash.
+    pub totals: Vec<(AccountId, Amount)>,
+}
+
+/// Credit that has been debited, and may have been paid.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Transfer {
+    pub account: AccountId,
+    /// With the ledger's fee.
+    pub amount: Amount,
+    pub at_ms: u64,
+    pub transaction: Transaction,
+}
+
+#[derive(Clone, Debug)]
+pub enum RefundStep {
+    /// Makes a request for a signer that has been [idle](Rows::idle_since_s) since this time.
+    RequestIfIdle { since_s: u32 },
+    /// Debits the credit, if it is still free. Only a transfer that is in the row may be sent.
+    Begin { version: u64, account: AccountId, amount: Amount, transaction: Box<Transaction> },
+    /// The ledger's final word. A transfer that was not paid is credit again, and its request stands.
+    End { transaction: TransactionId, is_paid: bool },
+    /// Ends a request that cannot be paid.
+    Dismiss { version: u64 },
+}
+
+/// What a payer is told. Both amounts include the fees.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RefundStatus {
+    pub pending: Amount,
+    /// Over all time.
+    pub paid: Amount,
+}
+
+/// A row that has a request or a transfer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OpenRefund {
+    pub row: Refunds,
+    /// The transfer that could begin now, roots permitting.
+    pub next: Option<(AccountId, Amount)>,
+}
+
+impl Refunds {
+    pub fn status(&self) -> RefundStatus {
+        let requested = self.request.as_ref().map(|it| it.amount);
+        let pending = requested.max(self.transfer.as_ref().map(|it| it.amount));
+        let paid = self.paid.values().copied().fold(Amount::ZERO, Amount::saturating_add);
+        RefundStatus { pending: pending.unwrap_or_default(), paid }
+    }
+}
+
+impl Rows {
+    pub fn has_open_refund(&self) -> bool {
+        self.refunds.as_ref().is_some_and(|it| it.request.is_some() || it.transfer.is_some())
+    }
+
+    pub fn open_refund(&self) -> Option<OpenRefund> {
+        let row = self.refunds.as_deref().filter(|_| self.has_open_refund())?;
+        let request = row.request.as_ref().filter(|_| row.transfer.is_none());
+        Some(OpenRefund {
+            row: row.clone(),
+            next: request.and_then(|it| self.refundable(it.amount)),
+        })
+    }
+
+    /// When its balance last changed, if it has credit to refund and no open refund.
+    pub fn idle_since_s(&self) -> Option<u32> {
+        let has_credit = self.refundable(Amount::MAX).is_some();
+        (has_credit && !self.has_open_refund()).then_some(self.balance.changed_s)
+    }
+
+    /// Pledged credit is left out, since it bounds the work that a payer can have for nothing.
+    pub(crate) fn free_credit(&self) -> Amount {
+        let Balance { unspent, held, due, pledged, reserved, .. } = self.balance;
+        [held, due, pledged, reserved].into_iter().fold(unspent, Amount::saturating_sub)
+    }
+
+    /// Anyone can open an account for any signer, so no account gets back more than it has paid.
+    pub(crate) fn refundable(&self, most: Amount) -> Option<(AccountId, Amount)> {
+        let refunded = |account| self.refunds.as_ref()?.paid.get(account).copied();
+        let net = self.pairs.iter().map(|(account, pair)| {
+            (pair.newest.saturating_sub(refunded(account).unwrap_or_default()), *account)
+        });
+        let (net, account) = net.max()?;
+        Some((account, self.free_credit().min(most).min(net))).filter(|it| it.1 >= MIN_REFUND)
+    }
+}

@@ -1,0 +1,94 @@
+//! The steps by which credit becomes a transfer on the ledger, once.
+
+use meterline_protocol::{Amount, ledger::TransactionId};
+
+use super::{Transaction, closing::signed};
+use crate::{
+    CallId, Item, MIN_REFUND, RefundRequest, RefundStep, Refunds, Sale, State, Transfer, Verdict,
+};
+
+impl Transaction<'_> {
+    /// A repeat of the order only reads, so a payer polls with it, and a copy of it is worth nothing.
+    pub(super) fn take_refund_order(&mut self, id: CallId) -> Verdict {
+        if !self.can_start(id) {
+            return Verdict::Expired;
+        }
+        // A key that may be a stranger's must leave no row.
+        let has_paid = self.rows.pairs.values().any(|pair| pair.signature.is_some());
+        if has_paid && !self.rows.calls.contains_key(&id) {
+            self.set_state(id, State::Withdrawn { until_ms: self.retention_end() });
+            self.request_refund();
+        }
+        Verdict::Done
+    }
+
+    pub(super) fn refund_step(&mut self, step: &RefundStep) {
+        let open = self.rows.open_refund();
+        let at = |version| open.as_ref().filter(|it| it.row.version == version);
+        match *step {
+            RefundStep::RequestIfIdle { since_s } => {
+                if self.rows.idle_since_s().is_some_and(|it| it <= since_s) {
+                    self.request_refund();
+                }
+            }
+            RefundStep::Begin { version, account, amount, ref transaction } => {
+                let next = at(version).and_then(|it| it.next);
+                if next.is_some_and(|next| next.0 == account && next.1 >= amount) {
+                    let (at_ms, transaction) = (self.context.now_ms, (**transaction).clone());
+                    let transfer = Transfer { account, amount, at_ms, transaction };
+                    self.rows.balance.unspent -= amount;
+                    self.record_refund(&transfer, signed(amount), 0);
+                    self.refunds().transfer = Some(transfer);
+                }
+            }
+            RefundStep::End { transaction, is_paid } => self.end_transfer(transaction, is_paid),
+            RefundStep::Dismiss { version } => {
+                if at(version).is_some() {
+                    self.refunds().request = None;
+                }
+            }
+        }
+    }
+
+    fn request_refund(&mut self) {
+        if self.rows.refundable(Amount::MAX).is_some() {
+            let totals =
+                self.rows.pairs.iter().map(|(account, it)| (*account, it.newest)).collect();
+            let (free, row) = (self.rows.free_credit(), self.refunds());
+            let amount = free + row.transfer.as_ref().map_or(Amount::ZERO, |it| it.amount);
+            row.request = Some(RefundRequest { amount, totals });
+        }
+    }
+
+    fn end_transfer(&mut self, id: TransactionId, is_paid: bool) {
+        let open = self.rows.refunds.as_ref().and_then(|it| it.transfer.clone());
+        let Some(transfer) = open.filter(|it| it.transaction.id() == id) else { return };
+        let (row, amount) = (self.refunds(), transfer.amount);
+        row.transfer = None;
+        if is_paid {
+            *row.paid.entry(transfer.account).or_default() += amount;
+            row.request.take_if(|request| {
+                request.amount = request.amount.saturating_sub(amount);
+                request.amount < MIN_REFUND
+            });
+            self.record_refund(&transfer, 0, 1);
+        } else {
+            self.rows.balance.unspent += amount;
+            self.record_refund(&transfer, -signed(amount), 0);
+        }
+    }
+
+    fn record_refund(&mut self, transfer: &Transfer, charged: i64, calls: u32) {
+        let (&Transfer { account, at_ms: unix_ms, .. }, written_off) = (transfer, Amount::ZERO);
+        let item = Item::refund();
+        self.effects.sales.push(Sale { unix_ms, item, account, charged, calls, written_off });
+    }
+
+    /// The row, in order to change it.
+    fn refunds(&mut self) -> &mut Refunds {
+        self.changed.refunds = true;
+        let row = self.rows.refunds.get_or_insert_default();
+        row.version += 1;
+        row
+    }
+}

@@ -1,0 +1,115 @@
+use meterline_orders::*;
+use meterline_protocol::{
+    Amount, Height, LedgerId, SecretKey,
+    ledger::{Action, Transaction},
+};
+
+use crate::store::{ACCOUNT, Store, receipt};
+
+/// `other_credit` has come from no pair that the store knows.
+fn paid(total: u64, other_credit: u64) -> Store {
+    let mut store = Store::with_credit(other_credit);
+    let attempt = store.attempt(total);
+    store.learn([receipt(0, attempt)]);
+    store
+}
+
+fn ask(store: &mut Store) -> CallId {
+    let call = store.new_call();
+    assert_eq!(store.buy(call, REFUND_SEQ, 0, Purpose::Resume), Verdict::Done);
+    call
+}
+
+fn next(store: &Store) -> Option<u64> {
+    Some(store.rows.open_refund()?.next?.1.0)
+}
+
+/// The commands that begin the next transfer, and that end it.
+fn transfer(store: &Store, nonce: u64) -> (Command, impl Fn(bool) -> Command + use<>) {
+    let OpenRefund { row: Refunds { version, .. }, next } = store.rows.open_refund().unwrap();
+    let ((account, amount), key) = (next.unwrap(), SecretKey::from_seed([2; 32]));
+    let action = Action::Transfer { to: key.public(), amount };
+    let signed = Transaction::sign(&key, LedgerId::default(), Height(1), nonce, action);
+    let transaction = signed.id();
+    let begin = RefundStep::Begin { version, account, amount, transaction: signed.into() };
+    (Command::Refund(begin), move |is_paid| {
+        Command::Refund(RefundStep::End { transaction, is_paid })
+    })
+}
+
+#[test]
+fn of_rival_late_and_repeated_steps_only_one_debits() {
+    let mut store = paid(500_000, 0);
+    ask(&mut store);
+    let [(first, end_first), (rival, end_rival)] = [1, 2].map(|nonce| transfer(&store, nonce));
+    for command in [first.clone(), rival.clone(), end_rival(false)] {
+        store.run(command);
+        assert_eq!(store.credit(), 0);
+    }
+    for command in [end_first(false), first.clone(), end_first(true)] {
+        store.run(command);
+        assert_eq!(store.credit(), 500_000);
+    }
+    let (second, end_second) = transfer(&store, 3);
+    store.run(second.clone());
+    store.run(end_second(true));
+    assert!(!store.rows.has_open_refund());
+
+    let attempt = store.attempt(1_000_000);
+    store.learn([receipt(500_000, attempt)]);
+    ask(&mut store);
+    for command in [first, rival, second, end_second(false)] {
+        store.run(command);
+        assert_eq!(store.credit(), 500_000);
+    }
+    assert_eq!(store.rows.refunds.unwrap().paid, [(ACCOUNT, Amount(500_000))].into());
+}
+
+#[test]
+fn credit_can_be_spent_until_its_transfer_begins_and_only_what_is_free_goes_back() {
+    let mut store = paid(500_000, 0);
+    ask(&mut store);
+    let (stale, _) = transfer(&store, 1);
+    let call = store.start(150_000).unwrap();
+    store.run(stale);
+    assert_eq!(next(&store), Some(350_000));
+    store.finish(call, 900_000, true);
+    assert_eq!(next(&store), Some(350_000), "a due call keeps its funds");
+    assert!(store.give_up(call));
+    assert_eq!((store.credit(), next(&store)), (500_000, Some(350_000)), "they are pledged");
+    store.start(250_001).unwrap();
+    assert_eq!(next(&store), None);
+}
+
+#[test]
+fn an_account_gets_no_more_than_it_paid_and_a_request_covers_no_later_payment() {
+    let mut store = paid(200_000, 700_000);
+    ask(&mut store);
+    assert_eq!(next(&store), Some(200_000));
+
+    let mut store = paid(200_000, 0);
+    let call = ask(&mut store);
+    let attempt = store.attempt(900_000);
+    store.learn([receipt(200_000, attempt)]);
+    store.buy(call, REFUND_SEQ, 0, Purpose::Resume);
+    store.wait(RETENTION_MS);
+    assert_eq!(store.buy(call, REFUND_SEQ, 0, Purpose::Resume), Verdict::Expired);
+    assert_eq!(next(&store), Some(200_000));
+}
+
+#[test]
+fn only_an_idle_signer_is_refunded_unasked_and_none_of_a_restored_backup() {
+    let mut store = paid(500_000, 0);
+    let if_idle = |since_s| Command::Refund(RefundStep::RequestIfIdle { since_s });
+    let paid_s = store.rows.idle_since_s().unwrap();
+    store.wait(1000);
+    let call = store.start(10).unwrap();
+    store.finish(call, 10, false);
+    store.run(if_idle(paid_s));
+    assert_eq!(next(&store), None);
+    store.run(if_idle(paid_s + 1));
+    assert_eq!(next(&store), Some(499_990));
+    store.rows.restore(store.now_ms);
+    store.run(if_idle(u32::MAX));
+    assert!(!store.rows.has_open_refund());
+}

@@ -1,0 +1,178 @@
+"""Unused credit goes back to its account's owner, once, from either store."""
+
+import json
+import os
+import re
+import signal
+import subprocess
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from market import Market
+from meterline import Wallet, paying_client
+from processes import PATIENCE_S, is_running, reserve_port, until
+from proxies import API_KEY, Proxy
+from world import HERE, PROGRAM, Account, World
+
+GATE = """
+listen = "127.0.0.1:{port}"
+upstream = "{upstream}"
+network_file = ".meterline/network.toml"
+key_file = "{name}.key"
+claim_every_s = 1
+server = "vllm"
+model = [{{ name = "counter", input = 0, output = "$100 / 1M", prepay_percent = 100 }}]
+"""
+PATH = "/v1/chat/completions"
+#: A call pays for 3,000 tokens, and uses ten.
+BODY = {"model": "counter", "max_tokens": 3000, "messages": [{"role": "user", "content": "tag=refund tokens=10"}]}
+COST, CREDIT, FEE = 1000, 299_000, 1000
+PAYERS = 4
+
+
+class Shop:
+    """A new provider, with one gateway on a file or two on a database. Its refund key starts empty."""
+
+    def __init__(self, market: Market, name: str) -> None:
+        self.market, self.name, self.refund_key = market, name, f"{name}-refund.key"
+        self.upstream = market.spawn(f"{name}-upstream", "node", HERE / "servers/upstream.js").url
+        self.public = market.run("keys", "new", self.refund_key)["public"]
+        with ThreadPoolExecutor() as threads:
+            accounts = threads.submit(market.open_accounts, [1_000_000] * PAYERS)
+            market.new_key(f"{name}.key")
+            payee = market.run("keys", "new", f"{name}-payee.key")["public"]
+            self.id = market.run("register", "--key", f"{name}.key", "--payee", payee)["provider"]
+            self.accounts: list[Account] = accounts.result()
+        self.database = market.databases.new(name) if name == "postgres" else None
+        self.ports = [reserve_port() for _ in range(2 if self.database else 1)]
+        self.urls = [f"http://127.0.0.1:{port}" for port in self.ports]
+        self.gateways: list[Any] = []
+
+    def restart(self, *settings: str, refunds: bool = True) -> None:
+        self.kill()
+        lines = [f'store = "{self.database}"' if self.database else f'folder = "{self.name}"', *settings]
+        lines += [f'refund_key_file = "{self.refund_key}"'] * refunds
+        for port in self.ports:
+            name = f"{self.name}-{len(self.gateways)}"
+            config = GATE.format(port=port, upstream=self.upstream, name=self.name) + "\n".join(lines)
+            (self.market.folder / f"{name}.toml").write_text(config)
+            self.gateways.append(self.market.spawn(name, PROGRAM, "gate", f"{name}.toml"))
+        assert [it.url for it in self.gateways[-len(self.ports) :]] == self.urls
+
+    def kill(self) -> None:
+        for gateway in self.gateways:
+            gateway.child.kill()
+            gateway.child.wait()
+
+    @property
+    def store(self) -> str | Path:
+        return self.database or next((self.market.folder / self.name).glob("*/provider.receipts"))
+
+    def open_refunds(self) -> Any:
+        return self.market.run("refunds", "--key", f"{self.name}.key", "--receipts", self.store)["refunds"]
+
+    def fund(self, amount: int) -> None:
+        self.market.run("transfer", amount, "--to", self.public, "--key", ".meterline/spare.key")
+
+    def balance(self, key: str | Path) -> int:
+        return int(self.market.run("status", "--key", key)["balance"])
+
+    def watch_owners(self) -> Callable[[], list[int]]:
+        before = [self.balance(it.key) for it in self.accounts]
+        return lambda: [self.balance(it.key) - was for it, was in zip(self.accounts, before, strict=True)]
+
+    def call(self, account: Account, wallet: Wallet | None = None) -> Wallet:
+        wallet = wallet or Wallet.from_key_file(account.key, account=account.id, budget=1_000_000)
+        with paying_client(wallet) as http:
+            assert http.post(self.urls[0] + PATH, json=BODY, timeout=PATIENCE_S).status_code == 200
+        return wallet
+
+
+@pytest.fixture(scope="module", params=["file", "postgres"])
+def shop(market: Market, request: pytest.FixtureRequest) -> Iterator[Shop]:
+    shop = Shop(market, request.param)
+    yield shop
+    shop.kill()
+
+
+@contextmanager
+def paused(market: Market, nodes: str) -> Iterator[None]:
+    pids = [int(pid) for pid in re.findall(rf"{nodes}\S* +pid (\d+)", market.dev.log.read_text())]
+    assert pids
+    try:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        until(lambda: not any(map(is_running, pids)), f"each {nodes} to stop")
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def test_each_client_gets_its_credit_back_once_through_kills_and_an_outage(
+    market: Market, shop: Shop, tmp_path: Path
+) -> None:
+    (python, typescript, proxied, by_hand), gains = shop.accounts, shop.watch_owners()
+    shop.restart(refunds=False)
+    wallet = shop.call(python)
+    assert [it.error.code for it in wallet.close() if it.error] == ["no_refunds"]
+
+    shop.restart()
+    assert [(it.pending, it.error) for it in wallet.close() + wallet.close()] == [(CREDIT, None)] * 2
+    agent = ["node", HERE / "agents/closing.js", typescript.key, typescript.id, shop.urls[-1] + PATH, json.dumps(BODY)]
+    assert json.loads(subprocess.check_output(agent, timeout=PATIENCE_S)) == [[CREDIT, None]]
+    proxy = Proxy(tmp_path, to=shop.urls[0], key=proxied.key, account=proxied.id)
+    process = market.spawn(f"{shop.name}-proxy", *proxy.command(), "--refund-on-stop")
+    assert market.http.post(process.url + PATH, json=BODY, headers={"x-api-key": API_KEY}).status_code == 200
+    process.child.terminate()
+    assert process.child.wait(PATIENCE_S) == 0
+
+    # While the provider cannot pay, the requests stand and the credit stays.
+    shop.restart()
+    shop.gateways[-1].prints("the refund key .* lacks")
+    assert [(it["amount"], it["transaction"]) for it in shop.open_refunds()] == [(CREDIT, None)] * 3
+
+    # It has money to pay each of them twice.
+    shop.fund(3 * PAYERS * CREDIT)
+    until(lambda: sum(not it["transaction"] for it in shop.open_refunds()) < 3, "a transfer to begin")
+    shop.restart()
+    with paused(market, "ledger"):
+        assert all(it.pending in (0, CREDIT) and not it.error for it in wallet.close())
+        shop.kill()
+    shop.restart()
+    shop.call(by_hand)
+    refund = market.run("refund", "--to", shop.urls[-1], "--key", by_hand.key)
+    assert (refund["refunded"], refund["credit"]) == (CREDIT, 0)
+    assert market.run("refund", "--to", shop.urls[0], "--key", by_hand.key)["refunded"] == 0
+    until(lambda: not shop.open_refunds(), "the refunds to end")
+    assert gains() == [CREDIT - FEE] * PAYERS
+    assert shop.balance(shop.refund_key) == 2 * PAYERS * CREDIT
+
+    # Idle credit goes back unasked, but only once a root holds the payment. The wallet goes on without its credit.
+    shop.restart("refund_after_s = 2")
+    with paused(market, "validator"):
+        assert shop.call(python, wallet).spent == 2 * (COST + CREDIT)
+        shop.gateways[-1].prints("refunds are waiting")
+        assert [(it["amount"], it["transaction"]) for it in shop.open_refunds()] == [(CREDIT, None)]
+    until(lambda: not shop.open_refunds(), "the idle credit to go back")
+    assert gains() == [2 * (CREDIT - FEE)] + [CREDIT - FEE] * 3
+
+
+@pytest.mark.parametrize("middleware", ["express", "fastapi"])
+def test_a_request_for_a_refund_passes_a_stock_middleware(
+    world: World, account: Account, tag: str, middleware: str
+) -> None:
+    url, wallet = (
+        f"{world.servers[middleware][0]}/work",
+        Wallet.from_key_file(account.key, account=account.id, budget=250),
+    )
+    with paying_client(wallet) as http:
+        response = http.get(f"{url}?tag={tag}", timeout=PATIENCE_S)
+    world.receipts.note(response.headers["payment-response"])
+    assert [(it.pending, it.error) for it in wallet.close()] == [(0, None)]
+    assert world.run("refund", "--to", url, "--key", account.key)["pending"] == 0
