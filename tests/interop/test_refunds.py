@@ -1,4 +1,4 @@
-"""Unused credit goes back to its account's owner, once, from either store."""
+"""Unused credit goes back to its account's owner, once, from either store, and the books say so."""
 
 import json
 import os
@@ -48,7 +48,8 @@ class Shop:
             payee = market.run("keys", "new", f"{name}-payee.key")["public"]
             self.id = market.run("register", "--key", f"{name}.key", "--payee", payee)["provider"]
             self.accounts: list[Account] = accounts.result()
-        self.database = market.databases.new(name) if name == "postgres" else None
+        self.fee_money = self.balance(f"{name}.key")
+        self.database = market.databases.new("refunds") if name == "postgres" else None
         self.ports = [reserve_port() for _ in range(2 if self.database else 1)]
         self.urls = [f"http://127.0.0.1:{port}" for port in self.ports]
         self.gateways: list[Any] = []
@@ -62,7 +63,7 @@ class Shop:
             config = GATE.format(port=port, upstream=self.upstream, name=self.name) + "\n".join(lines)
             (self.market.folder / f"{name}.toml").write_text(config)
             self.gateways.append(self.market.spawn(name, PROGRAM, "gate", f"{name}.toml"))
-        assert [it.url for it in self.gateways[-len(self.ports) :]] == self.urls
+            assert self.gateways[-1].url in self.urls
 
     def kill(self) -> None:
         for gateway in self.gateways:
@@ -161,6 +162,38 @@ def test_each_client_gets_its_credit_back_once_through_kills_and_an_outage(
         assert [(it["amount"], it["transaction"]) for it in shop.open_refunds()] == [(CREDIT, None)]
     until(lambda: not shop.open_refunds(), "the idle credit to go back")
     assert gains() == [2 * (CREDIT - FEE)] + [CREDIT - FEE] * 3
+
+    check_books(market, shop, calls=5)
+    [paid] = market.run("statement", "--key", python.key)["providers"]
+    assert (paid["account"], paid["provider"], paid["total"]) == (python.id, shop.id, 2 * (COST + CREDIT))
+
+
+def check_books(market: Market, shop: Shop, calls: int) -> None:
+    received = calls * (COST + CREDIT)
+    until(lambda: shop.balance(f"{shop.name}-payee.key") == received, "the last claim")
+    shop.kill()
+
+    def fees() -> int:
+        """The first one named the store, before it could note any."""
+        return shop.fee_money - FEE - shop.balance(f"{shop.name}.key")
+
+    # A killed gateway's last claim may still be on its way.
+    fewest, books = fees(), market.run("books", "--receipts", shop.store, "--by=payer")
+    assert 0 < fewest <= int(books["period"].pop("fees")) <= fees()
+    assert books["reconciled"] and books["all_time"]["other_earnings"] == "0"
+    assert {name: int(it) for name, it in books["period"].items() if it != "0"} == {
+        "calls": calls,
+        "sales": calls * COST,
+        "refunds": calls * CREDIT,
+        "received": received,
+        "payouts": received,
+    }
+    assert {it["payer"]: int(it["refunds"]) // int(it["calls"]) for it in books["rows"]} == {
+        it.id: CREDIT for it in shop.accounts
+    }
+    command = [PROGRAM, "books", "--receipts", shop.store, "--by=model", "--csv"]
+    csv = subprocess.check_output(command, cwd=market.folder, text=True, timeout=PATIENCE_S)
+    assert csv == f"model,calls,sales,written_off\ncounter,{calls},{calls * COST},0\n"
 
 
 @pytest.mark.parametrize("middleware", ["express", "fastapi"])

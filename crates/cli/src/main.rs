@@ -124,6 +124,8 @@ enum Command {
     Statement(Reported<statement::Args>),
     /// List what a gateway has sold, by day, route, model and payer, as CSV
     Sales(Reported<commands::sales::Args>),
+    /// Give a period's sales, credit, refunds, payouts and fees, reconciled with the ledger
+    Books(Reported<commands::books::Args>),
     /// Check a receipt or a proof, offline
     Verify(Reported<verify::Args>),
     /// Show the ledger, the hubs and their replicas, or what one key holds
@@ -258,6 +260,7 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
         Command::Facilitator(args) => args.run(network.client()?).await.map(done),
         Command::Exit(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Sales(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::Books(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Statement(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Verify(it) => it.run(async |args| args.run()).await,
         Command::Status(it) => it.run(async |args| args.run(&network.read()?).await).await,

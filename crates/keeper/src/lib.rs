@@ -20,6 +20,7 @@
 //! # }
 //! ```
 
+pub mod books;
 mod compare;
 mod copies;
 mod exposure;
@@ -32,6 +33,7 @@ mod migration;
 mod naming;
 mod outage;
 mod pace;
+pub mod payouts;
 pub mod postgres;
 mod predecessor;
 mod recovery;
@@ -243,9 +245,11 @@ impl Keeper {
         if let Storage::File(store) = &store {
             store.start_selling().await?;
         }
-        let (hubs, tasks) = start(provider, store, policy);
+        let (hubs, mut tasks) = start(provider, store, policy);
         despite_outages(|| hubs.become_named()).await?;
         despite_outages(|| hubs.find_those_in_use()).await?;
+        let noting = hubs.clone();
+        tasks.spawn(async move { noting.keep_noting_payouts().await });
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
     }
 

@@ -79,3 +79,13 @@ impl Sales {
         }
     }
 }
+
+/// All of a store's money, as of one commit.
+#[derive(Default)]
+pub struct Trading {
+    pub days: BTreeMap<Day, Sales>,
+    /// The sum of all payers' balances.
+    pub credit: Amount,
+    /// All that was taken at each hub, with bare vouchers.
+    pub taken: BTreeMap<HubId, Amount>,
+}

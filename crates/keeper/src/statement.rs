@@ -3,16 +3,20 @@
 //! Sealed and claimable amounts are proven under the ledger's newest root. One that cannot be had
 //! just now is `None`, and the line says why.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use futures_util::future::try_join_all;
-use meterline_client::{Client, Payer};
+use meterline_client::{Client, Identity, Inquirer, Payer};
 use meterline_protocol::{
-    AccountLeaf, Amount, Height, HubId, SecretKey,
+    AccountLeaf, Amount, Height, HubId, ProviderId, SecretKey,
+    hub::{Finding, Party, Query},
     ledger::{AccountInfo, HubInfo},
 };
 
 use crate::{Error, Keeper, exposure::Earnings, hubs::Hubs, store::HubView};
+
+const PROVIDERS_PER_ROUND: usize = 256;
+const PATIENCE: Duration = Duration::from_secs(15);
 
 /// A provider's standing at one hub.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -200,4 +204,33 @@ pub async fn of_payer(
         claimable: released.map(|released| released.saturating_sub(account.withdrawn)),
         paid: account.withdrawn,
     })
+}
+
+/// Whom an account has paid, by its hub's word. A hub lists no pairs, so this asks about each provider
+/// until the totals reach `spent`.
+pub async fn providers_paid(
+    client: &Client,
+    account: &AccountInfo,
+    key: SecretKey,
+    spent: Amount,
+) -> Result<Vec<(ProviderId, Amount)>, meterline_client::Error> {
+    let (hub, account) = (account.id.hub, account.id.index);
+    let identity = Identity::new(Party::Payer(account), key);
+    let mut inquirer = Inquirer::new(client.route(hub).await?, identity);
+    let (mut paid, mut missing) = (Vec::new(), spent);
+    for first in (0..u32::MAX).step_by(PROVIDERS_PER_ROUND) {
+        if missing == Amount::ZERO || client.ledger().provider(ProviderId(first)).await?.is_none() {
+            break;
+        }
+        let providers = (first..u32::MAX).take(PROVIDERS_PER_ROUND).map(ProviderId);
+        let queries = Vec::from_iter(providers.map(|provider| Query::Pair { account, provider }));
+        let findings = inquirer.ask_all(&queries, PATIENCE).await;
+        for finding in findings.map_err(|trouble| meterline_client::Error::Hub { hub, trouble })? {
+            if let Finding::Pair(Some(pair)) = finding {
+                missing = missing.saturating_sub(pair.0.total);
+                paid.push((pair.0.provider, pair.0.total));
+            }
+        }
+    }
+    Ok(paid)
 }

@@ -19,10 +19,11 @@ use crate::{
     Error, Location, Request,
     exposure::{Takings, sum},
     memory::{self, MemoryStore},
+    payouts::{Payouts, Reading},
     postgres::Database,
     predecessor::Predecessor,
     recovery::{Recoveries, Tally},
-    sales::{Day, Sales},
+    sales::{Day, Sales, Trading},
     store::{Accounts, Deposit, HubView, Step, Store, Verdict},
 };
 
@@ -91,6 +92,9 @@ impl Storage {
                 most: usize,
             ) -> Result<Vec<(PublicKey, OpenRefund)>>;
             pub(crate) async fn idle_signers(&self, since_s: u32, most: usize) -> Result<Vec<PublicKey>>;
+            pub(crate) async fn trading(&self) -> Result<Trading>;
+            pub(crate) async fn payouts(&self) -> Result<Payouts>;
+            pub(crate) async fn note_payouts(&self, day: Day, reading: Reading) -> Result<()>;
             pub(crate) async fn steps_of(&self, pair: AccountId) -> Result<Vec<(Step, bool)>>;
             pub(crate) async fn attempts_of(&self, pair: AccountId) -> Result<Vec<Submission>>;
             async fn steps_at(&self, hub: HubId) -> Result<Vec<(Step, bool)>>;

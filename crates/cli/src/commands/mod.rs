@@ -1,6 +1,7 @@
 //! The commands that act as a client, each a thin layer over `meterline_client`.
 
 pub mod accept;
+pub mod books;
 pub mod exit;
 pub mod keys;
 pub mod migrate;
@@ -65,12 +66,14 @@ impl ProviderFiles {
     }
 
     fn store(&self) -> Result<Location> {
-        let given =
-            self.receipts.clone().unwrap_or_else(|| self.key.key.with_extension("receipts"));
-        match given.to_str() {
-            Some(text) => text.parse().map_err(anyhow::Error::msg),
-            None => Ok(Location::File(given)),
-        }
+        location(self.receipts.clone().unwrap_or_else(|| self.key.key.with_extension("receipts")))
+    }
+}
+
+fn location(given: PathBuf) -> Result<Location> {
+    match given.to_str() {
+        Some(text) => text.parse().map_err(anyhow::Error::msg),
+        None => Ok(Location::File(given)),
     }
 }
 

@@ -64,18 +64,18 @@ impl Args {
 }
 
 /// A year of two digits would be read as one of the first century, so it is refused.
-fn day(text: &str) -> Result<Day, &'static str> {
+pub fn day(text: &str) -> Result<Day, &'static str> {
     let date = text.trim().parse::<NaiveDate>().ok().filter(|date| date.year() <= 9999);
     let days = date.and_then(|date| date.to_epoch_days().try_into().ok());
     days.map(Day).ok_or("write a date from 1970 on as year-month-day, such as 2027-01-31")
 }
 
-fn date(day: Day) -> String {
+pub fn date(day: Day) -> String {
     NaiveDate::from_epoch_days(day.0 as i32).unwrap_or_default().to_string()
 }
 
 /// A field of CSV. An apostrophe keeps a spreadsheet from taking it for a formula.
-fn field(text: &str) -> String {
+pub fn field(text: &str) -> String {
     let guard = if text.trim_start().starts_with(['=', '+', '-', '@']) { "'" } else { "" };
     if text.contains([',', ';', '\t', '"', '\r', '\n']) {
         format!("\"{guard}{}\"", text.replace('"', "\"\""))

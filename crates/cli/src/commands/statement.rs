@@ -3,22 +3,30 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use meterline_client::Client;
 use meterline_host::keyfile;
 use meterline_keeper::statement;
-use meterline_protocol::{AccountId, Amount, HubId};
+use meterline_protocol::{
+    AccountId, Amount, HubId, ProviderId, PublicKey, SecretKey, ledger::AccountInfo,
+};
 use serde_json::{Value, json};
 
 use super::ProviderFiles;
 use crate::report::{Report, units};
 
 const COLUMNS: [&str; 5] = ["deposited", "receipted", "sealed", "claimable", "paid"];
+/// Each account is asked about over a connection of its own.
+const ACCOUNTS_AT_ONCE: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// Print the table as CSV
     #[arg(long, conflicts_with = "json")]
     csv: bool,
+    /// With --csv: list what each account has paid to each provider instead
+    #[arg(long, requires = "csv")]
+    by_provider: bool,
     #[command(flatten)]
     files: ProviderFiles,
     /// The key that signs a payer's vouchers, if that is another one
@@ -32,14 +40,28 @@ struct Line {
     account: Option<AccountId>,
     amounts: [Option<Amount>; COLUMNS.len()],
     trouble: Option<String>,
+    providers: Vec<Paid>,
+}
+
+#[derive(serde::Serialize)]
+struct Paid {
+    account: AccountId,
+    provider: ProviderId,
+    payee: PublicKey,
+    total: Amount,
 }
 
 impl Args {
     pub async fn run(self, client: &Client) -> Result<Report> {
         let lines = self.lines(client).await?;
-        let text = if self.csv { csv(&lines) } else { table(&lines) };
-        let report =
-            Report::new(text, json!({ "lines": Vec::from_iter(lines.iter().map(object)) }));
+        let paid = Vec::from_iter(lines.iter().flat_map(|line| &line.providers));
+        let text = match (self.csv, self.by_provider) {
+            (true, true) => providers_csv(&paid),
+            (true, false) => csv(&lines),
+            (false, _) => table(&lines) + &providers_table(&paid),
+        };
+        let objects = Vec::from_iter(lines.iter().map(object));
+        let report = Report::new(text, json!({ "lines": objects, "providers": paid }));
         let troubles: Vec<_> = lines.iter().filter_map(|line| line.trouble.as_ref()).collect();
         troubles.iter().for_each(|trouble| eprintln!("{trouble}"));
         Ok(if troubles.is_empty() { report } else { report.failed() })
@@ -61,26 +83,54 @@ impl Args {
                     account: None,
                     amounts,
                     trouble: it.trouble,
+                    providers: Vec::new(),
                 });
             }
         }
         let signer = self.signer.as_deref().map(keyfile::read).transpose()?;
-        for (account, _) in accounts {
+        let payers = stream::iter(&accounts).map(|(account, _)| {
             let its_signer = signer.as_ref().filter(|signer| signer.public() == account.signer);
-            let it =
-                statement::of_payer(client, &account, its_signer.unwrap_or(&key).clone()).await?;
-            let amounts =
-                [Some(it.deposited), it.receipted, it.sealed, it.claimable, Some(it.paid)];
-            lines.push(Line {
-                role: "payer",
-                hub: it.hub,
-                account: Some(account.id),
-                amounts,
-                trouble: it.trouble,
-            });
-        }
+            payers_line(client, account, its_signer.unwrap_or(&key))
+        });
+        lines.extend(payers.buffered(ACCOUNTS_AT_ONCE).try_collect::<Vec<_>>().await?);
         Ok(lines)
     }
+}
+
+async fn payers_line(client: &Client, account: &AccountInfo, key: &SecretKey) -> Result<Line> {
+    let it = statement::of_payer(client, account, key.clone()).await?;
+    let amounts = [Some(it.deposited), it.receipted, it.sealed, it.claimable, Some(it.paid)];
+    let (mut trouble, mut providers) = (it.trouble, Vec::new());
+    if let Some(spent) = it.receipted {
+        let paid = statement::providers_paid(client, account, key.clone(), spent).await;
+        trouble = trouble.or(paid.as_ref().err().map(ToString::to_string));
+        for (provider, total) in paid.unwrap_or_default() {
+            let info = client.ledger().provider(provider).await?;
+            providers.extend(info.map(|it| Paid {
+                account: account.id,
+                provider,
+                payee: it.payee,
+                total,
+            }));
+        }
+    }
+    Ok(Line { role: "payer", hub: it.hub, account: Some(account.id), amounts, trouble, providers })
+}
+
+fn providers_csv(paid: &[&Paid]) -> String {
+    let rows = paid.iter().map(|Paid { account, provider, payee, total }| {
+        format!("{account},{provider},{payee},{total}\n")
+    });
+    format!("account,provider,payee,total\n{}", String::from_iter(rows))
+}
+
+fn providers_table(paid: &[&Paid]) -> String {
+    String::from_iter(paid.iter().map(|Paid { account, provider, payee, total }| {
+        format!(
+            "\nAccount {account} has paid {} to provider {provider}, whose payee is {payee}.",
+            units(*total)
+        )
+    }))
 }
 
 fn object(line: &Line) -> Value {

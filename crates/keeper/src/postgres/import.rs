@@ -6,7 +6,7 @@
 use meterline_protocol::{Epoch, ledger::StorePosition};
 
 use super::{
-    Fault, Result, Url,
+    Fault, Result, Url, books,
     checksum::seal,
     connection::Connection,
     head::{self, Head, Owner},
@@ -93,6 +93,7 @@ async fn write_records(db: &Connection, contents: &Export) -> Result<()> {
     let mut records = vec![
         record(SOURCE, &contents.position),
         record("predecessor", &contents.predecessor),
+        record(books::PAYOUTS, &contents.payouts),
         record("due since", &contents.due_since_ms),
     ];
     records.extend(contents.proofs.iter().map(|(hub, it)| record(&format!("proofs {hub}"), it)));

@@ -9,6 +9,7 @@
 //! be killed or paused at any time, and holds up no other. `tables.sql` has the schema.
 
 mod batch;
+mod books;
 mod checksum;
 mod connection;
 mod database;

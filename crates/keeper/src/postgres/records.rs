@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_client::ExitProof;
 use meterline_protocol::{AccountId, AccountIndex, Amount, HubId};
+use tokio_postgres::Row;
 
 use super::{
     Fault, Result, Shared,
@@ -13,11 +14,15 @@ use super::{
 };
 use crate::sales::{Day, Item, Sales, Totals};
 
-const SALES: &str = "
+/// With `$3` it adds rows that have no day: each hub's takings, and the sum of all credit.
+pub const SALES: &str = "
     SELECT day, hub, checksum, charged, calls, written_off, route, model, account FROM sale
     WHERE day BETWEEN $1::int8 AND $2::int8
     UNION ALL SELECT day, hub, checksum, amount, NULL, NULL, NULL, NULL, NULL FROM received
-    WHERE day BETWEEN $1 AND $2";
+    WHERE day BETWEEN $1 AND $2
+    UNION ALL SELECT NULL, id, NULL, total, NULL, NULL, NULL, NULL, NULL FROM hub WHERE $3
+    UNION ALL SELECT NULL, NULL, NULL, (SELECT coalesce(sum(unspent), 0)::int8 FROM signer),
+        NULL, NULL, NULL, NULL, NULL WHERE $3";
 
 impl Shared {
     /// Changes a record atomically. It writes only if something changed.
@@ -66,30 +71,30 @@ impl Shared {
     }
 
     pub async fn sales(&self, days: RangeInclusive<Day>) -> Result<BTreeMap<Day, Sales>> {
-        let mut all = BTreeMap::<Day, Sales>::new();
         let [first, last] = [days.start(), days.end()].map(|day| i64::from(day.0));
-        for row in self.scans.query(SALES, &[&first, &last]).await? {
-            let (day, hub): (i32, i32) = (row.try_get(0)?, row.try_get(1)?);
-            let (checksum, amount): (i64, i64) = (row.try_get(2)?, row.try_get(3)?);
-            let sales = all.entry(Day(day.cast_unsigned())).or_default();
-            let Some(calls) = row.try_get::<_, Option<i64>>(4)? else {
-                check_sums("received", (day, hub), &[amount], checksum)?;
-                sales.receive(hubs::id(hub)?, Amount(amount.cast_unsigned()));
-                continue;
-            };
-            let (route, model): (&str, &str) = (row.try_get(6)?, row.try_get(7)?);
-            let (written_off, account): (i64, i64) = (row.try_get(5)?, row.try_get(8)?);
-            let key = (day, route, model, hub, account);
-            check_sums("sale", key, &[calls, amount, written_off], checksum)?;
-            let calls = calls.try_into().unwrap_or(u32::MAX);
-            let totals =
-                Totals { charged: amount, calls, written_off: written_off.cast_unsigned() };
-            let account = AccountId { hub: hubs::id(hub)?, index: AccountIndex(account as u32) };
-            sales.sell(
-                Item::new(route, Some(model).filter(|it| !it.is_empty())),
-                [(account, totals)],
-            );
-        }
-        Ok(all)
+        read_sales(self.scans.query(SALES, &[&first, &last, &false]).await?)
     }
+}
+
+pub fn read_sales(rows: Vec<Row>) -> Result<BTreeMap<Day, Sales>> {
+    let mut all = BTreeMap::<Day, Sales>::new();
+    for row in rows {
+        let (day, hub): (i32, i32) = (row.try_get(0)?, row.try_get(1)?);
+        let (checksum, amount): (i64, i64) = (row.try_get(2)?, row.try_get(3)?);
+        let sales = all.entry(Day(day.cast_unsigned())).or_default();
+        let Some(calls) = row.try_get::<_, Option<i64>>(4)? else {
+            check_sums("received", (day, hub), &[amount], checksum)?;
+            sales.receive(hubs::id(hub)?, Amount(amount.cast_unsigned()));
+            continue;
+        };
+        let (route, model): (&str, &str) = (row.try_get(6)?, row.try_get(7)?);
+        let (written_off, account): (i64, i64) = (row.try_get(5)?, row.try_get(8)?);
+        let key = (day, route, model, hub, account);
+        check_sums("sale", key, &[calls, amount, written_off], checksum)?;
+        let calls = calls.try_into().unwrap_or(u32::MAX);
+        let totals = Totals { charged: amount, calls, written_off: written_off.cast_unsigned() };
+        let account = AccountId { hub: hubs::id(hub)?, index: AccountIndex(account as u32) };
+        sales.sell(Item::new(route, Some(model).filter(|it| !it.is_empty())), [(account, totals)]);
+    }
+    Ok(all)
 }

@@ -105,6 +105,7 @@ impl From<rusqlite::Error> for Fault {
 
 /// A record of which the file has exactly one.
 pub trait Singleton: BorshSerialize + BorshDeserialize {
+    /// No two may share one. The modules `convert` and `books` have some too.
     const ID: u64;
 
     fn load(db: &Connection) -> Result<Self> {

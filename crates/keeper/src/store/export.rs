@@ -16,6 +16,7 @@ use super::{
 };
 use crate::{
     Error, Request,
+    payouts::Payouts,
     predecessor::Predecessor,
     recovery::{PairTakings, Recoveries},
     sales::{Day, Sales},
@@ -38,6 +39,7 @@ pub(crate) struct Export {
     pub attempts: Vec<Submission>,
     pub requests: Vec<(AttemptId, Request)>,
     pub sales: BTreeMap<Day, Sales>,
+    pub payouts: Payouts,
     pub predecessor: Option<Predecessor>,
     pub due_since_ms: Option<u64>,
 }
@@ -73,6 +75,7 @@ impl Store {
             attempts: self.read(|db| retries::attempts(db, |_| true)).await?,
             requests: self.read(retries::requests).await?,
             sales: self.sales(..).await?,
+            payouts: self.payouts().await?,
             predecessor: self.predecessor().await?,
             due_since_ms: due_since.0,
         })

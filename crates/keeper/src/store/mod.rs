@@ -16,6 +16,7 @@
 mod answers;
 mod backup;
 mod batch;
+mod books;
 mod compact;
 mod convert;
 mod db;

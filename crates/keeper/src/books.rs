@@ -1,0 +1,117 @@
+//! A provider's books: what its store has sold, beside what the ledger has paid or owes.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures_util::future::try_join_all;
+use meterline_client::{Client, Provider};
+use meterline_host::keyfile;
+use meterline_protocol::{Amount, Height, HubId, ledger::HubInfo};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Error, Keeper, Location,
+    hubs::Hubs,
+    payouts::{Payouts, Reading},
+    postgres::Database,
+    sales::{Day, Trading},
+    store::Store,
+};
+
+/// How often a seller reads its hot key's balance. It reads the payouts too if that has changed.
+const BALANCE_INTERVAL: Duration = Duration::from_secs(10);
+/// Anyone may claim for a provider, so the payouts are read at least this often.
+const PAYOUTS_INTERVAL: Duration = Duration::from_secs(600);
+
+pub struct Books {
+    pub trading: Trading,
+    pub payouts: Payouts,
+    pub hubs: BTreeMap<HubId, AtHub>,
+}
+
+/// Over all time.
+#[derive(Clone, Copy, Debug)]
+pub struct AtHub {
+    pub paid: Amount,
+    pub claimable: Amount,
+    /// Taken on receipts that a later root, or their presentation, can still pay.
+    pub unsealed: Amount,
+}
+
+impl Books {
+    /// It needs no key, and the store may be in use.
+    pub async fn read(client: &Client, location: Location) -> Result<Self, Error> {
+        let id = match &location {
+            Location::File(file) => Store::provider_of(file)?,
+            Location::Postgres(url) => Database::provider_of(url).await?,
+        };
+        // All that is asked is public, so any key will do.
+        let provider = Provider::new(client, id, keyfile::generate());
+        let keeper = Keeper::inspect(provider, location).await?;
+        keeper.check_store().await?;
+        let (hubs, store) = (&keeper.hubs, keeper.store());
+        // Each of these is read after all that it must include, so the sums hold while payments go on.
+        let (mut payouts, takings) = (store.payouts().await?, store.takings().await?);
+        let reading = hubs.read_payouts().await?;
+        let us = keeper.provider().info().await?;
+        let infos = client.ledger().hubs().await?;
+        let presented = try_join_all(infos.iter().map(|info| hubs.presented(info))).await?;
+        let roots = try_join_all(infos.iter().map(|info| hubs.earnings(info))).await?;
+        let trading = store.trading().await?;
+        payouts.note(Day::today(), &reading);
+        let at_hubs = infos.iter().zip(roots).zip(presented).map(|((info, root), presented)| {
+            let due = takings.get(&info.id).map_or(Amount::ZERO, |it| it.due(root.epoch));
+            let taken = trading.taken.get(&info.id).copied().unwrap_or_default();
+            let unsealed = taken.saturating_sub(due).saturating_sub(presented);
+            let at_hub = AtHub {
+                paid: us.paid_by(info.id) + presented,
+                claimable: root.earned.saturating_sub(us.paid_by(info.id)),
+                unsealed: if info.window_closed { Amount::ZERO } else { unsealed },
+            };
+            (info.id, at_hub)
+        });
+        Ok(Self { hubs: at_hubs.collect(), trading, payouts })
+    }
+}
+
+impl Hubs {
+    /// It ends only if the store fails. A reading that is missed is made up for by the next.
+    pub async fn keep_noting_payouts(&self) {
+        let mut last = None;
+        while !self.note_payouts(&mut last).await.is_err_and(|error| error.is_fatal()) {
+            sleep(BALANCE_INTERVAL).await;
+        }
+    }
+
+    async fn note_payouts(&self, last: &mut Option<(Reading, Instant)>) -> Result<(), Error> {
+        if let Some((last, at)) = last
+            && at.elapsed() < PAYOUTS_INTERVAL
+            && self.provider.client().ledger().balance(last.key).await? == last.balance
+        {
+            return Ok(());
+        }
+        let reading = self.read_payouts().await?;
+        self.store.note_payouts(Day::today(), reading.clone()).await?;
+        *last = Some((reading, Instant::now()));
+        Ok(())
+    }
+
+    async fn read_payouts(&self) -> Result<Reading, Error> {
+        let ledger = self.provider.client().ledger();
+        let first = ledger.reach(Height(0)).await?;
+        let us = self.provider.info().await?;
+        let (balance, mut paid) = (ledger.balance(us.key).await?, BTreeMap::new());
+        for info in ledger.hubs().await? {
+            let sum = us.paid_by(info.id) + self.presented(&info).await?;
+            paid.extend((sum > Amount::ZERO).then_some((info.id, sum)));
+        }
+        Ok(Reading { heights: (first, ledger.reach(Height(0)).await?), key: us.key, balance, paid })
+    }
+
+    /// What our presented receipts have been paid.
+    async fn presented(&self, info: &HubInfo) -> Result<Amount, Error> {
+        if info.frozen.is_none() {
+            return Ok(Amount::ZERO);
+        }
+        Ok(self.provider.client().ledger().recovered(info.id, self.provider.id()).await?)
+    }
+}

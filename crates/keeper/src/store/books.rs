@@ -1,0 +1,70 @@
+//! What a provider's books need of the file.
+
+use std::path::Path;
+
+use meterline_protocol::ProviderId;
+use rusqlite::Connection;
+
+use super::{
+    Store,
+    db::{self, Owner, Singleton, Table},
+    explain, state,
+};
+use crate::{
+    Error,
+    exposure::sum,
+    payouts::{Payouts, Reading},
+    sales::{Day, Trading},
+};
+
+impl Singleton for Payouts {
+    const ID: u64 = 7;
+
+    /// Only a store that has sold has this record.
+    fn load(db: &Connection) -> db::Result<Self> {
+        match db::has(db, Table::Meta, Self::ID)? {
+            true => db::get(db, Table::Meta, Self::ID),
+            false => Ok(Self::default()),
+        }
+    }
+}
+
+impl Store {
+    pub(crate) fn provider_of(file: &Path) -> Result<ProviderId, Error> {
+        let read = || -> db::Result<Owner> {
+            file.metadata()?;
+            Owner::load(&db::connect(file)?)
+        };
+        read().map(|owner| owner.provider).map_err(|fault| explain(file, fault))
+    }
+
+    pub(crate) async fn trading(&self) -> Result<Trading, Error> {
+        self.read(|db| {
+            let state::Loaded { state, head, manifest, .. } = state::load(db, |_| false)?;
+            let mut days = state.days;
+            for (day, segments) in manifest.days {
+                days.entry(day).or_default().merge(state::read_segments(db, segments)?);
+            }
+            let credit = sum(state.accounts.signers.values().map(|rows| rows.balance.unspent));
+            let taken = head.takings.iter().map(|(hub, it)| (*hub, it.total)).collect();
+            Ok(Trading { days, credit, taken })
+        })
+        .await
+    }
+
+    pub(crate) async fn payouts(&self) -> Result<Payouts, Error> {
+        self.read(Payouts::load).await
+    }
+
+    /// Only the one process that sells calls this.
+    pub(crate) async fn note_payouts(&self, day: Day, reading: Reading) -> Result<(), Error> {
+        self.blocking(move |shared| {
+            let db = shared.writer.lock();
+            let before = Payouts::load(&db)?;
+            let mut payouts = before.clone();
+            payouts.note(day, &reading);
+            if payouts == before { Ok(()) } else { payouts.save(&db) }
+        })
+        .await
+    }
+}
