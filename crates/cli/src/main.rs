@@ -80,6 +80,8 @@ enum Command {
     Resend(Reported<commands::resend::Args>),
     /// As a payer: open an account, or top it up
     Deposit(Reported<payer::Deposit>),
+    /// As a payer: open many accounts from a file of public keys, or keep them topped up
+    Accounts(Reported<commands::accounts::Args>),
     /// As a payer: sign a voucher, for its provider to accept
     Pay(Reported<payer::Pay>),
     /// As a payer: run a local proxy that pays for any HTTP client's calls, within budgets
@@ -239,6 +241,7 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
         Command::Transfer(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Resend(it) => it.run(async |args| args.run(network.client()).await).await,
         Command::Deposit(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::Accounts(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Pay(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Proxy(args) => args.run(|| network.client()).await.map(done),
         Command::Payments(it) => it.run(async |args| args.run()).await,

@@ -1,6 +1,7 @@
 //! The commands that act as a client, each a thin layer over `meterline_client`.
 
 pub mod accept;
+pub mod accounts;
 pub mod books;
 pub mod exit;
 pub mod keys;

@@ -17,7 +17,7 @@ use crate::report::{Report, units};
 
 const COLUMNS: [&str; 5] = ["deposited", "receipted", "sealed", "claimable", "paid"];
 /// Each account is asked about over a connection of its own.
-const ACCOUNTS_AT_ONCE: usize = 8;
+pub const ACCOUNTS_AT_ONCE: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {

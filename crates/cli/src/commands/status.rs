@@ -7,18 +7,19 @@ use std::{
 };
 
 use anyhow::Result;
-use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
 use meterline_client::{Client, Identity, Inquirer, Network, Route, Trouble, ledger};
 use meterline_host::{Tls, keyfile};
 use meterline_protocol::{
-    Amount,
+    AccountId, Amount,
     hub::{Finding, Party, Query},
-    ledger::{HubInfo, PendingReplacement},
+    ledger::{AccountInfo, HubInfo, PendingReplacement},
 };
 use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
+use super::statement::ACCOUNTS_AT_ONCE;
 use crate::report::{Report, grouped, units};
 
 const ANSWER: Duration = Duration::from_secs(2);
@@ -49,7 +50,18 @@ async fn of_key(client: &Client, file: &Path) -> Result<Report> {
     let mut accounts = ledger.accounts_of(public).await?;
     accounts.sort_by_key(|account| (account.opened, account.id));
     let mut shown = Vec::new();
-    for info in accounts {
+    let ask = async |info: AccountInfo| {
+        let AccountId { hub, index } = info.id;
+        // A frozen hub hears of no refund, so what it says is available may be gone.
+        if client.hub(hub).await?.frozen.is_some() {
+            return anyhow::Ok((info, None));
+        }
+        let identity = Identity::new(Party::Payer(index), key.clone());
+        let mut hub = Inquirer::new(client.route(hub).await?, identity);
+        Ok((info, Some(hub.ask(Query::Balance { account: index }, ANSWER).await)))
+    };
+    let mut answers = stream::iter(accounts).map(&ask).buffered(ACCOUNTS_AT_ONCE);
+    while let Some((info, answer)) = answers.try_next().await? {
         let id = info.id;
         text += &format!(
             "account   {id}: deposited {}, withdrawn {}, {} pairs allowed",
@@ -58,14 +70,9 @@ async fn of_key(client: &Client, file: &Path) -> Result<Report> {
             grouped(info.pairs.into())
         );
         let mut account = json!(info);
-        let identity = Identity::new(Party::Payer(id.index), key.clone());
-        let mut hub = Inquirer::new(client.route(id.hub).await?, identity);
-        // A frozen hub hears of no refund, so what it says is available may be gone.
-        if client.hub(id.hub).await?.frozen.is_some() {
+        if answer.is_none() {
             text += "; its hub is frozen, and `exit` takes back what is left\n";
-        } else if let Ok(Finding::Balance(leaf)) =
-            hub.ask(Query::Balance { account: id.index }, ANSWER).await
-        {
+        } else if let Some(Ok(Finding::Balance(leaf))) = answer {
             text +=
                 &format!(", spent {}, available {}\n", units(leaf.spent), units(leaf.available()));
             account["spent"] = json!(leaf.spent);

@@ -1,0 +1,113 @@
+//! `meterline accounts top-up`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use meterline_client::{Client, MAX_PROOFS};
+use meterline_protocol::{AccountId, Amount, PublicKey, ledger::Action};
+use serde_json::json;
+use tokio::time::sleep;
+
+use super::sender::{BATCH, Files, Sender};
+use crate::{
+    commands::positive,
+    report::{Report, units},
+};
+
+/// It judges by each hub's newest root. It leaves out accounts whose owner has ever asked for a
+/// withdrawal, and those at a hub that is closed or frozen.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Top up an account that can spend less than this
+    #[arg(long, value_name = "AMOUNT", value_parser = positive)]
+    below: Amount,
+    /// What it can spend afterwards
+    #[arg(long, value_name = "AMOUNT", value_parser = positive)]
+    to: Amount,
+    /// The most that one account is ever given, with its earlier deposits. A stolen signer's key can take that much
+    #[arg(long, value_name = "AMOUNT", value_parser = positive)]
+    limit: Amount,
+    /// Keep running, and look again this often
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    every_s: Option<u32>,
+    #[command(flatten)]
+    files: Files,
+}
+
+impl Args {
+    pub async fn run(self, client: &Client) -> Result<Report> {
+        ensure!(self.below <= self.to, "--below is above --to: swap them");
+        let mut sender = self.files.open(client, "topping-up")?;
+        let Some(every_s) = self.every_s else { return self.round(client, &mut sender).await };
+        loop {
+            if let Err(error) = self.round(client, &mut sender).await {
+                tracing::warn!("accounts may be running out: {error:#}");
+            }
+            sleep(Duration::from_secs(every_s.into())).await;
+        }
+    }
+
+    async fn round(&self, client: &Client, sender: &mut Sender<'_>) -> Result<Report> {
+        sender.settle().await?;
+        let (owner, fee) = (sender.owner.public(), client.terms().await?.fee);
+        let mut wanted = self.find_low(client, owner).await?;
+        let at_limit = wanted.extract_if(.., |it| it.1 == Amount::ZERO).count();
+        let (low, mut money) = (wanted.len(), client.depositable(owner, Amount::ZERO).await?);
+        wanted.retain(|it| {
+            money.checked_sub(it.1.saturating_add(fee)).map(|left| money = left).is_some()
+        });
+        for batch in wanted.chunks(BATCH) {
+            let actions =
+                batch.iter().map(|&(account, amount)| Action::Deposit { account, amount });
+            for ((account, amount), outcome) in batch.iter().zip(sender.send(actions).await?) {
+                outcome.with_context(|| format!("account {account} was not topped up"))?;
+                if self.every_s.is_some() {
+                    eprintln!("Deposited {} in account {account}.", units(*amount));
+                }
+            }
+        }
+        let (accounts, amount) = (wanted.len(), wanted.iter().map(|it| it.1).sum());
+        let text = format!("Deposited {} in {accounts} accounts", units(amount));
+        ensure!(low == accounts, "{text}, but the key lacks the money for {} more", low - accounts);
+        let text = format!("{text}. {at_limit} more are low, and at their limit.");
+        Ok(Report::new(
+            text,
+            json!({ "accounts": accounts, "amount": amount, "at_limit": at_limit }),
+        ))
+    }
+
+    /// The accounts that are below the level, and what each may be given.
+    async fn find_low(
+        &self,
+        client: &Client,
+        owner: PublicKey,
+    ) -> Result<Vec<(AccountId, Amount)>> {
+        let (mut owned, mut low) = (client.ledger().accounts_of(owner).await?, Vec::new());
+        owned.retain(|account| account.requests == 0);
+        for at_hub in owned.chunk_by(|a, b| a.id.hub == b.id.hub) {
+            let hub = client.hub(at_hub[0].id.hub).await?;
+            if hub.closed.is_some() || hub.frozen.is_some() {
+                continue;
+            }
+            for page in at_hub.chunks(MAX_PROOFS) {
+                let mut spent = vec![Amount::ZERO; page.len()];
+                if hub.newest.is_some() {
+                    let indexes = Vec::from_iter(page.iter().map(|it| it.id.index));
+                    let proven = client.account_leaves(&hub, &indexes).await?.items;
+                    spent = proven.iter().map(|it| it.leaf.unwrap_or_default().spent).collect();
+                }
+                // The ledger's deposits are used, since a root may lack the last round's.
+                for (account, spent) in page.iter().zip(spent) {
+                    let left = account.deposited.saturating_sub(spent);
+                    if left < self.below {
+                        low.push((
+                            account.id,
+                            (self.to - left).min(self.limit.saturating_sub(account.deposited)),
+                        ));
+                    }
+                }
+            }
+        }
+        Ok(low)
+    }
+}
