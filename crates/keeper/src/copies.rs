@@ -7,11 +7,14 @@
 use std::{convert::Infallible, path::Path};
 
 use meterline_client::{KEPT_FEES, Provider};
-use meterline_protocol::ledger::ProviderInfo;
 use tokio::time::sleep;
 
 use crate::{
-    Error, Keeper, Location, Storage, naming, postgres::Access, store::Store, watch::outlast,
+    Error, Keeper, Location, Storage,
+    naming::{self, record_position},
+    outage::outlast,
+    postgres::Access,
+    store::Store,
 };
 
 impl Keeper {
@@ -61,20 +64,4 @@ impl Keeper {
         }
         record_position(self.provider(), self.store(), &us).await
     }
-}
-
-/// Tells the ledger how far the named store has come, if that is news.
-pub async fn record_position(
-    provider: &Provider,
-    store: &Storage,
-    us: &ProviderInfo,
-) -> Result<(), Error> {
-    store.check_newest()?;
-    let position = store.position().await?;
-    // No crash may leave the store behind what the ledger says of it.
-    store.synced().await?;
-    if us.store == Some(position.store) && us.last_store < Some(position) {
-        provider.advance_store(position).await?;
-    }
-    Ok(())
 }

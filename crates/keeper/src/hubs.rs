@@ -23,12 +23,12 @@ use crate::{
     Error, Storage,
     exposure::{Checked, Earnings, RootCheck, Takings},
     line::Lines,
+    outage::outlast,
     pace::RoundRobin,
     recovery::Recovery,
     standing::Standing,
     store::HubView,
     tasks::HubTasks,
-    watch::outlast,
 };
 
 /// The longest that a payment waits for our leaf, or for a lookup that it can do without.

@@ -18,7 +18,6 @@ use tokio::time::{Instant, timeout};
 
 use crate::{
     Error, Keeper, Location, Policy, Storage,
-    copies::record_position,
     exposure::Takings,
     hubs::Hubs,
     open_store,
@@ -94,6 +93,22 @@ pub fn check_name(store: &Storage, us: &ProviderInfo) -> Result<(), Error> {
         }
         _ => Ok(()),
     }
+}
+
+/// Tells the ledger how far the named store has come, if that is news.
+pub async fn record_position(
+    provider: &Provider,
+    store: &Storage,
+    us: &ProviderInfo,
+) -> Result<(), Error> {
+    store.check_newest()?;
+    let position = store.position().await?;
+    // No crash may leave the store behind what the ledger says of it.
+    store.synced().await?;
+    if us.store == Some(position.store) && us.last_store < Some(position) {
+        provider.advance_store(position).await?;
+    }
+    Ok(())
 }
 
 impl Keeper {

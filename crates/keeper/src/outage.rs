@@ -29,3 +29,15 @@ fn is_outage(error: &ledger::Error) -> bool {
     // A store's name can be sent again, since the ledger is asked for it first.
     matches!(error, Unreachable(_) | Undecided(_) | Rejected(Rejection::Expired))
 }
+
+/// Passes on a failure of the store. After any other it waits for a block.
+pub async fn outlast(what: &str, result: Result<(), Error>) -> Result<(), Error> {
+    match result {
+        Err(error) if !error.is_fatal() => {
+            tracing::warn!(%error, "cannot {what} just now");
+            sleep(BLOCK_INTERVAL).await;
+            Ok(())
+        }
+        result => result,
+    }
+}

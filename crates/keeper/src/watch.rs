@@ -21,7 +21,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{Error, Keeper, exposure::sum, guard::Guard, tasks::HubTasks};
+use crate::{Error, Keeper, exposure::sum, guard::Guard, outage::outlast, tasks::HubTasks};
 
 /// The least time between two looks at the hubs where this store has no open receipts. Earnings
 /// there come only from vouchers that went another way.
@@ -253,17 +253,5 @@ impl Keeper {
         let paid_by = |hub| us.as_ref().map_or(Amount::ZERO, |us| us.paid_by(hub));
         let owed = earned.iter().map(|(&hub, earned)| (hub, earned.saturating_sub(paid_by(hub))));
         Ok(owed.collect())
-    }
-}
-
-/// Passes on a failure of the store. After any other it waits for a block.
-pub async fn outlast(what: &str, result: Result<(), Error>) -> Result<(), Error> {
-    match result {
-        Err(error) if !error.is_fatal() => {
-            tracing::warn!(%error, "cannot {what} just now");
-            sleep(BLOCK_INTERVAL).await;
-            Ok(())
-        }
-        result => result,
     }
 }

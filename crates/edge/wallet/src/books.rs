@@ -37,6 +37,13 @@ impl Budget {
     }
 }
 
+/// One of those who share a wallet, with the most that its calls may be charged.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Spender {
+    pub name: String,
+    pub budget: Budget,
+}
+
 /// A sum, in all and for recent days.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Tally {

@@ -10,6 +10,7 @@
 mod answer;
 mod books;
 mod call;
+mod call_state;
 mod messages;
 mod pair;
 mod payment;
@@ -20,13 +21,13 @@ mod transport;
 mod wallet;
 
 pub use answer::AnswerProgress;
-pub use books::{Books, Budget, Day, Entry, PairId, Signed, Tally};
+pub use books::{Books, Budget, Day, Entry, PairId, Signed, Spender, Tally};
 pub use call::{Call, Delivery, Request};
 pub use messages::{Need, PaymentError};
 pub use refund::{RefundRequest, RefundState};
 pub use stream::{StreamReader, Taken};
 pub use transport::{Content, Lost, Response, Target, Transport, names_terms};
-pub use wallet::{DEFAULT_CEILING, Environment, Options, Payment, Spender, Status, Wallet};
+pub use wallet::{DEFAULT_CEILING, Environment, Options, Payment, Status, Wallet};
 
 /// The rules subtract amounts and add up what strangers say, so they count in a type that holds any
 /// such sum.

@@ -12,9 +12,10 @@ use serde_json::Value;
 
 use crate::{
     Lost, PaymentError, Request, Target, Transport, Units, Wallet,
+    call_state::Sent,
     messages::{Report, Settlement, Terms},
     pair::Turn,
-    purchase::{Purchase, Sent},
+    purchase::Purchase,
     transport::Reply,
 };
 

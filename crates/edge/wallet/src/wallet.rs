@@ -9,9 +9,9 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{
     Books, Budget, Entry, PairId, PaymentError, Units,
+    call_state::CallState,
     messages::Offer,
     pair::{Pair, Site},
-    purchase::CallState,
     units,
 };
 
@@ -42,13 +42,6 @@ impl Options {
         let (per_provider, per_call) = (Amount::MAX, DEFAULT_CEILING);
         Self { budget, per_provider, per_call, origins: None, ledger: None, exclusive: false }
     }
-}
-
-/// One of those who share a wallet, with the most that its calls may be charged.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Spender {
-    pub name: String,
-    pub budget: Budget,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -18,7 +18,7 @@ use super::{
     Tally,
     rules::{Facts, Frozen, Round, Unanswered},
 };
-use crate::{Error, exposure::Earnings, hubs::Hubs, store::HubView, watch::outlast};
+use crate::{Error, exposure::Earnings, hubs::Hubs, outage::outlast, store::HubView};
 
 /// The longest that a round waits for the ledger and a hub's validators.
 const FACTS_TIMEOUT: Duration = Duration::from_secs(20);

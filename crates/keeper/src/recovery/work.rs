@@ -4,7 +4,7 @@ use meterline_protocol::{Amount, AttemptId, Submission, Voucher, ledger::BLOCK_I
 use tokio::time::sleep;
 
 use super::overlap::{self, Span, Verdict};
-use crate::{Error, Keeper, watch::outlast};
+use crate::{Error, Keeper, outage::outlast};
 
 impl Keeper {
     /// Writes an attempt down before [`Self::submit_new`] or [`Self::submit`] sends it, so that

@@ -6,7 +6,12 @@
 //! and the [`Manifest`], so a record that has vanished is noticed too.
 
 use std::{
-    collections::BTreeMap, fs::File, io, ops::Range, os::unix::fs::FileExt, path::Path,
+    collections::BTreeMap,
+    fs::File,
+    io,
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -15,7 +20,6 @@ use meterline_host::{Os, System};
 use meterline_protocol::{HubId, LedgerId, ProviderId, ledger::StorePosition};
 use rusqlite::{Connection, ErrorCode, Transaction, TransactionBehavior, config::DbConfig};
 
-use super::mark::companion;
 use crate::{exposure::Takings, predecessor::Predecessor, sales::Day};
 
 /// Another process may be paused while it holds SQLite's write lock. That is no failure of the
@@ -210,6 +214,13 @@ impl Singleton for CompactFrom {
 
 impl Singleton for Option<Predecessor> {
     const ID: u64 = 5;
+}
+
+/// Returns the name of a file that accompanies the database, such as its `-wal`.
+pub fn companion(database: &Path, suffix: &str) -> PathBuf {
+    let mut name = database.as_os_str().to_owned();
+    name.push(suffix);
+    name.into()
 }
 
 /// Fails if there is a write-ahead log but no database, since SQLite would then delete that log.

@@ -14,14 +14,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use super::db::{self, Fault};
-
-/// Returns the name of a file that accompanies the database, such as its `-wal`.
-pub fn companion(database: &Path, suffix: &str) -> PathBuf {
-    let mut name = database.as_os_str().to_owned();
-    name.push(suffix);
-    name.into()
-}
+use super::db::{self, Fault, companion};
 
 pub struct Mark {
     /// A lock on this handle lasts until the mark is dropped.

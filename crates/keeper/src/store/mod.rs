@@ -160,8 +160,8 @@ impl Store {
             Owner { ledger, provider, instance: Os.random(), format: db::FORMAT, restored: 0 };
         let (db, owner, witness) = open_checked(file, owner, old_copy)?;
         // SQLite takes no locks on this file, so our own handle on it cannot release any.
-        let wal = File::options().read(true).write(true).open(mark::companion(file, "-wal"))?;
-        let presence = File::open(mark::companion(file, "-wal"))?;
+        let wal = File::options().read(true).write(true).open(db::companion(file, "-wal"))?;
+        let presence = File::open(db::companion(file, "-wal"))?;
         presence.lock_shared()?;
         let mark = Mark::open(file)?;
         File::open(std::path::absolute(file)?.with_file_name(""))?.sync_all()?;

@@ -4,19 +4,24 @@ use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use meterline_orders::{Command, Effects, Item, RETENTION_MS, Reply, Revenue, Table, Verdict};
-use meterline_protocol::{AccountId, Amount, HubId, Receipt, Statement};
+use meterline_protocol::{AccountId, Amount, HubId, PublicKey, Receipt, Statement};
 use tokio::sync::oneshot;
 
-use super::{
-    answers,
-    batch::RowEncoder,
-    run::Payment,
-    shards::{Conflict, Request},
-};
+use super::{answers, batch::RowEncoder, run::Payment};
 use crate::{
     recovery::PairTakings,
     sales::{Day, Totals},
 };
+
+pub struct Request {
+    pub signer: PublicKey,
+    pub command: Command,
+    pub answer: Option<Bytes>,
+}
+
+/// Commands have run on room that others took first. The rows must be loaded anew.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Conflict;
 
 /// The fields that a [`Batch`](super::batch::Batch) has too mean the same.
 #[derive(Default)]

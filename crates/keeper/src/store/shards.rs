@@ -9,7 +9,6 @@
 
 use std::{collections::BTreeMap, hash::BuildHasher, sync::Arc};
 
-use bytes::Bytes;
 use foldhash::{HashMap, quality::RandomState};
 use meterline_orders::{
     Command, Context, InstanceId, MAX_ATTEMPTS_PER_HUB, OpenRefund, Reply, Rows, Survey, Table,
@@ -19,7 +18,7 @@ use meterline_protocol::{Amount, HubId, ProviderId, PublicKey};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::output::Output;
+use super::output::{Conflict, Output, Request};
 use crate::exposure::Takings;
 
 const SHARDS: usize = 64;
@@ -28,16 +27,6 @@ const SHARDS: usize = 64;
 const ROOM_PARTS: u64 = 16;
 /// Figures that are older than this give a shard no room.
 const FIGURES_LIFETIME_MS: u64 = 1000;
-
-pub struct Request {
-    pub signer: PublicKey,
-    pub command: Command,
-    pub answer: Option<Bytes>,
-}
-
-/// Commands have run on room that others took first. The rows must be [loaded](Shards::load) anew.
-#[derive(Debug, PartialEq, Eq)]
-pub struct Conflict;
 
 /// A command that has run on its caller's thread.
 pub struct Ran {

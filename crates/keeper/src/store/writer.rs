@@ -24,11 +24,9 @@ use super::{
     db::{self, Head, Result, Singleton, Table},
     hubs::takings_of,
     mark::Mark,
-    orders::Seller,
-    output::Output,
+    output::{Conflict, Output, Request},
     retries,
     run::{Payment, Run},
-    shards::{Conflict, Request},
 };
 use crate::{exposure::Takings, sales::Day};
 
@@ -196,8 +194,9 @@ fn commit(
     let mut db = shared.writer.lock();
     let db = db::begin(&mut db)?;
     let (mut head, now_ms) = (Head::load(&db)?, Os.unix_ms());
-    if let Some(Seller { shards, .. }) = shared.seller.get()
-        && let Err(conflict) = shards.collect(&mut jobs.requests, &head.takings, now_ms, outputs)
+    if let Some(seller) = shared.seller.get()
+        && let Err(conflict) =
+            seller.shards.collect(&mut jobs.requests, &head.takings, now_ms, outputs)
     {
         return Ok(Err(conflict));
     }

@@ -7,8 +7,6 @@ mod turns;
 use std::{
     cell::OnceCell,
     ops::{Deref, DerefMut},
-    sync::Arc,
-    time::Duration,
 };
 
 use meterline_orders::{CallId, Order};
@@ -16,7 +14,8 @@ use meterline_protocol::{Signature, Voucher};
 use parking_lot::MutexGuard;
 
 use crate::{
-    Day, Entry, PairId, PaymentError, Request, Spender, Units, Wallet, amount,
+    Day, Entry, PairId, PaymentError, Request, Units, Wallet, amount,
+    call_state::{CallState, Sent},
     messages::Terms,
     pair::{Pair, Site},
     units,
@@ -28,62 +27,6 @@ use crate::{
 const MAX_EXTRA_COSTS: Units = 4;
 /// After a sign of another wallet, this many calls ask what is needed before they raise the total.
 const SHARED_FOR_CALLS: u32 = 16;
-
-/// What the wallet knew when it signed an order.
-#[derive(Clone, Copy)]
-pub struct Sent {
-    pub total: Units,
-    /// The most that its voucher can pay.
-    amount: Units,
-    billed: Units,
-    version: u64,
-}
-
-pub struct CallState {
-    pub terms: Terms,
-    /// The highest cost that the call can have.
-    pub most: Units,
-    /// The most that its orders let it be charged.
-    pub limit: Units,
-    /// The total of its next order.
-    pub total: Units,
-    /// Since when its program has left its stream unread.
-    pub unread_since: Option<Duration>,
-    /// Whether the server may queue it behind the streams under way.
-    pub may_be_queued: bool,
-    /// Whether the server has said that it started the call.
-    pub has_begun: bool,
-    /// Whether an order may have been acted on, although no reply says so.
-    pub is_in_doubt: bool,
-    /// Whether a refused call may have a place in the server's queue, or a proxy's copy may have run.
-    pub may_be_recorded: bool,
-    /// Whether the stream has asked for more, which it does only once the last payment has reached it.
-    pub has_next_need: bool,
-    pub has_ended: bool,
-    id: CallId,
-    pair: usize,
-    site: usize,
-    spender: Arc<Spender>,
-    day: Day,
-    /// How much of the ceiling the call has used at another provider.
-    used_elsewhere: Units,
-    spent_at_start: Units,
-    highest_limit: Units,
-    /// While it is short, its part of the total ends at `need`, and is as large as `last_rise`.
-    need: Units,
-    last_rise: Units,
-    /// How far it has raised `allowed` beyond the open calls' limits.
-    extra: Units,
-    highest_need: Units,
-    /// Its part of its spender's waiting holds.
-    waiting_hold: Units,
-    seq: u32,
-    releases_seen: u64,
-    is_stream: bool,
-    is_given_up: bool,
-    /// The last order that may have paid, while the environment has not been told of it.
-    untold: Option<Sent>,
-}
 
 /// One call's part in a wallet's totals. It holds the wallet's lock.
 pub struct Purchase<'a> {

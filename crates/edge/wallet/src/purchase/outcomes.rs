@@ -2,9 +2,10 @@
 
 use meterline_protocol::{LedgerId, Voucher};
 
-use super::{Purchase, SHARED_FOR_CALLS, Sent};
+use super::{Purchase, SHARED_FOR_CALLS};
 use crate::{
     Lost, Payment, Status, Target, Units, amount,
+    call_state::Sent,
     messages::{Report, Settlement},
     transport::Reply,
     units,

@@ -21,7 +21,6 @@ use self::{
 use crate::store::{
     backup::is_backup,
     db::{self, Fault, Manifest, Owner, Result, Singleton, Table},
-    mark::companion,
     state::{Kept, read_segments},
 };
 
@@ -101,7 +100,7 @@ pub fn contradiction() -> Fault {
 
 /// Each process that has the store open holds a shared lock on its write-ahead log.
 fn check_stopped(file: &Path) -> Result<()> {
-    match File::open(companion(file, "-wal")).map(|log| log.try_lock()) {
+    match File::open(db::companion(file, "-wal")).map(|log| log.try_lock()) {
         Ok(Err(TryLockError::WouldBlock)) => Err(Fault::Other(
             "it must be converted from format 10, and a process of the earlier release has it open: \
              stop that first"
