@@ -141,7 +141,10 @@ impl meterline_replica::Machine for Machine {
                 self.view.directory.refresh_providers(&self.escrow, replaced);
             }
             Command::Overloaded => self.view.load.rates.note_overload(),
-            Command::Rates(page) => self.view.load.learn(page),
+            Command::Rates(page) => {
+                let providers = self.view.directory.provider_count();
+                self.view.load.learn(page, self.escrow.head().receipts, providers);
+            }
             _ => {}
         }
         self.publish_head();
