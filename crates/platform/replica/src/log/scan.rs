@@ -52,12 +52,16 @@ pub struct Found {
 pub fn scan(disk: &dyn Disk) -> io::Result<Found> {
     let names = disk.list()?;
     let mut found = Found { generation: generation::stored(&names), ..Found::default() };
+    // Touching fresh memory takes longer than reading into it, so all segments share one buffer.
+    let mut buffer = Vec::new();
     for name in names.iter().cloned() {
         let Some((number, salt)) = segment::parse(&name) else { continue };
         found.first_number.get_or_insert(number);
         let segment = Arc::new(Segment { number, salt, file: disk.open(&name)? });
-        let mut bytes = vec![0; segment.file.size()? as usize];
-        if let Err(error) = segment.file.read_at(&mut bytes, 0) {
+        let size = segment.file.size()? as usize;
+        buffer.resize(size.max(buffer.len()), 0);
+        let bytes = &mut buffer[..size];
+        if let Err(error) = segment.file.read_at(bytes, 0) {
             found.damage.get_or_insert(unreadable(&name, &error).to_string());
             found.beyond.push(name);
             continue;
@@ -68,10 +72,10 @@ pub fn scan(disk: &dyn Disk) -> io::Result<Found> {
         let follows =
             found.segments.last().is_none_or(|last| is_begun && last.segment.number + 1 == number);
         let unread = if follows && !found.unfinished && found.beyond.is_empty() {
-            found.replay(segment, &bytes)
+            found.replay(segment, bytes)
         } else {
             found.beyond.push(name.clone());
-            &bytes
+            &*bytes
         };
         if memchr::memmem::find(unread, &segment::mark(salt)).is_some() {
             let offset = bytes.len() - unread.len();
