@@ -294,13 +294,22 @@ impl Tally {
         counted.filter(|(_, count)| *count > 0)
     }
 
-    /// Of the hub's vouchers that were `planned` then, to within a slot. `None` if one was never served.
-    pub fn longest_wait(&self, hub: usize, planned: Range<Micros>) -> Option<Micros> {
-        let slots = self.slots[hub].iter().take((planned.end / SLOT) as usize);
-        let longest = |so_far: Micros, slot: &Slot| {
-            (slot.served == slot.due).then_some(so_far.max(slot.longest_wait))
-        };
-        slots.skip((planned.start / SLOT) as usize).try_fold(0, longest)
+    /// The longest that any of the hub's vouchers had been waiting at some moment of this `span`, to
+    /// within a slot. `None` if one that was planned in it was never served.
+    pub fn longest_wait(&self, hub: usize, span: Range<Micros>) -> Option<Micros> {
+        let slots = (0..span.end).step_by(SLOT as usize).zip(&self.slots[hub]);
+        let mut longest = 0;
+        for (start, slot) in slots {
+            if slot.served < slot.due
+                && (span.start / SLOT..span.end / SLOT).contains(&(start / SLOT))
+            {
+                return None;
+            }
+            if start + SLOT + slot.longest_wait > span.start {
+                longest = slot.longest_wait.min(span.end - start).max(longest);
+            }
+        }
+        Some(longest)
     }
 
     /// Whether the [outage](Self::outage) after `event` went on past `deadline`, and not only because
@@ -392,12 +401,14 @@ mod tests {
     }
 
     #[test]
-    fn a_faults_longest_wait_is_that_of_the_vouchers_planned_before_the_next() {
-        let tally = tally(|at| (at < 8.0).then_some(if at < 5.0 { 0.4 } else { 3.0 }));
+    fn a_faults_longest_wait_is_that_of_the_vouchers_that_waited_before_the_next() {
+        // A fault at 5 s holds up the vouchers that are on their way then.
+        let wait = |at| if (4.9..5.1).contains(&at) { 3.0 } else { 0.4 };
+        let tally = tally(|at| (at < 9.0).then_some(wait(at)));
         let longest = |from, until| tally.longest_wait(0, from * SECOND..until * SECOND);
         assert_eq!(
-            [longest(2, 5), longest(2, 8), longest(5, 9)],
-            [Some(micros(0.4)), Some(micros(3.0)), None]
+            [longest(2, 5), longest(5, 9), longest(6, 9), longest(5, 10)],
+            [Some(micros(0.4)), Some(micros(3.0)), Some(micros(3.0)), None]
         );
     }
 

@@ -52,7 +52,7 @@ pub struct FaultReport {
     pub ended_s: f64,
     /// From its start, and from its end.
     pub outage_s: [Option<f64>; 2],
-    /// Of the vouchers that were planned from its start until the next fault's. `None` is endless.
+    /// The longest that a voucher had been waiting, from its start until the next fault's. `None` is endless.
     pub longest_wait_ms: Option<f64>,
     /// The longest time from a node's start until it served again. Zero if none was started.
     pub rejoin_s: Option<f64>,
