@@ -2,17 +2,28 @@
 
 use std::time::Duration;
 
+use meterline_host::note_rare;
 use meterline_listener::{Caller, Class, Place};
 use meterline_protocol::{
     PublicKey, VERSION,
     hub::{Goodbye, Hello, Party},
 };
 
-use crate::Hub;
+use crate::{Hub, Phase};
 
 /// How long a hello is held at a replica that is not serving. During an election none is, and
 /// turning clients away at once would only have them shake hands with each in turn.
 const PATIENCE: Duration = Duration::from_millis(300);
+/// How often a client that waits for the start is told so. It may leave after 400 ms of silence.
+const REMINDER_INTERVAL: Duration = Duration::from_millis(300);
+
+/// When a client's requests may be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admitted {
+    Now,
+    /// Once [`wait_for_start`] has returned. Until then the replica's keys and rules are old ones.
+    AfterStart,
+}
 
 /// The port that a connection came to.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -29,7 +40,7 @@ pub async fn admit(
     place: &Place,
     hello: Hello,
     key: Option<PublicKey>,
-) -> Result<(), Goodbye> {
+) -> Result<Admitted, Goodbye> {
     let (ledger, id, party) = (hub.config.network.ledger, hub.config.hub, hello.party);
     if hello.version != VERSION {
         return Err(Goodbye::Version { speaks: VERSION });
@@ -45,8 +56,16 @@ pub async fn admit(
         identify(hub, place, party, key);
     }
     let needs_service = !matches!(party, Party::Anyone | Party::Operator);
-    if needs_service && !hub.serves_within(PATIENCE).await {
-        return Err(Goodbye::Elsewhere);
+    let is_welcome = |phase| match phase {
+        Phase::Starting => may_submit(party) && speaks_for(hub, key, party) == Some(true),
+        phase => phase == Phase::Serving,
+    };
+    if needs_service
+        && hub.phase_within(PATIENCE, is_welcome).await.ok_or(Goodbye::Elsewhere)?
+            == Phase::Starting
+    {
+        identify(hub, place, party, key);
+        return Ok(Admitted::AfterStart);
     }
     if speaks_for(hub, key, party) != Some(true) {
         // Our copy may lag. After a read it has all that the hub knew when the hello came (R3).
@@ -57,9 +76,19 @@ pub async fn admit(
         Some(false) => Err(Goodbye::WrongKey),
         Some(true) => {
             identify(hub, place, party, key);
-            Ok(())
+            Ok(Admitted::Now)
         }
     }
+}
+
+/// Returns once the replica serves, or no longer expects to. Meanwhile it calls `remind` at intervals.
+pub async fn wait_for_start(hub: &Hub, remind: impl Fn()) {
+    note_rare("waited-for-start");
+    while hub.phase_within(REMINDER_INTERVAL, |phase| phase != Phase::Starting).await.is_none() {
+        remind();
+    }
+    // The same news opens this thread's desk.
+    tokio::task::yield_now().await;
 }
 
 /// Puts a connection in the class of its party, which must have been proved.

@@ -44,7 +44,7 @@ use meterline_host::{Host, Priority, Probe};
 use meterline_ledger_client::Remote;
 use meterline_listener::Listening;
 use meterline_protocol::{Epoch, Height, SecretKey, encode, hub::Vitals};
-use meterline_replica::{Replica, Unknown};
+use meterline_replica::{Replica, Status, Unknown};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -97,6 +97,8 @@ struct Hub {
 enum Phase {
     /// Cannot answer for now: at the restart barrier, without a leader or a lease, or behind.
     Away,
+    /// Replaying its log while its peers do too. Providers and relays are welcomed, and wait.
+    Starting,
     Serving,
     Stopped,
 }
@@ -121,13 +123,14 @@ pub async fn run_with(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     config.check().map_err(Error::Config)?;
-    let ports = intake::Ports::open(&host, &config, &keys.hub).await?;
     let (machine, view, seals) = Machine::new(host.system.clone());
     let group = config.replica.clone().of_hub(config.network.ledger, config.hub);
     let replication_sent_bytes = Arc::<AtomicU64>::default();
     let net = meterline_host::count_sent(host.net.clone(), replication_sent_bytes.clone());
     let replica =
         Replica::start(Host { net, ..host.clone() }, group, keys.replica, machine).await?;
+    // A port that was open during the restore would keep callers waiting, where a closed one refuses.
+    let ports = intake::Ports::open(&host, &config, &keys.hub).await?;
     let ledger = Remote::connect_admitted(
         host.net.clone(),
         host.system.clone(),
@@ -238,11 +241,15 @@ impl Hub {
         self.host.system.unix_ms() < self.view.verified_head().lease_ends_ms()
     }
 
-    /// Waits for a while, since the replica is often only moments from serving.
-    async fn serves_within(&self, patience: Duration) -> bool {
+    /// Waits for a phase that is `wanted`, but only for a while.
+    async fn phase_within(
+        &self,
+        patience: Duration,
+        wanted: impl Fn(Phase) -> bool,
+    ) -> Option<Phase> {
         let mut phase = self.phase.subscribe();
-        let serving = phase.wait_for(|phase| *phase == Phase::Serving);
-        tokio::time::timeout(patience, serving).await.is_ok()
+        let found = tokio::time::timeout(patience, phase.wait_for(|phase| wanted(*phase))).await;
+        Some(*found.ok()?.ok()?)
     }
 
     /// The process stays up, so that its status and its health check can give the reason too.
@@ -257,8 +264,12 @@ impl Hub {
         loop {
             // A frozen hub serves refusals, so that its clients learn what has happened.
             let frozen = head.borrow_and_update().verified().frozen;
-            let serving = status.borrow_and_update().serving && (frozen || self.holds_lease());
-            let phase = if serving { Phase::Serving } else { Phase::Away };
+            let Status { serving, starting, .. } = *status.borrow_and_update();
+            let phase = match () {
+                () if serving && (frozen || self.holds_lease()) => Phase::Serving,
+                () if starting => Phase::Starting,
+                () => Phase::Away,
+            };
             if self.phase.send_if_modified(|old| std::mem::replace(old, phase) != phase) {
                 tracing::info!(
                     ?phase,

@@ -28,7 +28,7 @@ use crate::{
     },
     net::{Call, Report, detour},
     node::Node,
-    policy::{self, Lag, Standing},
+    policy::{self, Lag, Standing, Start},
     promptness::{Promptness, Work},
     raft::{Raft, next_index},
     rejoin, timeouts,
@@ -129,6 +129,7 @@ struct Monitor {
     apply_lag: Lag,
     promptness: Promptness,
     standing: Standing,
+    start: Start,
     /// These four time what can stand still: the log, our own commands, their answers, and our calls
     /// to the leader.
     log_stall: Stall<u64>,
@@ -194,7 +195,8 @@ impl Monitor {
         let is_led = has_contact && !view.leaders_report.is_some_and(|report| report.stranded);
         status.leader = leader.filter(|_| is_led);
         status.leading = view.is_leader && is_led;
-        let is_away = !(is_led || expects_election(node)) || health.is_failing(Duty::APPLY);
+        let is_in_touch = is_led || expects_election(node);
+        let is_away = !is_in_touch || health.is_failing(Duty::APPLY);
         let is_answered = view.is_leader || view.leaders_report.is_some();
         let goal = (is_led && is_answered).then_some(view.committed);
         let is_level = self.standing.look(is_away, goal, status.applied);
@@ -203,12 +205,18 @@ impl Monitor {
         let (tuning, work) = (&node.config.tuning, [lanes.proposed_and_ended(), entries]);
         let promptness = self.promptness.look(view.now, tuning, leader, work, &view.reports);
         node.is_prompt.store(promptness.is_prompt, Ordering::Relaxed);
-        status.serving = is_level
-            && lanes.is_open()
-            && node.barrier.lock().is_open()
+        let is_fit = node.barrier.lock().is_open()
             && !is_stalled
             && !promptness.is_slow_alone
             && !are_clients_better_off_elsewhere(&view, &health);
+        status.serving = is_fit && is_level && lanes.is_open();
+        if status.serving {
+            self.start = Start::Over;
+        }
+        let is_replaying = is_fit && is_in_touch;
+        let peers = Vec::from_iter(view.reports.iter().map(|(_, report)| report.serving));
+        status.starting =
+            self.start.look(view.now, timeouts, node.config.majority(), is_replaying, &peers);
 
         self.hand_over_if_outdone(node, raft, &view, &health);
         *node.health.lock() = health;

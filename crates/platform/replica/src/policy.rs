@@ -53,6 +53,46 @@ impl Standing {
     }
 }
 
+/// Tells whether a replica is part of a start of its whole group, as after a blackout.
+///
+/// Clients that were turned away then would shake hands with each replica again and again, and would
+/// all end up at the first that serves.
+#[derive(Clone, Copy, Default)]
+pub enum Start {
+    #[default]
+    Unled,
+    /// With the last time at which a majority was known not to serve.
+    Together(Instant),
+    Over,
+}
+
+impl Start {
+    /// For how many ticks a replica keeps its clients once a majority may serve without it.
+    const GRACE_TICKS: u32 = 10;
+
+    /// `peers` says of each that is heard from whether it serves. A replica `is_replaying` if it
+    /// has a leader, is past the barrier and makes progress, and will serve once it is level.
+    pub fn look(
+        &mut self,
+        now: Instant,
+        timeouts: Timeouts,
+        majority: usize,
+        is_replaying: bool,
+        peers: &[bool],
+    ) -> bool {
+        let is_group_down = 1 + peers.iter().filter(|serves| !**serves).count() >= majority;
+        *self = match *self {
+            Self::Unled if peers.contains(&true) => Self::Over,
+            Self::Unled if is_replaying && is_group_down => Self::Together(now),
+            Self::Together(_) if !is_replaying => Self::Over,
+            Self::Together(_) if is_group_down => Self::Together(now),
+            Self::Together(at) if now - at >= timeouts.ticks(Self::GRACE_TICKS) => Self::Over,
+            same => same,
+        };
+        matches!(self, Self::Together(_))
+    }
+}
+
 /// The followers that do not serve, if the leader and the fit ones can commit without them.
 pub fn stragglers(config: &Config, reports: &[(ReplicaId, Report)]) -> Vec<ReplicaId> {
     let fit = reports.iter().filter(|(_, report)| is_fit(report)).count();
@@ -249,6 +289,42 @@ mod tests {
                 kept_from,
                 "{needs:?}"
             );
+        }
+    }
+
+    #[test]
+    fn a_replica_keeps_clients_waiting_only_while_its_whole_group_starts() {
+        let (none, one, both): (&[_], &[_], &[_]) = (&[false; 2], &[true, false], &[true; 2]);
+        // The time, whether it is replaying, its peers, and whether it is starting.
+        type Look = (u64, bool, &'static [bool], bool);
+        let cases: [(_, &[Look]); 5] = [
+            ("an unheard peer may serve", &[(0, true, none, true), (500, true, &[true], false)]),
+            (
+                "a restart of one",
+                &[(0, true, &[], false), (50, true, one, false), (99, true, none, false)],
+            ),
+            ("no leader yet", &[(0, false, none, false), (900, true, none, true)]),
+            (
+                "it stalls",
+                &[(0, true, none, true), (50, false, none, false), (99, true, none, false)],
+            ),
+            (
+                "it is the slowest",
+                &[
+                    (0, true, none, true),
+                    (2000, true, one, true),
+                    (2450, true, both, true),
+                    (2500, true, both, false),
+                ],
+            ),
+        ];
+        let timeouts = Timeouts::new(&crate::Tuning::default(), Duration::ZERO);
+        for (case, looks) in cases {
+            let (mut start, began) = (Start::default(), Instant::now());
+            for &(ms, is_replaying, peers, expected) in looks {
+                let now = began + Duration::from_millis(ms);
+                assert_eq!(start.look(now, timeouts, 2, is_replaying, peers), expected, "{case}");
+            }
         }
     }
 }

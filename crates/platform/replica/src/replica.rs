@@ -30,6 +30,8 @@ pub struct Status {
     /// Past the restart barrier, making progress, and in touch with a leader or with a majority that is
     /// about to elect one. Otherwise clients are better off elsewhere, though lanes still work.
     pub serving: bool,
+    /// Replaying its log after a start of the whole group. Clients have nowhere better to wait.
+    pub starting: bool,
     /// Those whose silence keeps this replica behind the restart barrier.
     pub waiting_for: Vec<ReplicaId>,
     /// The index of the last log entry applied here.

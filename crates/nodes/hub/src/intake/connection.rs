@@ -21,7 +21,11 @@ use super::{
     desk::{Client, Desk, Seat},
     ports::Arrival,
 };
-use crate::{Hub, hello, queries};
+use crate::{
+    Hub,
+    hello::{self, Admitted},
+    queries,
+};
 
 /// For the handshake and the hello together.
 const GREETING: Duration = Duration::from_secs(5);
@@ -40,15 +44,20 @@ pub async fn run(hub: Arc<Hub>, desks: Arc<[Desk]>, own: usize, arrival: Arrival
     let place = arrival.place.clone();
     let mut frames = place.frames(MAX_REQUEST);
     let greeted = timeout(GREETING, Box::pin(greet(&hub, arrival, &mut frames))).await;
-    let Ok(Some((stream, party, key))) = greeted else { return };
+    let Ok(Some((stream, party, key, admitted))) = greeted else { return };
     let client = Client::new(party, place);
-    let seat = hello::may_submit(party).then(|| desks[own].seat(&desks, &client));
-    match seat {
-        Some(None) => client.dismiss(Goodbye::Elsewhere),
-        _ => client.reply(&Reply::Welcome),
-    }
     let (input, output) = tokio::io::split(stream);
     let reading = async {
+        if admitted == Admitted::AfterStart {
+            client.reply(&Reply::Welcome);
+            Box::pin(hello::wait_for_start(&hub, || client.reply(&Reply::SlowDown))).await;
+        }
+        let seat = hello::may_submit(party).then(|| desks[own].seat(&desks, &client));
+        match (&seat, admitted) {
+            (Some(None), _) => client.dismiss(Goodbye::Elsewhere),
+            (_, Admitted::Now) => client.reply(&Reply::Welcome),
+            (_, Admitted::AfterStart) => {}
+        }
         let Err(error) = read(&hub, &client, key, seat.flatten(), frames, input).await;
         if let Some(goodbye) = error {
             client.dismiss(goodbye);
@@ -74,17 +83,17 @@ async fn greet(
     hub: &Hub,
     Arrival { port, incoming, place }: Arrival,
     frames: &mut Frames,
-) -> Option<(Stream, Party, Option<PublicKey>)> {
+) -> Option<(Stream, Party, Option<PublicKey>, Admitted)> {
     let (mut stream, key) = incoming.secure().await.ok()?;
     let admitted = match frames.next(&mut stream).await {
         Ok(Request::Hello(hello)) => {
-            hello::admit(hub, port, &place, hello, key).await.map(|()| hello.party)
+            hello::admit(hub, port, &place, hello, key).await.map(|it| (hello.party, it))
         }
         Ok(_) => Err(malformed("the first request must be a hello")),
         Err(error) => Err(explain(error)?),
     };
     match admitted {
-        Ok(party) => Some((stream, party, key)),
+        Ok((party, admitted)) => Some((stream, party, key, admitted)),
         Err(goodbye) => {
             frame::send(&mut stream, &Reply::Goodbye(goodbye)).await.ok()?;
             stream.shutdown().await.ok().and(None)
