@@ -133,10 +133,16 @@ impl History {
                 links: Vec::with_capacity(PAGE),
                 checksum: 0,
             };
-            self.full.push_back(Arc::new(replace(&mut self.filling, fresh)));
-            if (self.full.len() - 1) * PAGE >= self.kept as usize {
-                self.full.pop_front();
-            }
+            let full = replace(&mut self.filling, fresh);
+            self.add_full(full);
+        }
+    }
+
+    /// Its statements must have been counted as kept.
+    fn add_full(&mut self, page: Page) {
+        self.full.push_back(Arc::new(page));
+        if (self.full.len() - 1) * PAGE >= self.kept as usize {
+            self.full.pop_front();
         }
     }
 

@@ -21,6 +21,9 @@ use crate::checkpoint::{
     row::{Row, malformed, put_below, take_below},
 };
 
+/// How many statements ahead the index is brought into the cache.
+const WARMED_AHEAD: usize = 32;
+
 /// The statements of the new layer that have not been handed out yet.
 pub struct Saving {
     generation: Generation,
@@ -73,10 +76,12 @@ impl Row for Overtaken {
     }
 }
 
-/// A decoded piece.
+/// A decoded piece. Most are a whole page, which the history can take as it is. So the thread that
+/// decodes it pays for its fresh memory, which takes longer than all that is left to do.
 pub struct Run {
     first: u64,
-    statements: Vec<Overtaken>,
+    /// Its links are yet to be set.
+    page: Page,
 }
 
 impl Run {
@@ -86,7 +91,10 @@ impl Run {
         while !piece.is_empty() {
             statements.push(Overtaken::take(&mut piece)?);
         }
-        Ok(Self { first, statements })
+        // Zeros would leave the memory untouched.
+        let links = vec![u32::MAX; statements.len()];
+        let checksum = statements.iter().fold(0, add);
+        Ok(Self { first, page: Page { statements, links, checksum } })
     }
 }
 
@@ -106,10 +114,19 @@ impl History {
     }
 
     /// Pushes those statements of the run that it lacks.
-    pub fn extend(&mut self, Run { first, statements }: Run) -> io::Result<()> {
+    pub fn extend(&mut self, Run { first, mut page }: Run) -> io::Result<()> {
         let known = self.pushed.checked_sub(first);
         let known = known.ok_or_else(|| malformed("a delta skips some statements"))?;
-        statements.into_iter().skip(known as usize).for_each(|statement| self.push(statement));
+        if known > 0 || !self.filling.statements.is_empty() || page.statements.len() != PAGE {
+            page.statements.into_iter().skip(known as usize).for_each(|it| self.push(it));
+            return Ok(());
+        }
+        for (place, link) in page.links.iter_mut().enumerate() {
+            page.statements.get(place + WARMED_AHEAD).inspect(|it| self.warm(it.row, it.total));
+            *link = self.chain_next(&page.statements[place]);
+        }
+        self.kept = self.kept.saturating_add(PAGE as u32).min(self.horizon);
+        self.add_full(page);
         Ok(())
     }
 
@@ -189,5 +206,39 @@ impl LoadingHistory {
             }
         }
         Ok(history)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_history_that_takes_whole_pages_finds_what_its_peer_does() {
+        const HORIZON: u32 = 3 * PAGE as u32;
+        let statement = |number: u32| {
+            let (total, previous) = (Amount(u64::from(number) + 1), Amount(number.into()));
+            Overtaken { row: number % 7, total, previous, ..Overtaken::default() }
+        };
+        let [mut peer, mut ours] = [1, 2].map(|salt| History::new(salt, HORIZON));
+        let (shared, all) = (HORIZON + 100, 2 * HORIZON + 50);
+        (0..shared).for_each(|number| {
+            [&mut peer, &mut ours].into_iter().for_each(|it| it.push(statement(number)))
+        });
+        peer.begin_saving(false);
+        (shared..all).for_each(|number| peer.push(statement(number)));
+        peer.begin_saving(true);
+        while let Some((_, piece)) = peer.next_piece() {
+            ours.extend(Run::decode(&piece).unwrap()).unwrap();
+        }
+        assert!(ours.matches(all.into(), HORIZON, HORIZON));
+        assert_eq!(ours.held(), peer.held());
+        // This verifies each page's checksum.
+        assert_eq!(ours.newest(HORIZON).flatten().count(), HORIZON as usize);
+        for number in 0..all {
+            let Overtaken { row, total, previous, .. } = statement(number);
+            let expected = (number >= all - HORIZON).then_some(previous);
+            assert_eq!(ours.find(row, total).map(|step| step.previous), expected, "{number}");
+        }
     }
 }
