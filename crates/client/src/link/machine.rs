@@ -212,8 +212,9 @@ impl<T, Q: Access<Token = T>> Machine<Q> {
 
     pub fn may_move<S: Sink>(&self, now: Instant) -> bool {
         self.talk.successor_found.is_some_and(|found| {
-            !self.window.awaits_answers()
-                || (!S::FORWARDS && self.talk.has_queued && now - found >= MAX_DRAIN)
+            // An endpoint that has decided nothing, such as one that is starting, has nothing to finish.
+            let is_drain_over = !self.wishes.is_served || now - found >= MAX_DRAIN;
+            !self.window.awaits_answers() || (!S::FORWARDS && self.talk.has_queued && is_drain_over)
         })
     }
 

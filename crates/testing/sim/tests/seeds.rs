@@ -161,7 +161,7 @@ fn an_overloaded_hub_serves_at_its_limit_fairly_and_without_a_storm() {
 
 #[test]
 fn a_backlog_after_a_blackout_starts_no_storm_of_retries() {
-    run("backlog", "8", "PowerLoss Shed");
+    run("backlog", "8", "PowerLoss Shed waited-for-start");
 }
 
 #[test]
