@@ -21,6 +21,7 @@ use crate::{
     },
     net::{
         Call, Link, Reply,
+        dedup::{Forwarded, Omitted},
         message::{Append, Appended, Hello},
     },
     raft::{self, Ballot, Head, Kind, Position, Types},
@@ -37,6 +38,9 @@ fn messages() {
     decoder::<Call>(drop);
     decoder::<Reply>(drop);
     decoder::<Sample>(drop);
+    decoder(|(omitted, sent): (Omitted, Vec<u8>)| {
+        drop(Forwarded::new(0).put_back(&omitted, sent.into()));
+    });
     decoder(|appended: Appended| drop(AppendResult::<Types>::from(appended)));
     decoder(|(append, batches): (Append, Vec<u8>)| drop(append.join(batches.into(), |_| true)));
 }

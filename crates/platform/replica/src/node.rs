@@ -38,7 +38,7 @@ use crate::{
     },
     log::{DiskThreads, Log, generation::Extent},
     monitor,
-    net::{Peers, Report, burst, server, shortcut},
+    net::{Peers, Report, burst, dedup::Forwarded, server, shortcut},
     quarantine,
     raft::{Ballot, Raft, Runtime},
     reads::{self, Barrier},
@@ -69,6 +69,7 @@ pub struct Node {
     /// The newest entry at which a majority is known to have this replica's results.
     pub agreed: watch::Sender<u64>,
     pub inlet: Inlet,
+    pub forwarded: Mutex<Forwarded>,
     /// When we last heard from a leader or, as one, from a majority.
     pub contact: Mutex<Option<Instant>>,
     pub is_stranded: AtomicBool,
@@ -313,6 +314,7 @@ async fn assemble<M: Machine>(
         is_disputed: false.into(),
         raft: OnceLock::new(),
         inlet: Inlet::closed(),
+        forwarded: Mutex::new(Forwarded::new(lanes.origin.boot)),
         contact: Mutex::default(),
         is_stranded: false.into(),
         is_prompt: false.into(),

@@ -66,7 +66,8 @@ async fn send_to<O>(node: &Node, leader: ReplicaId, lanes: &Lanes<O>) -> io::Res
             loop {
                 let piece = unsent.next_piece().await;
                 sent.fetch_add(1, Relaxed);
-                let Ok(()) = writer.send(&(), &[piece]).await else { return };
+                let number = node.forwarded.lock().keep(piece.clone());
+                let Ok(()) = writer.send(&number, &[piece]).await else { return };
             }
         };
         let listen = async {

@@ -136,12 +136,13 @@ pub async fn receive(node: &Node, peer: ReplicaId, link: Link) -> io::Result<()>
                 node.peers.note_receive_time(took);
                 has_received.store(true, Relaxed);
             };
-            let ((), piece) = reader.receive_timed(note).await?;
+            let (number, piece) = reader.receive_timed(note).await?;
             if piece.is_empty() {
                 return Err(invalid("a replica forwarded nothing"));
             }
             check_batch(piece.clone(), Some(peer), node.is_well_formed)?;
             pieces.fetch_add(1, Relaxed);
+            node.peers.received.lock().keep(peer, number, piece.clone());
             if inlet.send(piece).await.is_err() {
                 return Ok(());
             }

@@ -22,6 +22,7 @@ use tokio::{sync::mpsc, task::JoinSet};
 
 use super::{
     Link, Peers, Purpose,
+    dedup::Omitted,
     link::Writer,
     message::{Append, Appended},
 };
@@ -82,7 +83,11 @@ impl Pipeline {
         let idle = self.idle.lock().take();
         let Link { mut reader, mut writer } = match idle {
             Some(link) => link,
-            None => self.peers.dial(self.peer, Purpose::Append).await.map_err(Err)?,
+            None => {
+                let link = self.peers.dial(self.peer, Purpose::Append).await.map_err(Err)?;
+                self.peers.received.lock().forget(self.peer);
+                link
+            }
         };
         let (window, mut unanswered) = mpsc::channel(self.peers.system.threshold(WINDOW));
         let write = async { self.write(requests, &mut writer, window).await.map_err(Err) };
@@ -132,11 +137,13 @@ impl Pipeline {
             }
             let wants_answer = std::mem::take(&mut is_first) || has_entries;
             let (append, batches) = Append::split(request);
-            let frame = (wants_answer, append);
+            let bytes = batches.iter().map(|batch| batch.len()).sum();
+            let (omitted, parts) = self.peers.received.lock().leave_out(self.peer, batches)?;
+            let frame = (wants_answer, append, omitted);
             if wants_answer {
                 place.send(());
-                writer.send(&frame, &batches).await?;
-                self.peers.rest(self.peer, batches.iter().map(|batch| batch.len()).sum()).await;
+                writer.send(&frame, &parts).await?;
+                self.peers.rest(self.peer, bytes).await;
             } else {
                 self.peers.once_stored(self.peer, writer.send(&frame, &[])).await?;
             }
@@ -183,8 +190,11 @@ pub async fn receive(node: &Node, raft: &Raft, link: Link) -> io::Result<()> {
             node.peers.note_receive_time(took);
             node.entry_bytes.fetch_add(bytes as u64, Relaxed);
         };
-        while let Ok((frame, batches)) = reader.receive_timed(note).await {
-            let (wants_answer, append): (bool, Append) = frame;
+        while let Ok((frame, sent)) = reader.receive_timed(note).await {
+            let (wants_answer, append, omitted): (bool, Append, Omitted) = frame;
+            let batches = node.forwarded.lock().put_back(&omitted, sent.clone())?;
+            // The leader does send those pieces to the other followers.
+            node.entry_bytes.fetch_add((batches.len() - sent.len()) as u64, Relaxed);
             // After a refusal nobody takes these. We read on until the leader hangs up, since
             // closing first could reset the connection before the refusal has reached it.
             if let Ok(place) = requests.reserve().await {

@@ -31,7 +31,7 @@ pub struct Hello {
 }
 
 impl Hello {
-    pub const VERSION: u8 = 19;
+    pub const VERSION: u8 = 20;
     pub const BYTES: usize = 20;
 }
 

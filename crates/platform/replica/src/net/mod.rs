@@ -8,6 +8,7 @@
 mod append;
 pub mod burst;
 mod client;
+pub mod dedup;
 pub mod detour;
 mod dial;
 mod link;
@@ -41,7 +42,7 @@ pub use self::{
     link::Link,
     message::{Call, Purpose, Reply, Report},
 };
-use self::{detour::Detours, dial::Hedger, message::Hello, throttle::Throttle};
+use self::{dedup::Received, detour::Detours, dial::Hedger, message::Hello, throttle::Throttle};
 use crate::{
     Config, ReplicaId,
     error::invalid,
@@ -63,6 +64,8 @@ pub struct Peers {
     /// Links for calls, and since when each has been idle. A link carries one call at a time.
     idle: Mutex<BTreeMap<Path, Vec<(Instant, Link)>>>,
     pub detours: Mutex<Detours>,
+    /// The commands that each has forwarded to us, and need not be sent back.
+    pub received: Mutex<Received>,
     /// The last index of the latest checkpoint sent to each. It needs the log from there on.
     checkpoints_sent: Mutex<BTreeMap<ReplicaId, u64>>,
     pub throttle: Mutex<Throttle>,
@@ -89,6 +92,7 @@ impl Peers {
             key,
             idle: Mutex::default(),
             detours: Mutex::default(),
+            received: Mutex::default(),
             round_trips: Mutex::default(),
             store_times: Mutex::default(),
             quorum_store_time: Mutex::default(),
