@@ -47,29 +47,39 @@ impl Link {
 
 pub enum Writer {
     Stream(WriteHalf<Stream>),
-    Multipath(mpsc::Sender<Bytes>),
+    Multipath(mpsc::Sender<Vec<Bytes>>),
 }
 
 impl Writer {
     /// Sends a frame: its length, a message, then raw bytes.
     pub async fn send(&mut self, head: &impl BorshSerialize, tail: &[Bytes]) -> io::Result<()> {
-        let mut frame = vec![0; 4];
-        raft::put(&mut frame, head);
-        frame.reserve_exact(tail.iter().map(Bytes::len).sum());
-        tail.iter().for_each(|bytes| frame.extend_from_slice(bytes));
-        let length = u32::try_from(frame.len() - 4).expect("frames are bounded");
-        frame[..4].copy_from_slice(&length.to_le_bytes());
+        let mut front = vec![0; 4];
+        raft::put(&mut front, head);
+        let length = front.len() - 4 + tail.iter().map(Bytes::len).sum::<usize>();
+        front[..4]
+            .copy_from_slice(&u32::try_from(length).expect("frames are bounded").to_le_bytes());
 
         match self {
             Self::Stream(stream) => {
-                stream.write_all(&frame).await?;
+                stream.write_all(&joined(front, tail)).await?;
                 stream.flush().await
             }
             Self::Multipath(frames) => {
-                frames.send(frame.into()).await.map_err(|_| io::ErrorKind::BrokenPipe.into())
+                // A segment holds bytes of one part, so a small frame is made into one.
+                let parts = match length < multipath::SEGMENT_BYTES {
+                    true => vec![joined(front, tail)],
+                    false => [&[front.into()], tail].concat(),
+                };
+                frames.send(parts).await.map_err(|_| io::ErrorKind::BrokenPipe.into())
             }
         }
     }
+}
+
+fn joined(mut front: Vec<u8>, tail: &[Bytes]) -> Bytes {
+    front.reserve_exact(tail.iter().map(Bytes::len).sum());
+    tail.iter().for_each(|bytes| front.extend_from_slice(bytes));
+    front.into()
 }
 
 pub enum Reader {

@@ -84,7 +84,7 @@ pub fn start(
     streams: Vec<Stream>,
     arrived_at: Arc<Mutex<Instant>>,
     stall_timeout: impl Fn() -> Duration + Send + 'static,
-) -> (mpsc::Sender<Bytes>, mpsc::Receiver<Bytes>) {
+) -> (mpsc::Sender<Vec<Bytes>>, mpsc::Receiver<Bytes>) {
     let (to_send, frames) = mpsc::channel(1);
     let (delivered, received) = mpsc::channel(SEGMENTS_AHEAD);
     tokio::spawn(async move {
@@ -115,7 +115,7 @@ struct Outlet {
 
 async fn run(
     streams: Vec<Stream>,
-    mut frames: mpsc::Receiver<Bytes>,
+    mut frames: mpsc::Receiver<Vec<Bytes>>,
     delivered: mpsc::Sender<Bytes>,
     arrived_at: &Mutex<Instant>,
     stall_timeout: impl Fn() -> Duration,
@@ -143,7 +143,7 @@ async fn run(
                 outlets.iter_mut().for_each(Outlet::acknowledge);
             }
             frame = frames.recv(), if may_get_frames && sender.has_room() => match frame {
-                Some(frame) => sender.push(frame),
+                Some(parts) => parts.into_iter().for_each(|part| sender.push(part)),
                 None => may_get_frames = false,
             },
             () = delivered.closed(), if is_done => return Ok(()),
@@ -203,11 +203,13 @@ impl Outlet {
             return None;
         }
         let mut half = self.half.take()?;
-        let mut out = Vec::new();
+        let segments = sender.take_unwritten(index);
+        let bytes: usize = segments.clone().map(|it| Header::BYTES + it.bytes.len()).sum();
+        let mut out = Vec::with_capacity(Header::BYTES + bytes);
         if let Some(number) = self.ack_due.take() {
             raft::put(&mut out, &Header { kind: Kind::Ack, number, length: 0 });
         }
-        for Segment { offset, bytes } in sender.take_unwritten(index) {
+        for Segment { offset, bytes } in segments {
             let length = u16::try_from(bytes.len()).expect("segments are bounded");
             raft::put(&mut out, &Header { kind: Kind::Segment, number: *offset, length });
             out.extend_from_slice(bytes);

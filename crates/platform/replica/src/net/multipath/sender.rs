@@ -110,7 +110,7 @@ impl Sender {
         self.streams[index].written < self.streams[index].unacked.len()
     }
 
-    pub fn take_unwritten(&mut self, index: usize) -> impl Iterator<Item = &Segment> {
+    pub fn take_unwritten(&mut self, index: usize) -> impl Iterator<Item = &Segment> + Clone {
         let stream = &mut self.streams[index];
         let first = std::mem::replace(&mut stream.written, stream.unacked.len());
         stream.unacked.range(first..)
