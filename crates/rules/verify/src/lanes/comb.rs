@@ -8,7 +8,7 @@
 use bytemuck::must_cast as cast;
 use prefetch_index::prefetch_index;
 
-use super::field::{Field, Mask, ONE, Serial, Words, ZERO, each_lane, mask};
+use super::field::{Field, MAX_LANES, Mask, ONE, Serial, Words, ZERO};
 use super::point::{Addend, Affine, Point};
 
 const MAX_BLOCKS: usize = 4;
@@ -151,28 +151,53 @@ fn steps(terms: &Terms) -> Vec<Step> {
     steps
 }
 
+/// What each lane adds in one step.
+#[derive(Clone, Copy)]
+struct Addition<'a> {
+    addends: [&'a Addend; MAX_LANES],
+    negative: Mask,
+}
+
+impl<'a> Addition<'a> {
+    /// Spare lanes add the identity.
+    const NOTHING: Self = Self { addends: [&[ONE, ONE, ZERO]; MAX_LANES], negative: 0 };
+
+    /// Takes an addend for each of the first lanes, and starts to fetch it.
+    #[inline(always)]
+    fn fetch(&mut self, picks: impl Iterator<Item = (&'a Addend, bool)>) {
+        *self = Self::NOTHING;
+        for (lane, (addend, is_negative)) in (0..MAX_LANES).zip(picks) {
+            prefetch(addend);
+            self.addends[lane] = addend;
+            self.negative |= Mask::from(is_negative) << lane;
+        }
+    }
+}
+
 /// The sum of each lane's terms, for each group. All must have tables of the same sizes.
 pub fn combine<'a, F: Field>(groups: impl Iterator<Item = Vec<Terms<'a>>>) -> Vec<Point<F>> {
     let mut groups = groups.peekable();
     let Some(first) = groups.peek() else { return Vec::new() };
     let steps = steps(&first[0]);
-    let fetch = |group: &[Terms], step: Step| group.iter().for_each(|it| prefetch(step.of(it).0));
-    steps[..FETCH_AHEAD].iter().for_each(|&step| fetch(first, step));
+    let mut ring = [Addition::NOTHING; FETCH_AHEAD];
+    for (addition, step) in ring.iter_mut().zip(&steps) {
+        addition.fetch(first.iter().map(|terms| step.of(terms)));
+    }
     let mut sums = Vec::with_capacity(groups.size_hint().0);
     while let Some(group) = groups.next() {
         let next = groups.peek().map_or(&[][..], |next| next);
-        // Spare lanes repeat the first.
-        let lanes = each_lane::<F, _>(|lane| group.get(lane).unwrap_or(&group[0]));
         let mut sum = Point::identity();
         for (place, step) in steps.iter().enumerate() {
-            match steps.get(place + FETCH_AHEAD) {
-                Some(&coming) => fetch(&group, coming),
-                None => fetch(next, steps[place + FETCH_AHEAD - steps.len()]),
+            let addition = &mut ring[place % FETCH_AHEAD];
+            match steps.get(place + 1).is_some_and(|next| next.column < step.column) {
+                true => sum.add_and_double(&addition.addends, addition.negative),
+                false => sum.add(&addition.addends, addition.negative),
             }
-            if step.column < steps[place.saturating_sub(1)].column {
-                sum.double();
-            }
-            add(&mut sum, |lane| step.of(lanes[lane]));
+            let (lanes, coming) = match steps.get(place + FETCH_AHEAD) {
+                Some(&coming) => (&group[..], coming),
+                None => (next, steps[place + FETCH_AHEAD - steps.len()]),
+            };
+            addition.fetch(lanes.iter().map(|terms| coming.of(terms)));
         }
         sums.push(sum);
     }
@@ -182,13 +207,14 @@ pub fn combine<'a, F: Field>(groups: impl Iterator<Item = Vec<Terms<'a>>>) -> Ve
 /// The sum of one check's terms. Empty lanes cost as much as full ones, so its blocks are dealt out
 /// to the lanes, whose sums are added at the end.
 pub fn combine_alone<F: Field>(terms: &Terms) -> Point<Serial> {
-    const IDENTITY: (&Addend, bool) = (&[ONE, ONE, ZERO], false);
     let steps = steps(terms);
     steps.iter().for_each(|step| prefetch(step.of(terms).0));
     let mut sum = Point::<F>::identity();
     for column in steps.chunk_by(|a, b| a.column == b.column) {
         for steps in column.chunks(F::LANES) {
-            add(&mut sum, |lane| steps.get(lane).map_or(IDENTITY, |step| step.of(terms)));
+            let mut addition = Addition::NOTHING;
+            addition.fetch(steps.iter().map(|step| step.of(terms)));
+            sum.add(&addition.addends, addition.negative);
         }
         if column[0].column > 0 {
             sum.double();
@@ -196,12 +222,6 @@ pub fn combine_alone<F: Field>(terms: &Terms) -> Point<Serial> {
     }
     let lanes = F::LANES.min(terms.iter().map(|term| term.blocks).sum());
     (1..lanes).fold(sum.lane(0), |total, lane| total.plus(&sum.lane(lane)))
-}
-
-#[inline(always)]
-fn add<'a, F: Field>(sum: &mut Point<F>, pick: impl Fn(usize) -> (&'a Addend, bool)) {
-    let picks = each_lane::<F, _>(pick);
-    sum.add(&picks.map(|(addend, _)| addend), mask::<F>(|lane| picks[lane].1));
 }
 
 /// An addend lies across two cache lines.

@@ -80,7 +80,7 @@ impl<F: Field> Point<F> {
                 let e = self.x.add(&self.y).tighten().square().sub(&h);
                 // The most products ever summed: four.
                 let f = zz.add(&zz).sub(&g);
-                self.complete(e, f, g, h);
+                self.complete(e, f, g, h, true);
             },
         )
     }
@@ -94,7 +94,7 @@ impl<F: Field> Point<F> {
                 let c = self.t.tighten().mul(&other.t.tighten().times(&F::splat(&TWO_D)));
                 let d = self.z.tighten().mul(&other.z.add(&other.z).tighten());
                 let mut sum = *self;
-                sum.complete(b.sub(&a), d.sub(&c), d.add(&c), b.add(&a));
+                sum.complete(b.sub(&a), d.sub(&c), d.add(&c), b.add(&a), true);
                 sum
             },
         )
@@ -103,6 +103,16 @@ impl<F: Field> Point<F> {
     /// Adds each lane's addend, or in the lanes of `negative` subtracts it. This is `plus` where
     /// the other Z is 1, and most of a signature's cost.
     pub fn add(&mut self, addends: &[&Addend; MAX_LANES], negative: Mask) {
+        self.add_affine(addends, negative, true);
+    }
+
+    /// Doubling does not read T, which saves a multiplication.
+    pub fn add_and_double(&mut self, addends: &[&Addend; MAX_LANES], negative: Mask) {
+        self.add_affine(addends, negative, false);
+        self.double();
+    }
+
+    fn add_affine(&mut self, addends: &[&Addend; MAX_LANES], negative: Mask, sets_t: bool) {
         // Negating a point swaps y + x with y - x.
         let sums = |lane: usize| &addends[lane][usize::from(has(negative, lane))];
         let differences = |lane: usize| &addends[lane][usize::from(!has(negative, lane))];
@@ -113,17 +123,21 @@ impl<F: Field> Point<F> {
                 let b = self.y.add(&self.x).tighten().mul(&F::load(sums));
                 let c = self.t.tighten().mul(&F::load(|lane| &addends[lane][2])).negate(negative);
                 let d = self.z.add(&self.z);
-                self.complete(b.sub(&a), d.sub(&c), d.add(&c), b.add(&a));
+                self.complete(b.sub(&a), d.sub(&c), d.add(&c), b.add(&a), sets_t);
             },
         )
     }
 
     /// Becomes (e / g, h / f), which is how both adding and doubling end.
     #[inline(always)]
-    fn complete(&mut self, e: F::Loose, f: F::Loose, g: F::Loose, h: F::Loose) {
+    fn complete(&mut self, e: F::Loose, f: F::Loose, g: F::Loose, h: F::Loose, sets_t: bool) {
         let (e, f, g, h) = (e.tighten(), f.tighten(), g.tighten(), h.tighten());
-        (self.x, self.y) = (e.mul(&f), g.mul(&h));
-        (self.t, self.z) = (e.mul(&h), f.mul(&g));
+        self.x = e.mul(&f);
+        self.z = g.mul(&f);
+        self.y = g.mul(&h);
+        if sets_t {
+            self.t = e.mul(&h);
+        }
     }
 
     /// The lanes in which eight times the point is the identity.
