@@ -40,8 +40,18 @@ pub fn numbered_rows<T: Row>(mut piece: &[u8]) -> impl Iterator<Item = io::Resul
 impl Row for u64 {
     #[inline]
     fn put(&self, out: &mut Vec<u8>) {
-        // For so few bytes, a call to copy them costs more.
-        encode::u64(*self, &mut encode::u64_buffer()).iter().for_each(|byte| out.push(*byte));
+        if *self >> 56 > 0 {
+            return out.extend_from_slice(encode::u64(*self, &mut encode::u64_buffer()));
+        }
+        // Lengths vary, so a loop over the bytes would be mispredicted. This spreads out groups of 7 bits.
+        let spread = *self & 0x0fff_ffff | (*self & 0x00ff_ffff_f000_0000) << 4;
+        let spread = spread & 0x0000_3fff_0000_3fff | (spread & 0x0fff_c000_0fff_c000) << 2;
+        let spread = spread & 0x007f_007f_007f_007f | (spread & 0x3f80_3f80_3f80_3f80) << 1;
+        let unused_bytes = (spread | 1).leading_zeros() / 8;
+        out.extend_from_slice(
+            &(spread | 0x0080_8080_8080_8080 >> (8 * unused_bytes)).to_le_bytes(),
+        );
+        out.truncate(out.len() - unused_bytes as usize);
     }
 
     #[inline]
@@ -131,5 +141,20 @@ impl Row for Pair {
             checksum: 0,
         };
         Ok(Self { checksum: pair.computed(), ..pair })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn varints_of_every_length_are_the_librarys() {
+        let patterns = [1 << 63, u64::MAX, 0x9e37_79b9_7f4a_7c15, 0];
+        for number in (0..64).flat_map(|shift| patterns.map(|it| it >> shift)) {
+            let mut bytes = vec![9];
+            number.put(&mut bytes);
+            assert_eq!(bytes, [&[9], encode::u64(number, &mut encode::u64_buffer())].concat());
+        }
     }
 }
