@@ -35,6 +35,9 @@ const PERIOD_NS: u64 = PERIOD.as_nanos() as u64;
 pub struct Rates {
     created: Instant,
     by_provider: boxcar::Vec<Rate>,
+    /// Each provider's count, which wraps. It has one writer, so it needs no locked instruction, and it
+    /// shares no cache line with what other threads read for each voucher.
+    served: boxcar::Vec<AtomicU32>,
     total: AtomicU64,
     is_overloaded: AtomicBool,
     was_overloaded_last_period: AtomicBool,
@@ -44,8 +47,6 @@ pub struct Rates {
 
 #[derive(Default)]
 struct Rate {
-    /// These two wrap. Each has one writer, so counting needs no locked instruction.
-    served: AtomicU32,
     served_before_this_period: AtomicU32,
     served_last_period: AtomicU32,
     scaled_averages: [AtomicU64; 2],
@@ -113,6 +114,7 @@ impl Default for Rates {
         Self {
             created: Instant::now(),
             by_provider: boxcar::Vec::new(),
+            served: boxcar::Vec::new(),
             total: AtomicU64::new(0),
             is_overloaded: AtomicBool::new(false),
             was_overloaded_last_period: AtomicBool::new(false),
@@ -128,6 +130,7 @@ impl Rates {
             let rules = self.rules.lock();
             let rate = Rate::default();
             rate.set_rule(rules.providers.get(&ProviderId(self.by_provider.count() as u32)));
+            self.served.push(AtomicU32::new(0));
             self.by_provider.push(rate);
         }
     }
@@ -175,8 +178,8 @@ impl Rates {
 
     /// Counts a voucher that raised a total. Only one thread may call it.
     pub fn count_served(&self, provider: ProviderId) {
-        if let Some(rate) = self.get(provider) {
-            rate.served.store(rate.served.load(Relaxed).wrapping_add(1), Relaxed);
+        if let Some(served) = self.served.get(provider.0 as usize) {
+            served.store(served.load(Relaxed).wrapping_add(1), Relaxed);
         }
     }
 
@@ -192,8 +195,8 @@ impl Rates {
         let was_overloaded = self.was_overloaded_last_period.swap(is_overloaded, Relaxed);
         let counts = !is_overloaded && !was_overloaded;
         let mut total = 0;
-        for (_, rate) in &self.by_provider {
-            let ever = rate.served.load(Relaxed);
+        for (provider, rate) in &self.by_provider {
+            let ever = self.served[provider].load(Relaxed);
             let newest = ever.wrapping_sub(rate.served_before_this_period.swap(ever, Relaxed));
             let served = rate.served_last_period.swap(newest, Relaxed);
             if counts {
