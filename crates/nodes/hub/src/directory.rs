@@ -3,9 +3,16 @@
 //! An account's keys never change and an id is never reused, so vouchers are checked without a
 //! lock, and a lagging copy is incomplete but never wrong. Only a provider's key can be replaced.
 
-use std::{ops::Range, sync::OnceLock};
+use std::{
+    ops::Range,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+};
 
 use meterline_escrow::{AccountKeys, Escrow, Guarded, Head};
+use meterline_host::prefetch;
 use meterline_protocol::{AccountIndex, ProviderId, PublicKey};
 use meterline_verify::{Key, Verifier};
 use parking_lot::Mutex;
@@ -17,6 +24,7 @@ const PREPARED_AHEAD: u32 = 200_000;
 #[derive(Default)]
 pub struct Directory {
     providers: boxcar::Vec<Mutex<Guarded<PublicKey>>>,
+    keys_replaced: AtomicU64,
     accounts: boxcar::Vec<Account>,
     /// Accounts below this are prepared, or about to be.
     prepared: Mutex<u32>,
@@ -69,9 +77,17 @@ impl Directory {
             if let Some(listed) = self.providers.get(provider.0 as usize)
                 && let Some(key) = escrow.provider_key(provider)
             {
-                *listed.lock() = Guarded::new(key);
+                // The count rises under the lock, so nobody sees the new key with the old count.
+                let mut listed = listed.lock();
+                *listed = Guarded::new(key);
+                self.keys_replaced.fetch_add(1, SeqCst);
             }
         }
+    }
+
+    /// While this stays the same, so does every provider's key.
+    pub fn keys_replaced(&self) -> u64 {
+        self.keys_replaced.load(SeqCst)
     }
 
     pub fn provider_count(&self) -> u32 {
@@ -84,6 +100,10 @@ impl Directory {
 
     pub fn account(&self, index: AccountIndex) -> Option<&Account> {
         self.accounts.get(index.0 as usize)
+    }
+
+    pub fn prefetch_signer(&self, index: AccountIndex) {
+        self.account(index).inspect(|account| prefetch(&account.signer));
     }
 
     pub fn account_count(&self) -> u32 {

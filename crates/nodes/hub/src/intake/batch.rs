@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use meterline_escrow::{Checked, Command, Payment, Verdicts};
 use meterline_protocol::{
-    Group, Refusal, Submission, Voucher, encode,
+    Group, Refusal, Submission, Voucher,
     hub::{Answer, Stamp},
 };
 use meterline_verify::{Check, Verifier};
@@ -12,9 +12,11 @@ use tokio::time::Instant;
 use super::desk::{Desk, Run, Taken};
 use crate::Hub;
 
-/// A batch stops growing here, so that the sockets are never left alone for long. Its receipts
-/// share one signature.
+/// A batch stops growing here, so that the sockets are never left alone for long.
 const FULL: usize = 256;
+/// Batches that come back from the log together share one signature, up to this many submissions.
+/// Each doubling adds a hash to the proofs.
+const MOST_SIGNED_TOGETHER: usize = 512;
 const BATCHES_A_WINDOW: usize = 16;
 
 pub struct Batch {
@@ -75,6 +77,7 @@ impl Batch {
     pub fn check(&mut self, hub: &Hub, verifier: &mut Verifier) -> Bytes {
         let (ledger, this) = (hub.config.network.ledger, hub.config.hub);
         let vouchers = || self.submissions.iter().map(|submission| &submission.voucher);
+        vouchers().for_each(|voucher| hub.view.directory.prefetch_signer(voucher.account.index));
         let messages: Vec<_> =
             vouchers().map(|v| Voucher::message(ledger, v.account, v.provider, v.total)).collect();
         let signers: Vec<_> = vouchers()
@@ -84,11 +87,12 @@ impl Batch {
                 None => Ok(None),
             })
             .collect();
-        let checks: Vec<_> = (vouchers().zip(&messages).zip(&signers))
-            .filter_map(|((voucher, message), signer)| {
-                Some(Check { key: signer.ok()??, message, signature: &voucher.signature.0 })
-            })
-            .collect();
+        let mut checks = Vec::with_capacity(signers.len());
+        for ((voucher, message), signer) in vouchers().zip(&messages).zip(&signers) {
+            if let Ok(Some(key)) = signer {
+                checks.push(Check { key, message, signature: &voucher.signature.0 });
+            }
+        }
         let mut verdicts = Vec::with_capacity(checks.len());
         verifier.verify(&checks, &mut verdicts);
 
@@ -112,12 +116,35 @@ impl Batch {
                 None
             };
         self.refused = self.submissions.iter().zip(&self.stamps).zip(signers).map(sort).collect();
-        encode(&Command::Vouchers(checked)).into()
+        let mut command = Vec::with_capacity(size_of_val(&checked[..]));
+        borsh::to_writer(&mut command, &Command::Vouchers(checked)).expect("memory takes it all");
+        command.into()
+    }
+
+    /// Answers batches that have come back from the log, with as few signatures as it may.
+    pub fn answer_all(hub: &Hub, desk: &Desk, decided: impl Iterator<Item = (Self, Verdicts)>) {
+        let mut decided = decided.peekable();
+        while let Some((mut batch, mut verdicts)) = decided.next() {
+            while let Some((next, more)) = decided.next_if(|(next, more)| {
+                batch.len() + next.len() <= MOST_SIGNED_TOGETHER && more.voids == verdicts.voids
+            }) {
+                batch.append(next);
+                verdicts.answers.extend(more.answers);
+            }
+            batch.answer(hub, verdicts, desk);
+        }
+    }
+
+    fn append(&mut self, next: Self) {
+        self.submissions.extend(next.submissions);
+        self.refused.extend(next.refused);
+        self.runs.extend(next.runs);
+        self.spare += next.spare;
     }
 
     /// Signs and sends the answers. `verdicts` come only from applying a committed entry, so no
     /// receipt can be made for a voucher that a majority has not synced (R2).
-    pub fn answer(self, hub: &Hub, verdicts: Verdicts, desk: &Desk) {
+    fn answer(self, hub: &Hub, verdicts: Verdicts, desk: &Desk) {
         desk.answered(self.len(), self.spare);
         let voids = verdicts.voids;
         let (leased, mut verdicts) = (hub.holds_lease(), verdicts.answers.into_iter());

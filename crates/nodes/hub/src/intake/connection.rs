@@ -20,6 +20,7 @@ use tokio::{
 use super::{
     desk::{Client, Desk, Seat},
     ports::Arrival,
+    providers::CheckedProviders,
 };
 use crate::{
     Hub,
@@ -118,7 +119,7 @@ async fn read(
         }
         _ => None,
     };
-    let mut rates = SumOfRates::default();
+    let (mut rates, mut checked) = (SumOfRates::default(), CheckedProviders::default());
     let mut delegated = client.place.buffer();
     let (mut asked, mut asking) = (FuturesUnordered::new(), client.place.buffer());
     loop {
@@ -147,7 +148,7 @@ async fn read(
         match request.map_err(explain)? {
             Request::Submit(submissions) => {
                 let seat = seat.as_mut().ok_or_else(not_a_provider)?;
-                check_submissions(hub, &client.place, proven.as_ref(), &submissions)?;
+                check_submissions(hub, &client.place, proven.as_ref(), &mut checked, &submissions)?;
                 let allowances = hub.view.load.rates.allowances(Instant::now());
                 let share = match (party, &proven) {
                     (Party::Provider(own), Some(proven)) => {
@@ -210,6 +211,7 @@ fn check_submissions(
     hub: &Hub,
     place: &Place,
     proven: Option<&ProvenProviders>,
+    checked: &mut CheckedProviders,
     submissions: &[(Submission, Stamp)],
 ) -> Result<(), Goodbye> {
     if submissions.len() > MAX_SUBMISSIONS {
@@ -218,7 +220,7 @@ fn check_submissions(
     let Some(proven) = proven else { return Ok(()) };
     for run in submissions.chunk_by(|(a, _), (b, _)| a.voucher.provider == b.voucher.provider) {
         let provider = run[0].0.voucher.provider;
-        proven.check(provider, hub.view.directory.provider_key(provider))?;
+        checked.check(provider, proven, &hub.view.directory)?;
         place.check_not_refused(provider, &hub.view.load.rates)?;
     }
     Ok(())

@@ -174,6 +174,8 @@ impl Desk {
     pub fn take(&self, most: usize, allowances: Allowances<'_>) -> Taken {
         let mut taken = Taken::default();
         let DeskState { queue, seated, turn: items, .. } = &mut *self.state.lock();
+        taken.submissions.reserve_exact(most.min(queue.len()));
+        taken.stamps.reserve_exact(most.min(queue.len()));
         queue.cover_waiting(allowances, Instant::now());
         while taken.submissions.len() < most
             && let Some(turn) = queue.next_turn(most - taken.submissions.len(), allowances, items)

@@ -19,6 +19,7 @@ mod checkers;
 mod connection;
 mod desk;
 mod ports;
+mod providers;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -101,10 +102,10 @@ async fn pump(hub: &Hub, checkers: &Checkers, desk: &Desk) {
         let ahead = checking.len() + in_flight.len();
         tokio::select! {
             biased;
-            verdicts = lane.next() => match verdicts {
-                Ok(verdicts) => in_flight.pop_front().expect("a lane answers only what was proposed").answer(hub, verdicts, desk),
-                Err(_) => return,
-            },
+            verdicts = lane.all_ready() => {
+                let Ok(verdicts) = verdicts else { return };
+                Batch::answer_all(hub, desk, in_flight.drain(..verdicts.len()).zip(verdicts));
+            }
             Some(checked) = checking.next() => {
                 let Ok((batch, command)) = checked else { return };
                 if lane.propose(command).is_err() {

@@ -93,6 +93,13 @@ impl<O> Lane<O> {
         Ok(output)
     }
 
+    /// As [`Self::next`], with the outputs behind it that are ready too.
+    pub async fn all_ready(&mut self) -> Result<Vec<O>, Broken> {
+        let mut outputs = Vec::new();
+        self.in_flight -= self.outputs.recv_many(&mut outputs, MAX_IN_FLIGHT).await;
+        if outputs.is_empty() { Err(Broken) } else { Ok(outputs) }
+    }
+
     /// Commands whose outputs have not been taken.
     pub fn in_flight(&self) -> usize {
         self.in_flight
