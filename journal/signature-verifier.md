@@ -198,3 +198,19 @@ which is near what its two vector ports allow, and additions and doublings are n
 A background thread ranks the keys each second, and builds and frees the tables. Building one at a key's hundredth check would be simpler, but it would stop an intake
 thread for about 0.2 ms each time, and the keys that came first would keep their tables for ever. A check only tries the table's lock, so it never waits for that thread.
 The base point's 6 MiB are built with the first large key, so a command or a client never pays for them.
+
+## Fewer instructions around the arithmetic, and Karatsuba
+
+Three builds ran at once on one core of a busy virtual Xeon, so that they met the same neighbours. These are medians in µs, for batches of 128 under keys with large tables, in two rounds.
+A third round changed speed partway.
+
+| | IFMA | AVX2 |
+|---|---|---|
+| Before | 2.40, 2.78 | 5.77, 5.85 |
+| **Each addend picked once, not once to fetch it and once to add it; no T before a doubling** | 2.21, 2.60 | 5.52, 5.71 |
+| Tried on that: 19 products of limbs for 25, by Karatsuba's identity | | 5.52, 5.71 |
+
+**We expected a tenth from Karatsuba,** by counting arithmetic. But its differences do not fit the 16 registers, and the compiled multiplication had about 250 instructions both ways.
+With both threads of a core busy, that count seems to be what matters. Assembly for the whole multiplication might reach 210, which would be about 4% of a hub's CPU.
+All five limbs would need only 15 products, but a limb may pass 2^51 by a little, and a product of two differences then fits no one binade.
+[signature-verifier-karatsuba.patch](signature-verifier-karatsuba.patch) has the trial. The proof was not run on it.
