@@ -11,7 +11,7 @@ Going on would lose that receipt. So no rule that uses only these two replicas' 
 **The promises.** Two of three replicas have failed here within the same outage, and only one has run throughout. The rebooted one's disk is in fact sound, so a sound majority exists, but nothing in the group can know that.
 The 10 s are therefore missed, and the only way to keep them would let an old disk lose a receipt.
 
-**What was done.** A replica now logs why it does not trust its record, and [a neighbour no longer erases it](bug-new-witness-removed-by-a-neighbour.md). Neither is a fix.
+**What was done.** A replica now logs why it does not trust its record, and [a neighbour no longer erases it](bug-new-witness-removed-by-a-neighbour.md). An operator can now [declare the missing replica lost](membership.md). None of these is a fix.
 A fix needs a record that outlives a reboot and is not rewound with the disk, such as a hardware counter. A group of five rides out both faults.
 
 **The test.** `with_one_of_three_down_a_second_is_rebooted_without_waiting_for_it`.

@@ -24,7 +24,8 @@ use tokio::runtime::Builder;
 
 use crate::{
     commands::{
-        accept, exit, keys, operator, overload, payer, provider, solana, statement, status, verify,
+        accept, exit, keys, member, operator, overload, payer, provider, solana, statement, status,
+        verify,
     },
     log::LogFormat,
     report::Report,
@@ -147,7 +148,7 @@ enum Command {
     Relay(node::Relay),
     /// Found or run one replica of the mock ledger, or run a mirror of a ledger on Solana
     #[command(subcommand)]
-    Ledger(node::Ledger),
+    Ledger(LedgerCommand),
     /// Put a ledger on a local Solana network, and move tokens into it and out of it
     Solana(Reported<solana::Args>),
     #[cfg(feature = "devtools")]
@@ -159,8 +160,18 @@ enum Command {
 enum HubCommand {
     #[command(flatten)]
     Node(node::Command),
+    /// List, add, promote, move or remove the hub's replicas, while it serves
+    Member(Reported<member::Args>),
     #[command(flatten)]
     Owner(operator::HubCommand),
+}
+
+#[derive(Subcommand)]
+enum LedgerCommand {
+    #[command(flatten)]
+    Node(node::Ledger),
+    /// List, add, promote, move or remove the mock ledger's replicas, while it serves
+    Member(Reported<member::Args>),
 }
 
 #[derive(Subcommand)]
@@ -198,7 +209,7 @@ fn main() -> ExitCode {
         Command::Hub(HubCommand::Node(_))
         | Command::Validator(ValidatorCommand::Node(_))
         | Command::Relay(_)
-        | Command::Ledger(_) => true,
+        | Command::Ledger(LedgerCommand::Node(_)) => true,
         #[cfg(feature = "devtools")]
         Command::FaultyNode(_) => true,
         _ => false,
@@ -270,6 +281,7 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
         Command::Throttled(it) => it.run(async |args| args.run().await).await,
         Command::Monitor(args) => args.run(network.read()?).await.map(done),
         Command::Hub(HubCommand::Node(command)) => command.hub(Host::os).await.map(done),
+        Command::Hub(HubCommand::Member(it)) => it.run(member::Args::of_hub).await,
         Command::Hub(HubCommand::Owner(command)) => run_as_owner(command, network).await,
         Command::Validator(ValidatorCommand::Node(command)) => {
             command.run(Host::os).await.map(done)
@@ -279,7 +291,8 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
         }
         Command::Validator(ValidatorCommand::Approve(it)) => it.run(async |args| args.run()).await,
         Command::Relay(command) => command.run(Host::os).await.map(done),
-        Command::Ledger(command) => command.run().await.map(done),
+        Command::Ledger(LedgerCommand::Node(command)) => command.run().await.map(done),
+        Command::Ledger(LedgerCommand::Member(it)) => it.run(member::Args::of_ledger).await,
         Command::Solana(it) => it.run(async |args| args.run(network).await).await,
         #[cfg(feature = "devtools")]
         Command::FaultyNode(node) => node.run().await.map(done),

@@ -203,7 +203,7 @@ fn follow_private_addresses(file: &Path, addresses: &PrivateAddresses) {
     }
 }
 
-fn read<C: DeserializeOwned>(file: &Path) -> Result<C> {
+pub fn read<C: DeserializeOwned>(file: &Path) -> Result<C> {
     let shown = file.display();
     let text = fs::read_to_string(file).with_context(|| format!("cannot read {shown}"))?;
     toml::from_str(&text).with_context(|| format!("correct {shown}"))

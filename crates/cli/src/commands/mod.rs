@@ -5,6 +5,7 @@ pub mod accounts;
 pub mod books;
 pub mod exit;
 pub mod keys;
+pub mod member;
 pub mod migrate;
 pub mod operator;
 pub mod overload;

@@ -266,7 +266,7 @@ impl RegisterValidator {
     }
 }
 
-fn address(text: &str) -> Result<String> {
+pub fn address(text: &str) -> Result<String> {
     meterline_host::address::check_dialable(text)?;
     Ok(text.into())
 }

@@ -52,7 +52,7 @@ pub async fn run(hub: &Hub, ledger: &dyn Ledger) -> Infallible {
             progress = Progress::default();
         } else if let Some(fees) = reading {
             let head = hub.view.head.borrow().clone();
-            let postable = postable(&head, hub.replica_count(), fees);
+            let postable = postable(&head, &hub.voters(), fees);
             failed_at = progress.is_stalled(fees.height, head.cursor, postable).then(Instant::now);
         }
         hub.replica.report(SETTLE, failed_at.is_none_or(|at| at.elapsed() > SETTLE_RETRY));
@@ -71,8 +71,8 @@ async fn probe(hub: &Hub, ledger: &dyn Ledger) -> Result<Fees, ledger::Error> {
 }
 
 /// The epoch of the root that any leader could post now. Without a quorum or a fee, none could.
-fn postable(head: &Head, replicas: usize, fees: Fees) -> Option<Epoch> {
-    let root = head.unposted_root(replicas)?;
+fn postable(head: &Head, voters: &[u8], fees: Fees) -> Option<Epoch> {
+    let root = head.unposted_root(voters)?;
     let can_post = head.quorum_signatures().is_some() && fees.balance >= fees.root_fee;
     can_post.then_some(root.epoch)
 }

@@ -232,8 +232,9 @@ impl Hub {
         }
     }
 
-    fn replica_count(&self) -> usize {
-        self.config.replica.members.len()
+    /// The replicas whose roots count (R8).
+    fn voters(&self) -> Vec<u8> {
+        self.replica.voters().iter().map(|id| id.0).collect()
     }
 
     /// Whether a receipt may leave at this instant (R14).

@@ -53,6 +53,7 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
         Query::Drain => drain(hub).await,
         Query::Rules => rules(hub).await,
         Query::ChangeRule(change) => {
+            tracing::info!(command = ?query, "an operator's command");
             hub.propose(Command::Rule(change)).await.map_err(|_| Denied::Again)?;
             rules(hub).await
         }
@@ -90,7 +91,10 @@ async fn drain(hub: &Hub) -> Result<Finding, Denied> {
             let is_open = hub.replica.read(|it| it.escrow.head().verified().closed.is_none()).await;
             return Err(if is_open == Ok(true) { Denied::NotClosed } else { Denied::Again });
         }
-        Retirement::Closed => hub.propose(Command::Drain).await.map_err(|_| Denied::Again)?,
+        Retirement::Closed => {
+            tracing::info!(command = ?Query::Drain, "an operator's command");
+            hub.propose(Command::Drain).await.map_err(|_| Denied::Again)?;
+        }
         Retirement::Draining => {}
     }
     Ok(Finding::Status(Box::new(status(hub))))

@@ -35,7 +35,6 @@ pub async fn run(hub: &Hub, ledger: &dyn Ledger) -> Error {
 /// Every replica says which root it computed, and stops if the majority says otherwise (R8).
 async fn attest(hub: &Hub) -> Error {
     let replica = hub.config.replica.id.0;
-    let replicas = hub.replica_count();
     let mut head = hub.view.head.subscribe();
     let mut newest = hub.roots.subscribe();
     loop {
@@ -50,7 +49,7 @@ async fn attest(hub: &Hub) -> Error {
         }
         let ours = newest.borrow_and_update().newest_root();
         if let Some(root) = ours.filter(|root| root.epoch == epochs.seal.epoch) {
-            if epochs.agreed(replicas).is_some_and(|agreed| *agreed != root) {
+            if epochs.agreed(&hub.voters()).is_some_and(|agreed| *agreed != root) {
                 return Error::Diverged(root.epoch);
             }
             if epochs.attested_by(replica).is_none() {
@@ -215,7 +214,7 @@ async fn post(hub: &Hub, ledger: &dyn Ledger) -> Infallible {
 
 /// The root to post, if a majority of replicas has computed it (R8) and a quorum has signed it.
 fn certified_root(hub: &Hub, head: &Head) -> Option<(Root, Vec<Attestation>)> {
-    Some((head.unposted_root(hub.replica_count())?, head.quorum_signatures()?.to_vec()))
+    Some((head.unposted_root(&hub.voters())?, head.quorum_signatures()?.to_vec()))
 }
 
 /// Tries once. The caller learns from the state whether it worked.

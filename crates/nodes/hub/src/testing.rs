@@ -37,7 +37,7 @@ impl TestHub {
         let host = Host::os(folder.path()).unwrap();
         let keys = [(); 3].map(|()| keyfile::generate());
         let address = || String::from("127.0.0.1:0");
-        let members = keys.iter().map(|key| Member { address: address(), key: key.public() });
+        let members = keys.iter().map(|key| Member::new(address(), key.public()));
         let config = Config {
             hub: HubId(0),
             folder: folder.path().into(),

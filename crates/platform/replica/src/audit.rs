@@ -30,13 +30,14 @@ enum Verdict {
     Outvoted,
 }
 
-fn judge(ours: u64, theirs: &[u64], majority: usize) -> Verdict {
+/// `own_votes` is 0 at a learner.
+fn judge(ours: u64, theirs: &[u64], majority: usize, own_votes: usize) -> Verdict {
     let holders = |digest| theirs.iter().filter(|other| *other == digest).count();
     if theirs.iter().any(|digest| *digest != ours && holders(digest) >= majority) {
         return Verdict::Outvoted;
     }
     let somebody_differs = holders(&ours) < theirs.len();
-    let we_have_a_majority = 1 + holders(&ours) >= majority;
+    let we_have_a_majority = own_votes + holders(&ours) >= majority;
     match (somebody_differs, we_have_a_majority) {
         (false, false) => Verdict::Unchallenged,
         (false, true) => Verdict::Agreed,
@@ -82,8 +83,9 @@ pub async fn run(node: Arc<Node>) {
 /// Compares at the newest entry that a majority with us in it has applied, so that a peer which is
 /// behind hides nothing. To be outvoted takes a majority without us, which may have come less far.
 async fn compare(node: &Node) -> Option<(u64, Verdict)> {
-    let (reports, majority) = (node.reports(), node.config.majority());
-    let newest = compare_with(node, &reports, majority - 1).await;
+    let (mut reports, majority) = (node.reports(), node.members.majority());
+    reports.retain(|(id, _)| node.members.is_voter(*id));
+    let newest = compare_with(node, &reports, majority - own_votes(node)).await;
     if matches!(newest, Some((_, Verdict::Disputed)))
         && let Some(older @ (_, Verdict::Outvoted)) = compare_with(node, &reports, majority).await
     {
@@ -108,7 +110,11 @@ async fn compare_with(
     let replies = join_all(reports.iter().map(|(peer, _)| node.peers.call(*peer, &call))).await;
     let digest = |reply| if let Ok(Reply::Digest(digest)) = reply { Some(digest) } else { None };
     let theirs: Vec<_> = replies.into_iter().filter_map(digest).collect();
-    Some((index, judge(ours, &theirs, node.config.majority())))
+    Some((index, judge(ours, &theirs, node.members.majority(), own_votes(node))))
+}
+
+fn own_votes(node: &Node) -> usize {
+    node.members.is_voter(node.config.id).into()
 }
 
 #[cfg(test)]
@@ -132,7 +138,8 @@ mod tests {
             (&[8, 8, 7, 8], 3, Outvoted),
         ];
         for (theirs, majority, verdict) in cases {
-            assert_eq!(judge(ours, theirs, majority), verdict, "{theirs:?}");
+            assert_eq!(judge(ours, theirs, majority, 1), verdict, "{theirs:?}");
         }
+        assert_eq!(judge(ours, &[7, 8], 2, 0), Disputed, "a learner breaks no tie");
     }
 }

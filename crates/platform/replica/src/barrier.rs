@@ -5,10 +5,14 @@
 //! peers: a vote and a log position at least as high as any that it can have acknowledged. It runs
 //! no Raft before it has a floor, and it takes part in no election on a log below that floor.
 //!
+//! An old disk also holds an old membership. So the peers that count are the voters and the staging
+//! members by the most recent log of any that answers.
+//!
 //! This module does no I/O. `rejoin` drives it, and `model` checks it exhaustively.
 
 use crate::{
     Config, ReplicaId,
+    membership::{Membership, change::Refusal, discovery::Survey},
     net::Report,
     raft::{Ballot, Position},
 };
@@ -47,6 +51,68 @@ impl Floor {
     }
 }
 
+/// One round of polls.
+pub struct Round<'a> {
+    me: ReplicaId,
+    own: Report,
+    /// By the most recent log that was heard of, this replica's own included.
+    pub group: &'a Membership,
+    /// Of the other members that are awaited, in the order of their ids.
+    pub answers: Vec<(ReplicaId, Report)>,
+}
+
+/// A replica's report, and the membership in its log.
+pub type Answer<'a> = (ReplicaId, Report, &'a Membership);
+
+impl<'a> Round<'a> {
+    pub fn new(own: Answer<'a>, peers: impl Iterator<Item = Answer<'a>> + Clone) -> Self {
+        let newest = peers.clone().chain([own]).max_by_key(|(_, report, _)| report.last);
+        let (_, _, group) = newest.unwrap_or(own);
+        let members = peers.filter(|(id, ..)| group.is_awaited(*id));
+        let mut answers = Vec::from_iter(members.map(|(id, report, theirs)| {
+            // A non-voter may alone hold an entry that was never committed, and it cannot be elected
+            // to pass that on. No committed entry depends on its copy.
+            (id, Report { last: report.last.filter(|_| theirs.is_voter(id)), ..report })
+        }));
+        answers.sort_by_key(|(id, _)| *id);
+        Self { me: own.0, own: own.1, group, answers }
+    }
+
+    pub fn of_surveys(own: (ReplicaId, &'a Survey), peers: &'a [(ReplicaId, Survey)]) -> Self {
+        let answer = |id, survey: &'a Survey| (id, survey.report, &survey.logged.membership);
+        Self::new(answer(own.0, own.1), peers.iter().map(|(id, survey)| answer(*id, survey)))
+    }
+
+    pub fn report_of(&self, id: ReplicaId) -> Option<&Report> {
+        let theirs = self.answers.iter().find(|(peer, _)| *peer == id).map(|(_, report)| report);
+        theirs.or((id == self.me).then_some(&self.own))
+    }
+
+    pub fn silent(&self) -> impl Iterator<Item = ReplicaId> {
+        self.group.ids().filter(|id| self.group.is_awaited(*id) && self.report_of(*id).is_none())
+    }
+
+    /// Only an intact majority is sure to overlap the majority that confirmed each entry. Half of an
+    /// even number will not do, since that entry may be from when there was one voter fewer.
+    fn has_intact_majority(&self, declared_lost: &[ReplicaId]) -> bool {
+        let has_lost_data = |id| self.report_of(id).is_some_and(|report| report.lost_data);
+        self.group.is_minority(|id| has_lost_data(id) || declared_lost.contains(&id))
+    }
+
+    /// Whether an operator may declare these members lost.
+    pub fn check_declaration(&self, lost: &[ReplicaId]) -> Result<(), Refusal> {
+        for &id in lost {
+            if !self.group.contains(id) {
+                return Err(Refusal::NoSuchMember(id));
+            }
+            if self.report_of(id).is_some() || self.answers.iter().any(|(_, it)| it.reaches(id)) {
+                return Err(Refusal::Running(id));
+            }
+        }
+        if self.has_intact_majority(lost) { Ok(()) } else { Err(Refusal::MajorityLost) }
+    }
+}
+
 /// What to do after a round of polls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
@@ -64,11 +130,12 @@ pub enum Step {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RestartBarrier {
-    majority: usize,
     is_overridden: bool,
     lost_data: bool,
     /// Everyone's boot in the last round, if everyone answered.
-    boots: Option<Vec<u64>>,
+    boots: Option<Vec<(ReplicaId, u64)>>,
+    /// They count as replicas that answer with empty disks, until they do answer.
+    declared_lost: Vec<ReplicaId>,
     waiting_for: Vec<ReplicaId>,
     floor: Option<Floor>,
     is_open: bool,
@@ -79,37 +146,54 @@ impl RestartBarrier {
         // A replica that has forgotten nothing is an ordinary Raft node, and needs no floor.
         let is_open = disk == DiskState::Current;
         Self {
-            majority: config.majority(),
             is_overridden: config.unsafe_skip_restart_barrier,
             lost_data: disk == DiskState::Lost,
             boots: None,
-            waiting_for: config.others().collect(),
+            declared_lost: Vec::new(),
+            waiting_for: config
+                .endpoints()
+                .map(|(id, _)| id)
+                .filter(|id| *id != config.id)
+                .collect(),
             floor: is_open.then(Floor::default),
             is_open,
         }
     }
 
-    /// Takes one round: what every other member said, when asked after the last round had ended.
-    pub fn polled(&mut self, round: &[(ReplicaId, Option<Report>)]) -> Step {
-        let answers = || round.iter().filter_map(|(id, report)| Some((*id, (*report)?)));
+    /// See [`crate::admin::Command::DeclareLost`].
+    pub fn declare_lost(&mut self, ids: &[ReplicaId]) {
+        if self.declared_lost != ids {
+            self.declared_lost = ids.into();
+            self.boots = None;
+        }
+    }
+
+    pub fn declared_lost(&self) -> &[ReplicaId] {
+        &self.declared_lost
+    }
+
+    /// Takes one round, whose polls were sent after the last round had ended.
+    pub fn polled(&mut self, round: &Round) -> Step {
+        let answers = || round.answers.iter().copied();
         let floor = Floor {
             ballot: answers().map(|(_, report)| report.ballot).max().unwrap_or_default(),
             last: answers().filter_map(|(_, report)| report.last).max(),
         };
         let leader = answers().find(|(_, report)| report.leading && report.ballot == floor.ballot);
-        let lost = answers().filter(|(_, report)| report.lost_data).count();
 
-        let boots = round.iter().map(|(_, report)| Some((*report)?.boot)).collect();
+        self.declared_lost.retain(|id| round.report_of(*id).is_none());
+        self.waiting_for = round.silent().filter(|id| !self.declared_lost.contains(id)).collect();
+        // A new member that hears only replicas from before its time does not know its group yet.
+        let is_whole = self.waiting_for.is_empty() && round.group.contains(round.me);
+        let boots = is_whole.then(|| answers().map(|(id, report)| (id, report.boot)).collect());
         let boots_before = std::mem::replace(&mut self.boots, boots);
-        self.waiting_for = round.iter().filter(|(_, r)| r.is_none()).map(|(id, _)| *id).collect();
         if self.is_overridden {
             Step::Found(floor)
         } else if self.boots.is_none() {
             leader.map_or(Step::Wait, |(id, _)| Step::AskLeader(id))
         } else if self.boots != boots_before {
             Step::Confirm
-        } else if lost + usize::from(self.lost_data) >= self.majority {
-            // Only an intact majority is sure to overlap the majority that confirmed each entry.
+        } else if !round.has_intact_majority(&self.declared_lost) {
             // A peer that says it leads is no help: it may have been deposed without knowing it.
             Step::MajorityLost
         } else {
@@ -165,10 +249,10 @@ mod tests {
     use meterline_protocol::PublicKey;
 
     use super::{Step::*, *};
-    use crate::Member;
+    use crate::{Member, membership::Role};
 
     fn barrier(size: u8, lost_data: bool, is_overridden: bool) -> RestartBarrier {
-        let member = |id| Member { address: String::new(), key: PublicKey([id; 32]) };
+        let member = |id| Member::new(String::new(), PublicKey([id; 32]));
         let config = Config::new(ReplicaId(0), String::new(), (0..size).map(member).collect());
         let config = Config { unsafe_skip_restart_barrier: is_overridden, ..config };
         RestartBarrier::new(&config, DiskState::new(false, lost_data))
@@ -191,7 +275,53 @@ mod tests {
     }
 
     fn poll(barrier: &mut RestartBarrier, reports: &[Option<Report>]) -> Step {
-        barrier.polled(&(1..).map(ReplicaId).zip(reports.iter().copied()).collect::<Vec<_>>())
+        let group = founders(reports.len() as u8 + 1);
+        barrier.polled(&round(barrier.lost_data(), &group, reports))
+    }
+
+    fn founders(size: u8) -> Membership {
+        Membership::of_founders(&Vec::from_iter((0..size).map(ReplicaId)))
+    }
+
+    fn round<'a>(lost_data: bool, group: &'a Membership, peers: &[Option<Report>]) -> Round<'a> {
+        let peers = (1..).zip(peers).filter_map(|(id, it)| Some((ReplicaId(id), (*it)?, group)));
+        Round::new((ReplicaId(0), Report { lost_data, ..Report::default() }, group), peers)
+    }
+
+    #[test]
+    fn the_most_recent_log_says_whom_to_wait_for_and_only_a_voters_log_sets_a_floor() {
+        let (old, mut new) = (founders(3), founders(4));
+        new.seats[3].role = Role::Staging;
+        let answer = |id, index, group| (ReplicaId(id), up(1, at(1, index)).unwrap(), group);
+        let peers = [answer(1, 2, &old), answer(2, 5, &new), answer(3, 6, &new)];
+        let mut barrier = barrier(3, false, false);
+        let mut poll = |count| {
+            let step =
+                barrier.polled(&Round::new(answer(0, 1, &old), peers.into_iter().take(count)));
+            (step, barrier.waiting_for().to_vec())
+        };
+        assert_eq!(poll(2), (Wait, vec![ReplicaId(3)]));
+        assert_eq!([poll(3).0, poll(3).0], [Confirm, Found(floor(1, at(1, 5)))]);
+    }
+
+    #[test]
+    fn a_member_that_is_declared_lost_counts_as_an_empty_disk_until_it_answers() {
+        let (sound, last) = (up(3, at(2, 5)), [ReplicaId(4)]);
+        let lost = Some(Report { lost_data: true, ..Report::default() });
+        for (reports, step, checked) in [
+            ([sound, sound, sound, None], Found(floor(3, at(2, 5))), Ok(())),
+            ([sound, sound, lost, None], Found(floor(3, at(2, 5))), Ok(())),
+            ([sound, lost, lost, None], MajorityLost, Err(Refusal::MajorityLost)),
+            ([sound, sound, None, None], Wait, Ok(())),
+            ([sound, sound, None, sound], Wait, Err(Refusal::Running(last[0]))),
+        ] {
+            assert_eq!(round(false, &founders(5), &reports).check_declaration(&last), checked);
+            let mut barrier = barrier(5, false, false);
+            barrier.declare_lost(&last);
+            poll(&mut barrier, &reports);
+            assert_eq!(poll(&mut barrier, &reports), step, "{reports:?}");
+            assert_eq!(barrier.declared_lost().is_empty(), reports[3].is_some());
+        }
     }
 
     #[test]

@@ -1,19 +1,28 @@
-//! Who is in the group, and the few things worth tuning.
+//! How a replica finds its group, and the few things worth tuning.
 
 use std::{collections::BTreeSet, fmt, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterline_protocol::{Hash, HubId, LedgerId, PublicKey};
+use meterline_protocol::{Hash, HubId, LedgerId, PublicKey, SecretKey};
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::{Error, membership::Endpoint};
 
 pub(crate) const MAX_STREAMS: u8 = 16;
 
-/// A replica's place in [`Config::members`], from 0.
+/// A founder's is its place in [`Config::members`], from 0. Later members get higher ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct ReplicaId(pub u8);
+
+impl ReplicaId {
+    pub(crate) const SLOTS: u8 = 8;
+
+    /// A small number that no other present member has.
+    pub(crate) fn slot(self) -> u8 {
+        self.0 % Self::SLOTS
+    }
+}
 
 impl fmt::Display for ReplicaId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -24,9 +33,19 @@ impl fmt::Display for ReplicaId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
+    /// Absent in a founder's file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id: Option<ReplicaId>,
     /// Where its fellow replicas reach it, as `host:port`.
     pub address: String,
     pub key: PublicKey,
+}
+
+impl Member {
+    /// A founder.
+    pub fn new(address: String, key: PublicKey) -> Self {
+        Self { id: None, address, key }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +58,8 @@ pub struct Config {
     pub id: ReplicaId,
     /// Where to take connections from fellow replicas, as `host:port`.
     pub listen: String,
-    /// The same list on every replica, for the life of the group.
+    /// The founders, or the members with their ids as they were at some later time. The log has
+    /// any changes since.
     pub members: Vec<Member>,
     /// Passes the restart barrier without hearing from every other replica. If this disk is older
     /// than it should be, that **can lose confirmed data**. It cannot be set in a file, where it
@@ -135,9 +155,12 @@ impl Config {
     pub(crate) fn check(&self) -> Result<(), Error> {
         let (size, tuning) = (self.members.len(), &self.tuning);
         let keys: BTreeSet<_> = self.members.iter().map(|member| member.key).collect();
+        let ids: BTreeSet<_> = self.members.iter().filter_map(|member| member.id).collect();
         let rules = [
-            (matches!(size, 1 | 3 | 5), "list one, three or five members"),
-            (usize::from(self.id.0) < size, "id must be a place in members, counting from 0"),
+            (ids.is_empty() || ids.len() == size, "give each member an id of its own, or none"),
+            (!ids.is_empty() || matches!(size, 1 | 3 | 5), "list one, three or five founders"),
+            (ids.len() != 1, "list the members as `member add` prints them"),
+            (self.endpoint(self.id).is_some(), "id must be that of a member, counting from 0"),
             (keys.len() == size, "give each member a key of its own"),
             ((1..=10_000).contains(&tuning.heartbeat_ms), "heartbeat_ms must be 1 to 10000"),
             ((1..=MAX_STREAMS).contains(&tuning.streams), "streams must be 1 to 16"),
@@ -155,20 +178,38 @@ impl Config {
         }
     }
 
-    pub(crate) fn ids(&self) -> impl Iterator<Item = ReplicaId> + use<> {
-        (0..).map(ReplicaId).take(self.members.len())
+    pub(crate) fn check_with(&self, key: &SecretKey) -> Result<(), Error> {
+        self.check()?;
+        if self.own_endpoint().key != key.public() {
+            return Err(Error::Config("this replica's key is not the one listed for its id"));
+        }
+        Ok(())
     }
 
-    pub(crate) fn others(&self) -> impl Iterator<Item = ReplicaId> + use<> {
-        let me = self.id;
-        self.ids().filter(move |id| *id != me)
+    /// `None` if this file is from after the founding.
+    pub(crate) fn founders(&self) -> Option<Vec<ReplicaId>> {
+        let lists_founders = self.members.iter().all(|member| member.id.is_none());
+        lists_founders.then(|| self.endpoints().map(|(id, _)| id).collect())
     }
 
-    pub(crate) fn member(&self, id: ReplicaId) -> Option<&Member> {
-        self.members.get(usize::from(id.0))
+    pub(crate) fn endpoints(&self) -> impl Iterator<Item = (ReplicaId, Endpoint)> {
+        (0..=u8::MAX).zip(self.members.iter().cloned()).map(
+            |(place, Member { id, address, key })| {
+                (id.unwrap_or(ReplicaId(place)), Endpoint { address, key })
+            },
+        )
     }
 
-    pub(crate) fn majority(&self) -> usize {
-        self.members.len() / 2 + 1
+    pub(crate) fn endpoint(&self, id: ReplicaId) -> Option<Endpoint> {
+        self.endpoints().find(|(other, _)| *other == id).map(|(_, endpoint)| endpoint)
+    }
+
+    pub(crate) fn own_endpoint(&self) -> Endpoint {
+        self.endpoint(self.id).expect("the configuration has been checked")
+    }
+
+    /// Whether this is a group of one, which never changes.
+    pub(crate) fn is_alone(&self) -> bool {
+        self.members.len() == 1
     }
 }

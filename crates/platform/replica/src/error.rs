@@ -42,6 +42,11 @@ pub enum Error {
          is this replica's, create the empty file {wanted} in it. Nothing was changed"
     )]
     UnmarkedFolder { wanted: String },
+    #[error(
+        "this replica was removed from its group, and never runs again. To use this machine, add \
+         a member with a new key and an empty folder"
+    )]
+    Removed,
     #[error("Raft stopped: {0}")]
     Raft(String),
 }

@@ -15,7 +15,7 @@ const PREFIX: &str = "replica-";
 /// The key tells apart two groups that were given one name. The peers' keys are left out, so that
 /// one member can be given a new key and an empty folder while the others keep theirs.
 fn name(config: &Config) -> String {
-    let key = config.members[usize::from(config.id.0)].key;
+    let key = config.own_endpoint().key;
     format!("{PREFIX}{}-of-{}-key-{key}", config.id, config.group)
 }
 

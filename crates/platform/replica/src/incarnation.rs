@@ -13,10 +13,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Config, ReplicaId, net::Report};
+use crate::{ReplicaId, membership::Membership, net::Report};
 
-/// The size of the largest group.
-const MEMBERS: usize = 5;
+const SLOTS: usize = ReplicaId::SLOTS as usize;
 
 pub type Incarnation = u64;
 
@@ -24,7 +23,8 @@ pub type Incarnation = u64;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Incarnations {
     pub own: Incarnation,
-    peers: [Option<Incarnation>; MEMBERS],
+    /// By their slots.
+    pub peers: [Option<Incarnation>; SLOTS],
 }
 
 /// Tells a peer of our incarnation. It is a compare-and-swap, so that an introduction which was
@@ -40,11 +40,11 @@ pub type Answers = [(ReplicaId, Report)];
 
 impl Incarnations {
     pub fn new(own: Incarnation) -> Self {
-        Self { own, peers: [None; MEMBERS] }
+        Self { own, peers: [None; SLOTS] }
     }
 
     fn of(&self, peer: ReplicaId) -> Option<Incarnation> {
-        self.peers[usize::from(peer.0)]
+        self.peers[usize::from(peer.slot())]
     }
 
     /// What replica `me` must tell a peer that holds `theirs`, if anything. A replica that is still
@@ -56,40 +56,52 @@ impl Incarnations {
 
     pub fn accept(&mut self, from: ReplicaId, introduction: Introduction) {
         if self.of(from) == introduction.replaces {
-            self.peers[usize::from(from.0)] = Some(introduction.incarnation);
+            self.peers[usize::from(from.slot())] = Some(introduction.incarnation);
         }
     }
 
-    /// Whether this replica is one of a majority in which everyone knows everyone's incarnation.
+    /// Whether this replica and a majority of the voters all know each other's incarnations.
     ///
     /// It would not be enough for them to know ours. In a group of five, one of them could be a
     /// replaced machine too, and the other a peer that missed our successor.
-    pub fn may_resume(&self, config: &Config, answers: &Answers) -> bool {
+    pub fn may_resume(&self, me: ReplicaId, group: &Membership, answers: &Answers) -> bool {
         (0..1u32 << answers.len()).any(|chosen| {
             let peers = answers.iter().enumerate().filter(|(at, _)| chosen & 1 << at != 0);
             let peers = peers.map(|(_, (id, report))| (*id, &report.incarnations));
-            let members: Vec<_> = peers.chain([(config.id, self)]).collect();
+            let members: Vec<_> = peers.chain([(me, self)]).collect();
             let is_known_to_all = |(id, member): &(ReplicaId, &Self)| {
                 let mut others = members.iter().filter(|(other, _)| other != id);
                 others.all(|(_, other)| other.of(*id) == Some(member.own))
             };
-            members.len() >= config.majority() && members.iter().all(is_known_to_all)
+            let voters = members.iter().filter(|(id, _)| group.is_voter(*id)).count();
+            voters >= group.majority() && members.iter().all(is_known_to_all)
         })
     }
 
     /// Whether so many peers know this incarnation that no earlier one can be resumed.
-    pub fn has_fenced_predecessors(&self, config: &Config, answers: &Answers) -> bool {
-        let knows_us = |report: &&Report| report.incarnations.of(config.id) == Some(self.own);
-        is_fencing_quorum(config, answers.iter().map(|(_, report)| report).filter(knows_us))
+    pub fn has_fenced_predecessors(&self, fence: &Fence, answers: &Answers) -> bool {
+        let knows_us =
+            |(_, it): &&(ReplicaId, Report)| it.incarnations.of(fence.me) == Some(self.own);
+        fence.is_quorum(&Vec::from_iter(answers.iter().filter(knows_us).copied()))
     }
 }
 
-/// Whether these peers could fence our predecessors: they are a majority of the group and past their
-/// own barriers, or they are all our peers. The second case lets a group start after a loss of power.
-pub fn is_fencing_quorum<'a>(
-    config: &Config,
-    peers: impl Iterator<Item = &'a Report> + Clone,
-) -> bool {
-    let voters = peers.clone().filter(|report| report.is_voter).count();
-    voters >= config.majority() || peers.count() == config.others().count()
+/// Says whom replica `me` must tell of a new incarnation.
+pub struct Fence<'a> {
+    pub me: ReplicaId,
+    pub group: &'a Membership,
+    pub declared_lost: &'a [ReplicaId],
+}
+
+impl Fence<'_> {
+    /// Whether these peers are a majority of the voters and past their own barriers, or are all our
+    /// peers. The second case lets a group start after a loss of power.
+    pub fn is_quorum(&self, peers: &Answers) -> bool {
+        let voters = peers.iter().filter(|(id, it)| it.is_voter && self.group.is_voter(*id));
+        let mut needed = self.group.ids().filter(|id| {
+            *id != self.me && self.group.is_awaited(*id) && !self.declared_lost.contains(id)
+        });
+        voters.count() >= self.group.majority()
+            || needed.all(|id| peers.iter().any(|(peer, _)| *peer == id))
+    }
 }

@@ -1,4 +1,4 @@
-//! Keeps any deterministic [`Machine`] the same on one, three or five replicas.
+//! Keeps any deterministic [`Machine`] the same on one replica, or on three to seven.
 //!
 //! ```text
 //!  any thread      raft thread                                   machine thread    any thread
@@ -15,6 +15,7 @@
 //! - `format`, `identity`: which version wrote a folder, and which replica of which group.
 //! - `scrub`: finds damage while the replica runs.
 //! - `apply`: the machine's thread.
+//! - `membership`: who is in the group, and how an operator changes that.
 //! - `net`: authenticated links between replicas.
 //! - `barrier`, `rejoin`, `log::witness`, `incarnation`, `watermark`: the restart barrier (R7), which
 //!   keeps a replica with an old disk from voting.
@@ -38,6 +39,7 @@ mod incarnation;
 mod lanes;
 mod leadership;
 mod log;
+mod membership;
 #[cfg(test)]
 mod model;
 mod monitor;
@@ -71,6 +73,10 @@ pub use error::{Broken, Error, Full, Unknown};
 pub use format::NAME as FOLDER_FORMAT;
 pub use lanes::{Lane, MAX_COMMAND_BYTES, MAX_IN_FLIGHT};
 pub use leadership::duty::Duty;
+pub use membership::{
+    Endpoint, admin,
+    change::{Change, Refusal},
+};
 pub use recover::create;
 pub use replica::{Replica, Status};
 

@@ -100,6 +100,7 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>, liveness: watch::Send
     let mut monitor = Monitor::default();
     let mut votes = node.log.votes();
     loop {
+        node.membership();
         let mut status = Status {
             waiting_for: node.barrier.lock().waiting_for().to_vec(),
             applied: node.progress.applied(),
@@ -176,11 +177,11 @@ impl Monitor {
         };
 
         note_quorum_store_time(node, &view);
-        let (timeouts, others) = (node.peers.timeouts(), node.config.others());
+        let (timeouts, others) = (node.peers.timeouts(), node.members.others());
         let detours = self.detours.look(view.now, timeouts, others, &node.report(), &view.reports);
         *node.peers.detours.lock() = detours;
 
-        let is_own_majority = view.is_leader && node.config.majority() == 1;
+        let is_own_majority = view.is_leader && node.config.is_alone();
         let (_, heard_at) = election::last_contact(raft);
         let contact = (*node.contact.lock()).max(heard_at).max(is_own_majority.then_some(view.now));
         *node.contact.lock() = contact;
@@ -188,7 +189,8 @@ impl Monitor {
         let was_heard = metrics.last_quorum_acked.is_some();
         node.is_stranded.store(view.is_leader && was_heard && !has_contact, Ordering::Relaxed);
 
-        let stragglers = policy::stragglers(&node.config, &view.reports);
+        let stragglers =
+            policy::stragglers(node.members.others(), node.members.majority(), &view.reports);
         node.peers.throttle.lock().adjust(view.now, stragglers);
 
         let health = self.check_health(node, &view, status.applied, lanes.proposed_and_ended());
@@ -214,9 +216,10 @@ impl Monitor {
             self.start = Start::Over;
         }
         let is_replaying = is_fit && is_in_touch;
-        let peers = Vec::from_iter(view.reports.iter().map(|(_, report)| report.serving));
+        let voters = view.reports.iter().filter(|(id, _)| node.members.is_voter(*id));
+        let peers = Vec::from_iter(voters.map(|(_, report)| report.serving));
         status.starting =
-            self.start.look(view.now, timeouts, node.config.majority(), is_replaying, &peers);
+            self.start.look(view.now, timeouts, node.members.majority(), is_replaying, &peers);
 
         self.hand_over_if_outdone(node, raft, &view, &health);
         *node.health.lock() = health;
@@ -229,10 +232,11 @@ impl Monitor {
         if node.log.leader().is_none() {
             self.apply_lag.forget_above(view.committed);
         }
+        let has_vote = node.members.is_voter(node.config.id);
         let seen = Observation {
-            is_voter: node.barrier.lock().is_open(),
-            is_connected: 1 + view.reports.iter().filter(is_linked).count()
-                >= node.config.majority(),
+            is_voter: has_vote && node.barrier.lock().is_open(),
+            is_connected: usize::from(has_vote) + view.reports.iter().filter(is_linked).count()
+                >= node.members.majority(),
             apply_lag: self.apply_lag.look(view.now, view.committed, applied),
             committing_from: view.committing_from,
             syncing_from: node.log.syncing_from(),
@@ -301,7 +305,7 @@ impl Monitor {
             succession::discount_narrow_links(&mut followers);
         }
         if health.is_failing(Duty::COMMIT) || health.is_failing(Duty::SEND) {
-            let (id, majority) = (node.config.id, node.config.majority());
+            let (id, majority) = (node.config.id, node.members.majority());
             succession::keep_those_with_a_majority(&mut followers, id, majority);
         }
         let timeouts = node.peers.timeouts();
@@ -326,7 +330,7 @@ fn note_quorum_store_time(node: &Node, view: &View) {
     let peers =
         peers.map(|(id, report)| (report.store_time(), report.is_voter && node.reaches(*id)));
     let replicas = peers.chain([(node.store_time(), true)]);
-    let store_time = timeouts::quorum_store_time(replicas, node.config.majority());
+    let store_time = timeouts::quorum_store_time(replicas, node.members.majority());
     *node.peers.quorum_store_time.lock() = store_time;
 }
 
@@ -344,11 +348,12 @@ fn are_clients_better_off_elsewhere(view: &View, health: &Health) -> bool {
 fn expects_election(node: &Node) -> bool {
     let timeouts = node.peers.timeouts();
     let reports = node.reports_within(timeouts.lease() - timeouts.ticks(1));
-    let peers = reports.iter().map(|(_, age, report)| {
+    let voters = reports.iter().filter(|(id, ..)| node.members.is_voter(*id));
+    let peers = voters.map(|(_, age, report)| {
         let silence = Duration::from_millis(report.silence_ms).saturating_add(*age);
         (report.ballot == node.log.ballot()).then_some(silence)
     });
-    policy::expects_election(timeouts, node.config.majority(), node.silence(), peers)
+    policy::expects_election(timeouts, node.members.majority(), node.silence(), peers)
 }
 
 /// Hands over if we lead, and gives our own commands in flight time to be answered.

@@ -11,6 +11,7 @@ use std::{
 
 use meterline_host::{File, Host, Listener, Priority};
 use meterline_protocol::SecretKey;
+use openraft::async_runtime::watch::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -37,6 +38,10 @@ use crate::{
         latency::{self, Latency},
     },
     log::{DiskThreads, Log, generation::Extent},
+    membership::{
+        Directory, Logged,
+        discovery::{self, for_each_peer},
+    },
     monitor,
     net::{Peers, Report, burst, dedup::Forwarded, server, shortcut},
     quarantine,
@@ -52,6 +57,7 @@ use crate::{
 pub struct Node {
     pub host: Host,
     pub config: Arc<Config>,
+    pub members: Arc<Directory>,
     pub boot: u64,
     pub disk: DiskThreads,
     pub log: Log,
@@ -105,6 +111,7 @@ impl Node {
         let incarnations = self.log.witness().incarnations();
         let applied = self.progress.applied();
         let health = self.health.lock();
+        let reached = self.members.others().filter(|id| self.reaches(*id));
         Report {
             boot: self.boot,
             incarnations,
@@ -123,11 +130,37 @@ impl Node {
             checkpointing: self.checkpoints.is_building.load(Ordering::Relaxed),
             is_voter,
             able: health.able(),
-            reaches: self.config.others().filter(|id| self.reaches(*id)).map(|id| 1 << id.0).sum(),
+            reaches: reached.fold(0, |bits, id| bits | 1 << id.slot()),
             loss_mark: self.loss_mark.load(Ordering::Relaxed),
             store_ms: self.store_time().map(|time| time.as_millis().try_into().unwrap_or(u32::MAX)),
             has_wider_link: self.has_wider_link.load(Ordering::Relaxed),
         }
+    }
+
+    /// The newest membership in this replica's log. This brings `members` up to date.
+    pub fn membership(&self) -> Arc<Logged> {
+        let checkpoint = self.checkpoints.current();
+        let header = checkpoint.as_ref().map(|checkpoint| &checkpoint.header);
+        let logged = self.members.follow(self.log.with_index(|log| log.membership(header)));
+        if self.is_committed(&logged) {
+            self.members.note_committed(&logged);
+        }
+        logged
+    }
+
+    /// The machine may skip to a peer's checkpoint before Raft has dropped the entries that it
+    /// replaces, so the applied index alone would not tell.
+    pub fn is_committed(&self, logged: &Logged) -> bool {
+        let applied = self.raft.get().and_then(|it| it.metrics().borrow_watched().last_applied);
+        let saved = self.checkpoints.current().map(|checkpoint| checkpoint.header.index());
+        applied.map(|entry| entry.index).max(saved) >= Some(logged.index())
+    }
+
+    /// Drops what is known of a replica that is no longer a member.
+    pub fn forget(&self, peer: ReplicaId) {
+        self.reports.lock().remove(&peer);
+        self.last_reports.lock().remove(&peer);
+        self.peers.forget(peer);
     }
 
     /// See `timeouts`. It is `None` while the disk is hung.
@@ -146,6 +179,8 @@ impl Node {
     }
 
     pub fn note_report(&self, peer: ReplicaId, asked: Instant, report: Option<Report>) {
+        let as_learner = |report| Report { is_voter: false, able: Default::default(), ..report };
+        let report = if self.members.is_voter(peer) { report } else { report.map(as_learner) };
         let store_time = report.and_then(|report| report.store_time());
         self.peers.note_store_time(peer, store_time.unwrap_or_default());
         self.last_reports.lock().extend(report.map(|report| (peer, report)));
@@ -155,7 +190,7 @@ impl Node {
         };
     }
 
-    /// From the peers that are answering.
+    /// From the peers that are answering. A learner's shows it as no voter, and as unable to lead.
     pub fn reports(&self) -> Vec<(ReplicaId, Report)> {
         let fresh = self.reports_within(self.peers.timeouts().freshness());
         fresh.into_iter().map(|(peer, _, report)| (peer, report)).collect()
@@ -169,7 +204,7 @@ impl Node {
         let voters = reports.iter().filter(|(_, _, it)| it.is_voter && it.ballot == ballot);
         let mut group = Vec::from_iter(voters.map(|(_, _, report)| report.latency));
         group.push(*self.latency.lock());
-        group.len() >= self.config.majority() && latency::is_mostly_late(&group)
+        group.len() >= self.members.majority() && latency::is_mostly_late(&group)
     }
 
     /// Each peer's last report, however old it is.
@@ -206,6 +241,7 @@ impl Node {
 pub struct Parts<M: Machine> {
     pub host: Host,
     pub config: Arc<Config>,
+    pub members: Arc<Directory>,
     pub key: SecretKey,
     pub machine: M,
     pub lanes: Arc<Lanes<M::Output>>,
@@ -282,7 +318,7 @@ async fn assemble<M: Machine>(
     // Opening the log adds a file, and a start that fails here may be repeated for days.
     let listener = host.net.listen(&config.listen, &key).await;
     let listener = listener.map_err(|error| Error::Listen(error.to_string()))?;
-    let agreed = watch::Sender::new(if config.majority() == 1 { u64::MAX } else { 0 });
+    let agreed = watch::Sender::new(if config.is_alone() { u64::MAX } else { 0 });
     let memory = watermark.memory.clone();
     let (log, checkpoints, disk_state) =
         open_disk(&host, &config, threads, &disk, memory, agreed.subscribe(), recovered).await?;
@@ -308,7 +344,8 @@ async fn assemble<M: Machine>(
     });
     let node = Arc::new(Node {
         boot: lanes.origin.boot,
-        peers: Arc::new(Peers::new(&host, config.clone(), key)),
+        peers: Arc::new(Peers::new(&host, config.clone(), parts.members.clone(), key)),
+        members: parts.members,
         barrier: Mutex::new(RestartBarrier::new(&config, disk_state)),
         is_well_formed: M::is_well_formed,
         is_disputed: false.into(),
@@ -341,6 +378,7 @@ async fn assemble<M: Machine>(
         progress,
         status,
     });
+    node.membership();
     start_tasks(tasks, &node, listener, lanes, applier, barriers, liveness);
     Ok(node)
 }
@@ -371,7 +409,7 @@ async fn open_disk(
 ) -> Result<(Log, Arc<Checkpoints>, DiskState), Error> {
     let log =
         Log::open(host, &config.tuning, threads, disk.clone(), log, memory, lost_data).await?;
-    if config.majority() == 1 {
+    if config.is_alone() {
         log.sync_marks();
     }
     // A disk that matches its witness counts as current only once the peers agree (see `rejoin`).
@@ -410,10 +448,9 @@ fn start_tasks<O: Send + 'static>(
     );
     let alarm = node.disk.alarm.clone();
     node.disk.chores.spawn(async move { drop(alarm.check(scrub.await)) });
-    for peer in node.config.others() {
-        tasks.spawn(monitor::follow_peer(node.clone(), peer));
-        tasks.spawn(monitor::probe_peer(node.clone(), peer));
-    }
+    tasks.spawn(discovery::run(node.clone()));
+    tasks.spawn(for_each_peer(node.clone(), monitor::follow_peer));
+    tasks.spawn(for_each_peer(node.clone(), monitor::probe_peer));
     let (node, seed) = (node.clone(), node.host.system.random());
     tasks.spawn(Runtime::scope(seed, async move {
         if let Err(error) = take_part(&node, applier, barriers).await {
@@ -434,9 +471,9 @@ async fn take_part(
     tasks.spawn(election::run(node.clone(), raft.clone()));
     tasks.spawn(merge::run(node.clone(), raft.clone()));
     tasks.spawn(reads::run(node.clone(), raft.clone(), barriers));
-    for peer in node.config.others() {
-        tasks.spawn(shortcut::run(node.clone(), raft.clone(), peer));
-    }
+    let own_raft = raft.clone();
+    let shortcut = move |node, peer| shortcut::run(node, own_raft.clone(), peer);
+    tasks.spawn(for_each_peer(node.clone(), shortcut));
     rejoin::catch_up(node, raft).await?;
     tasks.join_all().await;
     Ok(())

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use tokio::time::Instant;
 
-use crate::{Config, Duty, ReplicaId, log::Index, net::Report, timeouts::Timeouts};
+use crate::{Duty, ReplicaId, log::Index, net::Report, timeouts::Timeouts};
 
 /// Tells whether the machine has fallen behind what is committed.
 #[derive(Default)]
@@ -94,10 +94,14 @@ impl Start {
 }
 
 /// The followers that do not serve, if the leader and the fit ones can commit without them.
-pub fn stragglers(config: &Config, reports: &[(ReplicaId, Report)]) -> Vec<ReplicaId> {
+pub fn stragglers(
+    peers: impl Iterator<Item = ReplicaId>,
+    majority: usize,
+    reports: &[(ReplicaId, Report)],
+) -> Vec<ReplicaId> {
     let fit = reports.iter().filter(|(_, report)| is_fit(report)).count();
     let serves = |id| reports.iter().any(|(peer, report)| *peer == id && report.serving);
-    config.others().filter(|id| 1 + fit >= config.majority() && !serves(*id)).collect()
+    peers.filter(|id| 1 + fit >= majority && !serves(*id)).collect()
 }
 
 /// Whether a replica that has had no leader for `silence` should keep its clients.
@@ -131,7 +135,7 @@ pub fn checkpoint_interval(floor: u64, written: u64, is_a_peer_away: bool) -> u6
 
 /// Replicas take turns, so that a majority always has a quiet disk.
 pub fn is_checkpoint_due(id: ReplicaId, grown: u64, interval: u64, peer_is_at_it: bool) -> bool {
-    let eighths = if peer_is_at_it { 16 } else { 8 + u64::from(id.0) };
+    let eighths = if peer_is_at_it { 16 } else { 8 + u64::from(id.slot()) };
     grown > (interval / 8).saturating_mul(eighths)
 }
 
@@ -160,11 +164,9 @@ pub fn keep_for_catching_up(log: &Index, covered: u64, needs: impl Iterator<Item
 
 #[cfg(test)]
 mod tests {
-    use meterline_protocol::PublicKey;
-
     use super::*;
     use crate::{
-        Member, Tuning,
+        Tuning,
         raft::{Head, Kind, Position},
     };
 
@@ -213,10 +215,10 @@ mod tests {
             (5, &[fit, behind, behind], &[]),
         ];
         for (size, reports, expected) in cases {
-            let member = |id| Member { address: String::new(), key: PublicKey([id; 32]) };
-            let config = Config::new(ReplicaId(0), String::new(), (0..size).map(member).collect());
-            let reports = Vec::from_iter(config.others().zip(reports.iter().copied()));
-            assert!(stragglers(&config, &reports).iter().map(|id| &id.0).eq(expected));
+            let peers = (1..size).map(ReplicaId);
+            let reports = Vec::from_iter(peers.clone().zip(reports.iter().copied()));
+            let found = stragglers(peers, usize::from(size / 2 + 1), &reports);
+            assert!(found.iter().map(|id| &id.0).eq(expected));
         }
     }
 

@@ -133,8 +133,8 @@ async fn follow_peers(node: &Node) -> io::Result<Infallible> {
         }
         // A replica raises the mark before it passes the barrier, so these reports would show it.
         let voters = reports.iter().filter(|(_, report)| report.is_voter).count();
-        let is_group_whole =
-            voters == node.config.others().count() && node.barrier.lock().is_open();
+        let other_voters = node.members.others().filter(|id| node.members.is_voter(*id));
+        let is_group_whole = voters == other_voters.count() && node.barrier.lock().is_open();
         if may_have_files && is_group_whole {
             let disk = node.host.disk.clone();
             node.disk.chores.run(async move { remove_quarantined(&*disk) }).await?;

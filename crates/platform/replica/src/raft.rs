@@ -4,20 +4,19 @@ use std::{collections::BTreeMap, fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
-use openraft::{
-    EmptyNode, EntryPayload, SnapshotPolicy, TokioRuntime, alias, impls::leader_id_adv::LeaderId,
-};
+use openraft::{EntryPayload, SnapshotPolicy, TokioRuntime, alias, impls::leader_id_adv::LeaderId};
 use openraft_rt::deterministic_rng::DeterministicRng;
 
 use crate::{
     ReplicaId, Tuning,
     apply::Applier,
     error::invalid,
+    membership::{Endpoint, Membership, Role, Seat},
     timeouts::{LEASE_TICKS, LONGEST_TICK},
 };
 
 openraft::declare_raft_types!(
-    pub Types: D = Batch, R = (), NodeId = ReplicaId, Node = EmptyNode, AsyncRuntime = Runtime,
+    pub Types: D = Batch, R = (), NodeId = ReplicaId, Node = RaftNode, AsyncRuntime = Runtime,
 );
 
 /// Draws election timeouts from a seed. A task that makes openraft start other tasks must run
@@ -27,7 +26,15 @@ pub type Raft = openraft::Raft<Types, Applier>;
 pub type Vote = alias::VoteOf<Types>;
 pub type LogId = alias::LogIdOf<Types>;
 pub type Entry = alias::EntryOf<Types>;
-pub type Membership = openraft::Membership<ReplicaId, EmptyNode>;
+pub type RaftMembership = openraft::Membership<ReplicaId, RaftNode>;
+
+/// openraft has no place for what belongs to a whole membership, so each member carries that.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RaftNode {
+    endpoint: Option<Endpoint>,
+    is_learner: bool,
+    next_id: ReplicaId,
+}
 
 pub fn settings(tuning: &Tuning) -> openraft::Config {
     let heartbeat = tuning.heartbeat_ms;
@@ -123,8 +130,22 @@ pub struct Head {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Kind {
     Blank,
-    Batch { bytes: u32 },
+    Batch {
+        bytes: u32,
+    },
+    /// The founders.
     Members(Vec<ReplicaId>),
+    Membership(Box<Membership>),
+}
+
+impl Kind {
+    pub fn membership(&self) -> Option<Membership> {
+        match self {
+            Self::Blank | Self::Batch { .. } => None,
+            Self::Members(ids) => Some(Membership::of_founders(ids)),
+            Self::Membership(membership) => Some(Membership::clone(membership)),
+        }
+    }
 }
 
 impl Head {
@@ -132,7 +153,9 @@ impl Head {
         let (kind, batch) = match entry.payload {
             EntryPayload::Blank => (Kind::Blank, Bytes::new()),
             EntryPayload::Membership(members) => {
-                (Kind::Members(members.voter_ids().collect()), Bytes::new())
+                let members = from_raft(&members);
+                let founders = members.founders().map(Kind::Members);
+                (founders.unwrap_or_else(|| Kind::Membership(Box::new(members))), Bytes::new())
             }
             EntryPayload::Normal(Batch(batch)) => {
                 assert!(!batch.is_empty(), "an entry read without its batch must not be passed on");
@@ -144,10 +167,10 @@ impl Head {
     }
 
     pub fn join(&self, batch: Bytes) -> Entry {
-        let payload = match &self.kind {
-            Kind::Blank => EntryPayload::Blank,
-            Kind::Batch { .. } => EntryPayload::Normal(Batch(batch)),
-            Kind::Members(ids) => EntryPayload::Membership(membership(ids)),
+        let payload = match (&self.kind, self.kind.membership()) {
+            (_, Some(membership)) => EntryPayload::Membership(to_raft(&membership)),
+            (Kind::Batch { .. }, _) => EntryPayload::Normal(Batch(batch)),
+            _ => EntryPayload::Blank,
         };
         Entry { log_id: self.position.into(), payload }
     }
@@ -155,16 +178,39 @@ impl Head {
     pub fn batch_bytes(&self) -> usize {
         match self.kind {
             Kind::Batch { bytes } => bytes as usize,
-            Kind::Blank | Kind::Members(_) => 0,
+            Kind::Blank | Kind::Members(_) | Kind::Membership(_) => 0,
         }
     }
 }
 
-pub fn membership(ids: &[ReplicaId]) -> Membership {
-    if ids.is_empty() {
-        return Membership::default();
+pub fn to_raft(membership: &Membership) -> RaftMembership {
+    let Membership { seats, next_id } = membership;
+    if seats.is_empty() {
+        return RaftMembership::default();
     }
-    ids.iter().map(|id| (*id, EmptyNode {})).collect::<BTreeMap<_, _>>().into()
+    let node = |it: &Seat| {
+        (
+            it.id,
+            RaftNode {
+                endpoint: it.endpoint.clone(),
+                is_learner: it.role == Role::Learner,
+                next_id: *next_id,
+            },
+        )
+    };
+    let nodes = BTreeMap::from_iter(seats.iter().map(node));
+    RaftMembership::new(vec![membership.voters().collect()], nodes).expect("each voter has a seat")
+}
+
+pub fn from_raft(membership: &RaftMembership) -> Membership {
+    let seat = |(&id, node): (&ReplicaId, &RaftNode)| {
+        let is_voter = membership.voter_ids().any(|voter| voter == id);
+        let without_vote = if node.is_learner { Role::Learner } else { Role::Staging };
+        let role = if is_voter { Role::Voter } else { without_vote };
+        Seat { id, role, endpoint: node.endpoint.clone() }
+    };
+    let next_id = membership.nodes().map(|(_, node)| node.next_id).max().unwrap_or_default();
+    Membership { seats: membership.nodes().map(seat).collect(), next_id }
 }
 
 /// Appends a value's encoding.

@@ -45,7 +45,7 @@ pub fn body(bytes: &[u8], salt: u64) -> Option<&[u8]> {
 pub fn read_file<T: BorshDeserialize>(file: &dyn File) -> Option<T> {
     let mut bytes = vec![0; file.size().ok()? as usize];
     file.read_at(&mut bytes, 0).ok()?;
-    T::deserialize_reader(&mut io::Read::chain(body(&bytes, 0)?, &[0; 8][..])).ok()
+    T::deserialize_reader(&mut io::Read::chain(body(&bytes, 0)?, &[0; 16][..])).ok()
 }
 
 /// The length of the record at `offset`, which must end by `end`.

@@ -16,7 +16,6 @@ use crate::{
     format, identity,
     log::{self, Found, generation::Extent},
     quarantine::Quarantine,
-    raft::Kind,
     watermark::Watermark,
 };
 
@@ -26,11 +25,15 @@ pub const LOST: &str = "lost-data";
 pub const DIVERGED: &str = "diverged";
 /// A start checks the on-demand layers that are this small, and leaves the others to the scrub.
 const CHECKED_AT_ONCE: u64 = 4 << 20;
+/// An empty file: this replica was removed from its group.
+pub const REMOVED: &str = "removed";
 
 /// The explicit act that founds a group: run it once on each member's empty folder, offline.
 /// Never run it to replace a member. An empty folder is filled from the others by itself.
 pub async fn create(host: &Host, config: &Config) -> Result<(), Error> {
     config.check()?;
+    let joins = Error::Config("this replica joins a group, so run it on an empty folder");
+    let founders = config.founders().ok_or(joins)?;
     let names = host.disk.list()?;
     format::check(&names)?;
     if names.iter().any(|name| is_state(name) || name == LOST) {
@@ -41,7 +44,7 @@ pub async fn create(host: &Host, config: &Config) -> Result<(), Error> {
     format::mark(&*host.disk, &names)?;
     identity::mark(&*host.disk, config, &names)?;
     host.disk.sync().await?;
-    Ok(log::found(host, config.ids().collect()).await?)
+    Ok(log::found(host, founders).await?)
 }
 
 pub struct Recovered {
@@ -63,6 +66,9 @@ pub async fn recover(
     format::check(&names)?;
     identity::check(config, &names, names.iter().any(|name| is_state(name)))?;
     let has = |wanted| names.iter().any(|name| name == wanted);
+    if has(REMOVED) {
+        return Err(Error::Removed);
+    }
     let scanned = folder.disk.clone();
     let scan = folder.chores.run(async move { log::scan(&*scanned) });
     let checked_bytes = match () {
@@ -87,12 +93,12 @@ pub async fn recover(
     let no_log = log.is_empty().then(|| "there is no log".into());
     let is_old = log.extent().zip(watermark).is_some_and(|(found, mark)| found.is_before(mark));
     // A larger group applies the override at the barrier.
-    let is_overridden = config.unsafe_skip_restart_barrier && config.members.len() == 1;
+    let is_overridden = config.unsafe_skip_restart_barrier && config.is_alone();
     let old_copy = (is_old && !is_overridden)
         .then(|| "this disk is older than the one that this machine last wrote".into());
     let loss = unusable.clone().or(log.damage.clone()).or(no_log).or(old_copy);
     if let Some(why) = &loss {
-        if config.members.len() == 1 {
+        if config.is_alone() {
             return Err(Error::BeyondRepair(why.clone()));
         }
         tracing::warn!("{why}: this replica will be repaired from its peers before it votes");
@@ -171,12 +177,11 @@ fn check_members(
     log: &Found,
     checkpoint: Option<&Checkpoint>,
 ) -> Result<(), Error> {
-    let members = match (checkpoint, log.first().map(|head| &head.kind)) {
-        (Some(checkpoint), _) => &checkpoint.header.members,
-        (None, Some(Kind::Members(members))) => members,
-        (None, _) => return Ok(()),
+    let Some(stored) = log.index().membership(checkpoint.map(|it| &it.header)) else {
+        return Ok(());
     };
-    if members.len() != config.members.len() {
+    let differs = stored.founders().zip(config.founders()).is_some_and(|(log, file)| log != file);
+    if differs || config.is_alone() != (stored.seats.len() == 1) {
         return Err(Error::Config("the group in this folder has a different number of members"));
     }
     Ok(())

@@ -10,9 +10,10 @@ use tokio::time::{Instant, sleep};
 use crate::{
     Error, ReplicaId,
     apply::Applier,
-    barrier::{DiskState, Floor, RestartBarrier, Step},
-    incarnation::{Answers, is_fencing_quorum},
+    barrier::{DiskState, Floor, RestartBarrier, Round, Step},
+    incarnation::Fence,
     log::generation,
+    membership::discovery::{self, Survey},
     net::{Call, Network, Reply, Report},
     node::Node,
     quarantine,
@@ -82,7 +83,7 @@ pub async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Error> {
     node.log.barrier_passed()?;
     let is_open = node.barrier.lock().synced(last);
     // In a larger group `leadership::election` decides when to stand.
-    raft.runtime_config().elect(is_open && node.config.majority() == 1);
+    raft.runtime_config().elect(is_open && node.config.is_alone());
     Ok(())
 }
 
@@ -106,7 +107,19 @@ async fn renew_floor(node: &Node, raft: &Raft) -> io::Result<Infallible> {
 
 /// Polls a peer, and introduces this incarnation if the peer does not know it.
 pub async fn poll(node: &Node, peer: ReplicaId) -> Option<Report> {
-    let report = node.peers.poll(peer).await?;
+    introduce(node, peer, node.peers.poll(peer).await?).await
+}
+
+/// The same, with the peer's membership.
+async fn survey(node: &Node, peer: ReplicaId) -> Option<Survey> {
+    let mut survey = discovery::survey(node, peer).await?;
+    let later = introduce(node, peer, survey.report).await?;
+    // The rest of the report stays, since it must describe the same log as the membership does.
+    survey.report.incarnations = later.incarnations;
+    (later.boot == survey.report.boot).then_some(survey)
+}
+
+async fn introduce(node: &Node, peer: ReplicaId, report: Report) -> Option<Report> {
     let incarnations = node.log.witness().incarnations();
     let introduction = incarnations.introduction(node.config.id, &report.incarnations);
     let Some(introduction) = introduction.filter(|_| !is_resuming(node)) else {
@@ -126,9 +139,12 @@ fn is_resuming(node: &Node) -> bool {
 }
 
 /// Opens the barrier, if these answers let this replica resume its incarnation.
-fn try_to_resume(node: &Node, answers: &Answers) -> bool {
+fn try_to_resume(node: &Node, round: &Round) -> bool {
     let incarnations = node.log.witness().incarnations();
-    let may_resume = is_resuming(node) && incarnations.may_resume(&node.config, answers);
+    // A successor may have been introduced to a majority of either membership.
+    let vouches = |group| incarnations.may_resume(node.config.id, group, &round.answers);
+    let own = node.members.current();
+    let may_resume = is_resuming(node) && [round.group, &own].into_iter().all(vouches);
     if may_resume {
         tracing::info!("this disk is the one that this replica last wrote: it skips the barrier");
         *node.barrier.lock() = RestartBarrier::new(&node.config, DiskState::Current);
@@ -138,15 +154,17 @@ fn try_to_resume(node: &Node, answers: &Answers) -> bool {
 
 /// Whether no earlier incarnation can be resumed. A replica that was not let resume its own begins
 /// a new one here, but not before enough peers answer, since those who vouch for it may yet return.
-fn fence_predecessors(node: &Node, answers: &Answers) -> bool {
+fn fence_predecessors(node: &Node, round: &Round) -> bool {
+    let declared_lost = node.barrier.lock().declared_lost().to_vec();
+    let fence = Fence { me: node.config.id, group: round.group, declared_lost: &declared_lost };
     let is_overridden = node.config.unsafe_skip_restart_barrier;
     if !is_resuming(node) {
         let incarnations = node.log.witness().incarnations();
-        let has_fenced = incarnations.has_fenced_predecessors(&node.config, answers);
+        let has_fenced = incarnations.has_fenced_predecessors(&fence, &round.answers);
         // Raft runs only once that has been true, and a fence is never undone.
         return has_fenced || is_overridden || node.raft.get().is_some();
     }
-    if is_overridden || is_fencing_quorum(&node.config, answers.iter().map(|(_, report)| report)) {
+    if is_overridden || fence.is_quorum(&round.answers) {
         tracing::info!("the peers do not vouch for this replica's last run: it takes the barrier");
         note_rare("incarnation-not-resumed");
         let begun = node.log.witness().begin_incarnation(node.host.system.random());
@@ -158,28 +176,28 @@ fn fence_predecessors(node: &Node, answers: &Answers) -> bool {
 async fn find_floor(node: &Node) -> io::Result<Floor> {
     let mut complain_at = Instant::now() + FIRST_COMPLAINT;
     loop {
-        let ask = async |peer| (peer, poll(node, peer).await);
-        let mut polls: FuturesUnordered<_> = node.config.others().map(ask).collect();
-        let mut round = Vec::new();
-        let mut answers = Vec::new();
-        // An ordinary restart must not wait for a silent peer, so we look after each answer.
+        let ask = async |peer| Some((peer, survey(node, peer).await?));
+        let mut polls: FuturesUnordered<_> = node.members.contacts().into_iter().map(ask).collect();
+        let (own, mut answers) = (Survey::of(node), Vec::new());
+        // Neither an ordinary restart nor a former member's silence is a reason to wait, so we look
+        // after each answer.
         loop {
-            if try_to_resume(node, &answers) {
+            let round = Round::of_surveys((node.config.id, &own), &answers);
+            if try_to_resume(node, &round) {
                 return Ok(Floor::default());
             }
-            let Some((peer, report)) = polls.next().await else { break };
-            round.push((peer, report));
-            answers.extend(report.map(|report| (peer, report)));
+            if round.group.contains(node.config.id) && round.silent().next().is_none() {
+                break;
+            }
+            let Some(answer) = polls.next().await else { break };
+            answers.extend(answer);
         }
-        round.sort_by_key(|(peer, _)| *peer);
+        let round = Round::of_surveys((node.config.id, &own), &answers);
         let step = node.barrier.lock().polled(&round);
-        let step = if fence_predecessors(node, &answers) { step } else { Step::Wait };
+        let step = if fence_predecessors(node, &round) { step } else { Step::Wait };
         match step {
             Step::Found(floor) => {
-                let lost_data = node.barrier.lock().lost_data();
-                if node.config.unsafe_skip_restart_barrier
-                    || quarantine::is_loss_possible(&round, lost_data, node.config.majority())
-                {
+                if node.config.unsafe_skip_restart_barrier || is_loss_possible(node, &round) {
                     quarantine::raise_loss_mark(node).await?;
                 }
                 return Ok(floor);
@@ -201,6 +219,14 @@ async fn find_floor(node: &Node) -> io::Result<Floor> {
     }
 }
 
+fn is_loss_possible(node: &Node, round: &Round) -> bool {
+    let voters = round.group.voters().filter(|id| *id != node.config.id);
+    let reports = Vec::from_iter(voters.map(|id| (id, round.report_of(id).copied())));
+    let lost_data = node.barrier.lock().lost_data();
+    round.group.is_voter(node.config.id)
+        && quarantine::is_loss_possible(&reports, lost_data, round.group.majority())
+}
+
 fn complain(node: &Node, step: Step) {
     let barrier = node.barrier.lock();
     let missing: Vec<_> = barrier.waiting_for().iter().map(|id| id.0).collect();
@@ -213,7 +239,7 @@ fn complain(node: &Node, step: Step) {
     } else if !missing.is_empty() {
         tracing::warn!(
             "waiting to hear from replicas {missing:?}, to be sure that this disk is not old. Start \
-             them; if they are gone for good, see --unsafe-skip-restart-barrier"
+             them; if they are gone for good, see `member declare-lost`"
         );
     }
 }

@@ -17,6 +17,7 @@ use crate::{
     error::Alarm,
     lanes::{Lanes, Origin},
     leadership::duty::OwnerReports,
+    membership::Directory,
     node::{self, Parts},
     reads::{self, Barrier},
 };
@@ -45,6 +46,7 @@ pub struct Replica<M: Machine>(Arc<Inner<M>>);
 struct Inner<M: Machine> {
     deadline: Duration,
     lanes: Arc<Lanes<M::Output>>,
+    members: Arc<Directory>,
     progress: Arc<Progress>,
     peeks: mpsc::Sender<Peek<M>>,
     barriers: mpsc::Sender<Barrier>,
@@ -69,16 +71,15 @@ impl<M: Machine> Replica<M> {
         key: SecretKey,
         machine: M,
     ) -> Result<Self, Error> {
-        config.check()?;
-        if config.member(config.id).is_some_and(|member| member.key != key.public()) {
-            return Err(Error::Config("this replica's key is not the one listed for its id"));
-        }
+        config.check_with(&key)?;
+        let config = Arc::new(config);
         let (peeks, peek_queue) = mpsc::channel(reads::WAITING);
         let (barriers, barrier_queue) = mpsc::channel(reads::WAITING);
         let origin = Origin { replica: config.id, boot: host.system.random() };
         let inner = Inner {
             deadline: Duration::from_millis(config.tuning.deadline_ms),
             lanes: Arc::new(Lanes::new(origin, M::is_well_formed)),
+            members: Arc::new(Directory::new(config.clone())),
             progress: Arc::default(),
             peeks,
             barriers,
@@ -90,7 +91,8 @@ impl<M: Machine> Replica<M> {
         let parts = Parts {
             owner_reports: inner.owner_reports.clone(),
             host: host.clone(),
-            config: Arc::new(config),
+            config,
+            members: inner.members.clone(),
             key,
             machine,
             lanes: inner.lanes.clone(),
@@ -156,6 +158,11 @@ impl<M: Machine> Replica<M> {
             seen.await.ok()
         })
         .await
+    }
+
+    /// The members whose results count (R8), by this replica's log.
+    pub fn voters(&self) -> Vec<ReplicaId> {
+        self.0.members.current().voters().collect()
     }
 
     pub fn status(&self) -> watch::Receiver<Status> {

@@ -55,7 +55,7 @@ pub async fn trim(node: &Node, raft: &Raft) {
 fn is_checkpoint_due(node: &Node, grown: u64) -> bool {
     let reports = node.reports();
     let serving = reports.iter().filter(|(_, report)| report.serving).count();
-    let is_one_away = serving < node.config.others().count() && node.report().serving;
+    let is_one_away = serving < node.members.others().count() && node.report().serving;
     let floor = node.config.tuning.checkpoint_floor_bytes;
     let interval =
         policy::checkpoint_interval(floor, node.checkpoints.usual_bytes_written(), is_one_away);
@@ -104,7 +104,7 @@ fn wanted_by_peers(node: &Node, raft: &Raft, checkpoint: &Checkpoint) -> u64 {
         peers.iter().flat_map(|(id, it)| [(*id, next_index(it.last)), (*id, it.applied)]);
     let needs = Vec::from_iter(followers.into_iter().chain(reported).map(need));
     // A peer that we have never heard from might have to be sent the whole state.
-    let knows_all = peers.len() == node.config.others().count();
+    let knows_all = peers.len() == node.members.others().count();
     let margin = if knows_all { floor } else { state_bytes } / 8;
     let covered = next_index(checkpoint.header.last);
     node.log.with_index(|log| {

@@ -32,7 +32,7 @@ impl Watermark {
     ///
     /// The name also depends on the address, since two clusters on one machine can have the same keys.
     pub fn open(host: &Host, config: &Config) -> Self {
-        let key = config.members[usize::from(config.id.0)].key;
+        let key = config.own_endpoint().key;
         let name = format!("{key}-{:08x}", crc32fast::hash(config.listen.as_bytes()));
         let memory = host.disk.memory_file(&name).inspect_err(|error| {
             tracing::warn!(%error, "cannot keep a record in memory: every start will wait for peers");

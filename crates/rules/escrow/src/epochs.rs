@@ -90,10 +90,10 @@ impl Default for Epochs {
 }
 
 impl Epochs {
-    /// The newest seal's root, once a majority of `replicas` has computed the same one (R8).
-    pub fn agreed(&self, replicas: usize) -> Option<&Root> {
-        let roots = || self.attested.iter().map(|(_, root)| root);
-        roots().find(|root| roots().filter(|other| other == root).count() > replicas / 2)
+    /// The newest seal's root, once a majority of `voters` has computed the same one (R8).
+    pub fn agreed(&self, voters: &[u8]) -> Option<&Root> {
+        let roots = || self.attested.iter().filter(|(by, _)| voters.contains(by)).map(|it| &it.1);
+        roots().find(|root| roots().filter(|other| other == root).count() > voters.len() / 2)
     }
 
     pub fn attested_by(&self, replica: u8) -> Option<&Root> {
@@ -152,9 +152,9 @@ impl Head {
     }
 
     /// The root that waits for signatures or for a block. Validators sign one root for each epoch,
-    /// so they are offered only the one that a majority of `replicas` computed (S3).
-    pub fn unposted_root(&self, replicas: usize) -> Option<Root> {
-        let root = self.epochs.agreed(replicas)?;
+    /// so they are offered only the one that a majority of `voters` computed (S3).
+    pub fn unposted_root(&self, voters: &[u8]) -> Option<Root> {
+        let root = self.epochs.agreed(voters)?;
         (root.epoch > self.epochs.posted && !self.has_ended()).then_some(*root)
     }
 

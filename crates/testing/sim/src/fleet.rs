@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use meterline_host::Host;
-use meterline_protocol::SecretKey;
+use meterline_protocol::{HubId, SecretKey};
 use meterline_replica::{Member, ReplicaId};
 use tokio::sync::oneshot;
 
@@ -21,12 +21,28 @@ pub struct Fleet {
     nodes: BTreeMap<(Group, usize), Node>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tenure {
+    /// It does not run before it is added.
+    Spare,
+    Member,
+    /// From when its removal is asked for. It is still restarted, as a careless operator would have it.
+    Removed,
+}
+
+/// What an operator has put on a replica's machine.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub config: meterline_replica::Config,
+    pub key: SecretKey,
+    pub tenure: Tenure,
+}
+
 pub struct Node {
     pub machine: MachineId,
     /// While set, it is not restarted.
     pub held_down: bool,
-    config: meterline_replica::Config,
-    key: SecretKey,
+    setup: Setup,
     restart_at: Millis,
     /// Present while it runs and has not been asked to stop.
     stop: Option<oneshot::Sender<()>>,
@@ -45,9 +61,9 @@ impl Fleet {
         for group in settings.groups() {
             let keys: Vec<_> = (0..settings.replicas(group)).map(|_| dice.key()).collect();
             let address = |replica| format!("{}:peers", group.machine(replica));
-            let member =
-                |(n, key): (_, &SecretKey)| Member { address: address(n), key: key.public() };
-            let members: Vec<_> = keys.iter().enumerate().map(member).collect();
+            let member = |(n, key): (_, &SecretKey)| Member::new(address(n), key.public());
+            let founders = settings.founders(group);
+            let members: Vec<_> = keys[..founders].iter().enumerate().map(member).collect();
             for (replica, key) in keys.into_iter().enumerate() {
                 let (id, members) = (ReplicaId(replica as u8), members.clone());
                 let mut config = meterline_replica::Config::new(id, address(replica), members);
@@ -57,12 +73,16 @@ impl Fleet {
                     Group::Ledger => config.of_ledger(scenario.ledger),
                 };
                 let (machine, founding) = (world.add(&group.machine(replica)), config.clone());
-                world.start(machine, async move |host| {
-                    meterline_replica::create(&host, &founding).await.expect("the disk is empty");
-                    Exit::Done
-                });
-                let node =
-                    Node { machine, held_down: false, config, key, restart_at: 0, stop: None };
+                let tenure = if replica < founders { Tenure::Member } else { Tenure::Spare };
+                if tenure == Tenure::Member {
+                    world.start(machine, async move |host| {
+                        let founded = meterline_replica::create(&host, &founding).await;
+                        founded.expect("the disk is empty");
+                        Exit::Done
+                    });
+                }
+                let setup = Setup { config, key, tenure };
+                let node = Node { machine, held_down: false, setup, restart_at: 0, stop: None };
                 nodes.insert((group, replica), node);
             }
         }
@@ -78,6 +98,27 @@ impl Fleet {
 
     pub fn node(&mut self, group: Group, replica: usize) -> &mut Node {
         self.nodes.get_mut(&(group, replica)).expect("the fleet has this node")
+    }
+
+    pub fn is_member(&self, group: Group, replica: usize) -> bool {
+        self.nodes[&(group, replica)].setup.tenure == Tenure::Member
+    }
+
+    /// Shows the first hub's machines to its operator, and takes over what that has changed.
+    pub fn follow_operator(&mut self, setups: &mut Vec<Setup>) {
+        let group = Group::Hub(HubId(0));
+        for (&(_, replica), node) in self.nodes.range_mut((group, 0)..=(group, usize::MAX)) {
+            let Some(setup) = setups.get(replica) else {
+                setups.push(node.setup.clone());
+                continue;
+            };
+            if setup.config.listen != node.setup.config.listen {
+                node.ask_to_stop();
+            }
+            if (&setup.config, setup.tenure) != (&node.setup.config, node.setup.tenure) {
+                node.setup = setup.clone();
+            }
+        }
     }
 
     pub fn machines(&self, group: Group) -> Vec<MachineId> {
@@ -104,6 +145,7 @@ impl Fleet {
     pub fn restart(&mut self, world: &mut World) {
         for (&(group, replica), node) in &mut self.nodes {
             if node.held_down
+                || node.setup.tenure == Tenure::Spare
                 || node.restart_at > world.now()
                 || world.machine(node.machine).is_running()
             {
@@ -111,7 +153,7 @@ impl Fleet {
             }
             let (stop, stopped) = oneshot::channel();
             let (scenario, config, key) =
-                (self.scenario.clone(), node.config.clone(), node.key.clone());
+                (self.scenario.clone(), node.setup.config.clone(), node.setup.key.clone());
             let (listen, shutdown) = (group.client_address(replica), async { drop(stopped.await) });
             node.stop = Some(stop);
             world.machine(node.machine).drive.forget_failures();
@@ -123,7 +165,7 @@ impl Fleet {
         }
     }
 
-    /// A node may exit only if it was asked to, or its disk has failed it.
+    /// A node may exit only if it was asked to, it was removed, or its disk has failed it.
     pub fn exited(&mut self, world: &mut World, id: MachineId, exit: Exit) -> Result<(), String> {
         let (now, machine) = (world.now(), world.machine(id));
         tracing::info!(now, "{} exited: {exit:?}", machine.name);
@@ -134,6 +176,11 @@ impl Fleet {
             (Some(node), Exit::PowerFailed) => node.restart_at = now + RESTART_AFTER,
             (Some(node), Exit::Failed(_)) if machine.drive.has_failed_a_call() => {
                 node.restart_at = now + RESTART_AFTER;
+            }
+            (Some(node), Exit::Failed(why))
+                if node.setup.tenure == Tenure::Removed && why.contains("was removed") =>
+            {
+                node.restart_at = now + 10 * RESTART_AFTER;
             }
             _ => return Err(format!("crash: {} ended with {exit:?}", machine.name)),
         }

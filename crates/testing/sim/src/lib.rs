@@ -167,6 +167,9 @@ impl Run {
                 self.fleet.bury_hubs(&mut self.world, now < settings.haunts_at());
             }
             self.back_up_or_restore();
+            if settings.changes_members {
+                self.fleet.follow_operator(&mut self.record.lock().setups);
+            }
             self.fleet.restart(&mut self.world);
             self.validators.act(&mut self.world, &self.fleet);
             self.relays.act(&mut self.world, &self.fleet);
@@ -216,7 +219,8 @@ impl Run {
     fn judge(&self, closing: Closing) -> Result<(), String> {
         check::everything(&self.scenario, &self.record.lock(), &closing)?;
         let lately = Some(self.world.now() - LATELY);
-        let mut members = self.scenario.settings.members();
+        let machines = self.scenario.settings.members();
+        let mut members = machines.filter(|&(group, replica)| self.fleet.is_member(group, replica));
         match members
             .find(|&(group, replica)| self.lookout.sighting(group, replica).served < lately)
         {

@@ -25,6 +25,8 @@ pub struct Moment {
 
 #[derive(Clone, Debug, Default)]
 pub struct Record {
+    /// The first hub's machines, in a run in which an operator changes its members.
+    pub setups: Vec<crate::fleet::Setup>,
     pub now: Moment,
     pub exchanges: Vec<Exchange>,
     /// What providers and relays wrote to hubs.

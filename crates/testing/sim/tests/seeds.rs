@@ -136,6 +136,15 @@ fn a_follower_catches_up_from_the_layers_that_changed_whatever_happens_meanwhile
 }
 
 #[test]
+fn every_promise_holds_while_a_hubs_members_change() {
+    run(
+        "membership",
+        "32",
+        "MemberAdded MemberPromoted MemberMoved MemberRemoved Wipe Rewind PowerLoss",
+    );
+}
+
+#[test]
 fn a_distant_leader_does_not_resign_to_a_follower_that_still_needs_its_log() {
     run("distant-amnesia", "24", "Wipe Rewind");
 }

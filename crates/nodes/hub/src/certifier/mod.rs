@@ -71,10 +71,18 @@ pub async fn run(hub: Arc<Hub>) {
 /// because otherwise no offer that takes longer than a block would ever reach the others.
 async fn serve_place(hub: &Hub, place: usize) -> Infallible {
     let listed = |head: &Head| head.terms.signers().nth(place).cloned();
-    let turn = turn(hub.config.replica.id.0.into(), hub.replica_count(), place);
+    let own_turn = || {
+        let voters = hub.voters();
+        let rank = voters.iter().position(|id| *id == hub.config.replica.id.0);
+        // A learner comes last.
+        rank.map_or(voters.len(), |rank| turn(rank, voters.len(), place))
+    };
     loop {
         let validator = hub.when(listed).await;
-        let changed = hub.when(|head| (listed(head).as_ref() != Some(&validator)).then_some(()));
+        let turn = own_turn();
+        let changed = hub.when(|head| {
+            (listed(head).as_ref() != Some(&validator) || own_turn() != turn).then_some(())
+        });
         tokio::select! {
             biased;
             () = changed => {}
@@ -142,14 +150,14 @@ impl<'a> Certifier<'a> {
 
     /// The root that this validator has still to sign, if there is one.
     fn unsigned_root(&self, head: &Head) -> Option<Root> {
-        let root = head.unposted_root(self.hub.replica_count())?;
+        let root = head.unposted_root(&self.hub.voters())?;
         (!head.epochs.is_signed_by(self.validator.key)).then_some(root)
     }
 
     /// The epoch for which this replica should make an early offer, if there is one.
     fn early_epoch(&self, head: &Head) -> Option<Epoch> {
         let epoch = head.epochs.seal.epoch;
-        let is_unagreed = head.epochs.agreed(self.hub.replica_count()).is_none();
+        let is_unagreed = head.epochs.agreed(&self.hub.voters()).is_none();
         let is_first = self.delay.is_zero() && epoch > self.early_epoch;
         (is_first && is_unagreed && !head.has_ended()).then_some(epoch)
     }

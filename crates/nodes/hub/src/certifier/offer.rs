@@ -100,7 +100,7 @@ impl Offer {
     /// that is long in coming, the validator closes the connection, and a usual offer follows later.
     async fn agreed_root(&self, hub: &Hub) -> Root {
         let is_ours = |root: &Root| root.epoch == self.changes.seal.epoch;
-        hub.when(|head| head.epochs.agreed(hub.replica_count()).copied().filter(is_ours)).await
+        hub.when(|head| head.epochs.agreed(&hub.voters()).copied().filter(is_ours)).await
     }
 }
 

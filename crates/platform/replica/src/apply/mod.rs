@@ -24,7 +24,7 @@ use self::worker::{Begun, Job};
 pub use self::worker::{Peek, Progress, Worker};
 use crate::{
     checkpoint::{CHUNKS_AHEAD, Checkpoint, Checkpoints, Chunks, Completer, Header, Layers},
-    raft::{LogId, Types},
+    raft::{self, LogId, Types},
     threads::stopping,
 };
 
@@ -97,7 +97,7 @@ impl RaftStateMachine<Types> for Applier {
         let Begun { sessions, digest, kept, completer, on_saved } = begun.await.ok()?;
         let header = Header {
             last: self.last.map(Into::into),
-            members: self.members.membership().voter_ids().collect(),
+            members: raft::from_raft(self.members.membership()),
             members_since: self.members.log_id().map(Into::into),
             sessions,
             digest: Some(digest),

@@ -7,10 +7,10 @@ use meterline_host::Disk;
 
 use super::{FIRST_ON_DEMAND_LABEL, NAME};
 use crate::{
-    ReplicaId,
     error::invalid,
     format,
     lanes::Sessions,
+    membership::Membership,
     raft::{self, Position},
     record,
 };
@@ -24,7 +24,7 @@ const MOST_ON_DEMAND_IN_DELTAS: u64 = 1 << 30;
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Header {
     pub last: Option<Position>,
-    pub members: Vec<ReplicaId>,
+    pub members: Membership,
     pub members_since: Option<Position>,
     pub sessions: Sessions,
     /// The machine's. It is unknown only in a checkpoint of an older format.

@@ -123,7 +123,7 @@ impl Checkpoint {
     pub fn snapshot(self: &Arc<Self>) -> alias::SnapshotOf<Types, Arc<Self>> {
         let Header { last, members, members_since, .. } = &self.header;
         let last_membership =
-            StoredMembership::new(members_since.map(Into::into), raft::membership(members));
+            StoredMembership::new(members_since.map(Into::into), raft::to_raft(members));
         let meta = SnapshotMeta { last_log_id: last.map(Into::into), last_membership };
         Snapshot { meta, snapshot: self.clone() }
     }

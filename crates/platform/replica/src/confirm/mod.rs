@@ -9,7 +9,6 @@ mod tally;
 
 use std::{convert::Infallible, io, sync::Arc};
 
-use futures_util::future::join_all;
 use tokio::{
     sync::mpsc,
     time::{sleep, timeout},
@@ -19,6 +18,7 @@ use self::tally::Tally;
 pub use self::{outbox::Outbox, tally::Sample};
 use crate::{
     ReplicaId,
+    membership::discovery::for_each_peer,
     net::{Link, Purpose},
     node::Node,
 };
@@ -28,20 +28,24 @@ const IDLE_HEARTBEATS: u32 = 5;
 const SAMPLES_WAITING: usize = 64;
 
 pub async fn run(node: Arc<Node>) {
-    if node.config.majority() == 1 {
+    if node.config.is_alone() {
         return node.progress.outbox.release(u64::MAX);
     }
     let (samples, received) = mpsc::channel(SAMPLES_WAITING);
-    let follow = node.config.others().map(|peer| follow(&node, peer, &samples));
-    tokio::join!(biased; join_all(follow), count(&node, received));
+    let samples = &samples;
+    let follow = |node: Arc<Node>, peer| async move { follow(&node, peer, samples).await };
+    tokio::join!(biased; for_each_peer(node.clone(), follow), count(&node, received));
 }
 
 async fn count(node: &Node, mut samples: mpsc::Receiver<(ReplicaId, Sample)>) {
-    let mut tally = Tally::new(node.config.others(), node.config.majority());
+    let mut members = node.members.subscribe();
+    let mut tally = Tally::default();
+    tally.follow(node.config.id, &members.borrow_and_update());
     let mut applied = node.progress.subscribe();
     loop {
         tokio::select! {
             biased;
+            Ok(()) = members.changed() => tally.follow(node.config.id, &members.borrow_and_update()),
             Some((peer, sample)) = samples.recv() => tally.hear(peer, sample),
             _ = applied.changed() => {}
         }

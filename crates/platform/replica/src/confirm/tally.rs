@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::ReplicaId;
+use crate::{ReplicaId, membership::Membership};
 
 /// A peer's digests that are kept for entries which this replica has yet to apply.
 const SAMPLES_AHEAD: usize = 4096;
@@ -16,7 +16,9 @@ pub struct Sample {
     pub digest: u64,
 }
 
+#[derive(Default)]
 pub struct Tally {
+    /// The other voters.
     peers: BTreeMap<ReplicaId, Peer>,
     /// How many peers make a majority with us.
     needed: usize,
@@ -31,9 +33,12 @@ struct Peer {
 }
 
 impl Tally {
-    pub fn new(peers: impl Iterator<Item = ReplicaId>, majority: usize) -> Self {
-        let peers = peers.map(|id| (id, Peer::default())).collect();
-        Self { peers, needed: majority - 1 }
+    /// From now on only these voters' results count, this replica's own included.
+    pub fn follow(&mut self, me: ReplicaId, membership: &Membership) {
+        let mut old = std::mem::take(&mut self.peers);
+        let others = membership.voters().filter(|id| *id != me);
+        self.peers = others.map(|id| (id, old.remove(&id).unwrap_or_default())).collect();
+        self.needed = membership.majority() - usize::from(membership.is_voter(me));
     }
 
     pub fn hear(&mut self, peer: ReplicaId, sample: Sample) {
@@ -55,19 +60,39 @@ impl Tally {
         }
         let mut same = Vec::from_iter(self.peers.values().map(|peer| peer.same_at));
         same.sort_unstable_by(|a, b| b.cmp(a));
-        same[self.needed - 1]
+        same.get(self.needed - 1).copied().unwrap_or(0)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::membership::Role;
 
     const RIGHT: u64 = 7;
     const WRONG: u64 = 8;
 
     fn tally(size: usize) -> Tally {
-        Tally::new((1..size as u8).map(ReplicaId), size / 2 + 1)
+        let mut tally = Tally::default();
+        tally.follow(ReplicaId(0), &founders(size));
+        tally
+    }
+
+    fn founders(size: usize) -> Membership {
+        Membership::of_founders(&Vec::from_iter((0..size as u8).map(ReplicaId)))
+    }
+
+    #[test]
+    fn a_learners_results_confirm_nothing_not_even_its_own() {
+        for (learner, agreed) in [(3, 5), (0, 5), (1, 9)] {
+            let (mut tally, mut membership) = (tally(4), founders(4));
+            for (id, index) in [(1, 2), (2, 5), (3, 9)] {
+                tally.hear(ReplicaId(id), Sample { index, digest: RIGHT });
+            }
+            membership.seats[learner].role = Role::Learner;
+            tally.follow(ReplicaId(0), &membership);
+            assert_eq!(tally.compare(10, |_| Some(RIGHT)), agreed, "{learner} is a learner");
+        }
     }
 
     #[test]

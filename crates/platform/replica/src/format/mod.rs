@@ -39,7 +39,7 @@ pub fn mark(disk: &dyn Disk, names: &[String]) -> io::Result<bool> {
 
 #[cfg(test)]
 mod tests {
-    use meterline_protocol::Hash;
+    use meterline_protocol::{Hash, PublicKey};
 
     use super::*;
     use crate::{
@@ -47,6 +47,7 @@ mod tests {
         checkpoint::{Header, Listed, Manifest, Stack},
         lanes::{Item, Origin, Sessions, Ticket},
         log::segment::Record,
+        membership::{Endpoint, Membership, Role, Seat},
         raft::{self, Ballot, Head, Kind, Position},
         record,
     };
@@ -89,12 +90,16 @@ mod tests {
         let Manifest { header, layers: Stack { base, .. } } = v13::manifest(old.into()).unwrap();
         assert_eq!(base, [(13, Listed { id: 14, bytes: 15, written_at: position.index })].into());
         let deltas = vec![[(16, Listed { id: 17, bytes: 18, written_at: 19 })].into()];
-        let header = Header { digest: Some(20), ..header };
+        let endpoint = Some(Endpoint { address: "host:21".into(), key: PublicKey([22; 32]) });
+        let seats = vec![Seat { id: replica, role: Role::Voter, endpoint }];
+        let members = Membership { seats, next_id: ReplicaId(23) };
+        raft::put(&mut bytes, &Kind::Membership(Box::new(members.clone())));
+        let header = Header { digest: Some(20), members, ..header };
         let manifest = Manifest { header, layers: Stack { base, deltas } };
         bytes.extend(Manifest::file(&borsh::to_vec(&manifest).unwrap()));
         assert_eq!(
             (NAME, &*Hash::of(&[&bytes]).to_string()),
-            ("format-14", "7c3059647f1dde63c6e9fb041570d734a4dcf7f0d8f45418f535ac8000c5ca73")
+            ("format-14", "1c65bbfef269126998d8caea55ad5099cbc43613662b729f8e6c8f60e8d1afa6")
         );
     }
 }

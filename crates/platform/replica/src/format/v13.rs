@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use crate::{
     checkpoint::{Header, Listed, Manifest, Stack},
+    membership::Membership,
     raft,
 };
 
@@ -14,7 +15,8 @@ pub const MANIFEST_SALT: u64 = 0;
 
 /// It does not say when each layer was written, so all count as written by this checkpoint.
 pub fn manifest(mut body: Bytes) -> io::Result<Manifest> {
-    let (last, members, members_since, sessions) = raft::take(&mut body)?;
+    let (last, members, members_since, sessions): (_, Vec<_>, _, _) = raft::take(&mut body)?;
+    let members = Membership::of_founders(&members);
     let header = Header { last, members, members_since, sessions, digest: None };
     let layers: BTreeMap<u64, (u64, u64)> = raft::take(&mut body)?;
     let written_at = header.index();

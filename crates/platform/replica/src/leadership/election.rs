@@ -39,7 +39,7 @@ const SILENCE_TICKS: u32 = 30;
 const TRANSFER_TICKS: u32 = 4;
 
 pub async fn run(node: Arc<Node>, raft: Raft) {
-    if node.config.majority() == 1 {
+    if node.config.is_alone() {
         return;
     }
     let mut votes = node.log.votes();
@@ -73,7 +73,7 @@ fn canvass_early(node: &Node) {
 
 /// Calls every peer, and ignores the replies.
 fn tell_peers(node: &Node, call: &Call) {
-    for peer in node.config.others() {
+    for peer in node.members.others() {
         let (peers, call) = (node.peers.clone(), call.clone());
         tokio::spawn(async move { peers.call(peer, &call).await });
     }
@@ -119,15 +119,20 @@ async fn keep_time(node: &Node, raft: &Raft, elections: u32) {
                 () = until_quorum_is_heard(node, raft) => {}
             }
             waiting_since = Instant::now();
-        } else if node.barrier.lock().is_open() {
+        } else if may_stand(node) {
             end_lease(node, raft).await;
             let _ = raft.trigger().elect(true).await;
             waiting_since = now;
         } else {
-            // The restart barrier forbids standing.
             sleep(timeouts.ticks(1)).await;
         }
     }
+}
+
+/// openraft would let a demoted replica stand. But that one may be removed next, and the restart
+/// barrier would then not learn of the votes that it holds.
+pub fn may_stand(node: &Node) -> bool {
+    node.membership().is_voter(node.config.id) && node.barrier.lock().is_open()
 }
 
 /// Heartbeats that left just before a silence may yet be answered. Nobody will then stand.
@@ -142,7 +147,7 @@ fn candidates_ahead(node: &Node) -> u32 {
     let mut replicas = node.reports();
     replicas.retain(|(id, _)| Some(*id) != node.log.leader());
     replicas.push((node.config.id, node.report()));
-    let ranked = candidates::rank(&replicas, node.config.majority());
+    let ranked = candidates::rank(&replicas, node.members.majority());
     ranked.iter().take_while(|id| **id != node.config.id).count() as u32
 }
 
@@ -236,7 +241,7 @@ pub async fn give_way(node: &Node, raft: &Raft, successor: ReplicaId, commit_sta
 /// for that log, so the choice goes to the best one that they would elect.
 fn resign(node: &Node, successor: ReplicaId) {
     note_rare("resigned");
-    let ranked = candidates::rank(&node.reports(), node.config.majority());
+    let ranked = candidates::rank(&node.reports(), node.members.majority());
     let to = ranked.first().copied().unwrap_or(successor);
     tell_peers(node, &Call::Transfer { from: node.log.ballot(), to, last: None });
 }

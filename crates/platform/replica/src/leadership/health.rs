@@ -44,7 +44,7 @@ impl<T: PartialEq> Stall<T> {
 /// What a replica sees of itself at one moment.
 #[derive(Clone, Copy, Default)]
 pub struct Observation {
-    /// Whether it is past the restart barrier.
+    /// Whether it is past the restart barrier, and no learner.
     pub is_voter: bool,
     /// Whether it has working links, in both directions, to enough voters to form a quorum.
     pub is_connected: bool,
@@ -66,10 +66,12 @@ pub struct Observation {
 ///
 /// One that does not answer us counts as linked to any peer that reaches it.
 pub fn misses_a_replica(me: ReplicaId, ours: &Report, peers: &[(ReplicaId, Report)]) -> bool {
-    let report_of = |wanted| peers.iter().find(|(id, _)| *id == wanted).map(|(_, report)| report);
+    let report_of = |wanted: ReplicaId| {
+        peers.iter().find(|(id, _)| id.slot() == wanted.slot()).map(|(_, report)| report)
+    };
     let is_linked_to_us = |id| ours.reaches(id) && report_of(id).is_some_and(|it| it.reaches(me));
     peers.iter().any(|(peer, report)| {
-        let mut others = (0..u8::BITS as u8).map(ReplicaId).filter(|id| *id != me);
+        let mut others = (0..ReplicaId::SLOTS).filter(|slot| *slot != me.slot()).map(ReplicaId);
         others.any(|id| {
             let answers_peer = report_of(id).is_none_or(|it| it.reaches(*peer));
             report.reaches(id) && answers_peer && !is_linked_to_us(id)

@@ -100,8 +100,8 @@ pub fn keep_those_with_a_majority(
     leader: ReplicaId,
     majority: usize,
 ) {
-    let bits = |(id, _): &(ReplicaId, Report)| 1u8 << id.0;
-    let known = followers.iter().map(bits).sum::<u8>() | 1 << leader.0;
+    let bits = |(id, _): &(ReplicaId, Report)| 1u8 << id.slot();
+    let known = followers.iter().map(bits).sum::<u8>() | 1 << leader.slot();
     let electable: u8 = followers.iter().filter(|(_, it)| it.is_electable()).map(bits).sum();
     // A peer that the leader cannot hear may still vote for one that can.
     let voters = |report: &Report| (electable | report.reaches & !known).count_ones() as usize;

@@ -1,11 +1,19 @@
 //! What the log holds and where, with the newest batches cached. No I/O.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 
 use super::segment::Segment;
-use crate::raft::{Head, Position, next_index};
+use crate::{
+    checkpoint::Header,
+    membership::Logged,
+    raft::{Head, Position, next_index},
+};
 
 /// What an entry weighs beyond its batch. Limits are on weight, so they also bound the number
 /// of entries, and with it the size of this index.
@@ -40,6 +48,8 @@ pub struct Index {
     /// Consecutive. A tree, since an array of millions would stall the log each time it doubled.
     slots: BTreeMap<u64, Slot>,
     purged: Option<Position>,
+    /// The entries that hold a membership.
+    memberships: BTreeSet<u64>,
     /// No entry below this index is cached.
     cached_from: u64,
 }
@@ -57,12 +67,27 @@ impl Index {
         self.slots.values().next_back().map(|slot| slot.head.position).or(self.purged)
     }
 
+    /// The newest membership in a checkpoint with this header, and the entries after it.
+    pub fn membership(&self, checkpoint: Option<&Header>) -> Option<Logged> {
+        let covered = next_index(checkpoint.and_then(|header| header.last));
+        let Some(index) = self.memberships.range(covered..).next_back() else {
+            let header = checkpoint?;
+            return Some(Logged {
+                since: header.members_since,
+                membership: header.members.clone(),
+            });
+        };
+        let Head { position, kind } = &self.slots[index].head;
+        Some(Logged { since: Some(*position), membership: kind.membership()? })
+    }
+
     /// Adds an entry, unless that would leave a hole.
     #[must_use]
     pub fn push(&mut self, head: Head, batch: Option<Bytes>, place: Option<Place>) -> bool {
         let index = head.position.index;
         let follows = self.slots.is_empty() || index == next_index(self.last());
         if follows {
+            self.memberships.extend(head.kind.membership().map(|_| index));
             self.slots.insert(index, Slot { head, batch, place, start: self.end() });
         }
         follows
@@ -70,11 +95,13 @@ impl Index {
 
     pub fn truncate(&mut self, from: u64) {
         self.slots.split_off(&from);
+        self.memberships.split_off(&from);
         self.cached_from = self.cached_from.min(from);
     }
 
     pub fn purge(&mut self, upto: Position) {
         self.slots = self.slots.split_off(&next_index(Some(upto)));
+        self.memberships.retain(|index| *index > upto.index);
         self.purged = self.purged.max(Some(upto));
     }
 

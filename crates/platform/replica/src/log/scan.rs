@@ -142,6 +142,10 @@ impl Found {
         self.index.first()
     }
 
+    pub fn index(&self) -> &Index {
+        &self.index
+    }
+
     pub fn is_empty(&self) -> bool {
         self.index.last().is_none()
     }

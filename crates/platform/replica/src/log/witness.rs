@@ -185,7 +185,9 @@ impl WitnessFile {
         let Some(file) = &self.file else { return Ok(()) };
         let Some(latest) = self.witness.record() else { return file.resize(0) };
         let mut bytes = Vec::new();
-        record::put(&mut bytes, 0, &(latest, self.incarnations, self.generation), &[]);
+        let Incarnations { own, peers: [a, b, c, d, e, later @ ..] } = self.incarnations;
+        let stored: Stored = (latest, own, [a, b, c, d, e], self.generation, later);
+        record::put(&mut bytes, 0, &stored, &[]);
         if let Err(error) = file.write_at(&bytes, 0) {
             tracing::warn!(%error, "cannot write to memory: the next start will wait for peers");
             file.resize(0)?;
@@ -195,8 +197,12 @@ impl WitnessFile {
     }
 }
 
+/// The record in the file. Fields are added at its end, and read as zeros where they are missing.
+type Stored = (WitnessRecord, Incarnation, [Option<Incarnation>; 5], u64, [Option<Incarnation>; 3]);
+
 fn read(file: &dyn File) -> Option<(WitnessRecord, Incarnations, u64)> {
-    record::read_file(file)
+    let (record, own, [a, b, c, d, e], generation, [f, g, h]): Stored = record::read_file(file)?;
+    Some((record, Incarnations { own, peers: [a, b, c, d, e, f, g, h] }, generation))
 }
 
 /// Where the synced log ends, by the record in this memory file.

@@ -6,10 +6,10 @@
 
 use stateright::{Checker, Model, Property};
 
-use super::config;
 use crate::{
-    Config, ReplicaId,
-    incarnation::{Incarnations, Introduction},
+    ReplicaId,
+    incarnation::{Fence, Incarnations, Introduction},
+    membership::Membership,
     net::Report,
 };
 
@@ -85,34 +85,34 @@ struct Fencing {
 }
 
 impl Fencing {
-    fn config(&self, id: usize) -> Config {
-        Config { id: ReplicaId(id as u8), ..config(self.size) }
+    fn group(&self) -> Membership {
+        Membership::of_founders(&Vec::from_iter((0..self.size).map(ReplicaId)))
     }
 
     /// Whether `id` may resume, given every peer's answer. Fewer answers never help it.
     fn may_resume(&self, state: &State, id: usize) -> bool {
-        let config = self.config(id);
+        let (me, group) = (ReplicaId(id as u8), &self.group());
         let memory = state.replicas[id].memory;
         let answers = answers(state, id);
-        let knows_us = |peer: &Incarnations| memory.introduction(config.id, peer).is_none();
+        let knows_us = |peer: &Incarnations| memory.introduction(me, peer).is_none();
         let vouching = answers.iter().filter(|(_, report)| knows_us(&report.incarnations));
         match self.bug {
             Some(Bug::NobodyIsAsked) => true,
-            Some(Bug::PeersAreNotChecked) => 1 + vouching.count() >= config.majority(),
-            _ => memory.may_resume(&config, &answers),
+            Some(Bug::PeersAreNotChecked) => 1 + vouching.count() >= group.majority(),
+            _ => memory.may_resume(me, group, &answers),
         }
     }
 
     fn may_pass(&self, state: &State, id: usize) -> bool {
-        let config = self.config(id);
+        let (me, group) = (ReplicaId(id as u8), &self.group());
         let memory = state.replicas[id].memory;
         let answers = answers(state, id);
         let knows_us = |report: &Report| {
-            report.is_voter && memory.introduction(config.id, &report.incarnations).is_none()
+            report.is_voter && memory.introduction(me, &report.incarnations).is_none()
         };
         let voters = answers.iter().filter(|(_, report)| knows_us(report)).count();
-        memory.has_fenced_predecessors(&config, &answers)
-            || self.bug == Some(Bug::QuorumTooSmall) && voters + 1 >= config.majority()
+        memory.has_fenced_predecessors(&Fence { me, group, declared_lost: &[] }, &answers)
+            || self.bug == Some(Bug::QuorumTooSmall) && voters + 1 >= group.majority()
     }
 
     fn deliver(&self, state: &mut State, from: usize, to: usize, mut sent: Introduction) {
@@ -150,13 +150,13 @@ impl Model for Fencing {
     fn init_states(&self) -> Vec<State> {
         let founder = |id| {
             let mut memory = Incarnations::new(0);
-            for peer in self.config(id).others() {
+            for peer in self.group().ids().filter(|peer| peer.0 != id) {
                 memory.accept(peer, memory.introduction(peer, &memory).expect("it is unknown"));
             }
             Replica { phase: Phase::Open, memory, left_behind: None, has_moved: false, newest: 0 }
         };
         vec![State {
-            replicas: (0..self.size.into()).map(founder).collect(),
+            replicas: (0..self.size).map(founder).collect(),
             moves_left: self.moves,
             delayed: None,
             resumed_a_fenced_incarnation: false,

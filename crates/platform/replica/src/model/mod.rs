@@ -2,9 +2,10 @@
 //!
 //! The barrier and the witness are the real code. Raft, the disks and the network around them are
 //! abstract. A run begins with a leader and one committed entry, and the checker then tries every
-//! order of elections, writes, restarts and polls within a [`Scope`].
+//! order of elections, writes, restarts, polls and changes of membership within a [`Scope`].
 
 mod fencing;
+mod membership;
 mod raft;
 mod restart;
 mod state;
@@ -15,7 +16,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use meterline_protocol::PublicKey;
 use stateright::{Model, Property};
 
-use self::state::{Budget, Disk, History, Log, Rejoining, Replica, Role, State, TERMS, Term};
+use self::{
+    membership::{Order, Stage},
+    state::{Budget, Disk, History, Log, Rejoining, Replica, Role, State, TERMS, Term},
+};
 use crate::{
     Config, Member, ReplicaId,
     barrier::{DiskState, RestartBarrier, Step},
@@ -29,6 +33,9 @@ const ONE_LEADER_PER_TERM: &str = "no term is won twice";
 #[derive(Clone, Copy, Debug)]
 struct Scope {
     replicas: u8,
+    changes: &'static [Order],
+    /// Whether an operator may declare a replica lost.
+    declares_lost: bool,
     /// Terms beyond the first leader's.
     elections: u8,
     budget: Budget,
@@ -58,9 +65,14 @@ enum Bug {
     VoteNotStored,
     /// Any record in memory counts as proof, whether or not the disk matches it.
     TrustsAnyRecord,
-    /// All peers but one are taken for all peers.
+    /// One silent peer is taken for lost, with no operator.
     MissesOnePeer,
     PollsOnce,
+    /// Only the members in a replica's own log are polled.
+    TrustsOwnMembership,
+    MissesStaging,
+    /// A replica stands for election although the last change in its log has demoted it.
+    DemotedStands,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,6 +88,8 @@ enum Action {
     BeginPolling { id: usize },
     AnswerPoll { peer: usize },
     AdoptLeadersFloor { id: usize },
+    Change { leader: usize },
+    GoOnWithout { id: usize, lost: usize },
 }
 
 /// What happened in some run. It shows that the model is not safe merely because it is stuck.
@@ -84,18 +98,21 @@ struct Seen {
     barrier_skipped: AtomicBool,
     disk_repaired: AtomicBool,
     floor_from_leader: AtomicBool,
+    all_changes_made: AtomicBool,
+    went_on_without_one: AtomicBool,
 }
 
 struct Group {
     scope: Scope,
     bug: Option<Bug>,
     config: Config,
+    stages: Vec<Stage>,
     open_barrier: RestartBarrier,
     seen: Seen,
 }
 
 fn config(replicas: u8) -> Config {
-    let member = |id| Member { address: String::new(), key: PublicKey([id; 32]) };
+    let member = |id| Member::new(String::new(), PublicKey([id; 32]));
     Config::new(ReplicaId(0), String::new(), (0..replicas).map(member).collect())
 }
 
@@ -103,15 +120,18 @@ impl Group {
     fn new(scope: Scope, bug: Option<Bug>) -> Self {
         let config = config(scope.replicas);
         let open_barrier = RestartBarrier::new(&config, DiskState::Current);
-        Self { scope, bug, config, open_barrier, seen: Seen::default() }
+        Self {
+            stages: membership::stages(&scope),
+            scope,
+            bug,
+            config,
+            open_barrier,
+            seen: Seen::default(),
+        }
     }
 
     fn size(&self) -> usize {
         self.config.members.len()
-    }
-
-    fn majority(&self) -> usize {
-        self.config.majority()
     }
 
     fn has(&self, bug: Bug) -> bool {
@@ -130,11 +150,13 @@ impl Group {
             return;
         }
         state.budget.backups = 0;
+        let is_operator_done = !self.scope.declares_lost
+            && usize::from(state.history.newest_stage) + 1 == self.stages.len();
         for replica in &mut state.replicas {
             replica.backup = Disk::default();
             replica.disk.end = Some(FIRST_END);
             replica.witness = first_witness();
-            replica.has_forgotten = false;
+            replica.has_forgotten &= !is_operator_done;
         }
     }
 
@@ -142,15 +164,22 @@ impl Group {
         let replica = &state.replicas[id];
         let terms = replica.term() + 1..=1 + self.scope.elections;
         actions.extend(terms.map(|term| Action::Stand { id, term }));
-        let running = (0..self.size()).filter(|peer| state.replicas[*peer].role != Role::Waiting);
+        let membership = self.membership(&replica.log);
+        // Nothing depends on a learner's log before it is staging.
+        let members =
+            membership.ids().filter(|id| membership.is_awaited(*id)).map(|id| usize::from(id.0));
+        let running = members.filter(|peer| state.replicas[*peer].role != Role::Waiting);
         match replica.role {
             Role::Candidate => {
-                let voters = running.filter(|voter| *voter != id);
+                let voters =
+                    running.filter(|it| *it != id && membership.is_voter(ReplicaId(*it as u8)));
                 actions.extend(voters.map(|voter| Action::Vote { voter, candidate: id }));
                 actions.push(Action::Win { id });
             }
             Role::Leader => {
                 actions.push(Action::Write { leader: id });
+                actions
+                    .extend((replica.has_committed > 0).then_some(Action::Change { leader: id }));
                 for to in running {
                     // A leader's own sync covers its whole log.
                     let shortest = if to == id { replica.log.len() } else { 1 };
@@ -177,6 +206,9 @@ impl Group {
         let outcomes = self.outcomes_of_polling(state, id).into_iter();
         actions.extend(outcomes.map(|step| Action::Polled { id, step }));
         actions.push(Action::AdoptLeadersFloor { id });
+        if self.scope.declares_lost {
+            actions.extend((0..self.size()).map(|lost| Action::GoOnWithout { id, lost }));
+        }
         if self.scope.interleaves_polls && state.poller().is_none() {
             actions.push(Action::BeginPolling { id });
         }
@@ -211,11 +243,18 @@ impl Model for Group {
             witness: first_witness(),
             rejoining: Rejoining::default(),
             has_forgotten: false,
+            is_declared_lost: false,
+            roles: 0,
+            has_committed: 0,
             stood_in: [false; TERMS],
             granted: [false; TERMS],
             acknowledged: [0; TERMS],
         };
         let mut replicas = vec![follower; self.size()];
+        for (id, replica) in (0..).zip(&mut replicas) {
+            replica.roles = self.roles_of(ReplicaId(id));
+        }
+        replicas[0].has_committed = u8::from(self.stages.len() > 1);
         replicas[0].role = Role::Leader;
         replicas[0].stood_in[1] = true;
         let mut history = History { committed: log, ..History::default() };
@@ -239,6 +278,8 @@ impl Model for Group {
             Action::Win { id } => self.win(state, id),
             Action::Write { leader } => self.write(state, leader),
             Action::Replicate { leader, to, len } => self.replicate(state, leader, to, len),
+            Action::Change { leader } => self.change(state, leader),
+            Action::GoOnWithout { id, lost } => self.go_on_without(state, id, lost),
             Action::BackUp { id } => self.back_up(state, id),
             Action::Restart { id, fault } => self.restart(state, id, fault),
             Action::Polled { id, step } => self.take_step(state, id, step),

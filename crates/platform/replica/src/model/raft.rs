@@ -4,17 +4,24 @@
 //! from a replica that has since lost its disk still counts, which is the danger that R7 is for.
 //! There are no timers or leases: anyone past the barrier may stand for election at any time.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use super::{
     Bug, Group,
     state::{Role, State, Term, ballot},
 };
+use crate::ReplicaId;
 
 impl Group {
     pub(super) fn stand(&self, state: &mut State, id: usize, term: Term) -> Option<()> {
         let slot = usize::from(term);
         let replica = &state.replicas[id];
         let is_taken = state.replicas.iter().any(|other| other.stood_in[slot]);
+        let stage = replica.log.stage();
+        let stages =
+            &self.stages[stage.saturating_sub(self.has(Bug::DemotedStands).into())..=stage];
         if !replica.barrier.is_open()
+            || !stages.iter().any(|(membership, _)| membership.is_voter(ReplicaId(id as u8)))
             || term <= replica.term()
             || is_taken && !replica.stood_in[slot]
         {
@@ -45,7 +52,10 @@ impl Group {
     pub(super) fn win(&self, state: &mut State, id: usize) -> Option<()> {
         let term = state.replicas[id].term();
         let slot = usize::from(term);
-        if state.replicas.iter().filter(|voter| voter.granted[slot]).count() < self.majority() {
+        let membership = self.membership(&state.replicas[id].log);
+        let votes =
+            membership.voters().filter(|id| state.replicas[usize::from(id.0)].granted[slot]);
+        if votes.count() < membership.majority() {
             return None;
         }
         state.replicas.iter_mut().for_each(|voter| voter.granted[slot] = false);
@@ -98,11 +108,20 @@ impl Group {
     fn commit(&self, state: &mut State, leader: usize) {
         let term = state.replicas[leader].term();
         let slot = usize::from(term);
-        let mut lens: Vec<u8> = state.replicas.iter().map(|it| it.acknowledged[slot]).collect();
+        let (membership, next_change) = &self.stages[state.replicas[leader].log.stage()];
+        let held_by = |id: ReplicaId| state.replicas[usize::from(id.0)].acknowledged[slot];
+        let mut lens = Vec::from_iter(membership.voters().map(held_by));
         lens.sort_unstable();
-        let len = lens[lens.len() - self.majority()];
+        let len = lens[lens.len() - membership.majority()];
+        let before = state.replicas[leader].has_committed;
+        state.replicas[leader].has_committed =
+            if next_change.is_some() { len.max(before) } else { 0 };
         let log = state.replicas[leader].log.prefix(len);
         if log.starts_with(&state.history.committed) {
+            if log.stage() > state.history.committed.stage() && log.stage() + 1 == self.stages.len()
+            {
+                self.seen.all_changes_made.store(true, Relaxed);
+            }
             state.history.committed = log;
         } else if !state.history.committed.starts_with(&log) {
             state.history.lost_an_entry = true;
@@ -135,4 +154,5 @@ pub(super) fn step_down(state: &mut State, id: usize) {
         }
     }
     state.replicas[id].role = Role::Follower;
+    state.replicas[id].has_committed = 0;
 }

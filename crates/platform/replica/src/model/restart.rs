@@ -10,12 +10,10 @@ use super::{
 };
 use crate::{
     ReplicaId,
-    barrier::{DiskState, Floor, RestartBarrier, Step},
+    barrier::{DiskState, Floor, RestartBarrier, Round, Step},
     log::witness::{LogEnd, Witness},
     net::Report,
 };
-
-type Round = Vec<(ReplicaId, Option<Report>)>;
 
 impl Group {
     pub(super) fn back_up(&self, state: &mut State, id: usize) -> Option<()> {
@@ -60,10 +58,16 @@ impl Group {
         self.is_assumed(state).then_some(())
     }
 
-    /// R7 promises safety if a minority has forgotten something, or if all who have know it.
-    fn is_assumed(&self, state: &State) -> bool {
-        let forgetful = || state.replicas.iter().filter(|replica| replica.has_forgotten);
-        forgetful().count() < self.majority() || forgetful().all(|it| it.disk.lost_data)
+    /// R7 promises safety if a minority has forgotten something, or if all who have know it. During a
+    /// change, that is a minority of the voters both before and after it.
+    pub(super) fn is_assumed(&self, state: &State) -> bool {
+        let is_lost = |id: ReplicaId| {
+            let replica = &state.replicas[usize::from(id.0)];
+            replica.has_forgotten || replica.is_declared_lost
+        };
+        let stages = state.history.committed.stage()..=state.history.newest_stage.into();
+        self.stages[stages].iter().all(|(membership, _)| membership.is_minority(is_lost))
+            || state.replicas.iter().all(|it| !it.has_forgotten || it.disk.lost_data)
     }
 
     /// Each thing that the barrier can say after two rounds of polls with no step in between, for
@@ -71,21 +75,37 @@ impl Group {
     pub(super) fn outcomes_of_polling(&self, state: &State, id: usize) -> Vec<Step> {
         let mut outcomes = Vec::new();
         for silent in (0..1 << self.size()).filter(|silent| silent & 1 << id == 0) {
-            let answer = |peer: usize| {
-                let answer = (silent & 1 << peer == 0).then(|| state.replicas[peer].answer());
-                (ReplicaId(peer as u8), answer)
-            };
-            let round = self.round((0..self.size()).filter(|peer| *peer != id).map(answer));
-            let mut barrier = state.replicas[id].barrier.clone();
-            let mut step = barrier.polled(&round);
-            if step == Step::Confirm {
-                step = barrier.polled(&round);
-            }
+            let step = self.poll_twice(state, id, state.replicas[id].barrier.clone(), silent);
             if !outcomes.contains(&step) {
                 outcomes.push(step);
             }
         }
         outcomes
+    }
+
+    /// `silent` has a bit for each peer that does not answer.
+    pub(super) fn poll_twice(
+        &self,
+        state: &State,
+        id: usize,
+        mut barrier: RestartBarrier,
+        silent: u32,
+    ) -> Step {
+        let round = self.round(state, id, |peer| {
+            (silent & 1 << peer == 0).then(|| state.replicas[peer].answer())
+        });
+        let is_missed = |peer: &ReplicaId| match self.bug {
+            Some(Bug::MissesOnePeer) => round.silent().count() == 1,
+            Some(Bug::MissesStaging) => !round.group.is_voter(*peer),
+            _ => false,
+        };
+        if self.bug.is_some() {
+            barrier.declare_lost(&Vec::from_iter(round.silent().filter(is_missed)));
+        }
+        match barrier.polled(&round) {
+            Step::Confirm => barrier.polled(&round),
+            step => step,
+        }
     }
 
     /// Takes a first round of polls, and begins a second whose answers come one step at a time.
@@ -100,34 +120,40 @@ impl Group {
     pub(super) fn answer_poll(&self, state: &mut State, peer: usize) -> Option<()> {
         let id = state.poller()?;
         state.replicas[peer].answered = Some(state.replicas[peer].answer());
-        let peers = (0..self.size()).filter(|peer| *peer != id);
-        let second = peers.map(|peer| (ReplicaId(peer as u8), state.replicas[peer].answered));
-        if second.clone().any(|(_, answer)| answer.is_none()) {
+        if (0..self.size()).any(|peer| peer != id && state.replicas[peer].answered.is_none()) {
             return Some(());
         }
-        let first = second.clone().map(|(peer, _)| (peer, Some(Answer::default())));
-        let second = self.round(second);
-        let first = if self.has(Bug::PollsOnce) { second.clone() } else { self.round(first) };
+        let answered = |peer: usize| state.replicas[peer].answered;
+        let first = self.round(state, id, |peer| Some(Answer { boot: 0, ..answered(peer)? }));
+        let second = self.round(state, id, answered);
         let mut barrier = state.replicas[id].barrier.clone();
-        barrier.polled(&first);
+        barrier.polled(if self.has(Bug::PollsOnce) { &second } else { &first });
         state.replicas[id].rejoining.is_polling = false;
         self.take_step(state, id, barrier.polled(&second))
     }
 
     /// The round that the barrier is given. Two of the bugs work by giving it a false one.
-    fn round(&self, answers: impl Iterator<Item = (ReplicaId, Option<Answer>)>) -> Round {
-        let mut round: Round = answers.map(|(id, answer)| (id, answer.map(Report::from))).collect();
-        let reports = || round.iter().filter_map(|(_, report)| *report);
-        let highest = reports().map(|report| report.ballot).max();
-        let has_leader = reports().any(|report| report.leading && Some(report.ballot) == highest);
-        if self.has(Bug::MissesOnePeer) && reports().count() + 1 == round.len() {
-            round.retain(|(_, report)| report.is_some());
+    fn round(
+        &self,
+        state: &State,
+        id: usize,
+        answer: impl Fn(usize) -> Option<Answer>,
+    ) -> Round<'_> {
+        let own = state.replicas[id].answer();
+        let peers = (0..self.size()).filter(|peer| *peer != id);
+        let mut answers = Vec::from_iter(peers.filter_map(|peer| Some((peer, answer(peer)?))));
+        let highest = answers.iter().map(|(_, it)| it.term).max();
+        let has_leader = answers.iter().any(|(_, it)| it.leading && Some(it.term) == highest);
+        for (_, answer) in &mut answers {
+            answer.lost_data &= !(self.has(Bug::TrustsDeposedLeader) && has_leader);
+            if self.has(Bug::TrustsOwnMembership) {
+                answer.stage = own.stage;
+            }
         }
-        if self.has(Bug::TrustsDeposedLeader) && has_leader {
-            let reports = round.iter_mut().filter_map(|(_, report)| report.as_mut());
-            reports.for_each(|report| report.lost_data = false);
-        }
-        round
+        let expand = |(id, answer): (usize, Answer)| {
+            (ReplicaId(id as u8), Report::from(answer), &self.stages[usize::from(answer.stage)].0)
+        };
+        Round::new(expand((id, own)), answers.iter().copied().map(expand))
     }
 
     pub(super) fn take_step(&self, state: &mut State, id: usize, step: Step) -> Option<()> {
@@ -165,6 +191,7 @@ impl Group {
                 }
                 replica.disk.lost_data = false;
                 replica.has_forgotten = false;
+                replica.is_declared_lost = false;
                 replica.witness.barrier_passed();
                 // All open barriers behave alike, so we keep one value for them.
                 replica.barrier = self.open_barrier.clone();

@@ -28,6 +28,8 @@ pub fn ballot(term: Term) -> Ballot {
 pub struct Log {
     terms: [Term; 7],
     len: u8,
+    /// One bit for each entry that changes the membership.
+    changes: u8,
 }
 
 impl Log {
@@ -40,8 +42,18 @@ impl Log {
         self.len += 1;
     }
 
+    pub fn push_change(&mut self, term: Term) {
+        self.changes |= 1 << self.len;
+        self.push(term);
+    }
+
+    pub fn stage(&self) -> usize {
+        self.changes.count_ones() as usize
+    }
+
     pub fn prefix(mut self, len: u8) -> Self {
         self.terms[usize::from(len)..].fill(0);
+        self.changes &= (1 << len) - 1;
         self.len = len;
         self
     }
@@ -92,10 +104,11 @@ pub struct Answer {
     pub last: Option<Position>,
     pub lost_data: bool,
     pub leading: bool,
+    pub stage: u8,
 }
 
 impl From<Answer> for Report {
-    fn from(Answer { boot, term, last, lost_data, leading }: Answer) -> Self {
+    fn from(Answer { boot, term, last, lost_data, leading, .. }: Answer) -> Self {
         let boot = boot.into();
         Self { boot, ballot: ballot(term), last, lost_data, leading, ..Self::default() }
     }
@@ -118,6 +131,12 @@ pub struct Replica {
     pub rejoining: Rejoining,
     /// Whether it has lost saved data and not passed the barrier since. Only the checker knows.
     pub has_forgotten: bool,
+    /// The same, if an operator has only said so.
+    pub is_declared_lost: bool,
+    /// See `Group::roles_of`.
+    pub roles: u16,
+    /// How many entries it has committed as the leader, while there are changes for it to make.
+    pub has_committed: u8,
     /// The terms in which it has stood for election.
     pub stood_in: [bool; TERMS],
     /// Whether each term's candidate has this replica's vote, and how much of the log each term's
@@ -139,6 +158,7 @@ impl Replica {
             last: self.log.last(),
             lost_data: self.barrier.lost_data(),
             leading: self.role == Role::Leader,
+            stage: self.log.stage() as u8,
         }
     }
 
@@ -180,6 +200,8 @@ pub struct Budget {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct History {
     pub committed: Log,
+    /// The furthest that any log has come in the changes of membership.
+    pub newest_stage: u8,
     pub was_won: [bool; TERMS],
     pub lost_an_entry: bool,
     pub won_a_term_twice: bool,
@@ -199,7 +221,7 @@ impl State {
 }
 
 /// Symmetry reduction: states that differ only in the order of their replicas hash alike, so the
-/// checker explores one of them. That is sound because no replica names another.
+/// checker explores one of them. That is sound because no replica names another, and each has its own roles.
 impl Hash for State {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let fingerprint = |replica| FixedState::default().hash_one(replica);

@@ -2,13 +2,15 @@
 
 use stateright::{Checker, CheckerBuilder, HasDiscoveries};
 
-use super::{Fault::*, *};
+use super::{Fault::*, Order::*, *};
 
 const EVERY_FAULT: &[Fault] = &[Kill, PowerLoss, Wipe, Rewind];
 
 /// Three replicas, one election, one write, and two restarts of any kind.
 const THREE: Scope = Scope {
     replicas: 3,
+    changes: &[],
+    declares_lost: false,
     elections: 1,
     budget: Budget { restarts: 2, writes: 1, backups: 0, floor_entries: 0 },
     faults: EVERY_FAULT,
@@ -23,6 +25,16 @@ const THREE_RESTARTS_AMID_POLLS: Scope = Scope {
 const FIVE: Scope = Scope { replicas: 5, ..THREE };
 const FIVE_LOSE_A_MAJORITY: Scope =
     Scope { budget: Budget { restarts: 3, ..FIVE.budget }, faults: &[Wipe], ..FIVE };
+/// A change is itself an entry that must not be lost, so these have no other write.
+const THREE_TO_FOUR: Scope = Scope {
+    replicas: 4,
+    changes: &[Promote(3)],
+    budget: Budget { writes: 0, ..THREE.budget },
+    ..THREE
+};
+const FOUR_TO_THREE: Scope = Scope { changes: &[Remove(3)], ..THREE_TO_FOUR };
+const FOUR_TO_FIVE: Scope =
+    Scope { replicas: 5, changes: &[Promote(4)], faults: &[Rewind], ..THREE_TO_FOUR };
 
 fn checker(scope: Scope, bug: Option<Bug>) -> CheckerBuilder<Group> {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
@@ -36,7 +48,9 @@ fn assert_safe(scope: Scope) {
         panic!("it is false that {property}: {:#?}", path.into_actions());
     }
     let seen = &checked.model().seen;
-    assert!(seen.disk_repaired.load(Relaxed));
+    assert_eq!(seen.disk_repaired.load(Relaxed), scope.faults.contains(&Wipe));
+    assert_eq!(seen.all_changes_made.load(Relaxed), !scope.changes.is_empty());
+    assert_eq!(seen.went_on_without_one.load(Relaxed), scope.declares_lost);
     assert_eq!(seen.floor_from_leader.load(Relaxed), scope.budget.floor_entries > 0);
     assert!(seen.barrier_skipped.load(Relaxed) || !scope.faults.contains(&Kill));
 }
@@ -77,12 +91,24 @@ fn larger_scopes_are_safe() {
     assert_safe(Scope { faults: &[Wipe], interleaves_polls: true, ..FIVE });
 }
 
+#[test]
+fn changes_of_membership_are_safe() {
+    assert_safe(Scope { budget: Budget { restarts: 1, ..THREE_TO_FOUR.budget }, ..THREE_TO_FOUR });
+    assert_safe(FOUR_TO_THREE);
+}
+
+#[test]
+fn going_on_without_a_replica_that_is_declared_lost_is_safe() {
+    assert_safe(Scope { declares_lost: true, ..THREE });
+}
+
 fn assert_found(bug: Bug, scope: Scope) {
     // A breadth-first search finds a short counterexample.
     let checked = checker(scope, Some(bug)).spawn_bfs().join();
     let found = checked.discoveries().into_iter().next();
     let (property, path) = found.unwrap_or_else(|| panic!("{bug:?} was not found"));
     println!("with {bug:?} it is false that {property}: {:?}", path.into_actions());
+    println!("{} states", checked.unique_state_count());
 }
 
 #[test]
@@ -98,4 +124,14 @@ fn the_checker_finds_that_each_part_of_the_rule_is_needed() {
     assert_found(Bug::TrustsAnyRecord, THREE);
     assert_found(Bug::MissesOnePeer, FIVE);
     assert_found(Bug::PollsOnce, THREE_RESTARTS_AMID_POLLS);
+}
+
+#[test]
+#[ignore = "it takes minutes: run it after a change to the barrier or to the rules of membership"]
+fn larger_scopes_of_membership_are_safe_and_need_each_rule() {
+    assert_safe(Scope { faults: &[Rewind], ..THREE_TO_FOUR });
+    assert_safe(FOUR_TO_FIVE);
+    assert_found(Bug::DemotedStands, FOUR_TO_THREE);
+    assert_found(Bug::TrustsOwnMembership, FOUR_TO_FIVE);
+    assert_found(Bug::MissesStaging, FOUR_TO_FIVE);
 }

@@ -195,6 +195,9 @@ pub async fn receive(node: &Node, raft: &Raft, link: Link) -> io::Result<()> {
             let batches = node.forwarded.lock().put_back(&omitted, sent.clone())?;
             // The leader does send those pieces to the other followers.
             node.entry_bytes.fetch_add((batches.len() - sent.len()) as u64, Relaxed);
+            if append.has_uncommitted_demotion(node.config.id, &node.members.current()) {
+                return Err(io::Error::other("this replica's demotion is not committed yet"));
+            }
             // After a refusal nobody takes these. We read on until the leader hangs up, since
             // closing first could reset the connection before the refusal has reached it.
             if let Ok(place) = requests.reserve().await {

@@ -53,7 +53,7 @@ pub async fn run(node: Arc<Node>) {
         // Each stream may have delivered a segment that is not counted, since it is not yet in order.
         let uncounted = SEGMENT_BYTES * usize::from(node.config.tuning.streams);
         let bytes = (bytes_per_s * WINDOW.as_secs_f64()) as usize + uncounted;
-        let bytes = bytes * node.config.others().count();
+        let bytes = bytes * node.members.others().count();
         let (peer, _) = followers[node.host.system.random() as usize % followers.len()];
         let is_wider = send(&node, peer, bytes).await.is_ok();
         tracing::info!(bytes, is_wider, "tested whether this replica sends faster than its leader");

@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use futures_util::{Stream, StreamExt, future::BoxFuture, stream::BoxStream};
 use openraft::{
-    EmptyNode, RaftNetworkFactory,
+    RaftNetworkFactory,
     alias::SnapshotOf,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
     network::{
@@ -23,7 +23,7 @@ use crate::{
     checkpoint::Checkpoint,
     log::{DiskThreads, Log},
     node::Node,
-    raft::{Ballot, Types, Vote},
+    raft::{Ballot, RaftNode, Types, Vote},
 };
 
 type Rpc<T> = Result<T, RPCError<Types>>;
@@ -51,12 +51,12 @@ impl Network {
 impl RaftNetworkFactory<Types> for Network {
     type Network = Client;
 
-    async fn new_client(&mut self, peer: ReplicaId, _: &EmptyNode) -> Client {
+    async fn new_client(&mut self, peer: ReplicaId, _: &RaftNode) -> Client {
         let pipeline = Some(Pipeline::new(self.peers.clone(), peer, self.log.clone()));
         Client { network: self.clone(), peer, pipeline }
     }
 
-    async fn new_heartbeat_client(&mut self, peer: ReplicaId, _: &EmptyNode) -> Client {
+    async fn new_heartbeat_client(&mut self, peer: ReplicaId, _: &RaftNode) -> Client {
         Client { network: self.clone(), peer, pipeline: None }
     }
 }

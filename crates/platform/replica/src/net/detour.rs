@@ -89,7 +89,7 @@ pub async fn far_end(
     stream: &mut Stream,
 ) -> io::Result<ReplicaId> {
     let id = ReplicaId(stream.read_u8().await?);
-    let is_third = id != neighbour && node.config.others().any(|other| other == id);
+    let is_third = id != neighbour && node.members.contacts().contains(&id);
     if is_third { Ok(id) } else { Err(invalid("a detour needs three members")) }
 }
 

@@ -9,11 +9,12 @@ use openraft::raft::{
 };
 
 use crate::{
-    ReplicaId,
+    Config, ReplicaId,
     error::invalid,
     incarnation::{Incarnations, Introduction},
     lanes::{CommandCheck, check_batch},
     leadership::{duty::DutySet, latency::Latency},
+    membership::{Logged, admin::Listing, change::Refusal, discovery::Survey, leader::Proposal},
     raft::{self, Ballot, Head, Kind, Position, Types, Vote, next_index},
 };
 
@@ -31,8 +32,14 @@ pub struct Hello {
 }
 
 impl Hello {
-    pub const VERSION: u8 = 20;
+    pub const VERSION: u8 = 21;
     pub const BYTES: usize = 20;
+
+    /// The greeting for a link of one stream.
+    pub fn new(config: &Config, purpose: Purpose, link: u64) -> Self {
+        let group = config.group_hash();
+        Self { version: Self::VERSION, purpose, link, stream: 0, streams: 1, group }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -53,11 +60,13 @@ pub enum Purpose {
     DetourFrom,
     /// Padding, which shows how fast the replica that dialled can send.
     Burst,
+    /// An operator's command, under the key of the replica that is dialled.
+    Admin,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Call {
-    /// A replica answers only this call and the next two before it has a floor (R7).
+    /// Before it has a floor, a replica answers only the calls that need no Raft (R7).
     Poll,
     /// A poll that also tells the peer of the caller's incarnation.
     Introduce(Introduction),
@@ -79,6 +88,15 @@ pub enum Call {
     ReadIndex,
     Digest {
         index: u64,
+    },
+    /// A poll that also asks for the membership.
+    Survey,
+    /// Passes an operator's command on to the leader.
+    Propose(Box<Proposal>),
+    /// Passes an operator's declaration on to one boot of a peer.
+    DeclareLost {
+        boot: u64,
+        lost: Vec<ReplicaId>,
     },
 }
 
@@ -106,6 +124,8 @@ pub enum Reply {
     Floor(Position),
     ReadIndex(u64),
     Digest(u64),
+    Survey(Box<Survey>),
+    Proposed(Result<Listing, Refusal>),
 }
 
 /// How a replica is doing.
@@ -137,7 +157,7 @@ pub struct Report {
     pub is_voter: bool,
     /// The duties of a leader that it could take over. Empty if it could not be elected.
     pub able: DutySet,
-    /// The peers that have answered its probes lately, as one bit for each id.
+    /// The peers that have answered its probes lately, as one bit for each slot.
     pub reaches: u8,
     /// This rises whenever the group may have lost confirmed data (see `quarantine`).
     pub loss_mark: u64,
@@ -149,7 +169,7 @@ pub struct Report {
 
 impl Report {
     pub fn reaches(&self, peer: ReplicaId) -> bool {
-        self.reaches & (1 << peer.0) != 0
+        self.reaches & (1 << peer.slot()) != 0
     }
 
     pub fn store_time(&self) -> Option<Duration> {
@@ -227,6 +247,15 @@ impl Append {
         let (previous, committed) =
             (request.prev_log_id.map(Into::into), request.leader_commit.map(Into::into));
         (Self { leader: Ballot::of(&request.vote), previous, committed, entries }, batches)
+    }
+
+    /// A replica does not stand for election once its log has demoted it. If it alone had that entry
+    /// when the leader died, the others might need its vote, and their logs would be too short for it.
+    /// So it takes the entry only once that is committed, which does not depend on it.
+    pub fn has_uncommitted_demotion(&self, me: ReplicaId, ours: &Logged) -> bool {
+        let news =
+            self.entries.iter().filter(|it| Some(it.position) > self.committed.max(ours.since));
+        ours.is_voter(me) && news.filter_map(|it| it.kind.membership()).any(|it| !it.is_voter(me))
     }
 
     /// Checks the entries too, so that a faulty leader cannot give us one that we cannot apply.

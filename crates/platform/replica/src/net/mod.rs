@@ -29,6 +29,7 @@ use std::{
     time::Duration,
 };
 
+use futures_util::future::select_ok;
 use meterline_host::{Host, Net, Stream, System};
 use meterline_protocol::SecretKey;
 use parking_lot::Mutex;
@@ -46,6 +47,7 @@ use self::{dedup::Received, detour::Detours, dial::Hedger, message::Hello, throt
 use crate::{
     Config, ReplicaId,
     error::invalid,
+    membership::Directory,
     timeouts::{RecentLongest, RoundTrip, Timeouts},
 };
 
@@ -60,6 +62,7 @@ pub struct Peers {
     net: Arc<dyn Net>,
     system: Arc<dyn System>,
     config: Arc<Config>,
+    members: Arc<Directory>,
     key: SecretKey,
     /// Links for calls, and since when each has been idle. A link carries one call at a time.
     idle: Mutex<BTreeMap<Path, Vec<(Instant, Link)>>>,
@@ -75,17 +78,18 @@ pub struct Peers {
     pub quorum_store_time: Mutex<Duration>,
     /// How long frames of entries or commands take to arrive here.
     receive_times: Mutex<RecentLongest>,
-    hedgers: BTreeMap<ReplicaId, Hedger>,
+    hedgers: Mutex<BTreeMap<ReplicaId, Hedger>>,
     /// Raft sends nothing while this is alive.
     silence: Mutex<Weak<()>>,
 }
 
 impl Peers {
-    pub fn new(host: &Host, config: Arc<Config>, key: SecretKey) -> Self {
+    pub fn new(host: &Host, config: Arc<Config>, members: Arc<Directory>, key: SecretKey) -> Self {
         let (net, system) = (host.net.clone(), host.system.clone());
         Self {
             throttle: Mutex::new(Throttle::new(&config.tuning)),
-            hedgers: config.others().map(|peer| (peer, Hedger::default())).collect(),
+            hedgers: Mutex::default(),
+            members,
             net,
             system,
             config,
@@ -100,6 +104,12 @@ impl Peers {
             silence: Mutex::default(),
             checkpoints_sent: Mutex::default(),
         }
+    }
+
+    pub fn forget(&self, peer: ReplicaId) {
+        self.round_trips.lock().remove(&peer);
+        self.received.lock().forget(peer);
+        self.idle.lock().retain(|(to, between), _| *to != peer && *between != Some(peer));
     }
 
     pub fn farthest_round_trip(&self) -> Duration {
@@ -194,9 +204,11 @@ impl Peers {
     }
 
     async fn connect_directly(&self, peer: ReplicaId) -> io::Result<Stream> {
-        let member = self.config.member(peer).ok_or_else(|| invalid("no such member"))?;
-        let began = Instant::now();
-        let stream = self.net.dial(&member.address, member.key, Some(&self.key)).await?;
+        let key = self.members.endpoint(peer).ok_or_else(|| invalid("no such member"))?.key;
+        let (addresses, began) = (self.members.addresses(peer), Instant::now());
+        let dials =
+            Vec::from_iter(addresses.iter().map(|at| self.net.dial(at, key, Some(&self.key))));
+        let (stream, _) = select_ok(dials).await?;
         // Without a first estimate, the first call to a distant peer would never end in time.
         let mut round_trips = self.round_trips.lock();
         let round_trip = round_trips.entry(peer).or_default();
@@ -208,8 +220,7 @@ impl Peers {
 
     /// The greeting for a new link of one stream.
     fn hello(&self, purpose: Purpose) -> Hello {
-        let (link, group) = (self.system.random(), self.config.group_hash());
-        Hello { version: Hello::VERSION, purpose, link, stream: 0, streams: 1, group }
+        Hello::new(&self.config, purpose, self.system.random())
     }
 
     /// Tells the peer that these streams form one link.
@@ -247,7 +258,7 @@ impl Peers {
                 }
             }
         };
-        let hedger = self.hedgers.get(&peer).ok_or_else(|| invalid("no such peer"))?;
+        let hedger = self.hedgers.lock().entry(peer).or_default().clone();
         hedger.first_of(self.hedge_delay(peer), attempt).await
     }
 

@@ -27,6 +27,7 @@ use crate::{
     error::invalid,
     lanes::{Item, Origin, merge},
     leadership::election,
+    membership::{admin, discovery::Survey, leader},
     node::Node,
     raft::{Batch, Raft, Runtime},
     reads,
@@ -63,7 +64,8 @@ pub async fn run(node: Arc<Node>, mut listener: Box<dyn Listener>) {
                 let link = node.peers.link_over(peer, streams);
                 let serve = serve(node.clone(), peer, purpose, link);
                 let task = serving.spawn(Runtime::scope(node.host.system.random(), serve));
-                let limit = if purpose == Purpose::Calls { CALL_LINKS } else { 1 };
+                let is_brief = matches!(purpose, Purpose::Calls | Purpose::Admin);
+                let limit = if is_brief { CALL_LINKS } else { 1 };
                 links.entry((peer, purpose)).or_default().add(task, limit);
             }
             incoming = listener.accept() => {
@@ -113,7 +115,7 @@ async fn greet(
     // A peer that has never been measured may be far away.
     within(config.tuning.patience() * LONGEST_TICK, async {
         let (mut stream, key) = incoming.secure().await?;
-        let peer = config.others().find(|id| config.member(*id).map(|member| member.key) == key);
+        let peer = key.and_then(|key| node.members.holder_of(key));
         let peer = peer.ok_or(io::ErrorKind::PermissionDenied)?;
         let hello = read_hello(&node, peer, &mut stream).await?;
         if hello.purpose != Purpose::DetourFrom {
@@ -142,6 +144,11 @@ async fn read_hello(node: &Node, peer: ReplicaId, stream: &mut Stream) -> io::Re
         warn_of_mismatch(node, peer, &advice);
         return Err(invalid("another group"));
     }
+    // A replica that was removed may still ask what has become of it.
+    let is_barred = node.members.is_removed(peer) && hello.purpose != Purpose::Calls;
+    if is_barred || (peer == config.id) != (hello.purpose == Purpose::Admin) {
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
     if hello.stream >= hello.streams || hello.streams > MAX_STREAMS {
         return Err(invalid("too many streams"));
     }
@@ -160,6 +167,7 @@ fn warn_of_mismatch(node: &Node, peer: ReplicaId, what: &str) {
 async fn serve(node: Arc<Node>, peer: ReplicaId, purpose: Purpose, link: Link) {
     let served = match (purpose, node.raft.get()) {
         (Purpose::Calls, _) => answer_calls(&node, peer, link).await,
+        (Purpose::Admin, _) => admin::serve(&node, link).await,
         (Purpose::Digests, _) => confirm::send(&node, link).await,
         (Purpose::Burst, _) => burst::receive(link).await,
         (Purpose::DetourTo | Purpose::DetourFrom, _) | (_, None) => Ok(()),
@@ -177,6 +185,17 @@ async fn answer_calls(node: &Node, peer: ReplicaId, mut link: Link) -> io::Resul
         let (call, _): (Call, _) = link.reader.receive().await?;
         let padding = call.padding();
         let reply = match (call, node.raft.get()) {
+            (Call::Survey, _) => Some(Reply::Survey(Box::new(Survey::of(node)))),
+            (Call::Propose(mut proposal), Some(raft)) => {
+                // It learns that its own removal is done, and changes nothing.
+                proposal.since.take_if(|_| node.members.is_removed(peer));
+                leader::advance(node, raft, &proposal).await.map(Reply::Proposed)
+            }
+            _ if node.members.is_removed(peer) => None,
+            (Call::DeclareLost { boot, lost }, _) => (boot == node.boot).then(|| {
+                admin::accept_declaration(node, &lost);
+                Reply::Report(node.report())
+            }),
             (Call::Poll, _) => Some(Reply::Report(node.report())),
             (Call::Introduce(introduction), _) => {
                 let accepted = node.log.witness().accept(peer, introduction);
@@ -209,7 +228,7 @@ async fn answer(node: &Node, raft: &Raft, peer: ReplicaId, call: Call) -> Option
         Call::Vote(candidacy) if may_vote_for(candidacy.last) => {
             raft.vote(candidacy.into()).await.ok()?.into()
         }
-        Call::Transfer { from, to, last } if node.barrier.lock().is_open() => {
+        Call::Transfer { from, to, last } if election::may_stand(node) => {
             election::note_resignation(node, from);
             let request = TransferLeaderRequest::new(from.vote(true), to, last.map(Into::into));
             raft.handle_transfer_leader(request).await.ok()?.ok()?;
@@ -225,6 +244,9 @@ async fn answer(node: &Node, raft: &Raft, peer: ReplicaId, call: Call) -> Option
         Call::Poll
         | Call::Introduce(_)
         | Call::Probe
+        | Call::Survey
+        | Call::Propose(_)
+        | Call::DeclareLost { .. }
         | Call::PreVote(_)
         | Call::Vote(_)
         | Call::Transfer { .. } => {

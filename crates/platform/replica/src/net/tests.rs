@@ -63,9 +63,10 @@ async fn a_congested_path_gets_a_few_connections_and_then_no_more() {
     let folder = tempfile::tempdir().unwrap();
     let net = Arc::new(CongestedPeer::default());
     let host = Host { net: net.clone(), ..Host::os(folder.path()).unwrap() };
-    let member = |id| Member { address: String::new(), key: PublicKey([id; 32]) };
+    let member = |id| Member::new(String::new(), PublicKey([id; 32]));
     let config = Config::new(ReplicaId(0), String::new(), (0..3).map(member).collect());
-    let peers = Arc::new(Peers::new(&host, Arc::new(config), keyfile::generate()));
+    let members = Arc::new(crate::membership::Directory::new(Arc::new(config.clone())));
+    let peers = Arc::new(Peers::new(&host, Arc::new(config), members, keyfile::generate()));
     let peer = ReplicaId(1);
     // The round trip was measured before the congestion began.
     peers.round_trips.lock().entry(peer).or_default().record(Duration::from_millis(1));
@@ -122,7 +123,7 @@ async fn a_long_transfer_of_a_checkpoint_does_not_stall() {
     let folder = tempfile::tempdir().unwrap();
     let (far_ends, dialled) = mpsc::unbounded_channel();
     let host = Host { net: Arc::new(Loopback(far_ends)), ..Host::os(folder.path()).unwrap() };
-    let member = |id| Member { address: String::new(), key: PublicKey([id; 32]) };
+    let member = |id| Member::new(String::new(), PublicKey([id; 32]));
     let config = Config::new(ReplicaId(0), String::new(), (0..3).map(member).collect());
     let threads = Threads::new(host.clone());
     let disk = DiskThreads::start(&threads, Default::default());
@@ -139,7 +140,8 @@ async fn a_long_transfer_of_a_checkpoint_does_not_stall() {
     let saved =
         Arc::new(checkpoints).save(Header::default(), BTreeMap::new(), to_save, Box::new(Ok)).await;
 
-    let peers = Arc::new(Peers::new(&host, Arc::new(config), keyfile::generate()));
+    let members = Arc::new(crate::membership::Directory::new(Arc::new(config.clone())));
+    let peers = Arc::new(Peers::new(&host, Arc::new(config), members, keyfile::generate()));
     let (network, vote) =
         (Network { peers, log, disk, progress: Default::default() }, Ballot::default().vote(true));
     tokio::spawn(receive_for_long(dialled));

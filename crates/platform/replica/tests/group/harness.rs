@@ -51,7 +51,7 @@ pub async fn until<T>(what: &str, mut look: impl AsyncFnMut() -> Option<T>) -> T
 
 /// Below the range from which outgoing connections get ports, so that none takes it meanwhile.
 /// Each process has its own loopback address, since several run at once in the search for planted bugs.
-fn free_address() -> String {
+pub fn free_address() -> String {
     static TRIED: AtomicU32 = AtomicU32::new(0);
     let host = Ipv4Addr::from(u32::from(Ipv4Addr::new(127, 128, 0, 0)) + std::process::id());
     let port = || 10_000 + TRIED.fetch_add(1, Relaxed) % 20_000;
@@ -81,7 +81,7 @@ impl Group {
         let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
         let root = tempfile::tempdir().unwrap();
         let keys: Vec<_> = (0..size).map(|_| keyfile::generate()).collect();
-        let member = |key: &SecretKey| Member { address: free_address(), key: key.public() };
+        let member = |key: &SecretKey| Member::new(free_address(), key.public());
         let members: Vec<_> = keys.iter().map(member).collect();
         let mut nodes = Vec::new();
         for ((id, key), Member { address, .. }) in (0..).zip(keys).zip(&members) {
@@ -101,6 +101,17 @@ impl Group {
             nodes.push(Node { config, key, folder, faults, glitch, apply_ms, replica: None });
         }
         Self { nodes, root }
+    }
+
+    /// Makes a node for the last of these members, with an empty folder. Returns its id.
+    pub fn push(&mut self, key: SecretKey, members: Vec<Member>) -> usize {
+        let (id, listen) = (self.nodes.len(), members.last().unwrap().address.clone());
+        let config =
+            Config { id: ReplicaId(id as u8), listen, members, ..self.nodes[0].config.clone() };
+        let folder = self.root.path().join(id.to_string());
+        let (faults, glitch, apply_ms) = Default::default();
+        self.nodes.push(Node { config, key, folder, faults, glitch, apply_ms, replica: None });
+        id
     }
 
     pub async fn serving(size: u8) -> Self {

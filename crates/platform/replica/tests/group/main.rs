@@ -11,6 +11,7 @@ mod lanes;
 mod leadership;
 mod machine;
 mod malformed;
+mod membership;
 mod on_demand;
 mod quarantine;
 mod repair;

@@ -54,8 +54,9 @@ fn a_root_is_agreed_only_by_a_majority() {
         [(0, root, false), (0, root, false), (1, wrong, false), (2, stale, false), (2, root, true)]
     {
         hub.escrow.apply(&Command::Computed { replica, root: word });
-        assert_eq!(hub.escrow.head().epochs.agreed(3), agreed.then_some(&root));
+        assert_eq!(hub.escrow.head().epochs.agreed(&[0, 1, 2]), agreed.then_some(&root));
     }
+    assert_eq!(hub.escrow.head().epochs.agreed(&[0, 1, 3]), None, "only voters count");
 }
 
 #[test]
@@ -82,12 +83,12 @@ fn a_hub_that_sees_a_root_it_did_not_make_stops_for_good() {
         hub.post(first);
         let root = hub.seal(0).unwrap();
         hub.escrow.apply(&Command::Computed { replica: 0, root });
-        assert_eq!(hub.escrow.head().unposted_root(1), Some(root));
+        assert_eq!(hub.escrow.head().unposted_root(&[0]), Some(root));
         let epoch = Epoch(epoch);
         hub.block(vec![Event::RootPosted { epoch, id: Hash([1; 32]) }]);
         let head = hub.escrow.head();
         assert_eq!(head.foreign_root, Some(ForeignRoot { epoch }), "{case}");
-        assert_eq!(head.unposted_root(1), None, "{case}");
+        assert_eq!(head.unposted_root(&[0]), None, "{case}");
         assert_eq!(head.lease_ends_ms(), 0, "{case}");
         assert!(!head.can_seal(), "{case}");
     }

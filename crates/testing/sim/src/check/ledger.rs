@@ -89,6 +89,7 @@ impl Books<'_> {
             (&Action::Deposit { account, amount }, ..) => Effect::Deposited { account, amount },
             (&Action::BuyPairs { account, pairs }, ..) => Effect::PairsBought { account, pairs },
             (&Action::SetHubRelays { hub, .. }, ..) => Effect::HubRelaysSet { hub },
+            (&Action::SetHubAddresses { hub, .. }, ..) => Effect::HubAddressesSet { hub },
             // The run waits for the replacement to take effect, and it moves no money.
             (Action::ReplaceValidator { .. }, Ok(announced), _) => announced.clone(),
             (&Action::RequestWithdrawal { account, amount }, ..) => {

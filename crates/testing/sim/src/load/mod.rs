@@ -4,6 +4,7 @@ mod closing;
 mod committee;
 pub mod ending;
 mod meddler;
+mod operator;
 mod payer;
 mod relays;
 mod till;
@@ -12,7 +13,7 @@ mod wiretap;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::ensure;
-use futures_util::future::{try_join, try_join_all, try_join3};
+use futures_util::future::{try_join, try_join_all, try_join4};
 use meterline_client::{Client, Error, Route, ledger::Remote};
 use meterline_host::{Host, Net, intercept};
 use meterline_protocol::{
@@ -55,8 +56,9 @@ pub async fn run(host: Host, scenario: Arc<Scenario>, record: Shared) -> Result<
     let payers = try_join_all(market.scenario.payers.iter().map(payer));
     let claims = try_join_all(market.providers().map(|id| market.keep_claiming(id, dice.fork())));
     let listing = relays::keep_listing(&market);
+    let changes = operator::run(&market, market.scenario.genesis.salt);
     let trade = async {
-        let (accounts, ..) = try_join3(payers, claims, listing).await?;
+        let (accounts, ..) = try_join4(payers, claims, listing, changes).await?;
         if market.scenario.validator_script.replaced.is_none() {
             return Ok((accounts, None));
         }

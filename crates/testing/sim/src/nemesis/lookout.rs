@@ -70,7 +70,8 @@ fn route(host: &Host, scenario: &Scenario, group: Group) -> Option<Arc<Route>> {
         host.system.clone(),
         &scenario.genesis.hubs[usize::from(hub.0)].admission,
     );
-    Some(Route::new(net, system, scenario.ledger, hub, info.key, info.addresses.clone()))
+    let addresses = scenario.settings.client_addresses(group);
+    Some(Route::new(net, system, scenario.ledger, hub, info.key, addresses))
 }
 
 async fn ledger_status(

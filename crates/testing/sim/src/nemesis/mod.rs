@@ -8,6 +8,7 @@ mod amnesia;
 mod catch_up;
 mod gray;
 mod lookout;
+mod membership;
 mod script;
 mod wide;
 
@@ -122,6 +123,7 @@ impl Nemesis {
         let (group, calm_at) = (episode.group, self.settings.calm_at);
         let mut ranks: Vec<usize> = (0..self.settings.replicas(group)).collect();
         ranks.sort_by_cached_key(|_| self.dice.any());
+        ranks.sort_by_key(|replica| !fleet.is_member(group, *replica));
         let leader =
             (0..ranks.len()).max_by_key(|&rank| self.lookout.sighting(group, ranks[rank]).led);
         ranks.swap(0, leader.expect("a group has a member"));
@@ -147,7 +149,8 @@ impl Nemesis {
         self.damaged
             .retain(|&(group, replica), at| lookout.sighting(group, replica).served <= Some(*at));
         let others = self.damaged.keys().filter(|other| other.0 == group && other.1 != replica);
-        let may = others.count() < self.settings.replicas(group) / 2;
+        let may =
+            others.count() < self.settings.founders(group) / 2 && !self.settings.declares_losses;
         if may {
             // A replica with rot goes on serving, which proves nothing until it has started again.
             let restarts_at = if harm == Harm::Rot { until } else { from };

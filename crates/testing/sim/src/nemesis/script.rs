@@ -5,7 +5,7 @@ use std::ops::Range;
 use meterline_protocol::HubId;
 use strum::VariantArray;
 
-use super::{amnesia, catch_up, gray, wide};
+use super::{amnesia, catch_up, gray, membership, wide};
 use crate::{
     dice::Dice,
     overload,
@@ -91,6 +91,9 @@ pub fn draw(settings: &Settings, dice: &mut Dice) -> Vec<Episode> {
     }
     if settings.falls_behind {
         return catch_up::episodes(settings, dice);
+    }
+    if settings.changes_members {
+        return membership::episodes(settings, dice);
     }
     if settings.gray {
         return gray::episodes(settings, dice);
@@ -182,14 +185,14 @@ fn rot(settings: &Settings, groups: &[Group], dice: &mut Dice) -> Episode {
     Episode { at, group, blows }
 }
 
-fn minority(size: usize, harm: Harm, longest: Millis, dice: &mut Dice) -> Vec<Blow> {
+pub fn minority(size: usize, harm: Harm, longest: Millis, dice: &mut Dice) -> Vec<Blow> {
     let (first, count) = (dice.index(size.min(2)), 1 + dice.index((size / 2).max(1)));
     let lasts = dice.roll(0..=longest);
     (first..first + count).map(|rank| Blow { after: 0, lasts, rank, harm }).collect()
 }
 
 /// Every replica loses power at once, with much unsynced.
-fn blackout(size: usize, dice: &mut Dice) -> Vec<Blow> {
+pub fn blackout(size: usize, dice: &mut Dice) -> Vec<Blow> {
     let after = dice.roll(0..=600);
     let blows = |rank| {
         let slow = Blow { after: 0, lasts: after, rank, harm: SlowDisk };

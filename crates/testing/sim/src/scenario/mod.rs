@@ -67,6 +67,8 @@ pub enum Story {
     Backlog,
     /// The same, and the hub must use as much of its CPU budget as in `overload`.
     BacklogAtFullSpeed,
+    /// A hub's replicas are added, promoted, moved and removed, in the midst of faults.
+    Membership,
 }
 
 /// A set of replicas.
@@ -185,10 +187,12 @@ impl Scenario {
 
     fn genesis_hub(&self, hub: HubId) -> GenesisHub {
         let validators = self.validator_keys.iter().take(validators::COUNT);
+        let group = Group::Hub(hub);
         let admission = Admission {
             key: self.hub_keys[usize::from(hub.0)].public(),
             owner: self.hub_owners[usize::from(hub.0)].public(),
-            addresses: self.settings.client_addresses(Group::Hub(hub)),
+            addresses: self.settings.client_addresses(group)[..self.settings.founders(group)]
+                .into(),
             relays: self.relay_script.infos(),
             validators: validators.map(SecretKey::public).collect(),
             quorum: validators::QUORUM,

@@ -19,6 +19,10 @@ pub struct Settings {
     pub amnesia: bool,
     /// Every episode leaves a follower behind.
     pub falls_behind: bool,
+    /// An operator changes the hub's members, so only some of its machines have one at a time.
+    pub changes_members: bool,
+    /// The operator declares missing members lost, and no disk loses data.
+    pub declares_losses: bool,
     /// Every episode makes a replica sick for long.
     pub gray: bool,
     /// The log carries less than the load, so answers may take longer than 10 s.
@@ -88,6 +92,15 @@ impl Settings {
             Story::CatchUp => {
                 Self { amnesia: false, falls_behind: true, ..usual.with_amnesia(dice) }
             }
+            Story::Membership => Self {
+                changes_members: true,
+                declares_losses: dice.chance(0.3),
+                hubs: 1,
+                hub_replicas: 7,
+                ledger_replicas: 1,
+                calm_at: dice.roll(30_000..=70_000),
+                ..usual
+            },
             Story::Gray => usual.with_gray_faults(dice),
             Story::OneInFlight => {
                 Self { has_one_in_flight: true, distance: 100, ..usual.with_gray_faults(dice) }
@@ -121,6 +134,8 @@ impl Settings {
             sells_by_orders: false,
             amnesia: false,
             falls_behind: false,
+            changes_members: false,
+            declares_losses: false,
             gray: false,
             has_one_in_flight: false,
             splits: false,
@@ -330,6 +345,10 @@ impl Settings {
 
     pub fn replicas(&self, group: Group) -> usize {
         if group == Group::Ledger { self.ledger_replicas } else { self.hub_replicas }
+    }
+
+    pub fn founders(&self, group: Group) -> usize {
+        if self.changes_members && group != Group::Ledger { 3 } else { self.replicas(group) }
     }
 
     /// Every replica of every group.

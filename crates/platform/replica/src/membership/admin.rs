@@ -1,0 +1,201 @@
+//! An operator's commands. They go to any replica's port for peers, under that replica's own key.
+
+use std::{io, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures_util::future::join_all;
+use meterline_host::Net;
+use meterline_protocol::{PublicKey, SecretKey};
+use serde::Serialize;
+use tokio::{
+    io::AsyncWriteExt,
+    time::{Instant, sleep, timeout},
+};
+
+use super::{
+    Endpoint, Membership,
+    change::{Change, Refusal},
+    discovery::{self, Survey},
+    leader::{self, Proposal},
+};
+use crate::{
+    Config, ReplicaId,
+    barrier::Round,
+    net::{Call, Link, Purpose, Reply, Report, message::Hello},
+    node::Node,
+};
+
+/// How long a replica works on a command. It outlasts a failover.
+const DEADLINE: Duration = Duration::from_secs(15);
+/// How long it waits for a leader's list, or for replicas that are a moment behind.
+const GRACE: Duration = Duration::from_secs(3);
+
+/// Each is safe to repeat.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Command {
+    List,
+    Change(Change),
+    /// The replicas that now wait at the restart barrier go on without these, which must have stopped.
+    /// They count as replicas with empty disks.
+    DeclareLost(Vec<ReplicaId>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Listing {
+    /// Without one, this is only what the replica that was asked has in its log.
+    pub leader: Option<ReplicaId>,
+    pub members: Vec<Listed>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Listed {
+    pub id: ReplicaId,
+    pub address: String,
+    pub key: PublicKey,
+    pub is_voter: bool,
+    pub state: State,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Unreachable,
+    AtBarrier,
+    NotServing,
+    Serving,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("cannot reach the replica: {0}")]
+    Unreachable(io::Error),
+    #[error(transparent)]
+    Refused(Refusal),
+    #[error("the group did not answer in time")]
+    Unknown,
+}
+
+impl Listing {
+    pub(super) fn new(
+        node: &Node,
+        membership: &Membership,
+        reports: &[(ReplicaId, Report)],
+        leader: Option<ReplicaId>,
+    ) -> Self {
+        let list = |id| {
+            let Endpoint { address, key } = node.members.endpoint(id)?;
+            let state = match reports.iter().find(|(other, _)| *other == id) {
+                None => State::Unreachable,
+                Some((_, report)) if report.serving => State::Serving,
+                Some((_, report)) if report.is_voter => State::NotServing,
+                Some(_) => State::AtBarrier,
+            };
+            Some(Listed { id, address, key, is_voter: membership.is_voter(id), state })
+        };
+        Self { leader, members: membership.ids().filter_map(list).collect() }
+    }
+}
+
+/// Gives a command to the running replica that has this configuration and key.
+pub async fn send(
+    net: &dyn Net,
+    config: &Config,
+    key: &SecretKey,
+    command: &Command,
+) -> Result<Listing, Failure> {
+    let dial = async {
+        config.check_with(key).map_err(io::Error::other)?;
+        let Endpoint { address, .. } = config.own_endpoint();
+        let mut stream = timeout(DEADLINE, net.dial(&address, key.public(), Some(key))).await??;
+        stream.write_all(&borsh::to_vec(&Hello::new(config, Purpose::Admin, 0))?).await?;
+        Ok(Link::new(stream))
+    };
+    let mut link = dial.await.map_err(Failure::Unreachable)?;
+    let exchange = async {
+        link.writer.send(command, &[]).await?;
+        link.reader.receive::<Outcome>().await
+    };
+    match timeout(DEADLINE + GRACE, exchange).await {
+        Ok(Ok((Some(outcome), _))) => outcome.map_err(Failure::Refused),
+        _ => Err(Failure::Unknown),
+    }
+}
+
+/// `None` if it is unknown.
+type Outcome = Option<Result<Listing, Refusal>>;
+
+pub(crate) async fn serve(node: &Node, mut link: Link) -> io::Result<()> {
+    let (command, _): (Command, _) = link.reader.receive().await?;
+    if command != Command::List {
+        tracing::info!(?command, "an operator's command");
+    }
+    let outcome = timeout(DEADLINE, carry_out(node, &command)).await.ok();
+    if command != Command::List {
+        match &outcome {
+            Some(Ok(_)) => tracing::info!(?command, "the operator's command is done"),
+            Some(Err(why)) => tracing::warn!(?command, "the operator's command is refused: {why}"),
+            None => tracing::warn!(?command, "the outcome of the operator's command is unknown"),
+        }
+    }
+    link.writer.send(&outcome, &[]).await
+}
+
+async fn carry_out(node: &Node, command: &Command) -> Result<Listing, Refusal> {
+    match command {
+        Command::Change(change) => return ask_leader(node, Some(change)).await,
+        Command::DeclareLost(lost) => declare_lost(node, lost).await?,
+        Command::List => {}
+    }
+    match timeout(GRACE, ask_leader(node, None)).await {
+        Ok(listing) => listing,
+        Err(_) => Ok(Listing::new(node, &node.membership(), &leader::poll_all(node).await, None)),
+    }
+}
+
+async fn ask_leader(node: &Node, change: Option<&Change>) -> Result<Listing, Refusal> {
+    let mut unready_since = None;
+    loop {
+        let proposal = Proposal { change: change.cloned(), since: node.membership().since };
+        match propose(node, proposal).await {
+            Some(Err(Refusal::NotReady(_) | Refusal::NoMajority))
+                if unready_since.get_or_insert_with(Instant::now).elapsed() < GRACE => {}
+            Some(outcome) => return outcome,
+            None => {}
+        }
+        sleep(node.config.tuning.heartbeats(1)).await;
+    }
+}
+
+async fn propose(node: &Node, proposal: Proposal) -> Outcome {
+    let leader = node.log.leader()?;
+    if leader == node.config.id {
+        let advance = leader::advance(node, node.raft.get()?, &proposal);
+        return timeout(node.peers.timeouts().stored_answer(), advance).await.ok()?;
+    }
+    match node.peers.call(leader, &Call::Propose(Box::new(proposal))).await {
+        Ok(Reply::Proposed(outcome)) => Some(outcome),
+        _ => None,
+    }
+}
+
+async fn declare_lost(node: &Node, lost: &[ReplicaId]) -> Result<(), Refusal> {
+    loop {
+        let (answers, own) = (discovery::survey_all(node).await, Survey::of(node));
+        Round::of_surveys((node.config.id, &own), &answers).check_declaration(lost)?;
+        accept_declaration(node, lost);
+        let tell = async |(peer, survey): &(ReplicaId, Survey)| {
+            let call = Call::DeclareLost { boot: survey.report.boot, lost: lost.into() };
+            matches!(node.peers.call(*peer, &call).await, Ok(Reply::Report(_)))
+        };
+        if join_all(answers.iter().map(tell)).await.into_iter().all(|is_told| is_told) {
+            return Ok(());
+        }
+        sleep(node.config.tuning.heartbeats(1)).await;
+    }
+}
+
+pub(crate) fn accept_declaration(node: &Node, lost: &[ReplicaId]) {
+    let ids = Vec::from_iter(lost.iter().map(|id| id.0));
+    tracing::warn!("an operator has declared replicas {ids:?} lost");
+    node.barrier.lock().declare_lost(lost);
+}
