@@ -46,3 +46,24 @@ should suffer most from small pages. But these are single runs on a noisy host, 
 at that size, and at a million a second they were better. We had expected touching ahead to remove all the
 faults on the state machine's thread. It removed two thirds; we do not know where the rest come from.
 We [found out later](tail.md#what-we-tried): half of the allocator's memory was never touched.
+
+## A small node under a flood
+
+An attack on the listener grew a hub by 320 MiB, which is its test's limit. Its size rose in steps of 32 MiB, long after its buffers were full.
+That is the allocator's run, and we take it that each size of allocation was given a run that had been touched whole.
+Touching ahead began at 155 MiB. A small hub used to start at 95, and the retry history's larger index had put it at 155.
+Forgeries also earned their keys large tables, and building the base point's took about 30 MiB, which were never given back.
+
+Now only a process of 512 MiB touches ahead, only true signatures count towards a table, and tables are finished in pieces. The three were measured only together.
+This is the most that a hub grew by, in MiB, in one run each on 16 cores:
+
+| Attack | `2e0b9e42`, release build | Before, debug build | After, debug build |
+|---|---|---|---|
+| Free identities | 163 | 253 | 119 |
+| Replays and junk | 181 | | 137 |
+| Callers who take no replies | 170 | | 135 |
+| Connections that fill their queues once | 107 | | 58 |
+| Idle connections | 24 | | 17 |
+| Strangers | 23 | | 18 |
+
+In all eight attacks, no relay, validator or replica of the ledger grew by over 7 MiB more than the largest of its kind at `2e0b9e42`.
