@@ -96,7 +96,7 @@ impl Machine {
     /// Tells the other threads of a state that did not come from commands.
     fn resume(&self, seals: Vec<Sealed>) {
         for sealed in seals {
-            self.hand_over(Work::Seal(Box::new(sealed)));
+            self.hand_over(Work::Seal(sealed.into()));
         }
         let directory = &self.view.directory;
         directory.refresh_providers(&self.escrow, (0..directory.provider_count()).map(ProviderId));
@@ -129,7 +129,7 @@ impl meterline_replica::Machine for Machine {
                 self.count_served(&command, &verdicts);
                 return verdicts;
             }
-            Applied::Sealed(sealed) => self.hand_over(Work::Seal(sealed)),
+            Applied::Sealed(sealed) => self.hand_over(Work::Seal(sealed.into())),
             Applied::Noted => {}
         }
         match &command {

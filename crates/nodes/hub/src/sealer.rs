@@ -4,7 +4,11 @@
 //! validator the leaves. Trees are copy-on-write, so keeping a root costs only the memory of the
 //! leaves that have changed since.
 
-use std::sync::Arc;
+use std::{
+    convert::Infallible,
+    future::{pending, ready},
+    sync::Arc,
+};
 
 use meterline_escrow::{PairTrees, PublicTrees, Resealed, Sealed};
 use meterline_host::Priority;
@@ -23,7 +27,7 @@ use crate::{
 const LEAST_SHARES: usize = 4;
 
 pub enum Work {
-    Seal(Box<Sealed>),
+    Seal(Arc<Sealed>),
     /// The state was replaced by a checkpoint. The next seal has every leaf.
     Forget,
 }
@@ -95,17 +99,22 @@ pub async fn run(hub: Arc<Hub>, mut seals: mpsc::Receiver<Work>) {
         (IdleThreads::start(&hub, threads), LEAST_SHARES.next_multiple_of(threads) as u32);
     let mut pairs = PairTrees::shares(shares);
     let mut public = PublicTrees::default();
-    let mut unposted = None;
+    let (mut unposted, mut next) = (None, None);
     loop {
         let posted = hub.when(|head| unposted.filter(|epoch| head.epochs.posted >= *epoch));
         let work = tokio::select! {
             biased;
             _ = posted => None,
+            () = ready(()), if next.is_some() => next.take(),
             Some(work) = seals.recv() => Some(work),
         };
         match work {
             None => {
-                let old = hub.roots.replace(|held| Held { newest: held.newest, ..Held::default() });
+                let old = hub.roots.replace(|held| Held {
+                    newest: held.newest,
+                    changes: held.changes.filter(|it| Some(it.seal.epoch) > unposted),
+                    previous: None,
+                });
                 if old.changes.as_ref().is_some_and(|sealed| idle::suits(&hub, sealed)) {
                     idle.free(old);
                 }
@@ -117,10 +126,13 @@ pub async fn run(hub: Arc<Hub>, mut seals: mpsc::Receiver<Work>) {
                 public = PublicTrees::default();
             }
             Some(Work::Seal(sealed)) => {
-                let sealed = Arc::<Sealed>::from(sealed);
                 hub.roots.replace(|held| Held { changes: Some(sealed.clone()), ..held });
                 let deadline = idle::deadline(&hub, &sealed);
-                let providers = seal_pairs(&hub, &idle, deadline, &mut pairs, &sealed).await;
+                let providers = tokio::select! {
+                    biased;
+                    never = look_ahead(&hub, &mut seals, &mut next) => match never {},
+                    providers = seal_pairs(&hub, &idle, deadline, &mut pairs, &sealed) => providers,
+                };
                 let root;
                 let (ledger, id) = (hub.config.network.ledger, hub.config.hub);
                 let seal_public = move || {
@@ -141,6 +153,20 @@ pub async fn run(hub: Arc<Hub>, mut seals: mpsc::Receiver<Work>) {
             }
         }
     }
+}
+
+/// After a restart, every tree is rebuilt before the newest seal is hashed. Validators can check
+/// that seal's changes meanwhile.
+async fn look_ahead(
+    hub: &Hub,
+    seals: &mut mpsc::Receiver<Work>,
+    next: &mut Option<Work>,
+) -> Infallible {
+    *next = seals.recv().await;
+    if let Some(Work::Seal(sealed)) = next {
+        hub.roots.replace(|held| Held { changes: Some(sealed.clone()), ..held });
+    }
+    pending().await
 }
 
 async fn seal_pairs(
@@ -211,7 +237,6 @@ mod tests {
         }
         test.seal_first_epoch();
         let Some(Work::Seal(sealed)) = seals.recv().await else { panic!("no seal") };
-        let sealed = Arc::from(sealed);
 
         let mut whole = PairTrees::shares(1);
         whole[0].seal(&sealed);

@@ -4,12 +4,12 @@
 //! that is dead, slow or lying delays only its own signature.
 //!
 //! Sending a root's leaves is heavy, so validators are spread over the replicas. Each validator
-//! has a first replica, which offers it the root at once. The others follow in turn, a second
+//! has a first replica, which makes its offer at the seal. The others follow in turn, a second
 //! apart, unless its signature is in the log by then. A validator takes one offer at a time and
 //! lets the rest wait. So if the first replica is down, or its copy of a voucher is damaged and
 //! refused, the next one takes over with no coordination.
 //!
-//! The first replica does not wait for the root. It makes an early offer at the seal, so that the
+//! No replica waits for the root. If its turn comes first, it makes an early offer, so that the
 //! validator checks the vouchers while the replicas hash, and names the root once they agree on it.
 //!
 //! A signature goes into the log, and whichever replica leads posts the root once there is a quorum.
@@ -32,7 +32,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::{link::Error, offer::Offer};
-use crate::{Hub, idle::IdleThreads};
+use crate::{Hub, idle::IdleThreads, sealer::Held};
 
 /// How much longer each replica waits before its offer than the one before it in turn.
 const TURN: Duration = Duration::from_secs(1);
@@ -102,11 +102,11 @@ struct Certifier<'a> {
     hub: &'a Hub,
     validator: &'a ValidatorInfo,
     idle: IdleThreads,
-    /// How long this replica leaves a new root to the replicas before it in turn.
+    /// How long this replica leaves a new seal to the replicas before it in turn.
     delay: Duration,
-    /// The epoch of the last early offer. Each epoch has one at most.
+    /// The epoch of the last offer. Only an epoch's first may be early.
     early_epoch: Epoch,
-    /// The epoch of the root last offered, and how many of those offers failed.
+    /// The epoch of the newest seal, and how many of its offers failed.
     epoch: Epoch,
     failures: u32,
     /// How many of those failures were offers that ran out of time.
@@ -158,8 +158,23 @@ impl<'a> Certifier<'a> {
     fn early_epoch(&self, head: &Head) -> Option<Epoch> {
         let epoch = head.epochs.seal.epoch;
         let is_unagreed = head.epochs.agreed(&self.hub.voters()).is_none();
-        let is_first = self.delay.is_zero() && epoch > self.early_epoch;
-        (is_first && is_unagreed && !head.has_ended()).then_some(epoch)
+        (epoch > self.early_epoch && is_unagreed && !head.has_ended()).then_some(epoch)
+    }
+
+    /// The offer to make at `next_offer`, if there is one. A new seal starts the wait for our turn.
+    fn plan(&mut self, head: &Head, held: &Held) -> Option<Offer> {
+        if head.epochs.seal.epoch != self.epoch {
+            self.epoch = head.epochs.seal.epoch;
+            self.failures = 0;
+            self.timeouts = 0;
+            self.next_offer = Instant::now() + self.delay;
+        }
+        let root = self.unsigned_root(head);
+        let changes = match root {
+            Some(root) => held.changes(&root),
+            None => held.changes_at(self.early_epoch(head)?),
+        };
+        Some(Offer { changes: changes?, root })
     }
 
     /// Waits until it is this replica's turn to offer a seal whose changes it holds. Cancel-safe.
@@ -168,26 +183,16 @@ impl<'a> Certifier<'a> {
         let mut held = self.hub.roots.subscribe();
         let mut status = self.hub.replica.status();
         loop {
-            let root = self.unsigned_root(&head.borrow_and_update());
-            if let Some(root) = root.filter(|root| root.epoch != self.epoch) {
-                self.epoch = root.epoch;
-                self.failures = 0;
-                self.timeouts = 0;
-                self.next_offer = Instant::now() + self.delay;
-            }
             // A replica that is replaying its log would offer roots that landed long ago.
             let is_current = status.borrow_and_update().serving;
-            let early = self.early_epoch(&head.borrow()).filter(|_| is_current);
-            if let Some(changes) = early.and_then(|it| held.borrow_and_update().changes_at(it)) {
-                self.early_epoch = changes.seal.epoch;
-                self.timeouts = 0;
-                return Offer { changes, root: None };
-            }
-            let changes = root.and_then(|root| held.borrow_and_update().changes(&root));
-            let offer = changes.filter(|_| is_current).map(|changes| Offer { changes, root });
+            let held_now = held.borrow_and_update().clone();
+            let offer =
+                is_current.then(|| self.plan(&head.borrow_and_update(), &held_now)).flatten();
+            drop(held_now);
             tokio::select! {
                 biased;
                 () = sleep_until(self.next_offer), if offer.is_some() => {
+                    self.early_epoch = self.epoch;
                     return offer.expect("the branch is enabled only with an offer");
                 }
                 Ok(()) = head.changed() => {}
@@ -314,6 +319,23 @@ mod tests {
         };
         tokio::join!(certifier.poll(), stay_silent);
         assert!(certifier.next_refill <= Instant::now());
+    }
+
+    #[tokio::test]
+    async fn a_later_replicas_turn_counts_from_the_seal_and_needs_no_agreed_root() {
+        let (mut test, seals) = TestHub::new().await;
+        let hub = test.hub.clone();
+        tokio::spawn(crate::sealer::run(hub.clone(), seals));
+        let sealed = Instant::now();
+        test.seal_first_epoch();
+        let mut held = hub.roots.subscribe();
+        let held = held.wait_for(|held| held.changes_at(Epoch(1)).is_some()).await.unwrap();
+        let (key, address) = (hub.key.public(), String::new());
+        let validator = ValidatorInfo { key, proof_address: address.clone(), address };
+        let mut certifier = Certifier::new(&hub, &validator, TURN);
+        let offer = certifier.plan(&hub.view.head.borrow(), &held);
+        assert!(offer.is_some_and(|offer| offer.root.is_none()));
+        assert!((sealed + TURN..=Instant::now() + TURN).contains(&certifier.next_offer));
     }
 
     #[test]

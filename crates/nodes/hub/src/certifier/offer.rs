@@ -1,13 +1,13 @@
 //! Offers one root to one validator: the changed leaves, and a voucher for each changed pair.
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 
-use futures_util::future::try_join_all;
+use futures_util::{FutureExt, future::try_join_all};
 use meterline_escrow::{Seal, Sealed, SealedPair};
 use meterline_protocol::{
     Attestation, Root,
     ledger::ValidatorInfo,
-    validator::{MAX_ACCOUNTS, PairChange, PairChanges, Reply, Request, RootHeader},
+    validator::{HEARTBEAT, MAX_ACCOUNTS, PairChange, PairChanges, Reply, Request, RootHeader},
 };
 use tokio::time::{Instant, timeout};
 
@@ -87,13 +87,34 @@ impl Offer {
             }
             None => {
                 // The log forgets a root at the next seal, which may come before the last frame.
-                let agreed = async { Ok(self.agreed_root(hub).await) };
-                let (root, ()) = tokio::try_join!(biased; agreed, changes)?;
+                let agreed = self.agreed_root(hub).shared();
+                tokio::select! {
+                    biased;
+                    never = agreed.clone().then(|_| pending::<Infallible>()) => match never {},
+                    sent = changes => sent?,
+                }
+                let root = loop {
+                    match timeout(HEARTBEAT, agreed.clone()).await {
+                        Ok(root) => break root,
+                        Err(_) => self.keep_open(hub, requests).await?,
+                    }
+                };
                 (root, Request::EarlyOfferEnd(root))
             }
         };
         requests.send(&end).await?;
         Ok(root)
+    }
+
+    /// Sends an empty frame if this replica serves and is still hashing. After a restart that outlasts
+    /// the validator's idle timeout, and all the leaves would be sent and checked again.
+    async fn keep_open(&self, hub: &Hub, requests: &mut Requests) -> Result<(), Error> {
+        let is_hashing =
+            hub.roots.newest_epoch().is_none_or(|(it, _)| it < self.changes.seal.epoch);
+        if is_hashing && hub.replica.status().borrow().serving {
+            requests.send(&Request::Accounts(Vec::new())).await?;
+        }
+        Ok(())
     }
 
     /// A validator signs one root for each epoch, so it is asked only for the majority's (S3). If
