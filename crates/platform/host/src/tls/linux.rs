@@ -1,6 +1,6 @@
 //! What Linux's TCP is asked to do differently. A kernel that cannot only costs time.
 
-use std::{os::fd::AsRawFd, time::Duration};
+use std::{io, net::IpAddr, os::fd::AsRawFd, time::Duration};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::SockRef;
@@ -20,7 +20,13 @@ pub fn tune(socket: &TcpSocket) {
     // Reno is the one that any user may ask for.
     let choose = |name| SockRef::from(socket).set_tcp_congestion(name);
     let _ = choose(b"cubic").or_else(|_| choose(b"reno"));
-    resend_after(socket, RESEND_AFTER_US);
+    set_option(socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, RESEND_AFTER_US);
+}
+
+/// The port is left to `connect`. One that `bind` chose would be lost to every other dialler.
+pub fn bind_source(socket: &TcpSocket, source: IpAddr) -> io::Result<()> {
+    set_option(socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1);
+    socket.bind((source, 0).into())
 }
 
 /// Keeps what a caller does not take out of the kernel, where no budget of bytes would count it. By
@@ -47,11 +53,11 @@ pub fn round_trip(socket: &TcpStream) -> Option<Duration> {
     (info.tcpi_rtt > 0).then(|| Duration::from_micros(info.tcpi_rtt.into()))
 }
 
-#[expect(unsafe_code, reason = "no safe wrapper has this option")]
-fn resend_after(socket: &TcpSocket, us: i32) {
-    let (value, size) = ((&raw const us).cast(), size_of_val(&us) as libc::socklen_t);
-    // SAFETY: the kernel only reads `us`, which has this size and outlives the call.
-    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, size) };
+#[expect(unsafe_code, reason = "no safe wrapper has these options")]
+fn set_option(socket: &TcpSocket, level: i32, name: i32, to: i32) {
+    let (value, size) = ((&raw const to).cast(), size_of_val(&to) as libc::socklen_t);
+    // SAFETY: the kernel only reads `to`, which has this size and outlives the call.
+    unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, value, size) };
 }
 
 #[cfg(test)]

@@ -31,7 +31,7 @@ pub use self::tcp::reserve;
 use self::{
     pin::{Pin, certificate, key_in, provider},
     stream::TlsStream,
-    tcp::{bind, connect},
+    tcp::{bind, connect, connect_from},
 };
 use crate::{Incoming, Listener, Net, Stream};
 
@@ -40,8 +40,16 @@ use crate::{Incoming, Listener, Net, Stream};
 const MAX_HANDSHAKE_BYTES: usize = 8 << 10;
 
 #[derive(Default)]
-#[non_exhaustive]
-pub struct Tls;
+pub struct Tls {
+    source: Option<IpAddr>,
+}
+
+impl Tls {
+    /// On Linux it dials IP addresses from `source`, so that one machine can stand for many.
+    pub fn dialling_from(source: IpAddr) -> Self {
+        Self { source: Some(source) }
+    }
+}
 
 #[async_trait]
 impl Net for Tls {
@@ -64,7 +72,10 @@ impl Net for Tls {
         theirs: PublicKey,
         ours: Option<&SecretKey>,
     ) -> io::Result<Stream> {
-        let tcp = connect(address).await?;
+        let tcp = match self.source.zip(address.parse().ok()) {
+            Some((source, address)) => connect_from(source, address).await?,
+            None => connect(address).await?,
+        };
         tcp.set_nodelay(true)?;
         let builder = ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])

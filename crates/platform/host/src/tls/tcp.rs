@@ -1,6 +1,10 @@
 //! Plain TCP, set up for small messages that must not wait.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
@@ -37,6 +41,14 @@ pub async fn connect(address: &str) -> io::Result<TcpStream> {
         Ok(address) => connect_to(address).await,
         Err(_) => connect_to_any(NAMES.addresses(address).await?).await,
     }
+}
+
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub async fn connect_from(source: IpAddr, address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = socket(address)?;
+    #[cfg(target_os = "linux")]
+    super::linux::bind_source(&socket, source)?;
+    socket.connect(address).await
 }
 
 async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {

@@ -12,7 +12,7 @@ async fn connect_in_pieces(piece: usize, spoiled: usize) -> (Stream, Stream) {
     let key = keyfile::generate();
     let port = reserve(([127, 0, 0, 1], 0).into()).unwrap();
     let address = port.local_addr().unwrap().to_string();
-    let mut listener = Tls.listen(&address, &key).await.unwrap();
+    let mut listener = Tls::default().listen(&address, &key).await.unwrap();
     let proxy = bind("127.0.0.1:0").await.unwrap();
     let proxy_address = proxy.local_addr().unwrap().to_string();
     tokio::spawn(async move {
@@ -31,7 +31,8 @@ async fn connect_in_pieces(piece: usize, spoiled: usize) -> (Stream, Stream) {
         io::Result::Ok(())
     });
     let accept = async { listener.accept().await.secure().await };
-    let (accepted, dialled) = tokio::join!(accept, Tls.dial(&proxy_address, key.public(), None));
+    let net = Tls::default();
+    let (accepted, dialled) = tokio::join!(accept, net.dial(&proxy_address, key.public(), None));
     (dialled.unwrap(), accepted.unwrap().0)
 }
 
@@ -89,7 +90,7 @@ async fn a_hello_in_many_records_is_answered_unless_it_is_too_long() {
     let key = keyfile::generate();
     let recorder = bind("127.0.0.1:0").await.unwrap();
     let (address, public) = (recorder.local_addr().unwrap().to_string(), key.public());
-    tokio::spawn(async move { Tls.dial(&address, public, None).await.is_ok() });
+    tokio::spawn(async move { Tls::default().dial(&address, public, None).await.is_ok() });
     let mut recorded = recorder.accept().await.unwrap().0;
     let mut header = [0; 3];
     recorded.read_exact(&mut header).await.unwrap();
@@ -99,7 +100,7 @@ async fn a_hello_in_many_records_is_answered_unless_it_is_too_long() {
 
     let port = reserve(([127, 0, 0, 1], 0).into()).unwrap();
     let address = port.local_addr().unwrap().to_string();
-    let mut listener = Tls.listen(&address, &key).await.unwrap();
+    let mut listener = Tls::default().listen(&address, &key).await.unwrap();
     for (message, piece) in [(&hello, 1), (&hello, 3), (&hello, 100), (&endless, 100)] {
         let mut caller = connect(&address).await.unwrap();
         let securing = tokio::spawn(listener.accept().await.secure());

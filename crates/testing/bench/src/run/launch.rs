@@ -60,6 +60,12 @@ pub fn local_plan(workload: &Workload, relays: usize, cores: &Cores) -> Result<P
     plan.add_local_relays(relays)?;
     let threads = cores.relay_threads(relays) as i64;
     plan.relay_tuning.insert("threads".into(), threads.into());
+    // A replica would size itself for the whole machine, and wake one of dozens of threads for each voucher.
+    if usize::from(workload.hubs) * usize::from(workload.replicas) > cores.count {
+        let threads = [("intake_threads", 1), ("checker_threads", 0), ("sealer_threads", 1)];
+        let tuning = toml::Table::from_iter(threads.map(|(key, count)| (key.into(), count.into())));
+        plan.hub_tuning.insert("tuning".into(), tuning.into());
+    }
     Ok(plan)
 }
 

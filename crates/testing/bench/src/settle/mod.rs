@@ -67,8 +67,12 @@ pub struct Settler {
 
 /// A client that outwaits any fault of the run.
 pub fn connect(scene: &Scene, network: &Network) -> Client {
+    connect_by(Tls::default(), scene, network)
+}
+
+pub fn connect_by(net: Tls, scene: &Scene, network: &Network) -> Client {
     let outage = Duration::from_secs_f64(scene.workload.duration_s) + run::PATIENCE;
-    let net = Arc::new(Tls::default());
+    let net = Arc::new(net);
     let ledger = Remote::with_patience(net.clone(), Arc::new(Os), network, outage);
     Client::new(net, Arc::new(Os), Arc::new(ledger))
 }

@@ -2,6 +2,7 @@
 
 use std::{
     mem::take,
+    net::{Ipv4Addr, SocketAddrV4},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -9,7 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use meterline_client::{Network, Provider};
-use meterline_host::{Os, Priority, System};
+use meterline_host::{Os, Priority, System, Tls};
 use meterline_keeper::{Error, Keeper, MemoryStore, Policy, store::Purpose};
 use meterline_protocol::{
     ProviderId, Receipt, Voucher,
@@ -24,7 +25,7 @@ use tokio::{
 };
 
 use super::{Checks, Waiting};
-use crate::{plan::Scene, settle::connect, time::unix_now};
+use crate::{plan::Scene, settle::connect_by, time::unix_now};
 
 /// The thread stands for thousands of machines, and nobody waits for it, so it works in batches.
 const BEAT: Duration = Duration::from_millis(5);
@@ -121,7 +122,7 @@ impl Worker {
     async fn start(&self, id: ProviderId) -> Result<(Watcher, JoinHandle<Error>)> {
         // All the run's watchers together start as fast as the ledger can name their stores.
         sleep(BLOCK_INTERVAL * id.0 / MAX_BLOCK as u32).await;
-        let client = connect(&self.scene, &self.network);
+        let client = connect_by(net_of(id, &self.network), &self.scene, &self.network);
         let provider = Provider::new(&client, id, self.scene.keys.provider(id).clone());
         let checks = self.checks.clone();
         let store =
@@ -174,5 +175,18 @@ impl Worker {
         }
         counts.iter().for_each(|count| _ = count.fetch_sub(1, Relaxed));
         Ok(())
+    }
+}
+
+/// On loopback each watcher has an address of its own, as a real one does. From one address, Linux
+/// takes twenty times as long to connect once half of its ports lead to the same listener.
+fn net_of(id: ProviderId, network: &Network) -> Tls {
+    let is_local =
+        |address: &String| address.parse().is_ok_and(|it: SocketAddrV4| it.ip().is_loopback());
+    let own = Ipv4Addr::from_bits(Ipv4Addr::new(127, 1, 0, 0).to_bits() + id.0 % (1 << 23));
+    if network.addresses.iter().all(is_local) {
+        Tls::dialling_from(own.into())
+    } else {
+        Tls::default()
     }
 }
