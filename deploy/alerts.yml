@@ -71,7 +71,7 @@ groups:
             unless on (group) max by (group) (meterline_hub_retirement + meterline_hub_frozen) > 0
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.group }} holds {{ $value | humanizePercentage }} of its limit on pairs. Admit a successor, and close it."
+          summary: "{{ $labels.group }} holds {{ $value | humanizePercentage }} of its limit on pairs. Raise that, or admit a successor and close it."
 
       # A failed replica's connections move to the others, and those that find no room wait until it is back.
       - alert: HubHasNoRoomForAFailure

@@ -24,8 +24,8 @@ use tokio::runtime::Builder;
 
 use crate::{
     commands::{
-        accept, exit, keys, member, operator, overload, payer, provider, solana, statement, status,
-        verify,
+        accept, exit, keys, member, operator, overload, payer, proposals, provider, solana,
+        statement, status, verify,
     },
     log::LogFormat,
     report::Report,
@@ -180,8 +180,8 @@ enum ValidatorCommand {
     Node(node::Validator),
     /// Put the validator's addresses on the ledger, or change them
     Register(Reported<operator::RegisterValidator>),
-    /// Sign a hub owner's proposal to replace a validator. This needs no network
-    Approve(Reported<operator::Approve>),
+    /// Sign a hub owner's proposal to replace a validator or to hold more pairs. This needs no network
+    Approve(Reported<proposals::Approve>),
 }
 
 /// A command whose result can be printed for a person or for a program.
@@ -304,7 +304,19 @@ async fn run_as_owner(command: operator::HubCommand, network: &Whereabouts) -> R
     match command {
         SetAddresses(it) => it.run(async |args| args.run(&network.client()?).await).await,
         ProposeReplacement(it) => it.run(async |args| args.run(&network.client()?).await).await,
-        ReplaceValidator(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        ReplaceValidator(it) => {
+            it.run(async |args| args.replace_validator(&network.client()?).await).await
+        }
+        ProposeMaxPairs(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        RaiseMaxPairs(it) => {
+            it.run(async |args| args.raise_max_pairs(&network.client()?).await).await
+        }
+        PauseAccounts(it) => {
+            it.run(async |args| args.pause_accounts(&network.client()?, true).await).await
+        }
+        ResumeAccounts(it) => {
+            it.run(async |args| args.pause_accounts(&network.client()?, false).await).await
+        }
         Rules(it) => it.run(async |args| args.set(&network.client()?, &[]).await).await,
         Weight(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Refuse(it) => it.run(async |args| args.refuse(&network.client()?).await).await,

@@ -14,13 +14,14 @@ use crate::{Client, Error};
 const MEASURED_ROOTS: u32 = 20;
 
 impl Client {
-    /// The hub with the fewest accounts, among those that serve, are open, and have lately paid
+    /// The hub with the fewest accounts, among those that serve, take accounts, and have lately paid
     /// providers no more than the mean. If no hub will do, it is hub 0.
     ///
     /// A deposit is as safe as its hub's validators, so only hubs with those of hub 0 are considered.
     pub async fn hub_for_new_account(&self) -> Result<HubId, Error> {
         let hubs = self.ledger().hubs().await?;
-        let open = alternatives(&hubs);
+        let (mut open, paused) = (alternatives(&hubs), self.ledger().paused_hubs().await?);
+        open.retain(|hub| !paused.contains(&hub.id));
         if let [only] = open[..] {
             return Ok(only.id);
         }

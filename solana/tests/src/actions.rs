@@ -214,6 +214,13 @@ impl Generator {
     fn of_a_hub(&mut self, info: &HubInfo) -> Sent {
         let (hub, is_old) = (self.hub_id(info), self.now.0 > info.admitted.0 + 40);
         let action = match self.rng.u8(..if is_old { 11 } else { 6 }) {
+            0 if self.one_in(2) => Action::PauseAccounts { hub, paused: self.one_in(3) },
+            5 if self.one_in(2) => {
+                let expires = Height(self.now.0 + self.rng.u64(..4) - 1);
+                let limit = PairLimit { hub, max_pairs: self.rng.u32(3..14), expires };
+                let validators = self.quorum(info, &limit.message(self.book.ledger()));
+                Action::RaiseMaxPairs { limit, validators }
+            }
             0 => Action::SetHubAddresses {
                 hub,
                 addresses: (0..self.rng.u8(..9)).map(|_| self.address()).collect(),

@@ -183,6 +183,6 @@ fn the_program_agrees_with_the_mock() {
         // All but `TooManyHubs` and `TooLarge`, which are in `sizes`, and the mock's `QueueFull`.
         let kinds =
             ["succeeded", "failed", "bad rows", "rejected", "others"].map(|kind| tally[kind].len());
-        assert_eq!(kinds, [26, 44, 5, 7, 2], "some kind of action or answer never came up");
+        assert_eq!(kinds, [28, 44, 5, 7, 2], "some kind of action or answer never came up");
     }
 }

@@ -108,6 +108,12 @@ impl<'a> Story<'a> {
             HUB_OWNER,
             Action::ReplaceValidator { replacement, validators },
         );
+        let limit = PairLimit { hub, max_pairs: 200, expires: Height(9) };
+        let validators =
+            attestations(&VALIDATORS[..3], &limit.message(self.ledger.book().ledger()));
+        self.act("`RaiseMaxPairs`", HUB_OWNER, Action::RaiseMaxPairs { limit, validators });
+        self.act("`PauseAccounts`", HUB_OWNER, Action::PauseAccounts { hub, paused: true });
+        self.act("", HUB_OWNER, Action::PauseAccounts { hub, paused: false });
     }
 
     fn parties(&mut self) {

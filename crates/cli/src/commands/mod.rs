@@ -11,6 +11,7 @@ pub mod operator;
 pub mod overload;
 pub mod payer;
 pub mod payments;
+pub mod proposals;
 pub mod provider;
 pub mod refund;
 pub mod resend;

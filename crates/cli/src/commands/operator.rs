@@ -4,14 +4,13 @@ use anyhow::{Context, Result, bail};
 use clap::Subcommand;
 use meterline_client::{Client, WoundUp};
 use meterline_protocol::{
-    Attestation, Height, HubId, LedgerId, PublicKey,
+    HubId,
     hub::Denied,
-    ledger::{Action, Effect, Failure, Freeze, Replacement, ValidatorInfo},
+    ledger::{Action, Effect, Failure, Freeze, ValidatorInfo},
 };
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::json;
 
-use super::{KeyFile, overload};
+use super::{KeyFile, overload, proposals};
 use crate::{
     Reported,
     report::{Report, Unfinished, after_asking_the_hub, units},
@@ -22,9 +21,17 @@ pub enum HubCommand {
     /// As its owner: change where the hub's replicas accept clients
     SetAddresses(Reported<SetAddresses>),
     /// As its owner: print a proposal to replace a validator, for a quorum of them to approve
-    ProposeReplacement(Reported<Propose>),
+    ProposeReplacement(Reported<proposals::ProposeReplacement>),
     /// As its owner: announce the replacement of a validator, with the validators' approvals
-    ReplaceValidator(Reported<Replace>),
+    ReplaceValidator(Reported<proposals::Approved>),
+    /// As its owner: print a proposal to raise the limit on pairs, for a quorum of validators to approve
+    ProposeMaxPairs(Reported<proposals::ProposeMaxPairs>),
+    /// As its owner: raise the limit on pairs, with the validators' approvals
+    RaiseMaxPairs(Reported<proposals::Approved>),
+    /// As its owner: turn new accounts away for now. Top-ups and payments go on
+    PauseAccounts(Reported<Target>),
+    /// As its owner: take new accounts again
+    ResumeAccounts(Reported<Target>),
     /// As its operator: list the parties that are weighted or refused
     Rules(Reported<overload::Access>),
     /// As its operator: fix the share that providers are sure of in an overload, with no restart
@@ -56,6 +63,21 @@ pub struct Target {
 impl Target {
     async fn execute(&self, client: &Client, action: Action) -> Result<Effect> {
         Ok(client.ledger().execute(&self.key.read()?, action).await?)
+    }
+
+    pub async fn pause_accounts(self, client: &Client, paused: bool) -> Result<Report> {
+        let hub = self.hub;
+        if let Some(closed) = client.hub(hub).await?.closed {
+            bail!(Failure::Closed { successor: closed.successor });
+        }
+        self.execute(client, Action::PauseAccounts { hub, paused }).await?;
+        let text = match paused {
+            true => {
+                format!("Hub {hub} takes no new accounts until `meterline hub resume-accounts`.")
+            }
+            false => format!("Hub {hub} takes new accounts."),
+        };
+        Ok(Report::new(text, json!({ "hub": hub, "accounts_paused": paused })))
     }
 
     pub async fn drain(self, client: &Client) -> Result<Report> {
@@ -158,88 +180,6 @@ impl Close {
     }
 }
 
-/// All that a validator needs in order to approve a replacement without a network.
-#[derive(Clone, Serialize, Deserialize)]
-struct Proposal {
-    ledger: LedgerId,
-    replacement: Replacement,
-}
-
-#[derive(clap::Args)]
-pub struct Propose {
-    /// The hub's id
-    #[arg(long)]
-    hub: HubId,
-    /// The key of the validator that is to leave
-    #[arg(long, value_name = "PUBLIC_KEY")]
-    old: PublicKey,
-    /// The key of the validator that is to join. It must have registered its addresses
-    #[arg(long, value_name = "PUBLIC_KEY")]
-    new: PublicKey,
-}
-
-impl Propose {
-    pub async fn run(self, client: &Client) -> Result<Report> {
-        let Self { hub, old, new } = self;
-        let earlier = client.hub(hub).await?.replacements;
-        let now = client.ledger().reach(Height(0)).await?;
-        // The operators get as long to approve as the payers will get to object.
-        let expires = Height(now.0 + u64::from(client.terms().await?.silence));
-        let replacement = Replacement { hub, old, new, earlier, expires };
-        let proposal = json!(Proposal { ledger: client.ledger().id(), replacement });
-        Ok(Report::new(proposal.to_string(), proposal))
-    }
-}
-
-#[derive(clap::Args)]
-pub struct Approve {
-    /// As `hub propose-replacement` prints it
-    #[arg(value_parser = from_json::<Proposal>)]
-    proposal: Proposal,
-    #[command(flatten)]
-    key: KeyFile,
-}
-
-impl Approve {
-    pub fn run(self) -> Result<Report> {
-        let Proposal { ledger, replacement } = self.proposal;
-        let Replacement { hub, old, new, .. } = replacement;
-        let approval = json!(Attestation::sign(&self.key.read()?, &replacement.message(ledger)));
-        eprintln!("This approves replacing {old} by {new}, at hub {hub} of ledger {ledger}.");
-        Ok(Report::new(approval.to_string(), approval))
-    }
-}
-
-#[derive(clap::Args)]
-pub struct Replace {
-    /// As `hub propose-replacement` prints it
-    #[arg(value_parser = from_json::<Proposal>)]
-    proposal: Proposal,
-    /// From a quorum of the hub's validators, each as `validator approve` prints it
-    #[arg(required = true, value_name = "APPROVAL", value_parser = from_json::<Attestation>)]
-    approvals: Vec<Attestation>,
-    #[command(flatten)]
-    key: KeyFile,
-}
-
-impl Replace {
-    pub async fn run(self, client: &Client) -> Result<Report> {
-        let replacement = self.proposal.replacement;
-        let action = Action::ReplaceValidator { replacement, validators: self.approvals };
-        let effect = client.ledger().execute(&self.key.read()?, action).await?;
-        let Effect::ReplacementAnnounced { hub, due } = effect else {
-            bail!("the ledger announced no replacement");
-        };
-        Ok(Report::new(
-            format!(
-                "The replacement at hub {hub} takes effect with a root from block {due} on. Run the \
-                 new validator now, and the old one until `meterline status` no longer lists it."
-            ),
-            json!({ "hub": hub, "due": due }),
-        ))
-    }
-}
-
 #[derive(clap::Args)]
 pub struct RegisterValidator {
     /// Where it accepts hubs and other validators, as host:port
@@ -269,9 +209,4 @@ impl RegisterValidator {
 pub fn address(text: &str) -> Result<String> {
     meterline_host::address::check_dialable(text)?;
     Ok(text.into())
-}
-
-fn from_json<T: DeserializeOwned>(text: &str) -> Result<T, String> {
-    serde_json::from_str(text)
-        .map_err(|error| format!("give the JSON as it was printed, in single quotes ({error})"))
 }

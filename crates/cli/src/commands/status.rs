@@ -118,17 +118,23 @@ async fn of_network(client: &Client, network: &Network) -> Result<Report> {
         }));
     }
     let mut hubs = Vec::new();
-    for hub in if serving { client.ledger().hubs().await? } else { Vec::new() } {
+    let (listed, paused) = match serving {
+        true => tokio::try_join!(client.ledger().hubs(), client.ledger().paused_hubs())?,
+        false => Default::default(),
+    };
+    for hub in listed {
+        let is_paused = paused.contains(&hub.id);
         text += &format!(
             "hub {}{}: {} accounts, pool {}, epoch {} posted, {} for fees\n",
             hub.id,
-            stage(&hub),
+            stage(&hub, is_paused),
             grouped(hub.accounts.into()),
             units(hub.pool),
             hub.newest_epoch(),
             units(client.ledger().balance(hub.key).await?),
         );
         let mut json = json!(hub);
+        json["accounts_paused"] = is_paused.into();
         json["replicas"] = hub_replicas(&mut text, &client.route_to(&hub)).await.into();
         json["validator_status"] = validators(&mut text, client, &hub).await.into();
         if hub.frozen.is_none() && !hub.relays.is_empty() {
@@ -141,11 +147,12 @@ async fn of_network(client: &Client, network: &Network) -> Result<Report> {
     Ok(if serving { report } else { report.failed() })
 }
 
-fn stage(hub: &HubInfo) -> String {
+fn stage(hub: &HubInfo, is_paused: bool) -> String {
     match (hub.frozen, hub.closed.map(|closed| closed.successor)) {
         (Some(_), _) => " (frozen)".into(),
         (None, Some(Some(successor))) => format!(" (closed: move to hub {successor})"),
         (None, Some(None)) => " (closed)".into(),
+        (None, None) if is_paused => " (new accounts paused)".into(),
         (None, None) => String::new(),
     }
 }

@@ -12,14 +12,14 @@ use meterline_protocol::{
     Height, LedgerId, PublicKey, VERSION,
     ledger::{
         Status,
-        wire::{Goodbye, MAX_REQUEST, MAX_UNANSWERED, Query, Reply, Request},
+        wire::{Goodbye, MAX_REQUEST, MAX_UNANSWERED, QUIET_HEARTBEAT, Query, Reply, Request},
     },
 };
 use meterline_settlement::Chain;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
-    sync::mpsc,
-    time::{MissedTickBehavior, interval, timeout},
+    sync::{mpsc, oneshot},
+    time::{MissedTickBehavior, interval, sleep, timeout},
 };
 
 use crate::{
@@ -125,19 +125,24 @@ impl<B: Backend> Node<B> {
             place.identify(Class::Operator, Caller::Key(key));
             place.limit_caller_to(MAX_CONNECTIONS_PER_KEY);
         }
-        timeout(PATIENCE, self.greet(ear)).await.map_err(|_| End(None))??;
+        let is_quiet = timeout(PATIENCE, self.greet(ear)).await.map_err(|_| End(None))??;
         frame::put(&mut mouth.bytes, &Reply::Welcome { height: self.view.height() });
         let (requests, mut waiting) = mpsc::channel(READ_AHEAD);
         tokio::select! {
             biased;
             () = self.backend.stops_serving() => Err(Goodbye::Elsewhere.into()),
             ended = self.listen(ear, requests) => ended,
-            ended = self.speak(mouth, &mut waiting, place.buffer()) => ended,
+            ended = self.speak(mouth, &mut waiting, place.buffer(), is_quiet) => ended,
         }
     }
 
-    async fn greet(&self, ear: &mut Ear<impl AsyncRead + Unpin>) -> Result<(), End> {
-        let goodbye = match ear.next().await? {
+    /// Returns whether the client has asked for no heartbeats while it is idle.
+    async fn greet(&self, ear: &mut Ear<impl AsyncRead + Unpin>) -> Result<bool, End> {
+        let (first, is_quiet) = match ear.next().await? {
+            Request::QuietHello { version, ledger } => (Request::Hello { version, ledger }, true),
+            other => (other, false),
+        };
+        let goodbye = match first {
             Request::Status { id } => {
                 return Err(End(Some(Reply::Status { id, status: self.status() })));
             }
@@ -150,7 +155,7 @@ impl<B: Backend> Node<B> {
             Request::Hello { .. } => {
                 // A new client sees whatever an earlier one did.
                 if self.backend.standing().serving && self.backend.catch_up().await {
-                    return Ok(());
+                    return Ok(is_quiet);
                 }
                 Goodbye::Elsewhere
             }
@@ -166,13 +171,24 @@ impl<B: Backend> Node<B> {
     ) -> Result<Infallible, End> {
         loop {
             let room = requests.reserve().await.map_err(|_| End(None))?;
-            room.send(match ear.next().await? {
-                Request::Hello { .. } => Err(Goodbye::Malformed("say hello only once".into()))?,
+            let ready = match ear.next().await? {
+                Request::Hello { .. } | Request::QuietHello { .. } => {
+                    Err(Goodbye::Malformed("say hello only once".into()))?
+                }
                 Request::Submit { id, transaction } => {
                     let notice = || std::future::ready(Ready::Waiting { id, rest: None }).boxed();
                     let still_waiting = || drop(requests.try_send(notice()));
+                    // It counts as unanswered from now on, so that heartbeats go out while it waits.
+                    let (hand_over, offered) = oneshot::channel();
+                    room.send(Box::pin(async move {
+                        match offered.await {
+                            Ok(decision) => Self::await_verdict(id, decision).await,
+                            Err(_) => Ready::Submit { id, verdict: None },
+                        }
+                    }));
                     let decided = self.backend.offer(transaction, still_waiting).await;
-                    Self::await_verdict(id, confirmed(self.view.clone(), decided).boxed())
+                    let _ = hand_over.send(confirmed(self.view.clone(), decided).boxed());
+                    continue;
                 }
                 Request::Ask { id, at_least, query } => {
                     let needed = match query {
@@ -184,7 +200,8 @@ impl<B: Backend> Node<B> {
                     reached.map(move |ok| Ready::Ask { id, query: ok.then_some(query) }).boxed()
                 }
                 Request::Status { id } => async move { Ready::Status { id } }.boxed(),
-            });
+            };
+            room.send(ready);
         }
     }
 
@@ -205,6 +222,7 @@ impl<B: Backend> Node<B> {
         mouth: &mut Mouth<impl AsyncWrite + Unpin>,
         waiting: &mut mpsc::Receiver<BoxFuture<'static, Ready>>,
         mut held: Buffer,
+        is_quiet: bool,
     ) -> Result<Infallible, End> {
         let (mut unanswered, mut tip) = (FuturesUnordered::new(), self.view.tip.clone());
         let mut heartbeat = interval(HEARTBEAT);
@@ -212,9 +230,10 @@ impl<B: Backend> Node<B> {
         loop {
             held.set(unanswered.len() * B::UNANSWERED_BYTES);
             let room = unanswered.len() < MAX_UNANSWERED;
+            let is_resting = is_quiet && unanswered.is_empty();
             let reply = tokio::select! {
                 biased;
-                _ = heartbeat.tick() => Reply::Tip { height: self.view.height() },
+                _ = heartbeat.tick(), if !is_resting => Reply::Tip { height: self.view.height() },
                 Ok(()) = tip.changed() => Reply::Tip { height: self.view.height() },
                 Some(mut ready) = unanswered.next() => {
                     if let Ready::Waiting { id, rest } = &mut ready {
@@ -230,6 +249,7 @@ impl<B: Backend> Node<B> {
                     mouth.flush().await?;
                     continue;
                 }
+                () = sleep(QUIET_HEARTBEAT), if is_resting => Reply::Tip { height: self.view.height() },
             };
             frame::put(&mut mouth.bytes, &reply);
             if mouth.bytes.len() >= BATCH {

@@ -358,3 +358,54 @@ async fn a_client_stays_while_its_transaction_is_waiting() {
     let (result, _stream) = tokio::join!(client.submit(&sender, admission()), replica);
     assert_eq!(result, Err(Rejection::WeakKey.into()));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_quiet_connection_hears_little_but_new_blocks() {
+    let group = Group::start(1, 8).await;
+    let ledger = group.client(group.network.addresses.clone());
+    let first = ledger.reach(Height(1)).await.unwrap();
+    let began = std::time::Instant::now();
+    let (mut stream, mut reader) = (group.dial().await, frame::Reader::new(MAX_REPLY));
+    let hello = Request::QuietHello { version: VERSION, ledger: group.network.ledger };
+    frame::send(&mut stream, &hello).await.unwrap();
+    let mut heights = Vec::new();
+    while heights.last().is_none_or(|last: &Height| last.0 < first.0 + 2) {
+        if let Reply::Tip { height } = reader.next(&mut stream).await.unwrap() {
+            heights.push(height);
+        }
+    }
+    let repeats = heights.windows(2).filter(|pair| pair[0] == pair[1]).count() as u32;
+    assert!(QUIET_HEARTBEAT * repeats <= began.elapsed(), "{heights:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ledger_that_knows_no_quiet_hello_and_no_pause_still_serves() {
+    let port = reserve(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = port.local_addr().unwrap().to_string();
+    let mut socket = Tls::default().listen(&address, &key(99)).await.unwrap();
+    let serve = async |incoming: Box<dyn meterline_host::Incoming>| {
+        let (mut stream, _) = incoming.secure().await.ok()?;
+        let (mut reader, height) = (frame::Reader::new(MAX_REQUEST), Height(7));
+        loop {
+            let reply = match reader.next(&mut stream).await.ok()? {
+                Request::Hello { .. } => Reply::Welcome { height },
+                Request::Ask { id, query: Query::Balance(_), .. } => {
+                    Reply::Found { id, height, finding: Finding::Balance(Amount(3)) }
+                }
+                _ => break,
+            };
+            frame::send(&mut stream, &reply).await.ok()?;
+        }
+        frame::send(&mut stream, &Reply::Goodbye(Goodbye::Malformed(String::new()))).await.ok()
+    };
+    tokio::spawn(async move {
+        loop {
+            tokio::spawn(serve(socket.accept().await));
+        }
+    });
+    let (ledger, addresses) = (genesis().id(), vec![address]);
+    let network = Network { ledger, key: key(99).public(), addresses, proof_sources: Vec::new() };
+    let ledger = Remote::connect(Arc::new(Tls::default()), Arc::new(Os), &network);
+    let answers = tokio::join!(ledger.paused_hubs(), ledger.balance(key(1).public()));
+    assert_eq!(answers, (Ok(Vec::new()), Ok(Amount(3))));
+}

@@ -21,7 +21,7 @@ pub(crate) async fn run(node: &Arc<Node>) -> Infallible {
         let is_first_listing = next_block == Height(0);
         for info in retry("list the ledger's hubs", || node.ledger.hubs()).await {
             if let Some(served) = node.hub(info.id) {
-                served.info.send_replace(info);
+                served.learn(info);
             } else if should_serve(node, &info, is_first_listing).await {
                 start(node, info, is_first_listing);
             }

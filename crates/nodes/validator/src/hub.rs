@@ -76,6 +76,14 @@ impl ServedHub {
         })
     }
 
+    /// Takes a newer record of the hub.
+    pub fn learn(&self, info: HubInfo) {
+        if info.max_pairs != self.info.borrow().max_pairs {
+            self.update(|state| state.set_max_pairs(info.max_pairs));
+        }
+        self.info.send_replace(info);
+    }
+
     pub fn is_hot_key(&self, key: PublicKey) -> bool {
         self.info.borrow().key == key
     }

@@ -140,6 +140,10 @@ pub trait Ledger: Send + Sync {
     async fn hub(&self, hub: HubId) -> Result<Option<HubInfo>, Error>;
     /// Every hub that was ever admitted, in the order of their ids.
     async fn hubs(&self) -> Result<Vec<HubInfo>, Error>;
+    /// As many of those, from this id on, as one lookup gives.
+    async fn hubs_from(&self, from: HubId) -> Result<Vec<HubInfo>, Error>;
+    /// The live hubs whose owners turn new accounts away. Each call opens a connection.
+    async fn paused_hubs(&self) -> Result<Vec<HubId>, Error>;
     /// One of the hub's newest roots. Older ones are not kept.
     async fn root(&self, hub: HubId, epoch: Epoch) -> Result<Option<PostedRoot>, Error>;
     async fn account(&self, account: AccountId) -> Result<Option<AccountInfo>, Error>;

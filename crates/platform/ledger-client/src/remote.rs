@@ -12,7 +12,8 @@ use meterline_protocol::{
         AccountInfo, Action, Block, Executed, Freeze, HubInfo, MAX_LIFETIME, MAX_TRANSACTION,
         PostedRoot, ProviderInfo, Rejection, Status, Transaction, TransactionId, ValidatorInfo,
         wire::{
-            Admitted, Finding, MAX_ENTRIES, MAX_LISTED_HUBS, MAX_UNANSWERED, Query, Reply, Request,
+            Admitted, Finding, Goodbye, MAX_ENTRIES, MAX_LISTED_HUBS, MAX_UNANSWERED, Query, Reply,
+            Request,
         },
     },
 };
@@ -34,6 +35,7 @@ pub struct Remote {
     id: LedgerId,
     system: Arc<dyn System>,
     line: Line,
+    open_line: Box<dyn Fn() -> Line + Send + Sync>,
     /// Transactions on their way. Claims are counted apart, so that a deposit waits for none.
     claims: Semaphore,
     others: Semaphore,
@@ -79,9 +81,13 @@ impl Remote {
         patience: Duration,
     ) -> Self {
         network.addresses.iter().for_each(|address| net.prepare(address));
+        let (id, network, first) = (network.ledger, network.clone(), system.random());
+        let open_line =
+            move || Line::open(net.clone(), network.clone(), key.clone(), first, patience);
         Self {
-            id: network.ledger,
-            line: Line::open(net, network.clone(), key, system.random(), patience),
+            id,
+            line: open_line(),
+            open_line: Box::new(open_line),
             system,
             claims: Semaphore::new(MAX_CLAIMS),
             others: Semaphore::new(MAX_OTHERS),
@@ -250,7 +256,7 @@ impl Ledger for Remote {
     async fn hubs(&self) -> Result<Vec<HubInfo>, Error> {
         let mut hubs = Vec::new();
         while let Ok(from) = hubs.len().try_into().map(HubId) {
-            let page = find!(self, Query::Hubs { from }, Hubs);
+            let page = self.hubs_from(from).await?;
             let is_last = page.len() < MAX_LISTED_HUBS;
             hubs.extend(page);
             if is_last {
@@ -258,6 +264,21 @@ impl Ledger for Remote {
             }
         }
         Ok(hubs)
+    }
+
+    async fn hubs_from(&self, from: HubId) -> Result<Vec<HubInfo>, Error> {
+        Ok(find!(self, Query::Hubs { from }, Hubs))
+    }
+
+    async fn paused_hubs(&self) -> Result<Vec<HubId>, Error> {
+        // A ledger that cannot pause a hub hangs up on this query, which must fail no other call.
+        let ask = |id| Request::Ask { id, at_least: Height(0), query: Query::Paused };
+        match (self.open_line)().call(ask).await {
+            Ok(Reply::Found { finding: Finding::Paused(hubs), .. }) => Ok(hubs),
+            Ok(_) => Err(Error::Nonsense),
+            Err(Error::Goodbye(Goodbye::Malformed(_))) => Ok(Vec::new()),
+            Err(error) => Err(error),
+        }
     }
 
     async fn root(&self, hub: HubId, epoch: Epoch) -> Result<Option<PostedRoot>, Error> {

@@ -16,20 +16,21 @@ use meterline_protocol::{
     Height, SecretKey, VERSION,
     ledger::{
         Status,
-        wire::{Goodbye, MAX_REPLY, MAX_UNANSWERED, Reply, Request},
+        wire::{Goodbye, MAX_REPLY, MAX_UNANSWERED, QUIET_HEARTBEAT, Reply, Request},
     },
 };
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
-    sync::{Semaphore, mpsc, oneshot, watch},
+    sync::{Notify, Semaphore, mpsc, oneshot, watch},
     task::JoinHandle,
     time::{Instant, sleep, timeout},
 };
 
 use super::{Error, Network};
 
-/// A live replica speaks twice a second. One that is quiet for this long is frozen or cut off.
+/// A live replica speaks twice a second while a call is open. One that is then silent for this long
+/// is frozen or cut off.
 const SILENCE: Duration = Duration::from_secs(2);
 /// A replica holds a query for at most 5 s, and says as often that a transaction is still waiting.
 /// One that says nothing of its oldest call for this long has a thread that hangs, even if it
@@ -198,12 +199,29 @@ impl Keeper {
         }
     }
 
+    /// The public has tens of thousands of idle connections. The few hubs and validators keep the
+    /// heartbeats, by which they find a frozen replica sooner.
+    fn is_quiet(&self) -> bool {
+        self.key.is_none()
+    }
+
     async fn connect(&self, turn: usize) -> Result<(Stream, frame::Reader), Error> {
         let addresses = &self.network.addresses;
         let address = turn.checked_rem(addresses.len()).map(|index| &addresses[index]);
         let address = address.ok_or_else(|| unreachable("no address is given"))?;
-        let hello = Request::Hello { version: VERSION, ledger: self.network.ledger };
-        match greet(&*self.net, &self.network, address, self.key.as_ref(), hello).await? {
+        let say = |hello| greet(&*self.net, &self.network, address, self.key.as_ref(), hello);
+        let (version, ledger) = (VERSION, self.network.ledger);
+        let quiet = match self.is_quiet() {
+            true => Some(say(Request::QuietHello { version, ledger }).await),
+            false => None,
+        };
+        let greeted = match quiet {
+            None | Some(Err(Error::Goodbye(Goodbye::Malformed(_)))) => {
+                say(Request::Hello { version, ledger }).await
+            }
+            Some(greeted) => greeted,
+        };
+        match greeted? {
             (Reply::Welcome { height }, stream, reader) => {
                 self.news.learn(height);
                 Ok((stream, reader))
@@ -218,11 +236,15 @@ impl Keeper {
         stream: Stream,
         reader: frame::Reader,
     ) -> Result<Infallible, Error> {
-        let (from, to) = tokio::io::split(stream);
-        let open = Open { calls: Mutex::default(), room: Semaphore::new(MAX_UNANSWERED) };
+        let ((from, to), is_quiet) = (tokio::io::split(stream), self.is_quiet());
+        let open = Open {
+            calls: Mutex::default(),
+            called: Notify::new(),
+            room: Semaphore::new(MAX_UNANSWERED),
+        };
         tokio::select! {
             biased;
-            ended = open.listen(from, reader, &self.news) => ended,
+            ended = open.listen(from, reader, &self.news, is_quiet) => ended,
             ended = open.speak(to, &mut self.waiting) => ended,
         }
     }
@@ -241,6 +263,7 @@ impl News {
 /// The unanswered calls of one connection.
 struct Open {
     calls: Mutex<BTreeMap<u32, oneshot::Sender<Reply>>>,
+    called: Notify,
     room: Semaphore,
 }
 
@@ -262,9 +285,18 @@ impl Open {
             if !call.reply.is_closed() {
                 room.forget();
                 self.calls.lock().insert(call.id, call.reply);
+                self.called.notify_waiters();
                 frame::put(&mut bytes, &call.request);
             }
         }
+    }
+
+    /// Resolves once a live replica would have spoken again.
+    async fn until_overdue(&self, is_quiet: bool) {
+        if is_quiet && self.calls.lock().is_empty() {
+            let _ = timeout(QUIET_HEARTBEAT, self.called.notified()).await;
+        }
+        sleep(SILENCE).await;
     }
 
     async fn listen(
@@ -272,6 +304,7 @@ impl Open {
         mut from: impl AsyncRead + Unpin,
         mut reader: frame::Reader,
         news: &News,
+        is_quiet: bool,
     ) -> Result<Infallible, Error> {
         let mut oldest_call = None;
         let mut oldest_since = Instant::now();
@@ -283,9 +316,11 @@ impl Open {
             } else if oldest_call.is_some() && oldest_since.elapsed() > CALL_TIMEOUT {
                 return Err(unreachable("a replica left a call unanswered"));
             }
-            let reply = timeout(SILENCE, reader.next(&mut from)).await;
-            let reply = reply.map_err(|_| unreachable("a replica fell silent"))?;
-            let reply = reply.map_err(unreachable)?;
+            let reply = tokio::select! {
+                biased;
+                reply = reader.next(&mut from) => reply.map_err(unreachable)?,
+                () = self.until_overdue(is_quiet) => return Err(unreachable("a replica fell silent")),
+            };
             if let Reply::Tip { height } | Reply::Found { height, .. } = reply {
                 news.learn(height);
             }

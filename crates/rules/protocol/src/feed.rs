@@ -8,6 +8,9 @@ use crate::{AccountIndex, Amount, Epoch, Hash, Height, HubId, ProviderId, Public
 
 /// The most events in a page, not counting [`Event::Block`]. Genesis alone may hold millions.
 pub const MAX_PAGE: usize = 4096;
+/// A feed keeps [`Event::RootPosted`] for so many of its hub's newest roots. A validator's refill must
+/// end at one of those, so this allows it more than two hours even if a root lands in every block.
+pub const KEPT_ROOT_IDS: u32 = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -27,6 +27,8 @@ pub enum Domain {
     ProviderKey,
     /// A provider's statement that the holder of another key may submit its vouchers.
     Delegation,
+    /// A validator's agreement to a higher limit on a hub's pairs.
+    PairLimit,
 }
 
 impl Domain {
@@ -41,6 +43,7 @@ impl Domain {
             Self::Replacement => *b"\x04MLs1",
             Self::ProviderKey => *b"\x04MLp1",
             Self::Delegation => *b"\x04MLd1",
+            Self::PairLimit => *b"\x04MLm1",
         }
     }
 }

@@ -143,6 +143,7 @@ impl Chain {
             Query::Balance(key) => Finding::Balance(book.balance(&key)),
             Query::Hub(hub) => Finding::Hub(book.hub(hub).map(Box::new)),
             Query::Hubs { from } => Finding::Hubs(book.hubs(from).take(MAX_LISTED_HUBS).collect()),
+            Query::Paused => Finding::Paused(book.paused().collect()),
             Query::Root { hub, epoch } => Finding::Root(book.root(hub, epoch)),
             Query::Account(account) => Finding::Account(book.account(account)),
             Query::AccountsOf { owner, after } => {

@@ -1,27 +1,43 @@
-//! Every hub's feed, since genesis.
+//! Every hub's feed, since genesis. Only the newest roots stay in it, so it does not grow with time.
 //!
 //! Within a block, a hub hears first of providers and their keys, which are stored once for all hubs,
 //! and then of its own events in the order they happened.
 
-use std::iter;
+use std::{io, iter};
 
+use borsh::BorshDeserialize;
 use imbl::OrdMap;
 use meterline_protocol::{
-    Height, HubId,
-    feed::{Cursor, Event, MAX_PAGE, Page},
+    Epoch, Height, HubId,
+    feed::{Cursor, Event, KEPT_ROOT_IDS, MAX_PAGE, Page},
 };
 
-use crate::table::Table;
+use crate::table::{Chunks, Table};
+
+/// An event's audience (`None` for all hubs), its block, and its order within both.
+type Place = (Option<HubId>, Height, u32);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Feed {
-    /// By audience (`None` for all hubs), block and order within both.
-    events: OrdMap<(Option<HubId>, Height, u32), Event>,
+    events: OrdMap<Place, Event>,
+    /// An index of the events of roots.
+    roots: OrdMap<(HubId, Epoch), Place>,
 }
 
 impl Feed {
     pub fn tell(&mut self, audience: Option<HubId>, height: Height, event: Event) {
-        self.events.insert((audience, height, self.count(audience, height)), event);
+        self.insert((audience, height, self.count(audience, height)), event);
+    }
+
+    fn insert(&mut self, place: Place, event: Event) {
+        self.events.insert(place, event);
+        let (Some(hub), Event::RootPosted { epoch, .. }) = (place.0, event) else { return };
+        self.roots.insert((hub, epoch), place);
+        if let Some(old) = epoch.0.checked_sub(KEPT_ROOT_IDS)
+            && let Some(place) = self.roots.remove(&(hub, Epoch(old)))
+        {
+            self.events.remove(&place);
+        }
     }
 
     fn count(&self, audience: Option<HubId>, height: Height) -> u32 {
@@ -60,8 +76,52 @@ impl Feed {
         let to = both.next().map_or(Cursor { height: end, offset: 0 }, |(at, _)| at);
         Page { from, to, events }
     }
+}
 
-    pub fn table(&mut self) -> &mut dyn Table {
-        &mut self.events
+impl Table for Feed {
+    fn save(&self, tag: u8) -> Chunks {
+        self.events.save(tag)
+    }
+
+    fn load(&mut self, mut rows: &[u8]) -> io::Result<()> {
+        while !rows.is_empty() {
+            let (place, event) = BorshDeserialize::deserialize(&mut rows)?;
+            self.insert(place, event);
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meterline_protocol::{AccountIndex, Amount, Hash};
+
+    use super::*;
+
+    const HUB: HubId = HubId(0);
+
+    #[test]
+    fn old_roots_leave_the_feed_and_no_other_event_moves() {
+        let root = |epoch| Event::RootPosted { epoch: Epoch(epoch), id: Hash::default() };
+        let deposit = Event::Deposited { account: AccountIndex(0), amount: Amount(1) };
+        // `whole` stands for a checkpoint that has every root.
+        let (mut feed, mut whole) = (Feed::default(), Feed::default());
+        let first = [(HUB, 1, root(1)), (HUB, 1, deposit), (HubId(1), 1, root(1))];
+        let later = (2..=2 * KEPT_ROOT_IDS).map(|epoch| (HUB, epoch.into(), root(epoch)));
+        for (hub, height, event) in first.into_iter().chain(later) {
+            let (hub, height) = (Some(hub), Height(height));
+            feed.tell(hub, height, event);
+            whole.events.insert((hub, height, whole.count(hub, height)), event);
+        }
+        assert_eq!(feed.events.len(), KEPT_ROOT_IDS as usize + 2);
+        for offset in [0, 1] {
+            let page = feed.page(HUB, Cursor { height: Height(1), offset }, Height(u64::MAX));
+            assert_eq!([page.events[1], page.events[3]], [deposit, root(KEPT_ROOT_IDS + 1)]);
+        }
+        for saved in [&feed, &whole] {
+            let mut loaded = Feed::default();
+            saved.save(0).for_each(|chunk| loaded.load(&chunk[1..]).unwrap());
+            assert!(loaded == feed);
+        }
     }
 }

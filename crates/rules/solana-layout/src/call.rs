@@ -149,7 +149,10 @@ impl Needs<'_> {
                     .add(next.map(HubId).map(Seed::Hub))
                     .add(validators.copied().map(Seed::Validator))
             }
-            Action::SetHubAddresses { hub, .. } => self.add([Seed::Hub(hub)]),
+            Action::SetHubAddresses { hub, .. } | Action::PauseAccounts { hub, .. } => {
+                self.add([Seed::Hub(hub)])
+            }
+            Action::RaiseMaxPairs { limit, .. } => self.add([Seed::Hub(limit.hub)]),
             Action::SetHubRelays { hub, ref relays } => {
                 self.add([Seed::Hub(hub)]).add(relays.iter().map(|it| Seed::Validator(it.key)))
             }

@@ -40,6 +40,7 @@ pub enum Table {
     Presented,
     Reserved,
     FreeToSettle,
+    Paused,
 }
 
 /// Where a table is, or where it would be if it had a row.

@@ -61,6 +61,7 @@ impl Place {
             Key::Balance(key) => at(Seed::Balance(key), Table::Balance, 0),
             Key::Validator(key) => at(Seed::Validator(key), Table::Validator, 0),
             Key::Hub(hub) => at(Seed::Hub(hub), Table::Hub, 0),
+            Key::Paused(hub) => at(Seed::Hub(hub), Table::Paused, 0),
             Key::HubId(key) => at(Seed::HubName(key), Table::HubId, 0),
             Key::Root((hub, epoch)) => at(Seed::Roots(hub), Table::Roots, epoch.0),
             Key::Provider(id) => at(Seed::Provider(id), Table::Provider, 0),

@@ -7,12 +7,8 @@ use std::{
 
 use meterline_protocol::{
     AccountIndex, Amount, Epoch, Hash, Height, ProviderId, PublicKey,
-    feed::{Cursor, Event, Page},
+    feed::{Cursor, Event, KEPT_ROOT_IDS, Page},
 };
-
-/// How many root ids are remembered. A refill must end at one of those roots, so this allows it
-/// more than two hours even if a root lands in every block.
-const KEPT_ROOT_IDS: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Feed {
@@ -93,9 +89,13 @@ impl Feed {
                 self.remember(block, Change::Funds(account, Movement::WithdrawalRequest(amount)));
             }
             Event::RootPosted { epoch, id } => {
+                // The ledger has dropped the roots between, if we were very far behind.
+                if epoch != self.newest.next() {
+                    self.root_ids.clear();
+                }
                 self.newest = epoch;
                 self.root_ids.push_back(id);
-                if self.root_ids.len() > KEPT_ROOT_IDS {
+                if self.root_ids.len() > KEPT_ROOT_IDS as usize {
                     self.root_ids.pop_front();
                 }
             }

@@ -49,6 +49,11 @@ impl HubState {
         Self { ledger, hub, max_pairs, feed, held: Arc::default(), signed: None, doubtful: None }
     }
 
+    /// Follows the ledger's record of the hub. Checks that are under way keep the old limit.
+    pub fn set_max_pairs(&mut self, max_pairs: u32) {
+        self.max_pairs = max_pairs;
+    }
+
     /// Where the next page of the feed must start.
     pub fn cursor(&self) -> Cursor {
         self.feed.cursor

@@ -1,4 +1,4 @@
-//! A hub's fixed parameters, its validators, and how one validator is replaced (S1).
+//! A hub's parameters, its validators, and how one validator is replaced (S1).
 
 use alloc::{string::String, vec::Vec};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -21,7 +21,7 @@ pub struct Admission {
     pub validators: Vec<PublicKey>,
     /// How many validators must sign a root. It must be a majority of them.
     pub quorum: u8,
-    /// The most pairs that the hub may ever hold. It also limits the number of accounts.
+    /// The most pairs that the hub may hold, until that is raised. It also limits the number of accounts.
     pub max_pairs: u32,
 }
 
@@ -57,6 +57,23 @@ impl Replacement {
     /// What a validator signs to agree to this replacement.
     pub fn message(&self, ledger: LedgerId) -> [u8; 91] {
         encode_array(&(Domain::Replacement.prefix(), ledger, self))
+    }
+}
+
+/// A higher `max_pairs` for a hub. A quorum of its validators must agree, since they store every pair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct PairLimit {
+    pub hub: HubId,
+    pub max_pairs: u32,
+    /// The last block in which the approvals count.
+    pub expires: Height,
+}
+
+impl PairLimit {
+    /// What a validator signs to agree to this limit.
+    pub fn message(&self, ledger: LedgerId) -> [u8; 27] {
+        encode_array(&(Domain::PairLimit.prefix(), ledger, self))
     }
 }
 

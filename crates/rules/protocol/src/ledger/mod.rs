@@ -16,7 +16,7 @@ use alloc::string::String;
 use core::time::Duration;
 
 pub use block::{Block, Entry, Header};
-pub use committee::{Admission, PendingReplacement, Replacement, ValidatorInfo};
+pub use committee::{Admission, PairLimit, PendingReplacement, Replacement, ValidatorInfo};
 pub use freeze::{Cause, FraudProof, Freeze, PresentedRow};
 pub use genesis::{BadGenesis, Genesis, GenesisAccount, GenesisHub, GenesisProvider};
 pub use outcome::{BadRow, Effect, Executed, Failure, Outcome, Rejection};

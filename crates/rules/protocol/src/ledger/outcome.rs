@@ -106,6 +106,15 @@ pub enum Effect {
     CashedOut {
         amount: Amount,
     },
+    AccountsPaused {
+        hub: HubId,
+        paused: bool,
+    },
+    /// `max_pairs` is the limit that is now in force.
+    MaxPairsRaised {
+        hub: HubId,
+        max_pairs: u32,
+    },
 }
 
 /// Why one row paid less than it asked for. The other rows stand (R9).
@@ -162,7 +171,7 @@ pub enum Failure {
         "a hub's hot key, owner key, validators' keys and relays' keys must all differ: generate another"
     )]
     RepeatedKey,
-    #[error("the hub holds as many accounts as its limit on pairs: use another hub")]
+    #[error("the hub is full, or its owner has paused new accounts: use another hub")]
     HubFull,
     #[error("the hub's deposits or the account's allowance would overflow: use another")]
     Overflow,

@@ -9,7 +9,7 @@ use core::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{Admission, FraudProof, PresentedRow, Replacement};
+use super::{Admission, FraudProof, PairLimit, PresentedRow, Replacement};
 use crate::{
     AccountId, AccountLeaf, Amount, Attestation, Certificate, Domain, Epoch, Hash, Height, HubId,
     LedgerId, PairProof, Proof, ProviderId, ProviderLeaf, PublicKey, Root, SecretKey, Signature,
@@ -97,6 +97,11 @@ pub enum Action {
     /// Pays `amount` of the sender's balance out of the vault, to the token account at address
     /// `to`. The mock has no vault, and rejects this as malformed.
     CashOut { to: [u8; 32], amount: Amount },
+    /// Turns new accounts away from a hub, or takes them again. The sender must be the hub's owner.
+    PauseAccounts { hub: HubId, paused: bool },
+    /// Raises a hub's `max_pairs`, unless it is that high already. The sender must be the hub's
+    /// owner, and a quorum must have signed [`PairLimit::message`].
+    RaiseMaxPairs { limit: PairLimit, validators: Vec<Attestation> },
 }
 
 /// What a move asks for, where a withdrawal of everything asks for [`Amount::MAX`]. No rule treats

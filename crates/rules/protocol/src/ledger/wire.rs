@@ -5,6 +5,8 @@
 //! ones to another replica: a repeat does nothing.
 
 use alloc::{boxed::Box, string::String, vec::Vec};
+use core::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
@@ -26,6 +28,8 @@ pub const MAX_UNANSWERED: usize = 512;
 pub const MAX_ENTRIES: usize = 1024;
 /// The most hubs in one answer. A hub with its relays can take 40 KiB.
 pub const MAX_LISTED_HUBS: usize = 16;
+/// The longest that a replica is silent after a [`Request::QuietHello`]. A block usually comes first.
+pub const QUIET_HEARTBEAT: Duration = Duration::from_millis(2500);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
@@ -49,6 +53,12 @@ pub enum Request {
     /// it is the connection's only request.
     Status {
         id: u32,
+    },
+    /// As `Hello`, but [`Reply::Tip`] comes twice a second only while a request is unanswered. A
+    /// replica that does not know this says [`Goodbye::Malformed`].
+    QuietHello {
+        version: u16,
+        ledger: LedgerId,
     },
 }
 
@@ -162,6 +172,9 @@ pub enum Query {
         provider: ProviderId,
         from: AccountId,
     },
+    /// The live hubs whose owners have paused new accounts. A ledger that has no such action ends the
+    /// connection with [`Goodbye::Malformed`].
+    Paused,
 }
 
 /// `None` means that the ledger has no such thing.
@@ -183,4 +196,5 @@ pub enum Finding {
     Recovered(Amount),
     Presented(Option<Amount>),
     Reserved(Vec<(AccountId, Amount)>),
+    Paused(Vec<HubId>),
 }

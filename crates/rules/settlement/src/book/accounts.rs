@@ -44,7 +44,8 @@ impl Book {
             return Err(Failure::AlreadyOpen { account });
         }
         // With this rule, a hub's limit on pairs bounds all that its validators must store.
-        if hub.accounts >= hub.max_pairs {
+        let is_full = hub.accounts >= hub.max_pairs;
+        if is_full || self.paused.contains_key(&id) {
             return Err(Failure::HubFull);
         }
         Ok(())

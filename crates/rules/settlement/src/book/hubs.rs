@@ -1,4 +1,4 @@
-//! Hubs and their validators: admission, addresses, replacing a validator, and closing (S1, S6).
+//! Hubs and their validators: admission, addresses, limits, replacing a validator, and closing (S1, S6).
 
 use alloc::{string::String, vec::Vec};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -6,7 +6,8 @@ use meterline_protocol::{
     Amount, Epoch, Height, HubId, PublicKey,
     feed::Event,
     ledger::{
-        Admission, Cause, Closed, Effect, Failure, MAX_HUBS, Outcome, Replacement, ValidatorInfo,
+        Admission, Cause, Closed, Effect, Failure, MAX_HUBS, Outcome, PairLimit, Replacement,
+        ValidatorInfo,
     },
     relay::RelayInfo,
 };
@@ -206,6 +207,37 @@ impl Book {
         committee.pending = Some(Notice { old, new, due });
         committee.replacements += 1;
         Ok(Effect::ReplacementAnnounced { hub: id, due })
+    }
+
+    /// The limit never falls, so an approval that is used again changes nothing.
+    pub(super) fn raise_max_pairs(
+        &mut self,
+        sender: PublicKey,
+        PairLimit { hub: id, max_pairs, expires }: PairLimit,
+        signers: &[PublicKey],
+    ) -> Outcome {
+        let hub = self.owned_hub(sender, id)?;
+        if self.head.now > expires {
+            return Err(Failure::ApprovalExpired);
+        }
+        hub.committee.check_quorum(signers)?;
+        let max_pairs = max_pairs.max(hub.max_pairs);
+        self.hubs[&id].max_pairs = max_pairs;
+        Ok(Effect::MaxPairsRaised { hub: id, max_pairs })
+    }
+
+    pub(super) fn pause_accounts(
+        &mut self,
+        sender: PublicKey,
+        hub: HubId,
+        paused: bool,
+    ) -> Outcome {
+        self.owned_hub(sender, hub)?;
+        match paused {
+            true => self.paused.insert(hub, ()),
+            false => self.paused.remove(&hub),
+        };
+        Ok(Effect::AccountsPaused { hub, paused })
     }
 
     /// Closes a hub for good. Closing it again only names another successor.

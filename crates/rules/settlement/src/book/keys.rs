@@ -29,6 +29,8 @@ pub enum Key {
     Presented((AccountId, ProviderId)),
     Reserved((ProviderId, AccountId)),
     FreeToSettle((AccountId, ProviderId)),
+    /// That the hub turns new accounts away.
+    Paused(HubId),
 }
 
 /// Where a program keeps the rows. If a row is out of its reach, it must abort the transaction.
@@ -66,6 +68,7 @@ impl super::Book {
             .chain(of(&self.balances, Key::Balance))
             .chain(of(&self.validators, Key::Validator))
             .chain(of(&self.hubs, Key::Hub))
+            .chain(of(&self.paused, Key::Paused))
             .chain(of(&self.roots, Key::Root))
             .chain(of(&self.providers, Key::Provider))
             .chain(of(&self.provider_ids, Key::ProviderId))

@@ -45,6 +45,8 @@ pub struct Book {
     balances: OrdMap<PublicKey, Amount>,
     validators: OrdMap<PublicKey, ValidatorInfo>,
     hubs: OrdMap<HubId, Hub>,
+    /// The hubs whose owners turn new accounts away.
+    paused: OrdMap<HubId, ()>,
     providers: OrdMap<ProviderId, Provider>,
     /// The providers by their hot keys.
     provider_ids: OrdMap<PublicKey, ProviderId>,
@@ -110,6 +112,10 @@ impl Book {
             Op::SetHubRelays { hub, ref relays } => self.set_relays(sender, hub, relays),
             Op::ReplaceValidator { ref replacement, ref signers } => {
                 self.replace_validator(sender, replacement, signers)
+            }
+            Op::PauseAccounts { hub, paused } => self.pause_accounts(sender, hub, paused),
+            Op::RaiseMaxPairs { limit, ref signers } => {
+                self.raise_max_pairs(sender, limit, signers)
             }
             Op::CloseHub { hub, successor } => self.close_hub(sender, hub, successor),
             Op::RegisterProvider { payee } => self.register_provider(sender, payee),

@@ -40,6 +40,11 @@ impl Book {
         self.hubs.range(from..).filter_map(|(&id, _)| self.hub(id))
     }
 
+    /// The live hubs whose owners turn new accounts away.
+    pub fn paused(&self) -> impl Iterator<Item = HubId> {
+        self.paused.keys().copied().filter(|&id| self.live_hub(id).is_ok())
+    }
+
     /// Whether `key` is an admitted hub's hot key, or belongs to a present or incoming validator
     /// of one. Frozen hubs count, because their validators go on serving proofs.
     pub fn is_admitted(&self, key: &PublicKey) -> bool {
@@ -103,13 +108,14 @@ impl Book {
             &mut self.account_ids,
             &mut self.roots,
             &mut self.paid,
-            self.feed.table(),
+            &mut self.feed,
             &mut self.exits.presented,
             &mut self.exits.charged,
             &mut self.exits.recovered,
             &mut self.exits.reservations.totals,
             &mut self.exits.reservations.by_account,
             &mut self.exits.reservations.free_to_settle,
+            &mut self.paused,
         ];
         tables.into_iter()
     }

@@ -140,7 +140,8 @@ impl Envelope {
             Action::SetHubRelays { relays, .. } => relays.len(),
             Action::Present { rows, .. } | Action::Reserve { rows, .. } => 2 * rows.len(),
             Action::PostRoot { certificate, .. } => certificate.validators.len(),
-            Action::ReplaceValidator { validators, .. } => validators.len(),
+            Action::ReplaceValidator { validators, .. }
+            | Action::RaiseMaxPairs { validators, .. } => validators.len(),
             _ => 0,
         };
         BASE_COST + in_action as u64 + u64::from(self.summary.bytes) / BYTES_PER_CHECK
@@ -182,7 +183,9 @@ fn rows(action: &Action) -> usize {
         Action::Claim { rows, .. } => rows.len(),
         Action::Present { rows, .. } | Action::Reserve { rows, .. } => rows.len(),
         Action::PostRoot { certificate, .. } => certificate.validators.len(),
-        Action::ReplaceValidator { validators, .. } => validators.len(),
+        Action::ReplaceValidator { validators, .. } | Action::RaiseMaxPairs { validators, .. } => {
+            validators.len()
+        }
         _ => 0,
     }
 }

@@ -12,7 +12,7 @@ use meterline_protocol::{
     AccountId, AccountLeaf, Amount, Attestation, Certificate, Epoch, HubId, LedgerId, Proof,
     ProviderId, PublicKey, Root,
     ledger::{
-        Action, Admission, BadRow, Failure, MAX_VALIDATORS, Replacement, StorePosition,
+        Action, Admission, BadRow, Failure, MAX_VALIDATORS, PairLimit, Replacement, StorePosition,
         addresses_fit, provider_key_message,
     },
     relay::{MAX_RELAYS, RelayInfo},
@@ -136,6 +136,15 @@ pub(crate) enum Op {
     CashOut {
         amount: Amount,
     },
+    PauseAccounts {
+        hub: HubId,
+        paused: bool,
+    },
+    /// `signers` are distinct, and each signed the limit.
+    RaiseMaxPairs {
+        limit: PairLimit,
+        signers: Vec<PublicKey>,
+    },
 }
 
 impl Operation {
@@ -157,6 +166,10 @@ fn reduce(ledger: LedgerId, action: Action) -> Result<Op, Failure> {
         Action::ReplaceValidator { replacement, validators } => {
             let signers = signers(&validators, &replacement.message(ledger))?;
             Op::ReplaceValidator { replacement, signers }
+        }
+        Action::PauseAccounts { hub, paused } => Op::PauseAccounts { hub, paused },
+        Action::RaiseMaxPairs { limit, validators } => {
+            Op::RaiseMaxPairs { limit, signers: signers(&validators, &limit.message(ledger))? }
         }
         Action::CloseHub { hub, successor } => Op::CloseHub { hub, successor },
         Action::RegisterProvider { payee } => Op::RegisterProvider { payee },

@@ -6,14 +6,14 @@ use meterline_protocol::{ledger::*, *};
 use meterline_settlement::{Chain, check};
 
 use crate::{
-    hubs::{approved, replacement},
+    hubs::{approved, raise, replacement},
     world::*,
 };
 
 const PAYER: usize = OWNERS[0][0];
-const TABLES: u8 = 22;
+const TABLES: u8 = 23;
 
-/// A hub's life and end, block by block, with every kind of action.
+/// A hub's life and end, block by block, with every kind of action but those on its limits.
 fn story() -> Vec<Vec<(usize, Action)>> {
     let mine = account(0, 0);
     let amount = Amount(20);
@@ -68,11 +68,11 @@ fn story() -> Vec<Vec<(usize, Action)>> {
     blocks
 }
 
-#[test]
-fn the_bytes_of_transactions_and_checkpoints_never_change() {
+/// The digests of what `story` logs and saves, and the tables that had rows.
+fn record(story: Vec<Vec<(usize, Action)>>) -> ([String; 2], BTreeSet<u8>) {
     let mut chain = Chain::new(&genesis()).unwrap();
     let (ledger, mut logged, mut chunks) = (chain.book().ledger(), Vec::new(), Vec::new());
-    for (date, block) in (0..).zip(story()) {
+    for (date, block) in (0..).zip(story) {
         for (sender, action) in block {
             let signed = Transaction::sign(&KEYS[sender], ledger, Height(date + 1), 0, action);
             let checked = check(ledger, &encode(&signed)).unwrap();
@@ -83,11 +83,27 @@ fn the_bytes_of_transactions_and_checkpoints_never_change() {
         chain.make_block(date);
     }
     chunks.extend(chain.save());
-    // An empty table leaves no chunk, and would not be pinned.
-    let tables = BTreeSet::from_iter(chunks.iter().map(|chunk| chunk[0]));
-    assert!(tables.iter().copied().eq(0..TABLES), "only these tables had rows: {tables:?}");
-    assert!(chain.load(&[TABLES]).is_err(), "there is a new table: give it a row above");
     let digests = [encode(&logged), encode(&chunks)].map(|it| Hash::of(&[&it]).to_string());
+    (digests, chunks.iter().map(|chunk| chunk[0]).collect())
+}
+
+#[test]
+fn the_bytes_of_transactions_and_checkpoints_never_change() {
+    let limit = PairLimit { hub: HUB, max_pairs: 200, expires: Height(9) };
+    let limits = [Action::PauseAccounts { hub: HUB, paused: true }, raise(limit, &VALIDATORS)];
+    let (digests, mut tables) = record(story());
+    let (of_limits, more_tables) = record(vec![limits.map(|it| (HUB_OWNER, it)).into()]);
+    tables.extend(more_tables);
+    // An empty table leaves no chunk, and would not be pinned.
+    assert!(tables.iter().copied().eq(0..TABLES), "only these tables had rows: {tables:?}");
+    assert!(Chain::default().load(&[TABLES]).is_err(), "there is a new table: give it a row above");
+    assert_eq!(
+        of_limits,
+        [
+            "dc154b17e294422aa91fdb93947e503885d5ffa86305f818a1758f3d7dffa968",
+            "1f80622811e2784f7b658543bd7c43995f16a2c59c85bbbf1213418668c98755"
+        ]
+    );
     assert_eq!(
         digests,
         [

@@ -121,6 +121,53 @@ fn a_closed_hub_takes_no_new_money_and_still_pays() {
     assert_eq!(balances(&book, [OWNERS[0][0]]), [DEPOSIT]);
 }
 
+#[test]
+fn a_paused_hub_turns_away_only_new_accounts_and_only_until_it_is_resumed() {
+    let mut book = book();
+    let pause = |paused| Action::PauseAccounts { hub: HUB, paused };
+    let open = |hub| Action::OpenAccount { hub, signer: key(RICH), deposit: Amount(1) };
+    assert_eq!(act(&mut book, HUBS[0], pause(true)), Err(Failure::NotOwner));
+    act(&mut book, HUB_OWNER, pause(true)).unwrap();
+    assert!(book.paused().eq([HUB]));
+    assert_eq!(act(&mut book, RICH, open(HUB)), Err(Failure::HubFull));
+    act(&mut book, RICH, open(HubId(1))).unwrap();
+    let (from, since, until, amount) = (account(1, 2), Amount::ZERO, Amount::ZERO, Amount(1));
+    let moved = Action::Redeposit { from, since, until, hub: HUB, amount };
+    assert_eq!(act(&mut book, RICH, moved), Err(Failure::HubFull));
+    act(&mut book, RICH, Action::Deposit { account: account(0, 0), amount }).unwrap();
+
+    act(&mut book, HUB_OWNER, pause(false)).unwrap();
+    assert_eq!(book.paused().count(), 0);
+    act(&mut book, RICH, open(HUB)).unwrap();
+}
+
+pub fn raise(limit: PairLimit, by: &[usize]) -> Action {
+    Action::RaiseMaxPairs { limit, validators: attestations(by, &limit.message(book().ledger())) }
+}
+
+#[test]
+fn the_owner_and_a_quorum_raise_the_limit_on_pairs_and_nobody_lowers_it() {
+    let mut book = book();
+    let limit = |max_pairs| PairLimit { hub: HUB, max_pairs, expires: Height(5) };
+    let raised = |max_pairs| Ok(Effect::MaxPairsRaised { hub: HUB, max_pairs });
+    let quorum = &VALIDATORS[..3];
+    let validators = attestations(quorum, &limit(200).message(book.ledger()));
+    let altered = Action::RaiseMaxPairs { limit: limit(900), validators };
+    let outsider = [VALIDATORS[0], VALIDATORS[1], SPARE];
+    for (sender, action, expected) in [
+        (HUBS[0], raise(limit(900), quorum), Err(Failure::NotOwner)),
+        (HUB_OWNER, raise(limit(900), &outsider), Err(Failure::NoQuorum { signed: 2, quorum: 3 })),
+        (HUB_OWNER, altered, Err(Failure::BadAttestation { key: key(VALIDATORS[0]) })),
+        (HUB_OWNER, raise(limit(300), quorum), raised(300)),
+        (HUB_OWNER, raise(limit(200), quorum), raised(300)),
+    ] {
+        assert_eq!(act(&mut book, sender, action), expected);
+    }
+    pass(&mut book, 5);
+    assert_eq!(act(&mut book, HUB_OWNER, raise(limit(900), quorum)), Err(Failure::ApprovalExpired));
+    assert_eq!(book.hub(HUB).unwrap().max_pairs, 300);
+}
+
 /// The first validator of [`HUB`] is to give way to [`SPARE`].
 pub fn replacement() -> Replacement {
     let (old, new) = (key(VALIDATORS[0]), key(SPARE));

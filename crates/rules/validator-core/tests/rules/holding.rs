@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use meterline_protocol::{
-    AccountIndex, AccountLeaf, Amount, Epoch, PairProof, ProviderId, Root,
-    feed::Event,
+    AccountIndex, AccountLeaf, Amount, Epoch, Hash, Height, PairProof, ProviderId, Root,
+    feed::{Cursor, Event, Page},
     validator::{
         FalseRoot, Leaves, PairTotals, Refusal,
         proofs::{Denied, Finding, MAX_KEYS, Query},
@@ -148,4 +148,16 @@ fn pairs_are_proved_only_to_their_providers_current_key() {
     assert!(public(1, MAX_KEYS).is_ok());
     assert_eq!(public(1, MAX_KEYS + 1), Err(Denied::TooManyKeys));
     assert_eq!(public(2, 1), Err(Denied::Behind { held: Epoch(1) }));
+}
+
+#[test]
+fn after_a_gap_in_the_feeds_roots_no_id_passes_for_another_epochs() {
+    let mut validator = HubState::new(LEDGER, HUB, Scene::MAX_PAIRS);
+    let id = |epoch: u8| Hash([epoch; 32]);
+    let events =
+        [1, 2, 7, 8].map(|it: u8| Event::RootPosted { epoch: Epoch(it.into()), id: id(it) });
+    let (from, to) = (Cursor::default(), Cursor { height: Height(9), offset: 0 });
+    validator.follow(&Page { from, to, events: events.into() });
+    let ids = [6, 7, 8].map(|epoch| validator.root_id(Epoch(epoch)));
+    assert_eq!(ids, [None, Some(id(7)), Some(id(8))]);
 }

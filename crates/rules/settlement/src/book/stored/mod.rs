@@ -55,6 +55,7 @@ impl Book {
             balances: OrdMap::new(storage, Key::Balance),
             validators: OrdMap::new(storage, Key::Validator),
             hubs: OrdMap::new(storage, Key::Hub),
+            paused: OrdMap::new(storage, Key::Paused),
             providers: OrdMap::new(storage, Key::Provider),
             provider_ids: OrdMap::new(storage, Key::ProviderId),
             accounts: OrdMap::new(storage, Key::Account),
@@ -85,6 +86,7 @@ impl Book {
             balances,
             validators,
             hubs,
+            paused,
             providers,
             provider_ids,
             accounts,
@@ -99,6 +101,7 @@ impl Book {
         balances.commit();
         validators.commit();
         hubs.commit();
+        paused.commit();
         providers.commit();
         provider_ids.commit();
         account_ids.commit();
