@@ -14,7 +14,7 @@ use meterline_client::Provider;
 use meterline_host::{Os, System};
 use meterline_protocol::{
     Amount, Epoch, HubId,
-    ledger::{BLOCK_INTERVAL, HubInfo, Terms},
+    ledger::{BLOCK_INTERVAL, HubInfo, Terms, wire::MAX_LISTED_HUBS},
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::time::{Instant, sleep, timeout};
@@ -160,13 +160,33 @@ impl Hubs {
         if !is_plausible() {
             let look_again = async {
                 let _turn = hub.looking.lock().await;
-                is_plausible() || self.look_up(hub.id).await.is_ok()
+                is_plausible() || self.look_up_with_neighbours(hub.id).await.is_ok()
             };
             if Box::pin(timeout(PAYMENT_TIMEOUT, look_again)).await != Ok(true) {
                 hub.standing.lock().note_no_news();
             }
         }
         is_plausible()
+    }
+
+    /// Also learns of the other hubs in use that one lookup can list, since payments there would soon
+    /// wait for lookups of their own.
+    async fn look_up_with_neighbours(&self, id: HubId) -> Result<(), Error> {
+        let first = HubId(id.0 - id.0 % MAX_LISTED_HUBS as u16);
+        let page = first..=HubId(first.0 + (MAX_LISTED_HUBS as u16 - 1));
+        let is_in_use = |hub: &Hub| hub.id == id || hub.standing.lock().takings.is_open();
+        let in_use = Vec::from_iter(
+            self.known.read().range(page).filter(|(_, hub)| is_in_use(hub)).map(|(&id, _)| id),
+        );
+        if in_use == [id] {
+            return self.look_up(id).await.map(drop);
+        }
+        for info in self.provider.client().ledger().hubs_from(in_use[0]).await? {
+            if in_use.contains(&info.id) {
+                self.learn(info);
+            }
+        }
+        Ok(())
     }
 
     /// Refreshes the hubs that need it, twice a block, until the store fails. It runs with or

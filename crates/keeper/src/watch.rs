@@ -34,9 +34,13 @@ const BALANCE_INTERVAL: Duration = Duration::from_secs(60);
 /// What the watcher knows of its claims.
 #[derive(Default)]
 struct Claims {
-    /// The earnings at each hub, when what it has paid was last read from the ledger.
+    /// The earnings at each hub.
     earned: BTreeMap<HubId, Amount>,
-    /// What a claim at each of those hubs would pay.
+    /// What each hub had paid us when the ledger was last asked, unless we have claimed since.
+    paid: Option<BTreeMap<HubId, Amount>>,
+    /// Whether the earnings have changed since then.
+    is_stale: bool,
+    /// The most that a claim at each hub would pay.
     owed: BTreeMap<HubId, Amount>,
     /// The hubs whose pool has been found to hold less than they owe.
     short: BTreeSet<HubId>,
@@ -47,6 +51,13 @@ struct Claims {
 impl Claims {
     fn due(&self) -> Amount {
         sum(self.owed.values().copied())
+    }
+
+    fn reckon(&mut self) {
+        let paid_by = |hub| self.paid.as_ref()?.get(hub).copied();
+        let owed =
+            |(hub, earned): (_, &Amount)| earned.saturating_sub(paid_by(hub).unwrap_or_default());
+        self.owed = self.earned.keys().copied().zip(self.earned.iter().map(owed)).collect();
     }
 }
 
@@ -186,8 +197,11 @@ impl Keeper {
             }
         }
         if earned != claims.earned {
-            claims.owed = self.read_owed(&earned).await?;
-            claims.earned = earned;
+            (claims.earned, claims.is_stale) = (earned, true);
+            claims.reckon();
+        }
+        if claims.is_stale && claims.paid.is_none() {
+            self.read_paid(claims).await?;
         }
         let due = claims.due();
         // After a restart, a hub that has not been heard from may still owe.
@@ -204,7 +218,21 @@ impl Keeper {
         if due == Amount::ZERO || is_gathering || !is_time {
             return Ok(());
         }
+        // Anyone may claim for us, so less may be due. Until now that made no difference.
+        if claims.is_stale {
+            claims.paid = None;
+            return Box::pin(self.claim_if_due(claims)).await;
+        }
+        self.claim_owed(claims, &open, now_ms).await
+    }
 
+    async fn claim_owed(
+        &self,
+        claims: &mut Claims,
+        open: &BTreeSet<HubId>,
+        now_ms: u64,
+    ) -> Result<(), Error> {
+        let due = claims.due();
         // Earnings in a root can wait for ever, and receipts at a frozen hub cannot.
         let lacks_fees = !self.has_fees(&self.provider().info().await?, KEPT_FEES + 1).await?;
         if !std::mem::replace(&mut claims.lacks_fees, lacks_fees) && lacks_fees {
@@ -242,16 +270,15 @@ impl Keeper {
         }
         claims.earned.clear();
         claims.owed.clear();
+        claims.paid = None;
         self.store().note_due(false, now_ms).await.map(drop)
     }
 
-    async fn read_owed(
-        &self,
-        earned: &BTreeMap<HubId, Amount>,
-    ) -> Result<BTreeMap<HubId, Amount>, Error> {
+    async fn read_paid(&self, claims: &mut Claims) -> Result<(), Error> {
         let us = self.client().ledger().provider(self.provider().id()).await?;
-        let paid_by = |hub| us.as_ref().map_or(Amount::ZERO, |us| us.paid_by(hub));
-        let owed = earned.iter().map(|(&hub, earned)| (hub, earned.saturating_sub(paid_by(hub))));
-        Ok(owed.collect())
+        claims.paid = Some(us.into_iter().flat_map(|us| us.paid).collect());
+        claims.is_stale = false;
+        claims.reckon();
+        Ok(())
     }
 }
