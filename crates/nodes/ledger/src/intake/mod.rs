@@ -16,7 +16,7 @@ use meterline_protocol::{
     ledger::{Rejection, TransactionId},
 };
 use meterline_replica::{Lane, Replica};
-use meterline_settlement::{Checked, Envelope};
+use meterline_settlement::{Authentic, Checked, Envelope};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, oneshot, watch},
@@ -163,7 +163,7 @@ async fn run(shared: Arc<Shared>, replica: Replica<Mock>, mut running: watch::Re
                     proposed.drain(..).for_each(|ids| shared.finish(ids, Vec::new()));
                 }
             },
-            offers = shared.next_batch(), if room => {
+            offers = shared.next_batch(!proposed.is_empty()), if room => {
                 proposed.extend(shared.propose(&mut lane, offers));
                 tokio::task::yield_now().await;
             }
@@ -180,12 +180,16 @@ impl Shared {
         chain.read(|chain| chain.screen(&envelope)).map_or(Ok(envelope), Err)
     }
 
-    /// Cancel-safe.
-    async fn next_batch(&self) -> Vec<Offer> {
+    /// A log entry costs every replica far more than a transaction in it. So a thread that has one on
+    /// its way takes only a full batch. Cancel-safe.
+    async fn next_batch(&self, must_be_full: bool) -> Vec<Offer> {
         loop {
             let (batch, has_more) = {
                 let mut queue = self.queue.lock();
-                (queue.take_batch(Offer::accept), !queue.is_empty())
+                match must_be_full && !queue.has_full_batch() {
+                    true => (Vec::new(), false),
+                    false => (queue.take_batch(Offer::accept), !queue.is_empty()),
+                }
             };
             if has_more {
                 self.has_work.notify_one();
@@ -204,7 +208,12 @@ impl Shared {
         offers: Vec<Offer>,
     ) -> Option<Vec<TransactionId>> {
         let wanted = offers.into_iter().filter(|offer| !offer.verdict.is_closed());
-        let (ids, batch): (Vec<_>, Vec<_>) = wanted.filter_map(|offer| self.verify(offer)).unzip();
+        let (envelopes, verdicts): (_, Vec<_>) = wanted.map(|it| (it.envelope, it.verdict)).unzip();
+        let chain = self.view.chain();
+        let is_provider = |key: &_| chain.read(|chain| chain.book().is_provider(key));
+        let signed = Envelope::authenticate_all(envelopes, is_provider).into_iter().zip(verdicts);
+        let (ids, batch): (Vec<_>, Vec<_>) =
+            signed.filter_map(|(it, verdict)| self.verify(it, verdict)).unzip();
         if !batch.is_empty() && lane.propose(encode(&Command::Admit(batch)).into()).is_ok() {
             return Some(ids);
         }
@@ -213,9 +222,13 @@ impl Shared {
     }
 
     /// Verifies a transaction, unless it can be answered without that.
-    fn verify(&self, Offer { envelope, verdict, .. }: Offer) -> Option<(TransactionId, Checked)> {
+    fn verify(
+        &self,
+        authentic: Result<Authentic, Rejection>,
+        verdict: oneshot::Sender<Verdict>,
+    ) -> Option<(TransactionId, Checked)> {
         // An id leaves out the signature, so a forged copy must not stand in for the real one.
-        let authentic = match envelope.authenticate() {
+        let authentic = match authentic {
             Ok(authentic) => authentic,
             Err(rejection) => {
                 let _ = verdict.send(Err(rejection));

@@ -49,6 +49,10 @@ impl<T> Queue<T> {
         self.accepted.is_empty()
     }
 
+    pub fn has_full_batch(&self) -> bool {
+        self.accepted.len() >= BATCH || self.accepted_cost >= BATCH_COST
+    }
+
     /// Adds a transaction. `on_accept` is called for it if it need not wait.
     pub fn push(&mut self, cost: u64, item: T, on_accept: impl FnMut(&mut T)) -> Ticket {
         self.arrivals += 1;

@@ -76,6 +76,10 @@ impl Book {
         Some(ProviderInfo { id, key, payee, paid, store, last_store })
     }
 
+    pub fn is_provider(&self, key: &PublicKey) -> bool {
+        self.provider_ids.contains_key(key)
+    }
+
     pub fn provider_of(&self, key: &PublicKey) -> Option<ProviderInfo> {
         self.provider(*self.provider_ids.get(key)?)
     }

@@ -149,11 +149,43 @@ impl Envelope {
 
     /// Verifies the sender's signature (R6), and nothing in the action.
     pub fn authenticate(self) -> Result<Authentic, Rejection> {
+        self.authenticate_knowing(false, false)
+    }
+
+    /// As [`Self::authenticate`] for each, but one equation settles a batch of good signatures.
+    /// `is_registered` names keys that the ledger has already found not to be weak.
+    #[cfg(not(target_arch = "bpf"))]
+    pub fn authenticate_all(
+        envelopes: Vec<Self>,
+        is_registered: impl Fn(&PublicKey) -> bool,
+    ) -> Vec<Result<Authentic, Rejection>> {
+        use meterline_verify::{Check, Key, Verifier};
+        /// The equation costs about as much as this many single checks.
+        const SMALLEST_BATCH: usize = 4;
+
+        let signed = |it: &Self| (Key::registered(&it.sender().0), it.id().message());
+        let signed = Vec::from_iter(envelopes.iter().map(signed));
+        let checks = Vec::from_iter(signed.iter().zip(&envelopes).map(|((key, message), it)| {
+            Check { key, message, signature: &it.transaction.signature.0 }
+        }));
+        let are_signed = checks.len() >= SMALLEST_BATCH && Verifier::new().all_hold(&checks);
+        let authenticate = |it: Self| {
+            let is_strong = is_registered(&it.sender());
+            it.authenticate_knowing(are_signed, is_strong)
+        };
+        envelopes.into_iter().map(authenticate).collect()
+    }
+
+    fn authenticate_knowing(
+        self,
+        is_signed: bool,
+        is_strong: bool,
+    ) -> Result<Authentic, Rejection> {
         let Transaction { body, signature } = &self.transaction;
-        if !body.sender.verifies(&self.summary.id.message(), signature) {
+        if !is_signed && !body.sender.verifies(&self.summary.id.message(), signature) {
             return Err(Rejection::BadSignature);
         }
-        if is_weak(&body.sender) {
+        if !is_strong && is_weak(&body.sender) {
             return Err(Rejection::WeakKey);
         }
         Ok(Authentic(self))

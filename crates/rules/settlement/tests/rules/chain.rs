@@ -221,3 +221,28 @@ fn a_checkpoint_is_the_state_when_it_began() {
     assert!(restored == then && restored != chain);
     assert!(restored.load(&[]).is_err() && restored.load(&[200]).is_err());
 }
+
+#[test]
+fn a_batch_is_authenticated_exactly_as_its_transactions_are_alone() {
+    let ledger = book().ledger();
+    let sign = |nonce| {
+        Transaction::sign(&KEYS[RICH], ledger, Height(9), nonce, Action::Freeze { hub: HUB })
+    };
+    let forged = Transaction { signature: sign(1).signature, ..sign(99) };
+    let weak = Transaction {
+        body: Body { sender: WEAK, ..sign(0).body },
+        signature: Signature::default(),
+    };
+    for (odd, expected) in [
+        (sign(99), None),
+        (forged, Some(Rejection::BadSignature)),
+        (weak, Some(Rejection::WeakKey)),
+    ] {
+        let mut batch = Vec::from_iter((0..9).map(sign));
+        batch[5] = odd;
+        let decoded = batch.iter().map(|it| Envelope::decode(ledger, &encode(it)).unwrap());
+        let results = Envelope::authenticate_all(decoded.collect(), |sender| *sender == key(RICH));
+        let rejections = results.into_iter().map(Result::err);
+        assert!(rejections.eq((0..9).map(|place| expected.filter(|_| place == 5))), "{expected:?}");
+    }
+}

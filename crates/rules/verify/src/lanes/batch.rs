@@ -18,7 +18,7 @@ use super::comb::prefetch;
 use super::field::{Field, MAX_LANES, ONE, Serial, Words, ZERO, has, mask};
 use super::point::{Addend, Affine, Point};
 use super::scalar::{add_multiple, is_below_order};
-use super::{challenge, fill, halves};
+use super::{challenges, fill, halves};
 use crate::{Check, portable};
 
 const WINDOWS: usize = 32;
@@ -33,16 +33,18 @@ pub fn all_hold<F: Field>(checks: &[Check]) -> bool {
     let mut encodings = Vec::new();
     let mut scalars = Vec::new();
     let mut base_scalar = WeightedSum::default();
+    let hash = |group: &[Check]| challenges::<F>(group.iter()).into_iter().take(group.len());
+    let mut challenges = checks.chunks(F::LANES).flat_map(hash);
     for same_key in checks.chunk_by(|a, b| a.key.bytes == b.key.bytes) {
         let mut key_scalar = WeightedSum::default();
-        for check in same_key {
+        for (check, challenge) in same_key.iter().zip(&mut challenges) {
             let [r, s] = halves(check);
             if !is_below_order(&s) {
                 return false;
             }
             let weight = [weights.next_u64(), weights.next_u64() >> 1];
             base_scalar.add(weight, &s);
-            key_scalar.add(weight, &challenge(check));
+            key_scalar.add(weight, &challenge);
             encodings.push(r);
             scalars.push(Digits::of([weight[0], weight[1], 0, 0]));
         }
