@@ -71,3 +71,24 @@ So even idle-time work costs a replica latency, and the more of its idle time is
 A root now costs a validator about 7.5 core-seconds on that machine. The placement that we kept has had **one run**, which met the 10 s with little margin.
 **The aim for the p99 is missed:** `47f7921` had 21 to 26 ms in earlier sittings. Intake and the client have changed since too, and these runs cannot tell their share from the validators'.
 [docs/performance.md](../docs/performance.md#with-cheaper-roots) has every run.
+
+## Roots during faults
+
+At 50 million pairs the slowest root took 16 s in `lagging-follower` and 31 s in `recovery`. Neither run was traced. Reading the code showed three waits in a row:
+
+| Wait | Now |
+|---|---|
+| If a validator's first replica was down, the next one's turn began when the root was agreed. Replica 0 is first for two of four validators, so without it every quorum was late | Turns count from the seal, and every replica makes early offers |
+| After a restart, the newest seal's changes were offered only once all older leaves had been hashed | The sealer shows them while it rebuilds |
+| An early offer whose root took 5 s longer than its leaves was dropped, and checked again | A replica that serves and is still hashing sends an empty frame each second |
+
+A variant of `lagging-follower` with no resident pairs, a pause of 40 s and a leader that was away for 15 then had every root in a block within 3.3 s, on 32 EPYC cores. It was not run before the changes, so it does not show what they gain.
+**The full sizes have not been run again.** A root that is sealed just before a whole hub loses power must still wait for the restart and for every tree, which is far over 10 s at 50 million pairs.
+
+## The ledger under claims
+
+With 3,000 claims a second, the three replicas took 1.1 Xeon cores. Nearly half was intake, which made two multiplications for each transaction: its signature, and the test that its sender's key is not weak.
+A provider's key was tested when it registered, so that is now skipped. Four or more signatures share one equation, and a thread with an entry on its way waits for it or for a full batch.
+
+In the same profile, with AVX-512, validators spent 41% on the curve, 11% on SHA-256, 10% on SHA-512 and 8% on sorting points into buckets. SHA-512 was not done in lanes there, and now is.
+We did not build a spare validator that checks no vouchers unless another fails. It would save at most a quarter of the signatures' cost, and make a root late whenever one is down.

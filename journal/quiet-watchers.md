@@ -28,7 +28,7 @@ A first version let a look that failed wait for the next round. With 3,000 watch
 
 **The collapse.** We had reckoned that the validators' threads could absorb the hedges, and had not counted their cost at the clients. Once an answer took 250 ms, each look opened up to three more connections, and closed the slower ones.
 A thinned run with 40,000 watchers on 16 busy cores opened 14,000 a second. Its profile had 29% of the generators' time in Linux's search for a free port, and much of the rest in handshakes.
-All watchers on one machine have one source address, and `connect` took 16 µs with 14,000 connections to one port, and 329 µs with 14,500. A source address for each watcher should remove that cost. It is not built.
+All watchers on one machine have one source address, and `connect` took 16 µs with 14,000 connections to one port, and 329 µs with 14,500. Each watcher [now has its own](#the-full-size).
 
 ## Late roots
 
@@ -58,10 +58,38 @@ One run each, and none had a violation. In each, receipted equalled paid. Only t
 | All 40,000, not hedged, with 16 senders at a twentieth of the rate, for 10 s | 16 busy Xeon cores, debug build | 2.2 s | Too short to tell | Not noted, 0.25 |
 
 In the second the machine had no idle time, and spent 64% in the kernel. The generators took 13.4 cores and 67 GiB, and their senders reconnected 660,000 times. The median voucher waited 4.5 s, and p99 was 259 s.
-**The full size has not been run since the hedges were removed.** On the same machine, `claim-flood` paid everyone in 14.3 s.
+On the same machine, `claim-flood` paid everyone in 14.3 s.
 
 The third is the thinned run that had collapsed. Without hedges, 133 failed looks were logged where there had been 17,535, and the machine opened 3,600 connections a second where it had opened 14,000.
 Other work on the machine differed between the two, and the first was sampled earlier in its run, so that shows only a direction.
+
+## The full size
+
+Without hedges the lag was [still 341 s](speed-against-2e0b9e42.md#watcherstoml), on a machine with no idle time. At half the size on 16 Xeon cores, a profile between two stages showed what watchers cost with no voucher on its way:
+3.3 cores for 20,000 of them, 2.0 for the ledger's public threads and 1.0 for proofs. No function had 5% of that. Once the cores ran out, the machine opened about 4,000 connections a second, as links and watchers took late answers for dead peers.
+So we looked for whole messages to remove.
+
+| Change | What it removes, a second, for 40,000 (reckoned) |
+|---|---|
+| An idle client asks for no heartbeats between blocks | 80,000 of the ledger's 100,000 `Tip`s, and their acknowledgements. That is about as many as the receipts |
+| A payment with an epoch that is too new looks up 16 hubs at once | About 20,000 of 30,000 lookups. Fewer payments wait for one, too |
+| What a hub has paid is read again only when a claim seems due | 13,000 lookups, of 40 rows each |
+| In the benchmark, each watcher has its own address on loopback | The search for a port, in a storm of connections |
+| In the benchmark, replicas that outnumber the cores have one intake thread each | 40 hubs had 480, so nearly every voucher woke a thread of its own |
+
+A new hello asks for the quiet connection, and a client falls back if the ledger does not know it. Probes by the client would not do, since a connection reads nothing while its transaction waits.
+The price is that an idle client finds a frozen replica after 4.5 s and not 2. Hubs and validators keep their heartbeats.
+We did not let a receipt's epoch run ahead by the clock, which would remove the rest of those lookups and weaken a promise.
+
+One run each, on 32 EPYC cores with AVX2. None had a violation or an unserved voucher, and receipted equalled paid. **Only the last change was measured by itself, and the whole 300 s have not been run since.**
+
+| | Measured, s | Receipts/s, of 89,500 | p50, p99 | Lag | Idle | Cores: hubs, generators, validators, ledger |
+|---|---|---|---|---|---|---|
+| Before | 300 | 83,160 | 2.8 s, 220 s | 341 s | None | 14.3, 11.1, 3.2, 2.1 |
+| The first four | 20 | 84,769 | 2.0 s, 4.2 s | Too short | 3% | 16.2, 8.6, 3.0, 1.9 |
+| All five | 130 | 89,471 | 0.10 s, 1.7 s | 122 s | 13% | 11.6, 9.6, 3.2, 2.2 |
+
+The search for a port, our first guess, is not among the 45 costliest functions of either new profile. We have no profile of the first row. The watchers' threads still take 5.8 cores, and each watcher still walks its 40 hubs three times a second.
 
 ## Placing new accounts
 
