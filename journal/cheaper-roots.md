@@ -89,6 +89,7 @@ A variant of `lagging-follower` with no resident pairs, a pause of 40 s and a le
 
 With 3,000 claims a second, the three replicas took 1.1 Xeon cores. Nearly half was intake, which made two multiplications for each transaction: its signature, and the test that its sender's key is not weak.
 A provider's key was tested when it registered, so that is now skipped. Four or more signatures share one equation, and a thread with an entry on its way waits for it or for a full batch.
+Intake then took 0.16 cores where it had taken 0.52, and the replicas 0.74 in all. That is one profile each of `hot-hub` at a tenth of its rate, and the second was of a debug build.
 
-In the same profile, with AVX-512, validators spent 41% on the curve, 11% on SHA-256, 10% on SHA-512 and 8% on sorting points into buckets. SHA-512 was not done in lanes there, and now is.
+In the same profile, with AVX-512, validators spent 41% on the curve, 11% on SHA-256, 10% on SHA-512 and 8% on sorting points into buckets. SHA-512 was not done in lanes there, and now is. That gain has not been measured.
 We did not build a spare validator that checks no vouchers unless another fails. It would save at most a quarter of the signatures' cost, and make a root late whenever one is down.
