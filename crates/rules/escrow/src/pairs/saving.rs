@@ -20,6 +20,8 @@ use crate::{
 
 /// A sweep fetches this many rows ahead, since slots are not in the order of their rows.
 const FETCH_AHEAD: usize = 8;
+/// Few rows are wanted, so a sweep first tests this many together, without a branch.
+const RUN: usize = 32;
 
 pub struct IdleSaving {
     statements: Saving,
@@ -99,11 +101,15 @@ impl Pairs {
 /// Moves the sweep past one page, and returns those of its rows that belong in the new layer.
 fn wanted_in_next_page(rows: &Rows, saving: &mut Saving, are_active: bool) -> Vec<u32> {
     let entries = rows.rest_of_page(saving.unswept.start);
-    let is_wanted = |entry: Entry| {
-        saving.wants(entry.stamp()) && (entry.stage() == Stage::Active) == are_active
+    let is_wanted = |entry: &Entry| {
+        saving.wants(entry.stamp()) & ((entry.stage() == Stage::Active) == are_active)
     };
-    let numbered = saving.unswept.clone().zip(entries);
-    let wanted = numbered.filter(|(_, entry)| is_wanted(**entry)).map(|it| it.0).collect();
+    let mut wanted = Vec::new();
+    for (run, first) in entries.chunks(RUN).zip(saving.unswept.clone().step_by(RUN)) {
+        if run.iter().fold(false, |any, entry| any | is_wanted(entry)) {
+            wanted.extend((first..).zip(run).filter(|(_, entry)| is_wanted(entry)).map(|it| it.0));
+        }
+    }
     saving.unswept.start += entries.len() as u32;
     wanted
 }
