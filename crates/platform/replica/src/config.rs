@@ -145,7 +145,7 @@ impl Config {
 
     /// Whether it goes on with what it has, since no peer could repair it or the operator has said so.
     pub(crate) fn may_lose_data(&self) -> bool {
-        self.members.len() == 1 || self.unsafe_skip_restart_barrier
+        self.is_alone() || self.unsafe_skip_restart_barrier
     }
 
     pub(crate) fn group_hash(&self) -> [u8; 8] {

@@ -29,6 +29,7 @@ const PADDING: u64 = u64::MAX;
 pub const ARCHIVING_WRITER: u32 = 0xa4c1;
 /// More than a start checks.
 pub const ARCHIVE_BYTES: usize = 5 << 20;
+const ARCHIVE_CHUNK_BYTES: usize = 2 << 20;
 
 /// Command number `count` of one `writer`.
 pub fn command(writer: u32, count: u32) -> Bytes {
@@ -42,7 +43,7 @@ pub struct Tape<const CHECKS: bool = true> {
     ids: Vec<u64>,
     digest: u64,
     saving: Range<usize>,
-    is_archive_unsaved: bool,
+    archive_bytes_unsaved: usize,
     archive: Option<Arc<OnDemandLayer>>,
     /// Where each layer of the last checkpoint ends, which is also its label.
     layer_ends: Vec<usize>,
@@ -107,7 +108,8 @@ impl<const CHECKS: bool> Machine for Tape<CHECKS> {
     }
 
     fn begin_checkpoint(&mut self, may_keep: bool) -> BTreeSet<u64> {
-        self.is_archive_unsaved = self.ids.first() == Some(&(u64::from(ARCHIVING_WRITER) << 32));
+        let has_archive = self.ids.first() == Some(&(u64::from(ARCHIVING_WRITER) << 32));
+        self.archive_bytes_unsaved = if has_archive { ARCHIVE_BYTES } else { 0 };
         self.layer_ends.truncate(if may_keep { LAYERS_KEPT } else { 0 });
         let kept = self.layer_ends.iter().map(|end| *end as u64).collect();
         self.saving = self.layer_ends.last().copied().unwrap_or(0)..self.ids.len();
@@ -119,8 +121,11 @@ impl<const CHECKS: bool> Machine for Tape<CHECKS> {
 
     /// A chunk is its layer's label, and then some ids.
     fn next_chunk(&mut self) -> Option<(u64, Vec<u8>)> {
-        if std::mem::take(&mut self.is_archive_unsaved) {
-            return Some((FIRST_ON_DEMAND_LABEL, vec![0; ARCHIVE_BYTES]));
+        if let left @ 1.. = self.archive_bytes_unsaved {
+            let mut chunk = FIRST_ON_DEMAND_LABEL.to_le_bytes().to_vec();
+            chunk.resize(left.min(ARCHIVE_CHUNK_BYTES), (left >> 20) as u8);
+            self.archive_bytes_unsaved -= chunk.len();
+            return Some((FIRST_ON_DEMAND_LABEL, chunk));
         }
         if self.saving.is_empty() {
             return None;
@@ -134,10 +139,14 @@ impl<const CHECKS: bool> Machine for Tape<CHECKS> {
     }
 
     fn completer(&self, may_lose: bool) -> Completer {
-        let archive = self.archive.clone();
-        Box::new(move |blank| match archive.as_ref().map(|it| it.read_chunk(0, ARCHIVE_BYTES)) {
-            Some(read) if read.is_ok() || !may_lose => read,
-            _ => Ok(blank),
+        let (archive, mut places) = (self.archive.clone(), 0..);
+        Box::new(move |draft| {
+            let Some(archive) = &archive else { return Ok(draft) };
+            assert_eq!(archive.chunk_count(ARCHIVE_CHUNK_BYTES), 3);
+            match archive.read_chunk(places.next().unwrap(), ARCHIVE_CHUNK_BYTES) {
+                Err(_) if may_lose => Ok(draft),
+                read => read.inspect(|chunk| assert!(*chunk == draft, "it is another chunk")),
+            }
         })
     }
 
@@ -162,7 +171,9 @@ impl<const CHECKS: bool> Machine for Tape<CHECKS> {
     /// The ids are the end of a tape whose length is the last label.
     async fn apply_delta(&mut self, chunks: ChunkReader) -> io::Result<()> {
         let (mut length, mut newest) = (0, Vec::new());
-        while let Some(chunk) = chunks.next_chunk()?.filter(|it| it.len() != ARCHIVE_BYTES) {
+        while let Some(chunk) =
+            chunks.next_chunk()?.filter(|it| !it.starts_with(&FIRST_ON_DEMAND_LABEL.to_le_bytes()))
+        {
             let (label, ids) = decode(&chunk);
             length = label;
             newest.extend(ids);
