@@ -37,7 +37,7 @@ impl RelayConnection {
         let multiplexer = Arc::new(Mutex::new(Multiplexer::new(relay.address.clone())));
         let shared = multiplexer.clone();
         let task = tokio::spawn(async move {
-            let dialled = net.dial(&relay.address, relay.key, ours.as_ref()).await;
+            let dialled = net.dial_with_datagrams(&relay.address, relay.key, ours.as_ref()).await;
             shared.lock().connected(dialled);
             poll_fn(|cx| shared.lock().poll_serve(cx)).await;
         });

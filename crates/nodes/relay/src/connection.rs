@@ -11,17 +11,19 @@ use std::{
 };
 
 use futures_util::future::BoxFuture;
-use meterline_host::{Incoming, Stream, frame, prefetch};
+use meterline_host::{
+    Incoming, Stream,
+    datagram::{Accepted, Datagram, Id},
+    frame, prefetch,
+};
 use meterline_listener::{Buffer, Meter};
 use meterline_protocol::PublicKey;
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
+    io::ReadBuf,
     time::{Instant, Sleep, sleep},
 };
 
-use crate::{
-    directory::Keys, hub_links::LinksByHub, outbox::Outbox, session::Session, worker::Worker,
-};
+use crate::{directory::Keys, hub_links::LinksByHub, session::Session, worker::Worker};
 
 /// A caller that has not proved a provider's key within this time is dropped.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
@@ -54,9 +56,29 @@ struct Socket {
     write_timeout: Timeout,
 }
 
+#[expect(clippy::large_enum_variant, reason = "a box would cost most frames a cache miss")]
 enum Stage {
-    Handshake(BoxFuture<'static, io::Result<(Stream, Option<PublicKey>)>>),
+    Handshake(BoxFuture<'static, io::Result<(Stage, Option<PublicKey>)>>),
     Secured(Stream),
+    WithDatagrams(Accepted),
+}
+
+impl Stage {
+    async fn shake_hands(incoming: Box<dyn Incoming>) -> io::Result<(Self, Option<PublicKey>)> {
+        let source = incoming.source();
+        Ok(match incoming.secure_with_datagrams().await? {
+            (stream, key, false) => (Self::Secured(stream), key),
+            (stream, key, true) => (Self::WithDatagrams(Accepted::new(stream, source)), key),
+        })
+    }
+
+    fn stream(&mut self) -> Option<&mut dyn meterline_host::Socket> {
+        match self {
+            Self::Handshake(_) => None,
+            Self::Secured(stream) => Some(&mut **stream),
+            Self::WithDatagrams(stream) => Some(stream),
+        }
+    }
 }
 
 /// It starts when it is first checked.
@@ -75,7 +97,7 @@ impl Timeout {
 impl Connection {
     pub fn new(incoming: Box<dyn Incoming>, session: Session, meter: Meter, waker: Waker) -> Self {
         let socket = Socket {
-            stage: Stage::Handshake(incoming.secure()),
+            stage: Stage::Handshake(Box::pin(Stage::shake_hands(incoming))),
             unread: Vec::new(),
             unsent: Vec::new(),
             sent: 0,
@@ -88,8 +110,10 @@ impl Connection {
     }
 
     pub fn prefetch_stream(&self) {
-        if let Stage::Secured(stream) = &self.socket.stage {
-            prefetch(&**stream);
+        match &self.socket.stage {
+            Stage::Handshake(_) => {}
+            Stage::Secured(stream) => prefetch(&**stream),
+            Stage::WithDatagrams(stream) => stream.prefetch(),
         }
     }
 
@@ -97,6 +121,12 @@ impl Connection {
         self.prefetch_stream();
         self.meter.prefetch();
         self.session.prefetch(keys);
+    }
+
+    /// Returns whether the datagram has brought something to read.
+    pub fn receive(&mut self, datagram: &mut Datagram, worker: &mut Worker) -> bool {
+        let Stage::WithDatagrams(stream) = &mut self.socket.stage else { return false };
+        worker.datagrams.as_mut().is_some_and(|socket| stream.receive(datagram, socket))
     }
 
     /// Runs now, or queues for a turn. Returns whether it is still open.
@@ -110,9 +140,11 @@ impl Connection {
     }
 
     /// Writes what is due, outside a turn, and moves `now` on. Returns whether it is still open.
-    pub fn write(&mut self, now: &mut Instant) -> bool {
+    pub fn write(&mut self, worker: &mut Worker, now: &mut Instant) -> bool {
         let cx = &mut Context::from_waker(&self.waker);
-        let Ok(has_written) = self.socket.write(&mut self.session.outbox, cx) else { return false };
+        let Ok(has_written) = self.socket.write(&mut self.session, worker, cx) else {
+            return false;
+        };
         if has_written {
             let began = std::mem::replace(now, Instant::now());
             self.meter.note_write(*now - began);
@@ -122,7 +154,10 @@ impl Connection {
 
     /// Tells the listener how much memory it takes.
     pub fn charge(&mut self, links: &LinksByHub) {
-        let buffers = self.socket.unread.capacity() + self.socket.unsent.len();
+        let mut buffers = self.socket.unread.capacity() + self.socket.unsent.len();
+        if let Stage::WithDatagrams(stream) = &self.socket.stage {
+            buffers += stream.bytes();
+        }
         self.memory.set_total(buffers + self.session.bytes(links));
     }
 }
@@ -139,8 +174,8 @@ impl Socket {
             self.hello_timeout.check(HELLO_TIMEOUT, cx)?;
         }
         if let Stage::Handshake(handshake) = &mut self.stage {
-            let Poll::Ready((stream, key)) = handshake.as_mut().poll(cx)? else { return Ok(()) };
-            (self.stage, session.key) = (Stage::Secured(stream), key);
+            let Poll::Ready(secured) = handshake.as_mut().poll(cx)? else { return Ok(()) };
+            (self.stage, session.key) = secured;
         }
         if session.place.is_output_turn() {
             session.slow_down();
@@ -150,8 +185,16 @@ impl Socket {
         }
         if session.is_proven() {
             self.hello_timeout = Timeout::default();
+            if let (Stage::WithDatagrams(stream), Some(socket)) =
+                (&mut self.stage, &worker.datagrams)
+            {
+                stream.offer_keys(
+                    Id { socket: socket.place, slot: session.slot },
+                    &*worker.relay.system,
+                );
+            }
         }
-        if self.write(&mut session.outbox, cx)? {
+        if self.write(session, worker, cx)? {
             session.place.note_written();
         }
         Ok(())
@@ -164,7 +207,7 @@ impl Socket {
         input: &mut [u8],
         cx: &mut Context<'_>,
     ) -> Result<(), frame::Error> {
-        let Stage::Secured(stream) = &mut self.stage else { return Ok(()) };
+        let Some(stream) = self.stage.stream() else { return Ok(()) };
         let mut input = ReadBuf::new(input);
         loop {
             let mut rest = input.filled();
@@ -191,25 +234,38 @@ impl Socket {
     }
 
     /// Returns whether a write was completed.
-    fn write(&mut self, outbox: &mut Outbox, cx: &mut Context<'_>) -> io::Result<bool> {
+    fn write(
+        &mut self,
+        session: &mut Session,
+        worker: &mut Worker,
+        cx: &mut Context<'_>,
+    ) -> io::Result<bool> {
         let mut has_written = false;
-        while !self.unsent.is_empty() || outbox.take_due(&mut self.unsent) {
-            if self.poll_unsent(cx)?.is_pending() {
+        while !self.unsent.is_empty() || session.outbox.take_due(&mut self.unsent) {
+            if !self.send_as_datagram(session, worker) && self.poll_unsent(cx)?.is_pending() {
                 self.write_timeout.check(WRITE_TIMEOUT, cx)?;
                 break;
             }
             (self.unsent, self.sent, self.write_timeout) = Default::default();
             has_written = true;
         }
-        if self.awaits_room && outbox.has_room() {
+        if self.awaits_room && session.outbox.has_room() {
             self.awaits_room = false;
             cx.waker().wake_by_ref();
         }
         Ok(has_written)
     }
 
+    /// Returns whether the whole write could go that way.
+    fn send_as_datagram(&mut self, session: &Session, worker: &mut Worker) -> bool {
+        let Stage::WithDatagrams(stream) = &mut self.stage else { return false };
+        stream.owes_more = session.owes_more();
+        let socket = worker.datagrams.as_mut().filter(|_| self.sent == 0);
+        socket.is_some_and(|socket| stream.try_send(&self.unsent, socket))
+    }
+
     fn poll_unsent(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let Stage::Secured(stream) = &mut self.stage else { return Poll::Pending };
+        let Some(stream) = self.stage.stream() else { return Poll::Pending };
         let mut stream = Pin::new(stream);
         while self.sent < self.unsent.len() {
             match ready!(stream.as_mut().poll_write(cx, &self.unsent[self.sent..]))? {

@@ -5,7 +5,7 @@
 
 use std::{mem::take, task::Context};
 
-use meterline_host::{Incoming, deadlines::Deadlines, prefetch, ready::Ready};
+use meterline_host::{Incoming, datagram::Datagram, deadlines::Deadlines, prefetch, ready::Ready};
 use meterline_listener::{Place, Runner};
 use tokio::time::Instant;
 
@@ -79,8 +79,27 @@ impl Connections {
         }
     }
 
+    /// Hands each datagram to its connection, which then has a turn.
+    pub fn receive(&mut self, datagrams: &mut [Datagram], worker: &mut Worker) {
+        let slot_of = |datagram: &Datagram| datagram.id().map_or(usize::MAX, |id| id.slot as usize);
+        for batch in datagrams.chunks_mut(BATCH) {
+            let addressed = batch.iter().filter_map(|it| self.slots.get(slot_of(it))?.as_deref());
+            addressed.clone().for_each(prefetch);
+            addressed.for_each(|connection| connection.prefetch_for_turn(&worker.keys));
+            for datagram in batch {
+                let slot = slot_of(datagram);
+                if let Some(Some(connection)) = self.slots.get_mut(slot)
+                    && connection.receive(datagram, worker)
+                {
+                    let is_open = connection.take_turn(worker, &mut self.input);
+                    self.settle(slot, is_open, &mut worker.links);
+                }
+            }
+        }
+    }
+
     /// Writes the replies that are due. Call it last in a pass.
-    pub fn write(&mut self, links: &mut LinksByHub, cx: &mut Context<'_>) {
+    pub fn write(&mut self, worker: &mut Worker, cx: &mut Context<'_>) {
         let mut slots = take(&mut self.answered);
         loop {
             for batch in slots.chunks(BATCH) {
@@ -89,8 +108,8 @@ impl Connections {
                 for &slot in batch {
                     let Some(connection) = &mut self.slots[slot] else { continue };
                     connection.is_answered = false;
-                    let is_open = connection.write(&mut now);
-                    self.settle(slot, is_open, links);
+                    let is_open = connection.write(worker, &mut now);
+                    self.settle(slot, is_open, &mut worker.links);
                 }
             }
             slots.clear();

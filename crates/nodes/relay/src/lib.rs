@@ -102,7 +102,8 @@ pub async fn run_with(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     config.check().map_err(Error::Config)?;
-    let socket = host.net.listen(&config.listen, &key).await?;
+    let threads = config.threads(&host);
+    let (socket, datagrams) = host.net.listen_with_datagrams(&config.listen, &key, threads).await?;
     let ledger = Remote::connect(host.net.clone(), host.system.clone(), &config.network);
     let listener = Listener::public(config.listener, host.system.descriptors());
     let net = meterline_host::intercept(host.net.clone(), config.private_addresses.clone());
@@ -121,7 +122,7 @@ pub async fn run_with(
         node: vitals::read(&probed),
         listeners: vec![reported.report()],
     });
-    let workers = Workers::start(&host, &relay, config.threads(&host));
+    let workers = Workers::start(&host, &relay, threads, datagrams);
     // Accepting has its own thread, so that a flood delays neither the feed nor the health checks.
     let (_running, stopped) = oneshot::channel::<()>();
     let accepting = accept(listener, socket, workers.clone());

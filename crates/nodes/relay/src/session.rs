@@ -48,7 +48,7 @@ enum Completion {
 }
 
 pub struct Session {
-    slot: u32,
+    pub slot: u32,
     pub place: Place,
     pub outbox: Outbox,
     pub channels: Channels,
@@ -105,6 +105,11 @@ impl Session {
             + self.channels.submissions(links) * SUBMISSION_BYTES
             + self.proven.as_ref().map_or(0, ProvenProviders::bytes)
             + self.outbox.len()
+    }
+
+    /// Whether replies are still to come, beyond those in the outbox.
+    pub fn owes_more(&self) -> bool {
+        self.channels.unanswered + self.pending() > 0
     }
 
     fn pending(&self) -> usize {

@@ -12,7 +12,11 @@ use std::{
 };
 
 use futures_util::{Stream, stream};
-use meterline_host::{Host, Incoming, Job, Priority};
+use meterline_host::{
+    Host, Incoming, Job, Priority,
+    datagram::{self, Datagram, DatagramSocket, SharedSocket},
+    turn::wake_after_others,
+};
 use meterline_listener::{Place, Runner};
 use tokio::{
     sync::mpsc,
@@ -30,6 +34,8 @@ use crate::{
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// The links run at least once for this many turns of connections.
 const TURNS_A_PASS: usize = 256;
+/// After so many passes for datagrams, the connections are polled, so that no flood can starve them.
+const DATAGRAM_PASSES: usize = 4;
 
 /// The relay's threads. They end when all clones are dropped.
 #[derive(Clone)]
@@ -47,16 +53,25 @@ pub struct Worker {
     /// The providers' keys, as they were when this pass began.
     pub keys: Keys,
     pub links: LinksByHub,
+    /// It is `None` if the network has no datagrams.
+    pub datagrams: Option<SharedSocket>,
     serials: u64,
 }
 
 impl Workers {
     /// The queues need no bound of their own, since each task holds a connection's place or is a hub's.
-    pub fn start(host: &Host, relay: &Arc<Relay>, count: usize) -> Self {
+    pub fn start(
+        host: &Host,
+        relay: &Arc<Relay>,
+        count: usize,
+        sockets: Vec<Box<dyn DatagramSocket>>,
+    ) -> Self {
+        let mut sockets = sockets.into_iter().zip(0..=u8::MAX);
         let start = |_| {
+            let datagrams = sockets.next().map(|(socket, place)| SharedSocket::new(socket, place));
             let (sender, tasks) = mpsc::unbounded_channel();
             // The listener's turns limit a pass. Tokio's own budget would cut it short.
-            let work = unconstrained(work(relay.clone(), tasks));
+            let work = unconstrained(work(relay.clone(), tasks, datagrams));
             // Only a task that wakes itself runs again without the thread's nap.
             let job = async { drop(JoinSet::from_iter([work]).join_all().await) };
             host.spawn("relay", Priority::Coalesced(POLL_INTERVAL), job);
@@ -79,7 +94,11 @@ impl Workers {
     }
 }
 
-async fn work(relay: Arc<Relay>, mut tasks: mpsc::UnboundedReceiver<Task>) {
+async fn work(
+    relay: Arc<Relay>,
+    mut tasks: mpsc::UnboundedReceiver<Task>,
+    datagrams: Option<SharedSocket>,
+) {
     let changes = relay.reach_changed.subscribe();
     let mut reach_changes = pin!(stream::unfold(changes, async |mut changes| {
         changes.changed().await.ok().map(|()| ((), changes))
@@ -87,8 +106,9 @@ async fn work(relay: Arc<Relay>, mut tasks: mpsc::UnboundedReceiver<Task>) {
     let runner = Runner::start();
     let mut others = JoinSet::new();
     let mut connections = Connections::default();
-    let mut worker = Worker { relay, keys: Keys::default(), links: LinksByHub::new(), serials: 0 };
-    let mut woken = Vec::new();
+    let mut worker =
+        Worker { relay, keys: Keys::default(), links: LinksByHub::new(), datagrams, serials: 0 };
+    let (mut woken, mut batch) = (Vec::new(), vec![Datagram::EMPTY; datagram::BATCH]);
     let passes = poll_fn(|cx| {
         while let Poll::Ready(task) = tasks.poll_recv(cx) {
             match task {
@@ -110,8 +130,14 @@ async fn work(relay: Arc<Relay>, mut tasks: mpsc::UnboundedReceiver<Task>) {
         }
         connections.take_woken(cx, &mut woken);
         let mut passes = woken.chunks(TURNS_A_PASS);
-        worker.pass(passes.next().unwrap_or_default(), &mut connections, cx);
-        passes.for_each(|slots| worker.pass(slots, &mut connections, cx));
+        for _ in 0..passes.len().max(DATAGRAM_PASSES) {
+            let slots = passes.next().unwrap_or_default();
+            let may_have_datagrams = worker.pass(slots, &mut batch, &mut connections, cx);
+            if !may_have_datagrams && passes.len() == 0 {
+                return Poll::Pending;
+            }
+        }
+        wake_after_others(cx);
         Poll::Pending
     });
     passes.await;
@@ -124,10 +150,25 @@ impl Worker {
         self.serials
     }
 
-    fn pass(&mut self, slots: &[usize], connections: &mut Connections, cx: &mut Context<'_>) {
+    /// Returns whether it may have left datagrams unread.
+    fn pass(
+        &mut self,
+        slots: &[usize],
+        batch: &mut [Datagram],
+        connections: &mut Connections,
+        cx: &mut Context<'_>,
+    ) -> bool {
         self.keys = self.relay.directory.keys();
         connections.give_turns(slots, self);
+        let may_have_datagrams = (0..TURNS_A_PASS / batch.len()).all(|_| {
+            let received = self.datagrams.as_mut().map(|it| it.socket.poll_receive(cx, batch));
+            let Some(Poll::Ready(count)) = received else { return false };
+            connections.receive(&mut batch[..count], self);
+            true
+        });
         self.links.retain(|_, links| links.poll(connections, cx).is_pending());
-        connections.write(&mut self.links, cx);
+        connections.write(self, cx);
+        self.datagrams.iter_mut().for_each(SharedSocket::flush);
+        may_have_datagrams
     }
 }

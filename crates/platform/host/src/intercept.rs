@@ -5,7 +5,7 @@ use std::{borrow::Cow, io, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use meterline_protocol::{PublicKey, SecretKey};
 
-use crate::{Listener, Net, Stream};
+use crate::{Listener, Net, Stream, datagram::DatagramSocket};
 
 /// Hooks before and after each dial. By default they change nothing.
 pub trait Interceptor: Send + Sync + 'static {
@@ -43,6 +43,26 @@ impl<I: Interceptor> Net for Intercepted<I> {
         ours: Option<&SecretKey>,
     ) -> io::Result<Stream> {
         let stream = self.net.dial(&self.interceptor.redirect(address), theirs, ours).await?;
+        Ok(self.interceptor.wrap(address, stream))
+    }
+
+    async fn listen_with_datagrams(
+        &self,
+        address: &str,
+        key: &SecretKey,
+        count: usize,
+    ) -> io::Result<(Box<dyn Listener>, Vec<Box<dyn DatagramSocket>>)> {
+        self.net.listen_with_datagrams(address, key, count).await
+    }
+
+    async fn dial_with_datagrams(
+        &self,
+        address: &str,
+        theirs: PublicKey,
+        ours: Option<&SecretKey>,
+    ) -> io::Result<Stream> {
+        let stream =
+            self.net.dial_with_datagrams(&self.interceptor.redirect(address), theirs, ours).await?;
         Ok(self.interceptor.wrap(address, stream))
     }
 

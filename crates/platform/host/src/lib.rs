@@ -7,6 +7,7 @@
 pub mod address;
 pub mod cores;
 mod count;
+pub mod datagram;
 pub mod deadlines;
 mod disk;
 pub mod frame;

@@ -8,6 +8,8 @@ use async_trait::async_trait;
 use meterline_protocol::{PublicKey, SecretKey};
 use tokio::io::{AsyncRead, AsyncWrite};
 
+use crate::datagram::DatagramSocket;
+
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
@@ -27,6 +29,27 @@ pub trait Net: Send + Sync {
         theirs: PublicKey,
         ours: Option<&SecretKey>,
     ) -> io::Result<Stream>;
+
+    /// As [`Self::listen`], with `count` sockets for [datagrams](crate::datagram) at the same address, or
+    /// none if this network cannot. A datagram goes to the one whose place is its first byte.
+    async fn listen_with_datagrams(
+        &self,
+        address: &str,
+        key: &SecretKey,
+        _count: usize,
+    ) -> io::Result<(Box<dyn Listener>, Vec<Box<dyn DatagramSocket>>)> {
+        Ok((self.listen(address, key).await?, Vec::new()))
+    }
+
+    /// As [`Self::dial`], but the stream is a [`crate::datagram::Dialled`] if the listener agrees.
+    async fn dial_with_datagrams(
+        &self,
+        address: &str,
+        theirs: PublicKey,
+        ours: Option<&SecretKey>,
+    ) -> io::Result<Stream> {
+        self.dial(address, theirs, ours).await
+    }
 
     /// Advice that `address` may have to be dialled in a failover. It returns at once.
     fn prepare(&self, _address: &str) {}
@@ -54,4 +77,12 @@ pub trait Incoming: Send {
 
     /// Shakes hands. Also returns the key that the caller proved it holds, if any.
     async fn secure(self: Box<Self>) -> io::Result<(Stream, Option<PublicKey>)>;
+
+    /// Takes the place of [`Self::secure`] for a listener with datagrams. If it also returns true, the
+    /// stream must be used through a [`crate::datagram::Accepted`].
+    async fn secure_with_datagrams(
+        self: Box<Self>,
+    ) -> io::Result<(Stream, Option<PublicKey>, bool)> {
+        self.secure().await.map(|(stream, key)| (stream, key, false))
+    }
 }

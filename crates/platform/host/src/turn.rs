@@ -3,7 +3,7 @@
 //! The limit applies below TLS. A peer can send records that cost time and carry no data, such as
 //! key updates, so a limit on frames or on decrypted bytes would never end its turn.
 
-use std::cell::Cell;
+use std::{cell::Cell, pin::pin, task::Context};
 
 thread_local! {
     /// How many more bytes the current turn may read. It is `None` outside a turn.
@@ -17,6 +17,11 @@ pub fn with_read_limit<T>(limit: usize, poll: impl FnOnce() -> T) -> (T, usize) 
     let result = poll();
     let left = BYTES_LEFT.replace(outer).unwrap_or(0);
     (result, limit - left)
+}
+
+/// Has the task woken again, but only once its thread has polled its other sockets.
+pub fn wake_after_others(cx: &mut Context<'_>) {
+    let _ = pin!(tokio::task::yield_now()).poll(cx);
 }
 
 /// How many more bytes may be read before the poll ends.

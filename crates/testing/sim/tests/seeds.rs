@@ -85,7 +85,9 @@ fn a_dead_hub_holds_up_no_other_and_a_relays_fault_costs_less_than_ten_seconds()
                  RelayCutFromProviders RelayDeaf RelayReset RelayUnlisted RelayFirewall \
                  RelayMtuHole RelayHalfFlows RelayHungCalls RelayStallThread";
     let events = "SentByRelay SentDirectly HubRelaysSet IntruderDenied HoldBack relay-full";
-    run("relays", "60", &format!("{harms} {events}"));
+    let datagrams = "datagram-path-opened datagram-timeout datagram-lost datagram-spoofed \
+                     datagram-copied datagram-replayed datagram-altered datagram-delayed";
+    run("relays", "60", &format!("{harms} {events} {datagrams}"));
 }
 
 #[test]

@@ -8,6 +8,8 @@ mod stream;
 mod tcp;
 #[cfg(test)]
 mod tests;
+#[cfg_attr(not(target_os = "linux"), path = "no_udp.rs")]
+mod udp;
 
 use std::{
     io,
@@ -27,17 +29,23 @@ use rustls::{
 };
 use tokio::net::{TcpListener, TcpStream};
 
+pub(crate) use self::stream::consume;
 pub use self::tcp::reserve;
 use self::{
     pin::{Pin, certificate, key_in, provider},
     stream::TlsStream,
     tcp::{bind, connect, connect_from},
 };
-use crate::{Incoming, Listener, Net, Stream};
+use crate::{
+    Incoming, Listener, Net, Stream,
+    datagram::{DatagramSocket, Dialled},
+};
 
 /// The most that a caller may send in its handshake, during which TLS keeps several copies of it.
 /// Two hellos with post-quantum keys and the largest certificate still fit.
 const MAX_HANDSHAKE_BYTES: usize = 8 << 10;
+/// The ALPN name by which both sides agree on datagrams.
+const DATAGRAMS: &[u8] = b"meterline-datagrams/1";
 
 #[derive(Default)]
 pub struct Tls {
@@ -49,11 +57,27 @@ impl Tls {
     pub fn dialling_from(source: IpAddr) -> Self {
         Self { source: Some(source) }
     }
+
+    async fn connect(&self, address: &str) -> io::Result<TcpStream> {
+        match self.source.zip(address.parse().ok()) {
+            Some((source, address)) => connect_from(source, address).await,
+            None => connect(address).await,
+        }
+    }
 }
 
 #[async_trait]
 impl Net for Tls {
     async fn listen(&self, address: &str, key: &SecretKey) -> io::Result<Box<dyn Listener>> {
+        Ok(self.listen_with_datagrams(address, key, 0).await?.0)
+    }
+
+    async fn listen_with_datagrams(
+        &self,
+        address: &str,
+        key: &SecretKey,
+        count: usize,
+    ) -> io::Result<(Box<dyn Listener>, Vec<Box<dyn DatagramSocket>>)> {
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])
             .map_err(io::Error::other)?
@@ -63,7 +87,12 @@ impl Net for Tls {
         let tcp = bind(address).await.map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
         })?;
-        Ok(Box::new(Door { tcp, tls: Arc::new(config) }))
+        let sockets = udp::bind(tcp.local_addr()?, count).unwrap_or_else(|error| {
+            tracing::warn!(%error, address, "cannot take datagrams, so all callers will use TCP");
+            Vec::new()
+        });
+        config.alpn_protocols.extend(sockets.first().map(|_| DATAGRAMS.into()));
+        Ok((Box::new(Door { tcp, tls: Arc::new(config) }), sockets))
     }
 
     async fn dial(
@@ -72,24 +101,22 @@ impl Net for Tls {
         theirs: PublicKey,
         ours: Option<&SecretKey>,
     ) -> io::Result<Stream> {
-        let tcp = match self.source.zip(address.parse().ok()) {
-            Some((source, address)) => connect_from(source, address).await?,
-            None => connect(address).await?,
-        };
-        tcp.set_nodelay(true)?;
-        let builder = ClientConfig::builder_with_provider(provider())
-            .with_protocol_versions(&[&TLS13])
-            .map_err(io::Error::other)?
-            .dangerous()
-            .with_custom_certificate_verifier(Arc::new(Pin(Some(theirs))));
-        let mut config = match ours {
-            Some(key) => builder.with_client_cert_resolver(certificate(key)?),
-            None => builder.with_no_client_auth(),
-        };
-        config.resumption = Resumption::disabled();
-        let name = ServerName::from(tcp.peer_addr()?.ip());
-        let tls = UnbufferedClientConnection::new(Arc::new(config), name);
-        Ok(TlsStream::open(tcp, tls.map_err(io::Error::other)?, usize::MAX).await?)
+        Ok(shake_hands(self.connect(address).await?, theirs, ours, false).await?)
+    }
+
+    async fn dial_with_datagrams(
+        &self,
+        address: &str,
+        theirs: PublicKey,
+        ours: Option<&SecretKey>,
+    ) -> io::Result<Stream> {
+        let tcp = self.connect(address).await?;
+        let socket = udp::beside(&tcp).ok();
+        let stream = shake_hands(tcp, theirs, ours, socket.is_some()).await?;
+        Ok(match socket.filter(|_| stream.state().alpn_protocol().is_some()) {
+            Some(socket) => Box::new(Dialled::new(stream, socket)),
+            None => stream,
+        })
     }
 
     fn prepare(&self, address: &str) {
@@ -102,6 +129,29 @@ impl Net for Tls {
     async fn round_trip(&self, address: &str) -> Option<Duration> {
         linux::round_trip(&connect(address).await.ok()?)
     }
+}
+
+async fn shake_hands(
+    tcp: TcpStream,
+    theirs: PublicKey,
+    ours: Option<&SecretKey>,
+    offers_datagrams: bool,
+) -> io::Result<Box<TlsStream<UnbufferedClientConnection>>> {
+    tcp.set_nodelay(true)?;
+    let builder = ClientConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&TLS13])
+        .map_err(io::Error::other)?
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(Pin(Some(theirs))));
+    let mut config = match ours {
+        Some(key) => builder.with_client_cert_resolver(certificate(key)?),
+        None => builder.with_no_client_auth(),
+    };
+    config.resumption = Resumption::disabled();
+    config.alpn_protocols.extend(offers_datagrams.then(|| DATAGRAMS.into()));
+    let name = ServerName::from(tcp.peer_addr()?.ip());
+    let tls = UnbufferedClientConnection::new(Arc::new(config), name);
+    TlsStream::open(tcp, tls.map_err(io::Error::other)?, usize::MAX).await
 }
 
 struct Door {
@@ -139,6 +189,12 @@ impl Incoming for Caller {
     }
 
     async fn secure(self: Box<Self>) -> io::Result<(Stream, Option<PublicKey>)> {
+        self.secure_with_datagrams().await.map(|(stream, key, _)| (stream, key))
+    }
+
+    async fn secure_with_datagrams(
+        self: Box<Self>,
+    ) -> io::Result<(Stream, Option<PublicKey>, bool)> {
         // In a long queue of handshakes, most callers have given up or been welcomed elsewhere.
         #[cfg(target_os = "linux")]
         if linux::has_hung_up(&self.tcp) {
@@ -154,6 +210,7 @@ impl Incoming for Caller {
         let tcp = TcpStream::from_std(self.tcp)?;
         let stream = TlsStream::open(tcp, tls, MAX_HANDSHAKE_BYTES).await?;
         let key = stream.state().peer_certificates().and_then(|chain| key_in(chain.first()?));
-        Ok((stream, key))
+        let has_datagrams = stream.state().alpn_protocol().is_some();
+        Ok((stream, key, has_datagrams))
     }
 }

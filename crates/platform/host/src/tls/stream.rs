@@ -251,7 +251,7 @@ fn append<Data>(mut message: EncodeTlsData<'_, Data>, out: &mut BytesMut) {
 }
 
 /// Frees the buffer once it is empty.
-fn consume(buffer: &mut BytesMut, count: usize) {
+pub fn consume(buffer: &mut BytesMut, count: usize) {
     buffer.advance(count);
     if buffer.is_empty() {
         *buffer = BytesMut::new();

@@ -71,7 +71,8 @@ pub fn run(
 ) -> Result<Report> {
     let workload = workload.scaled(scale)?;
     let relays = options.relays.unwrap_or(sizing::recommended_relays(workload.connections));
-    let sockets_a_sender = if relays > 0 { 1 } else { usize::from(workload.hubs) };
+    // A connection to a relay has a second socket, for datagrams.
+    let sockets_a_sender = if relays > 0 { 2 } else { usize::from(workload.hubs) };
     // A watcher has one to the ledger, and one to a validator.
     let watchers = (f64::from(workload.all_providers()) * workload.watching_share()) as usize;
     let sockets = workload.connections as usize * sockets_a_sender + 2 * watchers;

@@ -5,6 +5,7 @@
 //! dropping of a runtime, a pause is a runtime that is not stepped, and computing takes no time,
 //! unless the run has a CPU budget.
 
+mod datagrams;
 mod disk;
 mod memory;
 mod network;

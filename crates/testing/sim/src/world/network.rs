@@ -19,7 +19,7 @@ use std::{
 
 use meterline_protocol::PublicKey;
 
-use super::{MachineId, Millis};
+use super::{MachineId, Millis, datagrams::Datagrams};
 use crate::dice::Dice;
 
 const RETRANSMIT_MS: std::ops::RangeInclusive<Millis> = 200..=600;
@@ -79,6 +79,7 @@ pub(super) struct Call {
     pub address: String,
     pub wanted: PublicKey,
     pub caller: Option<PublicKey>,
+    pub offers_datagrams: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -144,6 +145,7 @@ pub struct Network {
     cuts: Vec<(MachineId, MachineId)>,
     pub(super) doors: BTreeMap<String, Door>,
     connections: BTreeMap<u64, [End; 2]>,
+    pub(super) datagrams: Datagrams,
     dialled: u64,
     traffic: DefaultHasher,
 }
@@ -160,6 +162,7 @@ impl Network {
             cuts: Vec::new(),
             doors: BTreeMap::new(),
             connections: BTreeMap::new(),
+            datagrams: Datagrams::default(),
             dialled: 0,
             traffic: DefaultHasher::new(),
         }
@@ -237,12 +240,8 @@ impl Network {
         if !self.powered[machine.0] || self.end(from).lost {
             return;
         }
-        if let Segment::Data(bytes) = &segment {
-            (self.now, from, bytes).hash(&mut self.traffic);
-        }
-        let receiver = self.end((from.0, 1 - from.1)).machine;
-        let distance = self.paths[machine.0].distance.min(self.paths[receiver.0].distance);
-        let mut due = self.now + distance + self.dice.roll(0..=self.weather.max_delay);
+        let mut due =
+            self.travel(from, if let Segment::Data(bytes) = &segment { bytes } else { &[] });
         if self.dice.chance(self.weather.loss) {
             due += self.dice.roll(RETRANSMIT_MS);
         }
@@ -261,6 +260,30 @@ impl Network {
         }
     }
 
+    /// Notes that `bytes` were sent, and draws when they arrive if nothing goes wrong.
+    pub(super) fn travel(&mut self, from: EndId, bytes: &[u8]) -> Millis {
+        (self.now, from, bytes).hash(&mut self.traffic);
+        let [one, other] = self.connections[&from.0].each_ref().map(|end| end.machine.0);
+        let distance = self.paths[one].distance.min(self.paths[other].distance);
+        self.now + distance + self.dice.roll(0..=self.weather.max_delay)
+    }
+
+    pub(super) fn is_powered(&self, (connection, side): EndId) -> bool {
+        self.powered[self.connections[&connection][side].machine.0]
+    }
+
+    /// Whether a datagram of this `length` gets from this end of a connection to the other.
+    pub(super) fn lets_pass(&self, (connection, side): EndId, length: usize) -> bool {
+        let Some(ends) = self.connections.get(&connection) else { return false };
+        let (from, to) = (ends[side].machine, ends[1 - side].machine);
+        !ends[side].lost
+            && !self.cuts.contains(&(from, to))
+            && self.powered[to.0]
+            && !self.paths[from.0].silences(connection, side == 1)
+            && !self.paths[to.0].silences(connection, side == 0)
+            && self.paths[from.0].mtu.is_none_or(|mtu| length <= mtu)
+    }
+
     /// The program has let go of its end.
     pub(super) fn release(&mut self, id: EndId) {
         self.send(id, Segment::Close);
@@ -269,6 +292,7 @@ impl Network {
 
     pub(super) fn deliver(&mut self, now: Millis) {
         self.now = now;
+        self.deliver_datagrams(now);
         let mut arrived = Vec::new();
         self.connections.retain(|&connection, ends| {
             let before = arrived.len();

@@ -10,13 +10,16 @@ use std::{
 };
 
 use async_trait::async_trait;
-use meterline_host::{Incoming, Listener, Net, Stream};
+use meterline_host::{
+    Incoming, Listener, Net, Stream,
+    datagram::{DatagramSocket, Dialled},
+};
 use meterline_protocol::{PublicKey, SecretKey};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use super::{
-    MachineId, Network,
+    MachineId, Network, datagrams,
     network::{Call, Door, EndId, Heard, Segment},
 };
 
@@ -31,10 +34,21 @@ pub struct Port {
 #[async_trait]
 impl Net for Port {
     async fn listen(&self, address: &str, key: &SecretKey) -> io::Result<Box<dyn Listener>> {
+        Ok(self.listen_with_datagrams(address, key, 0).await?.0)
+    }
+
+    async fn listen_with_datagrams(
+        &self,
+        address: &str,
+        key: &SecretKey,
+        count: usize,
+    ) -> io::Result<(Box<dyn Listener>, Vec<Box<dyn DatagramSocket>>)> {
         let taken = self.network.lock().doors.insert(address.into(), Door::default());
         assert!(taken.is_none(), "two programs listen at {address}");
-        let network = self.network.clone();
-        Ok(Box::new(Porter { network, address: address.into(), key: key.public() }))
+        let (network, key) = (self.network.clone(), key.public());
+        let listen = |place| datagrams::Socket::listen(&self.network, address, place as u8);
+        let porter = Porter { network, address: address.into(), key, has_datagrams: count > 0 };
+        Ok((Box::new(porter), (0..count).map(listen).collect()))
     }
 
     async fn dial(
@@ -43,12 +57,37 @@ impl Net for Port {
         theirs: PublicKey,
         ours: Option<&SecretKey>,
     ) -> io::Result<Stream> {
+        self.call(address, theirs, ours, false).await
+    }
+
+    async fn dial_with_datagrams(
+        &self,
+        address: &str,
+        theirs: PublicKey,
+        ours: Option<&SecretKey>,
+    ) -> io::Result<Stream> {
+        // Some callers are of an earlier release.
+        let offers_datagrams = self.network.lock().dice.chance(0.8);
+        self.call(address, theirs, ours, offers_datagrams).await
+    }
+}
+
+impl Port {
+    async fn call(
+        &self,
+        address: &str,
+        wanted: PublicKey,
+        ours: Option<&SecretKey>,
+        offers_datagrams: bool,
+    ) -> io::Result<Stream> {
         let caller = ours.map(SecretKey::public);
-        let call = Call { address: address.into(), wanted: theirs, caller };
+        let call = Call { address: address.into(), wanted, caller, offers_datagrams };
         let id = self.network.lock().dial(self.machine, call).ok_or(ErrorKind::HostUnreachable)?;
-        let mut socket = Socket { network: self.network.clone(), id };
-        socket.read_u8().await.map_err(|_| ErrorKind::ConnectionRefused)?;
-        Ok(Box::new(socket))
+        let mut socket = Box::new(Socket { network: self.network.clone(), id });
+        if socket.read_u8().await.map_err(|_| ErrorKind::ConnectionRefused)? == 0 {
+            return Ok(socket);
+        }
+        Ok(Box::new(Dialled::new(socket, datagrams::Socket::beside(&self.network, id.0, address))))
     }
 }
 
@@ -56,6 +95,7 @@ struct Porter {
     network: Arc<Mutex<Network>>,
     address: String,
     key: PublicKey,
+    has_datagrams: bool,
 }
 
 #[async_trait]
@@ -69,7 +109,13 @@ impl Listener for Porter {
         };
         let (id, call) = poll_fn(next).await;
         let socket = Socket { network: self.network.clone(), id };
-        Box::new(Caller { socket, right_key: call.wanted == self.key, key: call.caller })
+        let has_datagrams = self.has_datagrams && call.offers_datagrams;
+        Box::new(Caller {
+            socket,
+            right_key: call.wanted == self.key,
+            key: call.caller,
+            has_datagrams,
+        })
     }
 }
 
@@ -85,16 +131,23 @@ struct Caller {
     socket: Socket,
     right_key: bool,
     key: Option<PublicKey>,
+    has_datagrams: bool,
 }
 
 #[async_trait]
 impl Incoming for Caller {
-    async fn secure(mut self: Box<Self>) -> io::Result<(Stream, Option<PublicKey>)> {
+    async fn secure(self: Box<Self>) -> io::Result<(Stream, Option<PublicKey>)> {
+        self.secure_with_datagrams().await.map(|(stream, key, _)| (stream, key))
+    }
+
+    async fn secure_with_datagrams(
+        mut self: Box<Self>,
+    ) -> io::Result<(Stream, Option<PublicKey>, bool)> {
         if !self.right_key {
             return Err(io::Error::other("the caller wanted another key"));
         }
-        self.socket.write_u8(0).await?;
-        Ok((Box::new(self.socket), self.key))
+        self.socket.write_u8(self.has_datagrams.into()).await?;
+        Ok((Box::new(self.socket), self.key, self.has_datagrams))
     }
 }
 

@@ -12,7 +12,10 @@ use std::{
 
 use async_trait::async_trait;
 use futures_util::{FutureExt, future::BoxFuture};
-use meterline_host::{self as host, Stream};
+use meterline_host::{
+    self as host, Stream,
+    datagram::{Datagram, DatagramSocket},
+};
 use meterline_protocol::{PublicKey, SecretKey};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
@@ -42,6 +45,19 @@ impl host::Net for Net {
         Ok(Box::new(Listener(self.inner.listen(address, key).await?, self.route(address, true))))
     }
 
+    async fn listen_with_datagrams(
+        &self,
+        address: &str,
+        key: &SecretKey,
+        count: usize,
+    ) -> io::Result<(Box<dyn host::Listener>, Vec<Box<dyn DatagramSocket>>)> {
+        let (listener, sockets) = self.inner.listen_with_datagrams(address, key, count).await?;
+        let route = Route { is_on_bad_path: true, ..self.route(address, true) };
+        let wrap = |socket| Box::new(Datagrams(socket, route.clone())) as _;
+        let sockets = sockets.into_iter().map(wrap).collect();
+        Ok((Box::new(Listener(listener, route)), sockets))
+    }
+
     async fn dial(
         &self,
         address: &str,
@@ -51,6 +67,27 @@ impl host::Net for Net {
         let mut route = self.route(address, false);
         route.passable().await?;
         Ok(Socket::wrap(self.inner.dial(address, theirs, ours).await?, route))
+    }
+}
+
+/// It loses all datagrams while any of its listener's connections is silent or reset.
+struct Datagrams(Box<dyn DatagramSocket>, Route);
+
+impl Datagrams {
+    fn get_through(&mut self) -> bool {
+        matches!(self.1.state(), State::Clear | State::Narrow)
+    }
+}
+
+impl DatagramSocket for Datagrams {
+    fn poll_receive(&mut self, cx: &mut Context<'_>, datagrams: &mut [Datagram]) -> Poll<usize> {
+        self.0.poll_receive(cx, datagrams).map(|count| if self.get_through() { count } else { 0 })
+    }
+
+    fn send(&mut self, datagrams: &[Datagram]) {
+        if self.get_through() {
+            self.0.send(datagrams);
+        }
     }
 }
 
@@ -73,10 +110,17 @@ struct Caller {
 
 #[async_trait]
 impl host::Incoming for Caller {
-    async fn secure(mut self: Box<Self>) -> io::Result<(Stream, Option<PublicKey>)> {
+    async fn secure(self: Box<Self>) -> io::Result<(Stream, Option<PublicKey>)> {
+        self.secure_with_datagrams().await.map(|(stream, key, _)| (stream, key))
+    }
+
+    async fn secure_with_datagrams(
+        mut self: Box<Self>,
+    ) -> io::Result<(Stream, Option<PublicKey>, bool)> {
         self.route.passable().await?;
-        let (stream, key) = self.incoming.take().expect("it is secured once").secure().await?;
-        Ok((Socket::wrap(stream, self.route.clone()), key))
+        let incoming = self.incoming.take().expect("it is secured once");
+        let (stream, key, has_datagrams) = incoming.secure_with_datagrams().await?;
+        Ok((Socket::wrap(stream, self.route.clone()), key, has_datagrams))
     }
 }
 
