@@ -62,7 +62,8 @@ impl Outlets {
 
     /// Starts connecting a sender, and returns its links, which are by hub.
     pub fn open(&mut self, shared: &Shared, sender: &Sender) -> Range<usize> {
-        let client = shared.client.preferring_relay(first_relay(&shared.manner.share));
+        let relay = first_relay(&shared.manner.share, shared.hubs[0].relays.len(), rand::random());
+        let client = shared.client.preferring_relay(relay);
         let (identity, first) = (identity(shared, sender.providers), self.lobbies.len());
         for hub in &shared.hubs {
             self.links.add(client.route_to(hub), identity.clone(), limits(shared, sender, hub.id));
@@ -173,11 +174,12 @@ impl Sink for Outlet<'_> {
     }
 }
 
-/// Which relay a sender tries first, modulo their number. Senders on one relay get the same hub
-/// signatures, so a generator's senders use as few relays as leaves those evenly loaded: with as
-/// many generators as relays, just one.
-fn first_relay(share: &Share) -> usize {
-    share.index + share.weights.len() * usize::from(rand::random::<u16>())
+/// Which of so many `relays` a sender tries first, by a `draw` from 0 to 1. Senders on one relay get the
+/// same hub signatures, so a generator's senders use as few relays as leaves those evenly loaded: with
+/// as many equal generators as relays, just one.
+fn first_relay(Share { index, weights }: &Share, relays: usize, draw: f64) -> usize {
+    let before = weights[..*index].iter().sum::<f64>() + draw * weights[*index];
+    (before * relays as f64 / weights.iter().sum::<f64>()) as usize
 }
 
 fn identity(shared: &Shared, providers: Providers) -> Identity {
@@ -203,4 +205,21 @@ fn limits(shared: &Shared, sender: &Sender, hub: HubId) -> Limits {
     let rate = sources.map(|source| source.traffic.rate()).sum::<f64>() as usize;
     let window = shared.manner.window.unwrap_or(window);
     Limits { window: window.max(rate / 20), queue: queue.max(rate * 12) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn relays_are_evenly_loaded_by_unequal_generators() {
+        let (weights, mut senders) = (vec![4.0, 4.0, 3.0, 3.0], [0; 4]);
+        for (index, count) in [400, 400, 300, 300].into_iter().enumerate() {
+            let share = Share { index, weights: weights.clone() };
+            for draw in (0..count).map(|it| (f64::from(it) + 0.5) / f64::from(count)) {
+                senders[first_relay(&share, 4, draw)] += 1;
+            }
+        }
+        assert_eq!(senders, [350; 4]);
+    }
 }
