@@ -11,6 +11,10 @@ One of 40 fresh seeds of `overload`, with relays and a killed leader, answered a
 - In that line every relay's link has the same weight, whatever the rates of the providers that it carries. So the largest provider got about 300 of its 400 a second, for 2.5 s.
 - Its link moved four times in that span, and was not served for 0.1 to 0.2 s each time.
 
-**What is left to try.** A link's weight could be the rates of the providers whose vouchers it has waiting, and a move could allow for the covered vouchers at both threads. Neither is a small change to the fair queue, and neither was built.
+**Moves now allow for covered vouchers.** Another seed showed the same with no relay. After the failover the largest providers had landed on one thread, and asked for more than its reserved line carries. Only a sender with uncovered vouchers ever moved, so their waits grew by 70 ms each second until the run ended, while the other thread's established providers waited 150 ms.
+
+Each sender's rate in the reserved line is now measured, since a relay's links all have the same weight. One that falls a quarter of a second behind moves if that evens out the two lines, and no move for the spare line may fill another thread's reserved line. Before, 1 of seeds 0 to 47 failed. After, none did. Outside the failover, the longest wait was under 300 ms in all 18 seeds without relays, and from 100 to 800 ms in the 30 with them. That is too few to call the case with relays cured.
+
+**What is left to try.** A link's weight could be the rates of the providers whose vouchers it has waiting.
 
 The test, expected to fail, is `an_established_provider_waits_at_most_a_second_in_an_overload_with_a_failover`.

@@ -25,7 +25,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::balance::{Load, Meter};
+use super::balance::{Demand, Load, Meter, SenderMeter};
 
 /// The queue is long once it holds this part of one connection's window.
 const LONG_PART: usize = 4;
@@ -77,6 +77,8 @@ struct ClientState {
     unsent: Buffer,
     /// How many of its submissions have left the queue, and have no answer yet.
     in_flight: usize,
+    /// How many of them have ever left by the reserved line.
+    served_reserved: u64,
     /// Its reader is waiting for room in the queue.
     is_paused: bool,
     /// It has had its last reply.
@@ -93,6 +95,7 @@ pub struct Seat<'a> {
     client: &'a Arc<Client>,
     id: SenderId,
     next_number: u32,
+    meter: SenderMeter,
 }
 
 /// Submissions of one client that have consecutive numbers, so that one frame can answer them.
@@ -149,7 +152,7 @@ impl Desk {
         state.seats_given += 1;
         let id = state.seats_given;
         state.seated.insert(id, client.clone());
-        Some(Seat { desk: self, desks, client, id, next_number: 0 })
+        Some(Seat { desk: self, desks, client, id, next_number: 0, meter: SenderMeter::default() })
     }
 
     pub fn has_long_queue(&self) -> bool {
@@ -200,6 +203,7 @@ impl Desk {
             }
             let mut theirs = client.state.lock();
             theirs.in_flight += count;
+            theirs.served_reserved += if turn.is_spare { 0 } else { count as u64 };
             theirs.queued.set(queue.bytes(turn.sender));
             if theirs.is_paused && self.fullness(queue, turn.sender, client) <= 0.5 {
                 theirs.is_paused = false;
@@ -264,18 +268,35 @@ impl<'a> Seat<'a> {
     }
 
     /// Another desk that would serve this client's backlog much faster. It then counts as moved.
-    pub fn better_desk(&self, share: Share) -> Option<&'a Desk> {
+    pub fn better_desk(&mut self, share: Share) -> Option<&'a Desk> {
         let mut state = self.desk.state.lock();
-        let (_, 1..) = state.queue.waiting(self.id) else { return None };
-        let now = Instant::now();
-        let own = state.meter.look(now)?;
+        let (waiting, uncovered) = state.queue.waiting(self.id);
+        if uncovered == 0 && !state.queue.is_long() {
+            self.meter = SenderMeter::default();
+            return None;
+        }
+        let (now, served) = (Instant::now(), self.client.state.lock().served_reserved);
+        let is_behind = self.meter.is_behind(served, waiting - uncovered, now);
+        let own = match () {
+            () if is_behind => state.meter.load(now)?,
+            () if uncovered > 0 => state.meter.look(now)?,
+            () => return None,
+        };
         // No two desks are ever locked together.
         drop(state);
         let others = self.desks.iter().filter(|desk| !std::ptr::eq(*desk, self.desk));
         let loads = others.filter_map(|desk| Some((desk, desk.load(now)?)));
-        let better = own.better(share.parties, loads)?;
-        self.desk.state.lock().meter.moved(-share.parties, now);
-        better.state.lock().meter.moved(share.parties, now);
+        let sender = Demand {
+            parties: if uncovered > 0 { share.parties } else { 0.0 },
+            reserved: self.meter.rate,
+        };
+        let better = if is_behind {
+            own.better_for_covered(sender, loads)
+        } else {
+            own.better(sender, loads)
+        }?;
+        self.desk.state.lock().meter.moved(sender, -1.0, now);
+        better.state.lock().meter.moved(sender, 1.0, now);
         Some(better)
     }
 
@@ -288,7 +309,7 @@ impl<'a> Seat<'a> {
         let Some(mut seat) = desk.seat(self.desks, self.client) else {
             return self.client.dismiss(Goodbye::Elsewhere);
         };
-        seat.next_number = self.next_number;
+        (seat.next_number, seat.meter.rate) = (self.next_number, self.meter.rate);
         *self = seat;
         self.push(backlog.into_iter(), share, rates.allowances(Instant::now()));
     }
@@ -379,6 +400,7 @@ impl Client {
             replies: Vec::new(),
             unsent: place.buffer(),
             in_flight: 0,
+            served_reserved: 0,
             is_paused: false,
             dismissed: false,
             voids: 0,
