@@ -90,4 +90,4 @@ Both faults below were found by reading.
 - Once the stream's task read for a slow payer, each read told that same task that a checkpoint was due, so it woke itself until the store answered. It is now told once for each checkpoint. No test measures that.
 
 The refusal of a used order holds for starts, follow-ups and top-ups. The test of what is presented demands the same amount as before, and gave up only an order of events that nothing promises.
-One loss remains: a retry that is turned away for lack of memory counts as having fetched its answer, so it gets no refund if the store then drops that answer too.
+One loss remained, and [was cured later](breaking-new-features.md): a retry that was turned away for lack of memory counted as having fetched its answer.

@@ -8,6 +8,8 @@ import time
 from contextlib import suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 from queue import Queue
+from select import select
+from threading import Event, Thread
 from typing import Any
 
 import pytest
@@ -64,6 +66,7 @@ class Call:
         self.path = "/v1/chat/completions" if question else "/work"
         self.body = question and json.dumps({"model": "tiny", "messages": [], **question})
         self.signer = Signer(fleet, json.load(self.send({}).getresponse())["accepts"][0], gate)
+        self.total = int(self.signer.terms["amount"])
 
     def send(self, headers: dict[str, bytes]) -> HTTPConnection:
         connection = HTTPConnection(self.address, timeout=90)
@@ -72,8 +75,7 @@ class Call:
 
     def order(self) -> HTTPConnection:
         self.seq += 1
-        total = int(self.signer.terms["amount"])
-        return self.send({"payment-signature": self.signer.header(total, call=self.id, seq=self.seq)})
+        return self.send({"payment-signature": self.signer.header(self.total, call=self.id, seq=self.seq)})
 
     def start(self) -> HTTPConnection:
         connection = self.order()
@@ -115,6 +117,63 @@ def test_a_large_answer_that_was_lost_is_given_to_its_retry(fleet: Fleet, shop: 
         with call.retry() as answer:
             assert (answer.status, answer.read(length) == body[:length]) == (200, True)
     assert (int(fleet.spent()), fleet.api.calls.qsize()) == (PRICE, 0)
+
+
+class NarrowCall(Call):
+    """Its sockets hold so little that the gateway sees each read."""
+
+    def send(self, headers: dict[str, bytes]) -> HTTPConnection:
+        connection = HTTPConnection(self.address)
+        connection.sock = socket.socket()
+        connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16_384)
+        connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1000)
+        connection.sock.settimeout(90)
+        connection.sock.connect((connection.host, connection.port))
+        connection.request("POST", self.path, self.body, headers)
+        return connection
+
+
+def is_turned_away(call: Call, other: NarrowCall) -> bool:
+    """Retries `call` between 32 slow readers, which fill the memory for answers, and retries that crowd it out."""
+    readers, waiting, is_done = [], [], Event()
+
+    def read_slowly() -> None:
+        while not is_done.wait(0.05):
+            for reader in select(readers, [], [], 0)[0]:
+                with suppress(OSError):
+                    reader.recv(16_384)
+
+    (reading := Thread(target=read_slowly)).start()
+    try:
+        for _ in range(32):
+            (reader := other.order().sock).recv(1)
+            readers.append(reader)
+        retry = call.order()
+        while len(waiting) < 32 and not select([retry.sock], [], [], 0.2)[0]:
+            waiting.append(other.order().sock)
+        return b"too many answers" in retry.getresponse().read(200)
+    finally:
+        is_done.set()
+        reading.join()
+        for connection in readers + waiting:
+            connection.close()
+
+
+def test_a_retry_that_is_turned_away_for_memory_keeps_its_refund(fleet: Fleet, shop: Shop) -> None:
+    gate, sql = shop.start(0), shop.database.sql
+    other, call = NarrowCall(fleet, gate), Call(fleet, gate)
+    call.total *= 2
+    for count, lost in enumerate([other, call], 1):
+        lost.start_and_hang_up()
+        lost.answer(head(16 * MIB), bytes(16 * MIB), None)
+        until("the answer", lambda count=count: sql("SELECT count(*) FROM meterline.answer") == str(count))
+    if not is_turned_away(call, other):
+        pytest.skip("the machine held a reader up, so the retry had its room")
+    # A gateway that stops tells the store of every delivery first.
+    shop.stop(0)
+    sql("DELETE FROM meterline.answer")
+    shop.start(0)
+    assert call.charge() == 0
 
 
 def test_stored_answers_do_not_fill_a_small_disk(fleet: Fleet) -> None:

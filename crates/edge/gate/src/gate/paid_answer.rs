@@ -74,7 +74,8 @@ impl Gate {
                 Ok(self.send(answer, charge, delivery, room))
             }
             () = waiting.evicted() => {
-                delivery.confirm();
+                // Nothing has left, so the call keeps whatever claim to a refund it had.
+                drop(delivery);
                 Err(Failure::Refused(Refused::Pending("too many answers are being read".into())))
             }
         }
