@@ -29,7 +29,7 @@ key_file = "tools.key"
 store = "{store}"
 [[route]]
 path = "/mcp"
-tools = {{ cheap = 100, dear = "$0.01", lenient = 700, runs = 0 }}
+tools = {{ cheap = 100, dear = "$0.01", lenient = 700, gift = 0, runs = 0 }}
 """
 CLIENTS = {
     "python": [sys.executable, HERE / "agents/mcp_agent.py", "auto"],
@@ -198,6 +198,21 @@ def test_a_cancelled_call_is_charged(endpoints: dict[str, str], http: httpx2.Cli
         else:
             http.delete(url).raise_for_status()
         assert "error" in answer.result().json() and charge(answer.result()) == DEAR
+
+
+def test_a_call_is_not_credited_for_the_failure_of_another_with_its_id(
+    endpoints: dict[str, str], http: httpx2.Client, tag: str
+) -> None:
+    open_session(http, url := endpoints["events"])
+    failing, running = call("gift", tag=tag, after=2, end="error"), call("lenient", tag=tag, after=3)
+    with http.stream("POST", url, json={**failing, "id": 7}, timeout=PATIENCE_S), ThreadPoolExecutor() as threads:
+        until(lambda: runs(http, url, tag) == 1, "the free tool to begin")
+        answer = threads.submit(http.post, url, json={**running, "id": 7}, timeout=PATIENCE_S)
+        until(lambda: runs(http, url, f"{tag} failed"), "its failure")
+        http.post(url, json=call("gift", tag=tag)).raise_for_status()
+        paid = answer.result()
+    reply = json.loads(paid.text.rpartition("data:")[2])
+    assert (charge(paid), reply["id"], reply["result"]["content"][0]["text"]) == (LENIENT, 7, "work")
 
 
 def test_the_example_runs(market: Market) -> None:

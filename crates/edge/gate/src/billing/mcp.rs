@@ -29,6 +29,9 @@ const FREE_METHODS: &str = "initialize server/discover ping tools/list prompts/l
 const MESSAGE_FIELDS: &str = "jsonrpc id method params result error";
 const CALL_FIELDS: &str = "name arguments _meta task inputResponses requestState";
 
+/// The longest `id` of a paid call, as JSON.
+pub const MAX_ID_BYTES: usize = 256;
+
 const PARSE_ERROR: i64 = -32700;
 const INVALID_REQUEST: i64 = -32600;
 const METHOD_NOT_FOUND: i64 = -32601;
@@ -51,8 +54,10 @@ pub struct Message {
     pub name: String,
     pub method: String,
     pub price: Amount,
+    /// The `id` that a cancellation names.
+    pub cancelled: Option<Value>,
     pub has_free_errors: bool,
-    /// What the server gets. It is `None` if the message is only acknowledged.
+    /// What the server gets, less the `id` of a paid call. It is `None` if the message is only acknowledged.
     pub body: Option<Vec<u8>>,
 }
 
@@ -129,6 +134,10 @@ impl ToolPrices {
             let why = "a paid call needs an `id`, since it would otherwise get no answer";
             return refuse(INVALID_REQUEST, "invalid_request", why);
         }
+        if price > Amount::ZERO && id.to_string().len() > MAX_ID_BYTES {
+            return refuse(INVALID_REQUEST, "invalid_request", "a paid call's `id` is too long");
+        }
+        let cancelled = fields.get("params").and_then(|it| it.get("requestId"));
         // A payer could cancel a tool to make it fail. MCP lets a receiver ignore a cancellation.
         let is_ignored = method == CANCEL && !self.free_errors.is_empty();
         Ok(Message {
@@ -136,13 +145,25 @@ impl ToolPrices {
             name: name.into(),
             method: method.into(),
             price,
+            cancelled: cancelled.filter(|_| method == CANCEL).cloned(),
             has_free_errors: method == CALL && self.free_errors.iter().any(|it| it == name),
-            body: (!is_ignored).then(|| rewrite(body, method, name).expect("it has been parsed")),
+            body: (!is_ignored)
+                .then(|| rewrite(body, method, name, price).expect("it has been parsed")),
         })
     }
 }
 
 impl Message {
+    /// Completes a paid call's body.
+    pub fn insert_id(body: &mut Vec<u8>, id: &Value) {
+        body.splice(1..1, format!("\"id\":{id},").into_bytes());
+    }
+
+    pub fn cancellation_of(id: &str) -> Vec<u8> {
+        let params = serde_json::json!({"requestId": id});
+        serde_json::json!({"jsonrpc": "2.0", "method": CANCEL, "params": params}).to_string().into()
+    }
+
     /// Refuses a header by which a router behind the gateway would take this for another message.
     pub fn check_header(&self, name: &str, value: &[u8]) -> Result<(), RpcError> {
         let ours = match name {
@@ -200,9 +221,12 @@ fn names(fields: &Map<String, Value>) -> Result<(&str, &str), String> {
 }
 
 /// Spells the method and the name plainly. Arguments keep their text, and so numbers their precision.
-fn rewrite(body: &[u8], method: &str, name: &str) -> serde_json::Result<Vec<u8>> {
+fn rewrite(body: &[u8], method: &str, name: &str, price: Amount) -> serde_json::Result<Vec<u8>> {
     type Fields = BTreeMap<String, Box<RawValue>>;
     let mut fields: Fields = serde_json::from_slice(body)?;
+    if price > Amount::ZERO {
+        fields.remove("id");
+    }
     if let Some(text) = fields.get_mut("method") {
         *text = to_raw_value(method)?;
     }
@@ -341,8 +365,10 @@ mod tests {
         let params =
             r"{'n\u0061me':'d\u0065ar','arguments':{'z':12345678901234567890123,'a':1.10}}";
         let message = check(&format!(r"'id':1,'method':'tools\/call','params':{params}")).unwrap();
+        let mut body = message.body.unwrap();
+        Message::insert_id(&mut body, &message.id);
         assert_eq!(
-            String::from_utf8(message.body.unwrap()).unwrap().replace('"', "'"),
+            String::from_utf8(body).unwrap().replace('"', "'"),
             "{'id':1,'jsonrpc':'2.0','method':'tools/call','params':\
              {'arguments':{'z':12345678901234567890123,'a':1.10},'name':'dear'}}"
         );

@@ -27,7 +27,7 @@ mod skim;
 
 pub use self::{
     events::{Splitter, data as event_data},
-    mcp::{FirstMessage, Message, RpcError, RpcRequest, ToolPrices},
+    mcp::{FirstMessage, MAX_ID_BYTES, Message, RpcError, RpcRequest, ToolPrices},
     meter::{End, MAX_BUFFERED, Meter},
     model::{Model, Usage},
     money::{CostUnit, Money, dollars},

@@ -34,6 +34,7 @@ use tokio::{
 };
 use tower_service::Service;
 
+use super::call_alias::IdRestorer;
 use crate::http::{self, Body};
 
 /// Below the 5 s after which Node and uvicorn close an idle connection, so we never race them.
@@ -66,6 +67,7 @@ pub struct Answer {
     /// Whether only the close of the connection marks its end.
     is_close_delimited: bool,
     gzip: Option<Box<MultiGzDecoder<Vec<u8>>>>,
+    ids: Option<Box<IdRestorer>>,
 }
 
 /// Gives a line back, if it may and can take another request.
@@ -106,7 +108,8 @@ impl Lines {
                 Ok(response) => {
                     let loan = Loan(Some(line), self.idle.clone(), reuse);
                     let is_close_delimited = !is_framed(response.headers());
-                    let answer = |body| Answer { body, loan, is_close_delimited, gzip: None };
+                    let answer =
+                        |body| Answer { body, loan, is_close_delimited, gzip: None, ids: None };
                     return Ok(response.map(answer));
                 }
                 // It comes back only if none of it was sent.
@@ -184,6 +187,11 @@ impl Answer {
     pub fn gunzip(&mut self) {
         self.gzip = Some(MultiGzDecoder::new(Vec::new()).into());
     }
+
+    pub(super) fn restore_ids(mut self, restorer: IdRestorer) -> Self {
+        self.ids = Some(restorer.into());
+        self
+    }
 }
 
 impl hyper::body::Body for Answer {
@@ -194,15 +202,18 @@ impl hyper::body::Body for Answer {
         self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        let Self { body, loan, is_close_delimited, gzip } = self.get_mut();
+        let Self { body, loan, is_close_delimited, gzip, ids } = self.get_mut();
         let line = loan.0.as_mut().expect("it is given back only when dropped");
         match line.drive(context, |it| Pin::new(&mut *body).poll_frame(it)) {
             // Many servers close without TLS's `close_notify`. We take that as we do over plain HTTP.
             Poll::Ready(Some(Err(error))) if *is_close_delimited && is_orderly_close(&error) => {
                 Poll::Ready(None)
             }
-            Poll::Ready(Some(Ok(frame))) => Poll::Ready(match (gzip, frame.data_ref()) {
-                (Some(gzip), Some(bytes)) => {
+            Poll::Ready(Some(Ok(frame))) => Poll::Ready(match (gzip, ids, frame.data_ref()) {
+                (_, Some(ids), Some(bytes)) => {
+                    Some(Ok(Frame::data(ids.restore(bytes, body.is_end_stream()))))
+                }
+                (Some(gzip), _, Some(bytes)) => {
                     let decoded = gzip.write_all(bytes).and_then(|()| gzip.flush());
                     decoded.ok().map(|()| Ok(Frame::data(mem::take(gzip.get_mut()).into())))
                 }
@@ -217,7 +228,9 @@ impl hyper::body::Body for Answer {
     }
 
     fn size_hint(&self) -> SizeHint {
-        if self.gzip.is_some() { SizeHint::new() } else { self.body.size_hint() }
+        let held = self.ids.as_ref().map_or(0, |ids| ids.held_bytes());
+        let rest = self.body.size_hint().exact().filter(|_| self.gzip.is_none());
+        rest.map_or_else(SizeHint::new, |rest| SizeHint::with_exact(rest + held))
     }
 }
 

@@ -1,6 +1,7 @@
 //! The gateway: a reverse proxy that releases work only once it is paid for.
 
 mod base_url;
+mod call_alias;
 mod catalog;
 mod charge;
 mod config;
@@ -47,6 +48,7 @@ use tokio::{
 };
 
 use self::{
+    call_alias::Aliases,
     catalog::{Catalog, Catalogs},
     fairness::{MIN_PAYMENT_TIMEOUT, Places},
     memory::MemoryBudget,
@@ -118,6 +120,7 @@ pub struct Gate {
     /// One permit for each large answer that may be read from the model server at once.
     large_answer_slots: Semaphore,
     turns: Turns,
+    aliases: Aliases,
     metrics: Arc<GateMetrics>,
 }
 
@@ -169,6 +172,7 @@ impl Gate {
             download_spools: SpoolBudget::new(),
             large_answer_slots: Semaphore::new(LARGE_ANSWERS),
             turns: Turns::start(),
+            aliases: Aliases::default(),
             answer_copies: SpoolBudget::new(),
             last_due: Mutex::default(),
             metrics,

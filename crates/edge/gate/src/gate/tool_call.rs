@@ -16,6 +16,7 @@ use meterline_protocol::{AccountId, Amount};
 
 use super::{
     Gate, busy,
+    call_alias::{Alias, IdRestorer},
     catalog::Catalogs,
     charge::Caller,
     fairness::Place,
@@ -36,6 +37,8 @@ use crate::{
     http::{self, RequestBody, Response},
 };
 
+const SESSION: &str = "mcp-session-id";
+
 impl Gate {
     /// `path` is the route's own spelling, which is what the server gets.
     pub(super) async fn serve_mcp(
@@ -50,7 +53,9 @@ impl Gate {
             Method::POST => {}
             // These listen to a session, end it, or ask about CORS.
             Method::GET | Method::DELETE | Method::OPTIONS => {
-                return passed_on(self.send_message(head, path, Bytes::new(), None).await);
+                let answer = self.send_message(head, path, Bytes::new(), None).await;
+                let restore = |body: Answer| body.restore_ids(IdRestorer::new(None));
+                return passed_on(answer.map(|answer| answer.map(restore)));
             }
             _ => {
                 let message = "an MCP endpoint takes POST, GET and DELETE";
@@ -64,6 +69,9 @@ impl Gate {
                 return Err(http::typed(StatusCode::ACCEPTED, "application/json", ""));
             };
             if message.price == Amount::ZERO {
+                let session = head.headers.get(SESSION);
+                let alias = message.cancelled.and_then(|id| self.aliases.find(session, &id));
+                let body = alias.map_or(body, |alias| Message::cancellation_of(&alias));
                 return Err(passed_on(
                     self.send_message(head.clone(), path, body.into(), None).await,
                 ));
@@ -84,10 +92,12 @@ impl Gate {
             () = memory.evicted() => Err(busy("too many large requests are arriving")),
         };
         drop(memory);
-        let ((funds, paid), message, body) = match admitted {
+        let ((funds, paid), message, mut body) = match admitted {
             Ok(admitted) => admitted,
             Err(response) => return response,
         };
+        let alias = self.aliases.add(head.headers.get(SESSION), &message.id);
+        Message::insert_id(&mut body, &alias.text.as_str().into());
         let place = self.open_requests.take(paid.report.signer).filter(|_| paid.has_place());
         let room = place.zip(self.hold_prompt(body));
         let price = RequestPrice {
@@ -100,7 +110,7 @@ impl Gate {
         let (request, path) = (PricedRequest { gate: self.clone(), funds, price }, path.to_owned());
         self.run_priced(request, paid, move |request, caller| async move {
             match room {
-                Some(room) => request.call_tool(head, &path, &message, room, caller).await,
+                Some(room) => request.call_tool(head, &path, (&message, alias), room, caller).await,
                 None => request.refuse_for_room().await,
             }
         })
@@ -146,7 +156,7 @@ impl PricedRequest {
         mut self,
         head: Parts,
         path: &str,
-        message: &Message,
+        (message, alias): (&Message, Alias),
         (place, body): (Place, Bytes),
         caller: Caller,
     ) -> Served {
@@ -159,6 +169,7 @@ impl PricedRequest {
         };
         let kind = head.headers.get(header::CONTENT_TYPE);
         let has_events = kind.is_some_and(|it| it.as_bytes().starts_with(b"text/event-stream"));
+        let body = body.restore_ids(IdRestorer::new(Some(alias)));
         let mut download = self.download(body, Progress::of_whole_body());
         let first = download.peek(gate.upstream.patience, |it| FirstMessage::of(it, has_events));
         let first = match first.await {
