@@ -23,6 +23,7 @@ route = [
     { path = "/search", method = "*", per_request = 250 },
     { path = "/old", per_request = 250, allow_unframed = true },
     { path = "/render", most = "$0.05", cost_header = "x-cost" },
+    { path = "/v1/models", method = "GET", per_request = 0 },
 ]
 """
 CHAT = "/v1/chat/completions"
@@ -73,9 +74,9 @@ def test_a_call_goes_to_the_upstream_as_it_was_typed_and_tells_nothing_of_the_pr
     shop.answer = answer
     paid = http.post(CHAT, json=QUESTION)
     assert charged(paid) == COST
-    free = http.post(count, json=QUESTION)
-    assert seen == [(f"{path}?api-version=7", "Basic c2hvcDpwQHNz") for path in (CHAT, count)]
-    for response, body in [(paid, {**ANSWER, **counted}), (free, counted)]:
+    free, listed = http.post(count, json=QUESTION), http.get("/v1/models")
+    assert seen == [(f"{path}?api-version=7", "Basic c2hvcDpwQHNz") for path in (CHAT, count, "/v1/models")]
+    for response, body in [(paid, {**ANSWER, **counted}), (free, counted), (listed, {**ANSWER, **counted})]:
         assert response.json() == body
         assert {"openai-organization", "set-cookie", "x-request-id"} & set(response.headers) == {"x-request-id"}
 

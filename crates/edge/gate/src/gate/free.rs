@@ -38,6 +38,7 @@ impl Gate {
         let answer = match kind {
             Free::Configured => self.upstream.pass_on(request.map(http::boxed), None, false).await,
             Free::ModelList => return http::json(StatusCode::OK, &catalog.model_list),
+            Free::ServersModelList => self.upstream.list_models(request.into_parts().0).await,
             Free::TokenCount(endpoint) => {
                 let memory = self.unpaid_requests.reserve(None);
                 return tokio::select! {

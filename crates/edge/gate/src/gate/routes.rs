@@ -61,6 +61,8 @@ pub enum Free {
     /// A route of the provider's, which is passed on as it came.
     Configured,
     ModelList,
+    /// The model server's own list, where the provider has given that path a route.
+    ServersModelList,
     TokenCount(Arc<Endpoint>),
 }
 
@@ -89,6 +91,8 @@ pub struct Route {
 
 /// The first route that matches a request decides its price.
 pub struct Routes(pub Vec<Route>);
+
+const MODELS: &str = "/v1/models";
 
 impl Routes {
     /// Puts the models' routes first, then the configured ones, and the model server's free ones last.
@@ -129,7 +133,7 @@ impl Routes {
             }
         }
         if let Some(server) = server {
-            routes.push(Route::new(Some(Method::GET), "/v1/models", Price::Free(Free::ModelList))?);
+            routes.push(Route::new(Some(Method::GET), MODELS, Price::Free(Free::ModelList))?);
             for &format in server.formats() {
                 let endpoint = Endpoint::new(server, format, models).only_counting();
                 if let Some(path) = format.count_path().filter(|_| !endpoint.is_empty()) {
@@ -181,6 +185,9 @@ impl RouteConfig {
         let cost_header =
             cost_header.transpose().context("`cost_header` is not a header's name")?;
         let price = match (self.per_request, self.most, self.format) {
+            (Some(Money(Amount::ZERO)), None, None) if server.is_some() && self.path == MODELS => {
+                Price::Free(Free::ServersModelList)
+            }
             (Some(Money(Amount::ZERO)), None, None) => Price::Free(Free::Configured),
             (None, Some(Money(Amount::ZERO)), None) => {
                 bail!("for a free route write `per_request = 0`")

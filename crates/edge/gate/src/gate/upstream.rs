@@ -158,6 +158,16 @@ impl Upstream {
         Ok(hyper::Response::from_parts(head, body))
     }
 
+    /// Sends the model server a client's request for its models, without any body.
+    pub async fn list_models(
+        &self,
+        mut head: hyper::http::request::Parts,
+    ) -> Result<hyper::Response<Answer>, Silence> {
+        strip_ambiguous(&mut head.headers);
+        head.headers.remove(header::CONTENT_LENGTH);
+        self.call(hyper::Request::from_parts(head, http::full("")), None).await
+    }
+
     /// Sends a request as its client wrote it. By default, one with a body ends its connection.
     ///
     /// That prevents request smuggling. An API that answers without reading a body may read it as
