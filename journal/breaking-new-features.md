@@ -17,3 +17,31 @@ The paid request gets the failure while its own tool runs on.
 | Charge every refusal and error | It ends `free_errors`, and the call still stores another's answer. |
 | Derive the server's `id` from the payer's | Any instance could pass a cancellation on, but two paid calls would still collide. |
 | **Send each paid call under a random `id` that contains the payer's** | Chosen. Any instance restores it, in a resumed stream too, which no test of real servers covers. A cancellation works only at the instance that runs the call. MCP lets one be ignored. |
+
+**The upgrade's step for `/v1/models` did not work.** A free route there went to `/v1/v1/models` at an `upstream` that ends in `/v1`, and passed on the headers of the provider's account.
+The test of both had moved to another path when the gateway began to answer that one itself. It covers both paths now.
+
+## A deposit was spent twice after a change of members
+
+Replica 2 was down while 3 replaced 1. Then 3 was paused, 2 returned, and 0 returned with an old disk on a machine that had no watermark. That is one old disk and one pause.
+Both waited for the removed replica 1, and their logs advised `member declare-lost`. That was accepted, so they served as the founders, and gave a receipt for 900 of a deposit that was spent.
+With a watermark the command was refused. A replica whose file is newer than every log now waits. If no file of theirs lists the new members, only the guide's warning protects them.
+
+## What held
+
+The build had idle pairs from the second pair on, so that these runs restored them too.
+
+| Tried | Result |
+|---|---|
+| Three runs of 14 additions, promotions, moves and removals. Each step met a kill, a pause, an old, empty or damaged disk, or a kill of all, and each removed replica came back. The load and the checker were the independent check's | 93,136 payments, and every promise was kept |
+| That check's own story of faults | 66 faults and 48,011 payments, and every promise was kept |
+| A benchmark through two relays with datagrams, and ten faults on relays, the hub and the ledger | No violation, nothing unserved, and all that was receipted was paid |
+| Raising `max_pairs` while two validators were paused, and while the leader and a validator returned with old disks. Bad, expired and repeated approvals. A pause of accounts through a wipe and a kill of the ledger | The limit was exact, roots went on, and each refusal was right |
+| 49 refunds beside paid calls, on both stores, with random kills and pauses of gateways and pauses of the ledger | The owners, the refund key and the books agreed to the unit |
+| Opening and topping up 100 accounts, with five kills each | Nothing was paid twice |
+
+## Only read
+
+- `accounts open --hub` does not ask whether that hub is paused or full, so up to 3,000 openings each fail and cost a fee.
+- `accounts top-up` tops up at no hub while one hub's validators give no proofs.
+- Nothing wrong was seen in reloads and API keys. The replacement of a hot key was not examined, and no signature of an idle pair was damaged on purpose.
