@@ -28,6 +28,10 @@ There is now a third role, *staging*, which a replica holds for one entry before
 The demoted replica stands and gets a vote. The voter's disk is rewound. The leader commits the demotion and appends the removal, so the voter no longer polls the candidate, and forgets its vote. Both then lead.
 Now a replica never stands once its log has demoted it. So that its log is never needed, it refuses its own demotion until that is committed.
 
+**Declaring a removed member lost.** A check on real processes got a deposit receipted twice. Replica 2 was down while 3 replaced 1. Then 3 was paused, and 0 came back on an old disk on a new machine.
+Both 0 and 2 waited for the removed 1, their logs advised `declare-lost`, and they went on as the founders. Their disks cannot show the change, but their files did, since the operator had put the new members there.
+A file that is newer than every log in a round now keeps the barrier shut. If no file was updated, only the operator can know, and the advice says so. The model had checked declarations and changes only apart.
+
 ## Rules that were reasoned, and that no model shows to be needed
 
 - **Going to five voters needs all four.** Otherwise two rewound disks and a founder that missed every change would pass for the whole group of three. A scope from three to five did not finish in the time that we gave it. A test on real sockets plays that case with the rule in force.
@@ -55,6 +59,11 @@ The model finds that when one silent peer is taken for lost (`MissesOnePeer`). S
 
 An operator already had a safe way on, which was to start the missing member on an empty disk. `declare-lost` is that without the machine: the member counts as one lost disk, and the barrier's own limit on those applies.
 So it needs no new assumption, and it also helps a group of three. It is kept in memory and dropped when the member answers, so it cannot outlive the outage that it was meant for.
+
+## Under load
+
+In one run of a debug build at 100,000 vouchers a second, with all nodes on 16 cores and a small state, a throw-away driver took a hub from three voters to five in 3.8 s.
+No voucher was unserved, and the longest wait was 81 ms. Neither the full rate nor a large state was tried.
 
 ## Not built
 

@@ -64,6 +64,7 @@ enum Command {
     ///
     /// Make sure that those are off. They then count as replicas with empty disks, so this is
     /// refused unless most voters still have their data. They stay members, and may return.
+    /// Never name one that was removed: a replica that waits for it has an old disk.
     DeclareLost {
         /// The id of each member that is missing
         #[arg(required = true, value_name = "ID")]

@@ -59,6 +59,8 @@ pub struct Round<'a> {
     pub group: &'a Membership,
     /// Of the other members that are awaited, in the order of their ids.
     pub answers: Vec<(ReplicaId, Report)>,
+    /// The members in this replica's file, if that shows even the most recent log to be outdated.
+    later_members: Option<Vec<ReplicaId>>,
 }
 
 /// A replica's report, and the membership in its log.
@@ -75,12 +77,20 @@ impl<'a> Round<'a> {
             (id, Report { last: report.last.filter(|_| theirs.is_voter(id)), ..report })
         }));
         answers.sort_by_key(|(id, _)| *id);
-        Self { me: own.0, own: own.1, group, answers }
+        Self { me: own.0, own: own.1, group, answers, later_members: None }
     }
 
-    pub fn of_surveys(own: (ReplicaId, &'a Survey), peers: &'a [(ReplicaId, Survey)]) -> Self {
+    pub fn of_surveys(config: &Config, own: &'a Survey, peers: &'a [(ReplicaId, Survey)]) -> Self {
         let answer = |id, survey: &'a Survey| (id, survey.report, &survey.logged.membership);
-        Self::new(answer(own.0, own.1), peers.iter().map(|(id, survey)| answer(*id, survey)))
+        let peers = peers.iter().map(|(id, survey)| answer(*id, survey));
+        let round = Self::new(answer(config.id, own), peers);
+        let listed = || config.endpoints().map(|(id, _)| id).collect();
+        Self { later_members: config.is_newer_than(round.group).then(listed), ..round }
+    }
+
+    /// Whether nothing shows that the group has changed since the most recent log.
+    pub fn knows_the_group(&self) -> bool {
+        self.later_members.is_none() && self.group.contains(self.me)
     }
 
     pub fn report_of(&self, id: ReplicaId) -> Option<&Report> {
@@ -89,7 +99,9 @@ impl<'a> Round<'a> {
     }
 
     pub fn silent(&self) -> impl Iterator<Item = ReplicaId> {
-        self.group.ids().filter(|id| self.group.is_awaited(*id) && self.report_of(*id).is_none())
+        let awaited = || self.group.ids().filter(|id| self.group.is_awaited(*id)).collect();
+        let awaited = self.later_members.clone().unwrap_or_else(awaited);
+        awaited.into_iter().filter(|id| self.report_of(*id).is_none())
     }
 
     /// Only an intact majority is sure to overlap the majority that confirmed each entry. Half of an
@@ -101,6 +113,9 @@ impl<'a> Round<'a> {
 
     /// Whether an operator may declare these members lost.
     pub fn check_declaration(&self, lost: &[ReplicaId]) -> Result<(), Refusal> {
+        if !self.knows_the_group() {
+            return Err(Refusal::Outdated);
+        }
         for &id in lost {
             if !self.group.contains(id) {
                 return Err(Refusal::NoSuchMember(id));
@@ -183,8 +198,7 @@ impl RestartBarrier {
 
         self.declared_lost.retain(|id| round.report_of(*id).is_none());
         self.waiting_for = round.silent().filter(|id| !self.declared_lost.contains(id)).collect();
-        // A new member that hears only replicas from before its time does not know its group yet.
-        let is_whole = self.waiting_for.is_empty() && round.group.contains(round.me);
+        let is_whole = self.waiting_for.is_empty() && round.knows_the_group();
         let boots = is_whole.then(|| answers().map(|(id, report)| (id, report.boot)).collect());
         let boots_before = std::mem::replace(&mut self.boots, boots);
         if self.is_overridden {

@@ -6,7 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{Hash, HubId, LedgerId, PublicKey, SecretKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, membership::Endpoint};
+use crate::{
+    Error,
+    membership::{Endpoint, Membership},
+};
 
 pub(crate) const MAX_STREAMS: u8 = 16;
 
@@ -190,6 +193,14 @@ impl Config {
     pub(crate) fn founders(&self) -> Option<Vec<ReplicaId>> {
         let lists_founders = self.members.iter().all(|member| member.id.is_none());
         lists_founders.then(|| self.endpoints().map(|(id, _)| id).collect())
+    }
+
+    /// Whether this file is from after a change that `membership` lacks. A list with ids is printed
+    /// only once it is committed, and ids only rise.
+    pub(crate) fn is_newer_than(&self, membership: &Membership) -> bool {
+        let highest = self.members.iter().filter_map(|member| member.id).max();
+        let was_removed = |id| Some(id) < highest && self.endpoint(id).is_none();
+        highest >= Some(membership.next_id) || membership.ids().any(was_removed)
     }
 
     pub(crate) fn endpoints(&self) -> impl Iterator<Item = (ReplicaId, Endpoint)> {

@@ -322,10 +322,7 @@ async fn assemble<M: Machine>(
     let memory = watermark.memory.clone();
     let (log, checkpoints, disk_state) =
         open_disk(&host, &config, threads, &disk, memory, agreed.subscribe(), recovered).await?;
-    if let Some(copying) = watermark.copying(log.clone()) {
-        // It has its own thread, so that trouble with the machine's own disk holds nothing else up.
-        threads.spawn("watermark", Priority::Background, copying);
-    }
+    watermark.keep_copying(threads, log.clone());
 
     let (applier, mut jobs) = Applier::new(checkpoints.clone());
     let mut worker = Worker::new(machine, log.clone(), lanes.clone(), progress.clone(), peeks);

@@ -182,17 +182,17 @@ async fn find_floor(node: &Node) -> io::Result<Floor> {
         // Neither an ordinary restart nor a former member's silence is a reason to wait, so we look
         // after each answer.
         loop {
-            let round = Round::of_surveys((node.config.id, &own), &answers);
-            if try_to_resume(node, &round) {
+            let round = Round::of_surveys(&node.config, &own, &answers);
+            if round.knows_the_group() && try_to_resume(node, &round) {
                 return Ok(Floor::default());
             }
-            if round.group.contains(node.config.id) && round.silent().next().is_none() {
+            if round.knows_the_group() && round.silent().next().is_none() {
                 break;
             }
             let Some(answer) = polls.next().await else { break };
             answers.extend(answer);
         }
-        let round = Round::of_surveys((node.config.id, &own), &answers);
+        let round = Round::of_surveys(&node.config, &own, &answers);
         let step = node.barrier.lock().polled(&round);
         let step = if fence_predecessors(node, &round) { step } else { Step::Wait };
         match step {
@@ -239,7 +239,8 @@ fn complain(node: &Node, step: Step) {
     } else if !missing.is_empty() {
         tracing::warn!(
             "waiting to hear from replicas {missing:?}, to be sure that this disk is not old. Start \
-             them; if they are gone for good, see `member declare-lost`"
+             them; if they are lost, see `member declare-lost`. If they were removed, \
+             start the present members instead, and list those in this replica's file"
         );
     }
 }

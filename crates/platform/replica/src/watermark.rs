@@ -8,13 +8,14 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use meterline_host::{File, Host};
+use meterline_host::{File, Host, Priority};
 use tokio::time::sleep;
 
 use crate::{
     Config,
     log::{Log, generation::Extent, witness},
     record,
+    threads::Threads,
 };
 
 const COPY_EVERY: Duration = Duration::from_secs(1);
@@ -64,10 +65,11 @@ impl Watermark {
         }
     }
 
-    /// The job that keeps the copy up to date. It syncs nothing, since any earlier value is true too.
-    pub fn copying(&self, log: Log) -> Option<impl Future<Output = ()> + use<>> {
-        let file = self.lasting.clone()?;
-        Some(async move {
+    /// Keeps the copy up to date. It syncs nothing, since any earlier value is true too.
+    /// It has its own thread, so that trouble with the machine's own disk holds nothing else up.
+    pub fn keep_copying(&self, threads: &Threads, log: Log) {
+        let Some(file) = self.lasting.clone() else { return };
+        threads.spawn("watermark", Priority::Background, async move {
             let mut copied = None;
             loop {
                 sleep(COPY_EVERY).await;
@@ -75,7 +77,7 @@ impl Watermark {
                 let Some(end) = end.filter(|end| Some(*end) != copied) else { continue };
                 copied = write(&*file, end).is_ok().then_some(end);
             }
-        })
+        });
     }
 }
 

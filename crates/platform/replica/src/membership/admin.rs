@@ -181,7 +181,7 @@ async fn propose(node: &Node, proposal: Proposal) -> Outcome {
 async fn declare_lost(node: &Node, lost: &[ReplicaId]) -> Result<(), Refusal> {
     loop {
         let (answers, own) = (discovery::survey_all(node).await, Survey::of(node));
-        Round::of_surveys((node.config.id, &own), &answers).check_declaration(lost)?;
+        Round::of_surveys(&node.config, &own, &answers).check_declaration(lost)?;
         accept_declaration(node, lost);
         let tell = async |(peer, survey): &(ReplicaId, Survey)| {
             let call = Call::DeclareLost { boot: survey.report.boot, lost: lost.into() };

@@ -47,6 +47,11 @@ pub enum Refusal {
          be gone: see \"A lost majority\" in docs/operations.md"
     )]
     MajorityLost,
+    #[error(
+        "every log that can be reached is from before the members in this replica's file, so it \
+         lacks confirmed data: start the other members"
+    )]
+    Outdated,
 }
 
 /// What the leader knows when it plans a step.

@@ -170,6 +170,34 @@ async fn two_old_disks_and_a_laggard_do_not_pass_for_the_group_of_three_that_the
 }
 
 #[tokio::test]
+async fn an_old_disk_and_a_laggard_do_not_go_on_without_a_member_that_was_removed() {
+    let mut group = Group::keeping_its_log(3).await;
+    group.kill([2]).await;
+    group.write(0, 1, 0..1).await;
+    group.back_up(0);
+    grow(&mut group, 0).await;
+    change(&group, 0, Change::Remove(id(1))).await;
+    group.write(0, 1, 1..5).await;
+    group.kill(group.all()).await;
+    group.rewind(0);
+    group.nodes[0].faults.machine.store(1, Relaxed);
+    group.nodes[0].config.members = group.nodes[3].config.members.clone();
+    group.nodes[0].config.members.remove(1);
+    group.start([0, 2]).await;
+
+    let declaration = Command::DeclareLost(vec![id(1)]);
+    assert_eq!(ask(&group, 0, &declaration).await, Err(Refusal::Outdated));
+    // The laggard's file is as old as its log, so it passes the declaration on.
+    ask(&group, 2, &declaration).await.unwrap();
+    assert_unanswered(&group, 2).await;
+    group.until_status(0, "waiting", |status| status.waiting_for == [id(3)]).await;
+    group.kill([2]).await;
+    group.nodes[2].config.members = group.nodes[0].config.members.clone();
+    group.start([2, 3]).await;
+    group.expect(&[(1, 5)]).await;
+}
+
+#[tokio::test]
 async fn four_of_five_go_on_after_a_power_cut_once_the_fifth_is_declared_lost() {
     let mut group = Group::keeping_its_log(5).await;
     group.kill([2, 3]).await;
