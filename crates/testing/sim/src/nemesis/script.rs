@@ -126,6 +126,10 @@ pub fn draw(settings: &Settings, dice: &mut Dice) -> Vec<Episode> {
         let blows = vec![Blow { after: 0, lasts: settings.calm_at, rank: 0, harm: CutOutside }];
         return vec![Episode { at: 6000, group: Group::Hub(HubId(0)), blows }];
     }
+    mixed_episodes(settings, dice)
+}
+
+fn mixed_episodes(settings: &Settings, dice: &mut Dice) -> Vec<Episode> {
     // Leaving some harms out altogether lets the rest pile up in ways that a fair mix never would.
     let mut harms: Vec<Harm> =
         Harm::VARIANTS[..=Rot as usize].iter().copied().filter(|_| dice.chance(0.5)).collect();
