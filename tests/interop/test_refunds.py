@@ -14,7 +14,7 @@ from typing import Any
 import pytest
 
 from market import Market
-from meterline import Wallet, paying_client
+from meterline import Balance, PaymentError, Wallet, paying_client
 from processes import PATIENCE_S, is_running, reserve_port, until
 from proxies import API_KEY, Proxy
 from world import HERE, PROGRAM, Account, World
@@ -32,6 +32,7 @@ PATH = "/v1/chat/completions"
 #: A call pays for 3,000 tokens, and uses ten.
 BODY = {"model": "counter", "max_tokens": 3000, "messages": [{"role": "user", "content": "tag=refund tokens=10"}]}
 COST, CREDIT, FEE = 1000, 299_000, 1000
+LEFT = 1_000_000 - COST - CREDIT
 PAYERS = 4
 
 
@@ -101,6 +102,16 @@ def shop(market: Market, request: pytest.FixtureRequest) -> Iterator[Shop]:
     shop.kill()
 
 
+def balance_at(wallet: Wallet, url: str) -> Balance | None:
+    """A provider leaves it out if the ledger or the validators are slow to answer."""
+    try:
+        return wallet.balance(url)
+    except PaymentError as error:
+        if error.code != "meterline_busy":
+            raise
+        return None
+
+
 @contextmanager
 def paused(market: Market, nodes: str) -> Iterator[None]:
     pids = [int(pid) for pid in re.findall(rf"{nodes}\S* +pid (\d+)", market.dev.log.read_text())]
@@ -122,11 +133,12 @@ def test_each_client_gets_its_credit_back_once_through_kills_and_an_outage(
     shop.restart(refunds=False)
     wallet = shop.call(python)
     assert [it.error.code for it in wallet.close() if it.error] == ["no_refunds"]
+    assert until(lambda: balance_at(wallet, shop.urls[0]), "a balance") == Balance(LEFT, CREDIT)
 
     shop.restart()
     assert [(it.pending, it.error) for it in wallet.close() + wallet.close()] == [(CREDIT, None)] * 2
     agent = ["node", HERE / "agents/closing.js", typescript.key, typescript.id, shop.urls[-1] + PATH, json.dumps(BODY)]
-    assert json.loads(subprocess.check_output(agent, timeout=PATIENCE_S)) == [[CREDIT, None]]
+    assert json.loads(subprocess.check_output(agent, timeout=PATIENCE_S)) == [LEFT, CREDIT, [[CREDIT, None]]]
     proxy = Proxy(tmp_path, to=shop.urls[0], key=proxied.key, account=proxied.id)
     process = market.spawn(f"{shop.name}-proxy", *proxy.command(), "--refund-on-stop")
     assert market.http.post(process.url + PATH, json=BODY, headers={"x-api-key": API_KEY}).status_code == 200
@@ -208,4 +220,5 @@ def test_a_request_for_a_refund_passes_a_stock_middleware(
         response = http.get(f"{url}?tag={tag}", timeout=PATIENCE_S)
     world.receipts.note(response.headers["payment-response"])
     assert [(it.pending, it.error) for it in wallet.close()] == [(0, None)]
+    assert until(lambda: balance_at(wallet, url), "a balance") == Balance(1_000_000 - 250, 0)
     assert world.run("refund", "--to", url, "--key", account.key)["pending"] == 0

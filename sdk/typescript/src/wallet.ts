@@ -1,8 +1,9 @@
 // An agent's key, limits and callbacks. It keeps nothing on disk.
 
+import { type Balance, readBalance, type Refund, requestRefund } from "./inquiry.js";
 import { isNetwork, NETWORK_PREFIX, PaymentError, type Terms } from "./messages.js";
+import { Site } from "./pair.js";
 import { type Limits, Purchase, Purchases } from "./purchase.js";
-import { type Refund, requestRefund } from "./refund.js";
 import { Signer } from "./voucher.js";
 
 /** 1.00 of the currency. */
@@ -84,6 +85,14 @@ export class Wallet implements Limits {
 
   static fromKeyFile(path: string, { account, ...options }: WalletOptions & { account: string }): Wallet {
     return new Wallet(Signer.fromFile(path, account), options);
+  }
+
+  /** Asks a provider what the account has left. `url` is any of a gateway's, or a paid route behind a middleware. */
+  async balance(url: string, method = "GET", send: typeof fetch = fetch): Promise<Balance> {
+    const { origin, pathname: path } = new URL(url);
+    this.checkOrigin(origin);
+    const site = Object.assign(new Site(), { method, path });
+    return readBalance({ send, signer: this.#signer, fits: (terms) => this.canPay(terms), origin, site });
   }
 
   /**

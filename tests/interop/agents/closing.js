@@ -7,4 +7,8 @@ const wallet = Wallet.fromKeyFile(key, { account, budget: 1_000_000 });
 await (
   await payingFetch(wallet)(url, { method: "POST", body, headers: { "content-type": "application/json" } })
 ).text();
-console.log(JSON.stringify((await wallet.close()).map((it) => [Number(it.pending), it.error?.code])));
+const balance = () =>
+  wallet.balance(url).catch((it) => (it.code === "meterline_busy" ? balance() : Promise.reject(it)));
+const { available, credit } = await balance();
+const refunds = (await wallet.close()).map((it) => [Number(it.pending), it.error?.code]);
+console.log(JSON.stringify([Number(available), Number(credit), refunds]));

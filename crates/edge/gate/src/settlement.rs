@@ -24,6 +24,8 @@ pub struct OrderReport {
     /// The store's time, and when it was heard. Calls' ids are judged by that clock, and not by ours.
     pub clock: Option<(u64, Instant)>,
     pub ended: Vec<CallId>,
+    /// What is left of the deposit, if the order asked.
+    pub available: Option<Amount>,
     pub receipt: Option<Receipt>,
     /// The value of `Server-Timing`, if the order was slow.
     pub timing: Option<HeaderValue>,
@@ -43,6 +45,7 @@ impl OrderReport {
             credit: self.standing.map(|it| Text(it.credit)),
             refund: (self.standing.and_then(|it| it.refund))
                 .map(|it| x402::Refund { pending: Text(it.pending), paid: Text(it.paid) }),
+            available: self.available.map(Text),
             now: self.clock.map(|(now_ms, heard)| now_ms + heard.elapsed().as_millis() as u64),
             ended: self.ended.iter().take(MAX_ENDED).copied().collect(),
             receipt: self.receipt.as_ref().map(|receipt| hex::encode(encode(receipt))),

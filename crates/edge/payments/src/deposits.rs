@@ -17,8 +17,8 @@ const KEEP: Duration = Duration::from_secs(2);
 const KEEP_AFTER_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_ACCOUNTS: usize = 16_384;
 
-/// A total, and until when it is used.
-type Entry = Arc<OnceCell<(Amount, Instant)>>;
+/// A total, whether it is more than a guess, and until when it is used.
+type Entry = Arc<OnceCell<((Amount, bool), Instant)>>;
 
 #[derive(Default)]
 pub struct Deposits(Mutex<BTreeMap<AccountId, Entry>>);
@@ -27,6 +27,20 @@ impl Deposits {
     /// The highest total that the account's pair can reach. What cannot be learnt counts in the
     /// payer's favour, since payments must go on while the ledger or the validators are away.
     pub async fn highest_total(&self, provider: &Provider, account: AccountId) -> Amount {
+        self.read(provider, account).await.0
+    }
+
+    /// The same, if all could be learnt.
+    pub async fn known_highest_total(
+        &self,
+        provider: &Provider,
+        account: AccountId,
+    ) -> Option<Amount> {
+        let (total, is_known) = self.read(provider, account).await;
+        is_known.then_some(total)
+    }
+
+    async fn read(&self, provider: &Provider, account: AccountId) -> (Amount, bool) {
         let look_up = async || {
             let deadline = Instant::now() + TIMEOUT;
             let (info, elsewhere) = tokio::join!(
@@ -34,10 +48,12 @@ impl Deposits {
                 timeout_at(deadline, gone_elsewhere(provider, account)),
             );
             let info = info.ok().and_then(Result::ok).flatten();
-            let elsewhere = elsewhere.ok().and_then(Result::ok).unwrap_or_default();
+            let elsewhere = elsewhere.ok().and_then(Result::ok);
+            let is_known = info.is_some() && elsewhere.is_some();
+            let elsewhere = elsewhere.unwrap_or_default();
             let total = info.map_or(Amount::MAX, |it| it.deposited.saturating_sub(elsewhere));
             let now = Instant::now();
-            (total, now + if now < deadline { KEEP } else { KEEP_AFTER_TIMEOUT })
+            ((total, is_known), now + if now < deadline { KEEP } else { KEEP_AFTER_TIMEOUT })
         };
         self.entry(account).get_or_init(look_up).await.0
     }

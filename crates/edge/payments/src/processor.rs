@@ -10,7 +10,7 @@ use bytes::Bytes;
 use meterline_client::Provider;
 use meterline_host::System;
 use meterline_orders::{AttemptKey, CallId, Command, Order, RETENTION_MS, Reply, Token, Verdict};
-use meterline_protocol::{Amount, HubId, PublicKey};
+use meterline_protocol::{AccountId, Amount, HubId, PublicKey};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, watch},
@@ -104,6 +104,15 @@ impl Processor {
             (health.unspent, health.attempts) = (totals.unspent, totals.attempts);
         }
         health
+    }
+
+    /// What an account whose pair is at `total` can still pay, if the ledger and a root say.
+    pub async fn available(&self, account: AccountId, total: Amount) -> Option<Amount> {
+        let Shared { deposits, provider, exposure, .. } = &*self.0;
+        if exposure.limits(account.hub).await.ok()??.is_frozen {
+            return Some(Amount::ZERO);
+        }
+        Some(deposits.known_highest_total(provider, account).await?.saturating_sub(total))
     }
 
     /// A token that nobody can guess.

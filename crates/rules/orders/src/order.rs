@@ -11,6 +11,8 @@ pub const MAX_UNANSWERED: usize = 64;
 
 /// An inquiry with this `seq` asks for a refund.
 pub const REFUND_SEQ: u32 = u32::MAX;
+/// An inquiry with this `seq` also asks what is left of the deposit.
+const BALANCE_SEQ: u32 = u32::MAX - 1;
 
 /// Six bytes of Unix milliseconds, big-endian, and ten random ones. Its payer chooses it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -94,6 +96,10 @@ impl Order {
 
     pub fn is_inquiry(&self) -> bool {
         self.limit == Amount::ZERO
+    }
+
+    pub fn asks_for_balance(&self) -> bool {
+        self.is_inquiry() && self.seq == BALANCE_SEQ
     }
 
     pub fn asks_for_refund(&self) -> bool {

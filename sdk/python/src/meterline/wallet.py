@@ -12,9 +12,10 @@ from urllib.parse import urlsplit
 
 import httpx2
 
+from .inquiry import TIMEOUT_S, Balance, Refund, read_balance, request_refund
 from .messages import NETWORK_PREFIX, PaymentError, Terms, is_network
+from .pair import Site
 from .purchase import Limits, Purchase, Purchases
-from .refund import TIMEOUT_S, Refund, request_refund
 from .voucher import Signer
 
 #: 1.00 of the currency.
@@ -88,6 +89,14 @@ class Wallet(Limits):
     @classmethod
     def from_key_file(cls, path: str | os.PathLike[str], *, account: str, **options: Unpack[WalletOptions]) -> Self:
         return cls(Signer.from_file(path, account), **options)
+
+    def balance(self, url: str, method: str = "GET", http: httpx2.Client | None = None) -> Balance:
+        """Asks a provider what the account has left. `url` is any of a gateway's, or else a paid route."""
+        parts = urlsplit(url)
+        origin = _canonical_origin(f"{parts.scheme}://{parts.netloc}")
+        self.check_origin(origin)
+        with nullcontext(http) if http else httpx2.Client(timeout=TIMEOUT_S) as client:
+            return read_balance(client, self._signer, self.can_pay, origin, Site(method=method, path=parts.path or "/"))
 
     def close(self, http: httpx2.Client | None = None) -> list[Refund]:
         """Asks each provider that this wallet has dealt with to pay the unused credit back. It renews no budget.

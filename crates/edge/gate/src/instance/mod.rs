@@ -162,6 +162,7 @@ impl Instance {
         }
         let (Order { signer, voucher, .. }, began) = (&order, Instant::now());
         let (signer, voucher, call) = (*signer, *voucher, order.call);
+        let asks_for_balance = order.asks_for_balance();
         let Outcome { result, standing, now_ms, ended, receipt, store_time } =
             self.processor.take(order, purpose, token).await;
         self.metrics.latency.observe(began.elapsed().as_secs_f64());
@@ -176,9 +177,15 @@ impl Instance {
             _ => {}
         }
         let timing = self.slow_payments.note(call, voucher.account, began.elapsed(), store_time);
+        let mut available = None;
+        if let Some(standing) = standing.filter(|_| asks_for_balance) {
+            let total = standing.newest.map_or(Amount::ZERO, |it| it.total);
+            available = Box::pin(self.processor.available(voucher.account, total)).await;
+        }
         let clock = now_ms.map(|now_ms| (now_ms, Instant::now()));
         let report = OrderReport {
             signer,
+            available,
             voucher: voucher.into(),
             standing,
             clock,
