@@ -36,6 +36,17 @@ A request is an inquiry with the highest `seq`, which inquiries did not use. It 
 An index by time would cost every call a write, in memory and in PostgreSQL. Instead a balance notes when it last changed, in four bytes of a row that is being written anyway, and all signers are scanned every ten minutes.
 The floor of call ids looked like a free clock, but it is 0 for a new signer and stale for one that has just woken.
 
+## What it costs the store
+
+These are calls a second in `store_speed DIRECTORY 1000000 3 8`, taking turns on 16 cores of a shared machine. Both are development builds, with the folder in memory.
+
+| Before | 314,386 | 333,584 | 327,714 | 347,558 | 368,755 | 346,477 |
+|---|---|---|---|---|---|---|
+| After | 302,108 | 314,546 | 336,161 | 335,448 | 352,678 | 354,676 |
+
+The mean is 2% lower, and pairs differ by between −6% and +3%. So a cost of that size is neither shown nor ruled out.
+
 ## What is left
 
 A busy ledger keeps outcomes for only ten minutes. A transfer whose instances are all away for longer needs the operator's word. Only a sequence number for each key on the ledger would cure that.
+We ran that case once, by a script that is not among the tests: with the gateway killed, 264,000 other transactions and 630 s made the ledger forget. The refund waited for `refunds --paid`, and was paid once.
