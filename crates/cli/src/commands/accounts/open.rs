@@ -71,7 +71,7 @@ impl Args {
         &self,
         client: &Client,
         sender: &mut Sender<'_>,
-        new: &[PublicKey],
+        mut new: &[PublicKey],
         accounts: &mut Accounts,
     ) -> Result<()> {
         let each = client.terms().await?.opening_cost().saturating_add(self.deposit);
@@ -86,17 +86,21 @@ impl Args {
         );
         let progress = ProgressBar::new(new.len() as u64);
         progress.tick();
-        for batch in new.chunks(BATCH) {
+        while !new.is_empty() {
             let hub = match self.hub {
                 Some(hub) => hub,
                 None => client.hub_for_new_account().await?,
             };
             let info = client.hub(hub).await?;
+            let is_paused = client.ledger().paused_hubs().await?.contains(&hub);
+            let room = info.max_pairs.saturating_sub(info.accounts) as usize;
             // Each failure would cost a fee.
             ensure!(
-                info.closed.is_none() && info.frozen.is_none(),
+                info.closed.is_none() && info.frozen.is_none() && !is_paused && room > 0,
                 "hub {hub} takes no new accounts: name another --hub"
             );
+            let batch;
+            (batch, new) = new.split_at(new.len().min(BATCH).min(room));
             let actions = batch.iter().map(|&signer| Action::OpenAccount {
                 hub,
                 signer,

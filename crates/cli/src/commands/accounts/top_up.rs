@@ -3,8 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
 use meterline_client::{Client, MAX_PROOFS};
-use meterline_protocol::{AccountId, Amount, PublicKey, ledger::Action};
+use meterline_protocol::{
+    AccountId, Amount,
+    ledger::{AccountInfo, Action},
+};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -50,7 +54,14 @@ impl Args {
     async fn round(&self, client: &Client, sender: &mut Sender<'_>) -> Result<Report> {
         sender.settle().await?;
         let (owner, fee) = (sender.owner.public(), client.terms().await?.fee);
-        let mut wanted = self.find_low(client, owner).await?;
+        let mut owned = client.ledger().accounts_of(owner).await?;
+        owned.retain(|account| account.requests == 0);
+        let at_hubs = owned.chunk_by(|a, b| a.id.hub == b.id.hub);
+        // A hub whose validators are away must not stop the others' top-ups.
+        let (mut wanted, mut read_all) = (Vec::new(), Ok(()));
+        for low in join_all(at_hubs.map(|at_hub| self.find_low(client, at_hub))).await {
+            read_all = read_all.and(low.map(|low| wanted.extend(low)));
+        }
         let at_limit = wanted.extract_if(.., |it| it.1 == Amount::ZERO).count();
         let (low, mut money) = (wanted.len(), client.depositable(owner, Amount::ZERO).await?);
         wanted.retain(|it| {
@@ -69,6 +80,7 @@ impl Args {
         let (accounts, amount) = (wanted.len(), wanted.iter().map(|it| it.1).sum());
         let text = format!("Deposited {} in {accounts} accounts", units(amount));
         ensure!(low == accounts, "{text}, but the key lacks the money for {} more", low - accounts);
+        read_all.with_context(|| format!("{text}, but some hub's accounts were not read"))?;
         let text = format!("{text}. {at_limit} more are low, and at their limit.");
         Ok(Report::new(
             text,
@@ -76,35 +88,31 @@ impl Args {
         ))
     }
 
-    /// The accounts that are below the level, and what each may be given.
+    /// Those of one hub's accounts that are below the level, and what each may be given.
     async fn find_low(
         &self,
         client: &Client,
-        owner: PublicKey,
+        at_hub: &[AccountInfo],
     ) -> Result<Vec<(AccountId, Amount)>> {
-        let (mut owned, mut low) = (client.ledger().accounts_of(owner).await?, Vec::new());
-        owned.retain(|account| account.requests == 0);
-        for at_hub in owned.chunk_by(|a, b| a.id.hub == b.id.hub) {
-            let hub = client.hub(at_hub[0].id.hub).await?;
-            if hub.closed.is_some() || hub.frozen.is_some() {
-                continue;
+        let (hub, mut low) = (client.hub(at_hub[0].id.hub).await?, Vec::new());
+        if hub.closed.is_some() || hub.frozen.is_some() {
+            return Ok(low);
+        }
+        for page in at_hub.chunks(MAX_PROOFS) {
+            let mut spent = vec![Amount::ZERO; page.len()];
+            if hub.newest.is_some() {
+                let indexes = Vec::from_iter(page.iter().map(|it| it.id.index));
+                let proven = client.account_leaves(&hub, &indexes).await?.items;
+                spent = proven.iter().map(|it| it.leaf.unwrap_or_default().spent).collect();
             }
-            for page in at_hub.chunks(MAX_PROOFS) {
-                let mut spent = vec![Amount::ZERO; page.len()];
-                if hub.newest.is_some() {
-                    let indexes = Vec::from_iter(page.iter().map(|it| it.id.index));
-                    let proven = client.account_leaves(&hub, &indexes).await?.items;
-                    spent = proven.iter().map(|it| it.leaf.unwrap_or_default().spent).collect();
-                }
-                // The ledger's deposits are used, since a root may lack the last round's.
-                for (account, spent) in page.iter().zip(spent) {
-                    let left = account.deposited.saturating_sub(spent);
-                    if left < self.below {
-                        low.push((
-                            account.id,
-                            (self.to - left).min(self.limit.saturating_sub(account.deposited)),
-                        ));
-                    }
+            // The ledger's deposits are used, since a root may lack the last round's.
+            for (account, spent) in page.iter().zip(spent) {
+                let left = account.deposited.saturating_sub(spent);
+                if left < self.below {
+                    low.push((
+                        account.id,
+                        (self.to - left).min(self.limit.saturating_sub(account.deposited)),
+                    ));
                 }
             }
         }
