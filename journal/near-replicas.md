@@ -13,7 +13,7 @@ A relay dealt its links out to all replicas in turn. With three zones, two third
 | The replica with the lowest round trip | With all replicas equally near, noise would choose one, and it would check every signature |
 | **The kernel's time for TCP's handshake, with a margin** | Kept. No program at either end takes part in it |
 
-The price is three empty connections a minute from each relay to each replica. A proxy that ends TCP beside the relay makes all replicas look equally near, which is the old behaviour.
+The price is three empty connections every ten minutes from each relay to each replica. A proxy that ends TCP beside the relay makes all replicas look equally near, which is the old behaviour.
 
 If most relays are in one zone, so is most of the signature checking. A link already left a replica that was too slow for it, but would have returned every 20 s. It now ignores zones for ten minutes.
 

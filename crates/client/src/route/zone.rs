@@ -14,7 +14,9 @@ const MARGIN: Duration = Duration::from_micros(200);
 /// The lowest of so many samples counts, since a queue in the network only ever adds time.
 const SAMPLES: usize = 3;
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A replica that has yet to be measured is tried this often, and the others once in so many surveys.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(60);
+const SURVEYS_A_CYCLE: usize = 10;
 
 impl Route {
     /// While this runs, the route's links prefer the nearest replicas, and spread evenly over those.
@@ -22,17 +24,21 @@ impl Route {
     pub fn prefer_near_replicas(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
         let route = Arc::downgrade(self);
         async move {
-            while let Some(route) = route.upgrade() {
-                route.survey().await;
+            for survey in (0..SURVEYS_A_CYCLE).cycle() {
+                let Some(route) = route.upgrade() else { return };
+                route.survey(survey == 0).await;
                 sleep(SURVEY_INTERVAL).await;
             }
         }
     }
 
     /// A replica that does not answer keeps its last round trip, so an outage changes no link's home.
-    async fn survey(self: Arc<Self>) {
-        let measured = join_all(self.addresses().map(|address| measure(&*self.net, address))).await;
-        for (replica, round_trip) in self.endpoints.iter().zip(measured) {
+    async fn survey(self: Arc<Self>, is_of_all: bool) {
+        let mut due = Vec::from_iter(self.endpoints.iter().zip(self.addresses()));
+        due.retain(|(replica, _)| is_of_all || replica.round_trip.lock().is_none());
+        let (replicas, addresses): (Vec<_>, Vec<_>) = due.into_iter().unzip();
+        let measured = join_all(addresses.into_iter().map(|it| measure(&*self.net, it))).await;
+        for (replica, round_trip) in replicas.into_iter().zip(measured) {
             let mut known = replica.round_trip.lock();
             *known = round_trip.or(*known);
         }
