@@ -345,3 +345,5 @@ The same tester read every removed line of a test up to `961b6589`. No test was 
 | The verifier, the fair queue, the simulated store, the wallets' broken answers and their verb `breaks` | More cases, seeds or checks | Stricter |
 | The demo's books | Fees count from hub 0's admission, and on Solana the vault is checked | As strict on the mock ledger, where that is genesis, and stricter on Solana |
 | `workloads/fleet-20.toml` | Real watchers replace repeated claims | Another workload, so its figures do not compare with earlier ones |
+
+**The proof's limit is now on CPU time.** Z3 had 120 s by the clock for each question, and gave up on a true claim while builds shared its cores. Each process now has 600 s of CPU. The claims are the same. A planted bug can no longer count as caught because Z3 gave up on it.

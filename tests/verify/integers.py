@@ -28,7 +28,6 @@ class World:
     def possible(self, claim):
         """Asks Z3 whether any input satisfies both the claim and all that is known."""
         solver = z3.SolverFor("QF_LIA")
-        solver.set(timeout=120_000)
         solver.add([z3.And(lo <= z3.Int(n), z3.Int(n) <= hi) for n, (lo, hi) in enumerate(self.ranges)])
         solver.add([z3.And(lo <= x.z3(), x.z3() <= hi) for x, lo, hi in self.facts] + [claim])
         answer = solver.check()
