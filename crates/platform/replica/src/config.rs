@@ -163,7 +163,7 @@ impl Config {
             (ids.is_empty() || ids.len() == size, "give each member an id of its own, or none"),
             (!ids.is_empty() || matches!(size, 1 | 3 | 5), "list one, three or five founders"),
             (ids.len() != 1, "list the members as `member add` prints them"),
-            (self.endpoint(self.id).is_some(), "id must be that of a member, counting from 0"),
+            (self.endpoint(self.id).is_some(), "id must be a place in members, or an id there"),
             (keys.len() == size, "give each member a key of its own"),
             ((1..=10_000).contains(&tuning.heartbeat_ms), "heartbeat_ms must be 1 to 10000"),
             ((1..=MAX_STREAMS).contains(&tuning.streams), "streams must be 1 to 16"),
