@@ -175,6 +175,10 @@ impl meterline_replica::Machine for Machine {
         self.escrow.needs_tidying(self.most_active_pairs)
     }
 
+    fn wants_checkpoint(&self) -> bool {
+        self.escrow.leaving_pair_count() as usize > MOST_ACTIVE_PAIRS
+    }
+
     fn tidy(&mut self) {
         self.escrow.tidy(self.most_active_pairs);
     }

@@ -139,6 +139,11 @@ pub trait Machine: Send + 'static {
     /// Does a little work that changes no result. Called between commands.
     fn tidy(&mut self) {}
 
+    /// Whether a checkpoint would free so much memory that it should not wait. Asked after tidying.
+    fn wants_checkpoint(&self) -> bool {
+        false
+    }
+
     /// Replaces the whole state with a checkpoint's, and abandons an unfinished checkpoint.
     /// It is given no chunks of on-demand layers.
     ///

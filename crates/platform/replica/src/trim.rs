@@ -3,7 +3,7 @@
 //! Raft sends a follower the log if that still reaches it, and otherwise the checkpoint. So what is
 //! purged here decides how a follower catches up.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed};
 
 use openraft::{LogIdOptionExt, async_runtime::watch::WatchReceiver};
 
@@ -36,7 +36,8 @@ pub async fn trim(node: &Node, raft: &Raft) {
     // Raft does not adopt a checkpoint whose entries it has, so the scrub would never read that one.
     let is_unadopted =
         node.progress.shortcut().is_some_and(|it| (covered..=applied).contains(&it.header.index()));
-    if applied > 0 && (is_checkpoint_due(node, grown) || would_repair || is_unadopted) {
+    let is_due = is_checkpoint_due(node, grown) || node.progress.wants_checkpoint.load(Relaxed);
+    if applied > 0 && (is_due || would_repair || is_unadopted) {
         // Ignored while one is under way.
         let _ = raft.trigger().snapshot().await;
     }

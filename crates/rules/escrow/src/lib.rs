@@ -242,6 +242,11 @@ impl Escrow {
         self.pairs.idle_count()
     }
 
+    /// How many more would turn idle after a new checkpoint.
+    pub fn leaving_pair_count(&self) -> u32 {
+        self.pairs.unsaved_leaving_count()
+    }
+
     pub fn provider_key(&self, provider: ProviderId) -> Option<PublicKey> {
         self.providers.get(provider.0).map(|provider| PublicKey(*provider.key.get()))
     }

@@ -4,7 +4,10 @@
 use std::{
     io,
     ops::Range,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -57,6 +60,7 @@ pub struct Progress {
     /// The newest checkpoint that has been received, until another has replaced it on disk.
     shortcut: Mutex<Weak<Checkpoint>>,
     pub outbox: Outbox,
+    pub wants_checkpoint: AtomicBool,
 }
 
 impl Progress {
@@ -197,7 +201,7 @@ impl<M: Machine> Worker<M> {
                 Some(peek) = self.peeks.recv() => peek(&self.machine),
                 Some(()) = chunk_wanted => self.send_chunk(),
                 Ok(saved) = &mut self.saved, if !self.saved.is_terminated() => self.note_saved(saved),
-                () = tokio::task::yield_now(), if self.machine.needs_tidying() => self.machine.tidy(),
+                () = tokio::task::yield_now(), if self.machine.needs_tidying() => self.tidy(),
                 else => return Ok(()),
             }
         }
@@ -308,6 +312,7 @@ impl<M: Machine> Worker<M> {
 
     fn begin_checkpoint(&mut self) -> Begun {
         self.notice_saved_checkpoint();
+        self.progress.wants_checkpoint.store(false, Relaxed);
         let last = self.last_checkpoint.take().filter(|last| !last.is_damaged());
         let labels = self.machine.begin_checkpoint(last.is_some());
         let mut kept = last.map(|last| last.layers.base.clone()).unwrap_or_default();
@@ -350,7 +355,14 @@ impl<M: Machine> Worker<M> {
         }
         self.send_chunk();
         self.notice_saved_checkpoint();
-        self.machine.tidy();
+        self.tidy();
+    }
+
+    fn tidy(&mut self) {
+        if self.machine.needs_tidying() {
+            self.machine.tidy();
+            self.progress.wants_checkpoint.store(self.machine.wants_checkpoint(), Relaxed);
+        }
     }
 
     fn send_chunk(&mut self) {

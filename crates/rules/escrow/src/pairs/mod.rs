@@ -157,6 +157,11 @@ impl Pairs {
         self.pass.slots_left > 0 || (self.pass.is_due && has_work)
     }
 
+    /// How many pairs wait for the next checkpoint to turn idle, once the pass has found them all.
+    pub fn unsaved_leaving_count(&self) -> u32 {
+        if self.pass.slots_left > 0 { 0 } else { self.inactive - self.idle_layers.live() as u32 }
+    }
+
     /// Takes the pass a little further. Pairs that were last paid by the epoch `settled` may leave.
     pub fn tidy(&mut self, most_active: u32, settled: Epoch) {
         if self.pass.slots_left == 0 && self.needs_tidying(most_active) {
