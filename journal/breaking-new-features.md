@@ -25,7 +25,7 @@ The test of both had moved to another path when the gateway began to answer that
 
 Replica 2 was down while 3 replaced 1. Then 3 was paused, 2 returned, and 0 returned with an old disk on a machine that had no watermark. That is one old disk and one pause.
 Both waited for the removed replica 1, and their logs advised `member declare-lost`. That was accepted, so they served as the founders, and gave a receipt for 900 of a deposit that was spent.
-With a watermark the command was refused. A replica whose file is newer than every log now waits. If no file of theirs lists the new members, only the guide's warning protects them.
+With a watermark the command was refused. A replica whose file is newer than every log now waits, and the same script gets a refusal. If no file of theirs lists the new members, only the guide's warning protects them.
 
 ## What held
 
@@ -37,11 +37,22 @@ The build had idle pairs from the second pair on, so that these runs restored th
 | That check's own story of faults | 66 faults and 48,011 payments, and every promise was kept |
 | A benchmark through two relays with datagrams, and ten faults on relays, the hub and the ledger | No violation, nothing unserved, and all that was receipted was paid |
 | Raising `max_pairs` while two validators were paused, and while the leader and a validator returned with old disks. Bad, expired and repeated approvals. A pause of accounts through a wipe and a kill of the ledger | The limit was exact, roots went on, and each refusal was right |
+| A flipped byte in every layer of each running replica in turn, with 99 idle pairs | Each stopped and was repaired, and every query gave the payer's own signature |
 | 49 refunds beside paid calls, on both stores, with random kills and pauses of gateways and pauses of the ledger | The owners, the refund key and the books agreed to the unit |
 | Opening and topping up 100 accounts, with five kills each | Nothing was paid twice |
+
+After the fixes, an ordinary build kept every promise in two more runs of changing members, in the story of upkeep, and in that benchmark.
 
 ## Only read
 
 - `accounts open --hub` does not ask whether that hub is paused or full, so up to 3,000 openings each fail and cost a fee.
 - `accounts top-up` tops up at no hub while one hub's validators give no proofs.
-- Nothing wrong was seen in reloads and API keys. The replacement of a hot key was not examined, and no signature of an idle pair was damaged on purpose.
+- Nothing wrong was seen in reloads and API keys. The replacement of a hot key was not examined.
+
+## The tests that were changed
+
+Only the test of `/v1/models` had become weaker. Each of the 83 planted bugs still quotes a line that occurs once. Three changes deserve a word:
+
+- The proof's limit of 120 s for each question became 600 s of CPU for each process. Its claims are the same, and a process that is ended fails the check.
+- The escrow's model no longer demands that a restore fails without a chunk of signatures, since a restore does not read those. Every older kind of chunk is still demanded.
+- A benchmark with more replicas than cores gives each one intake thread and no checkers, so fault tests on few cores run that way too. Their limits are the same.
