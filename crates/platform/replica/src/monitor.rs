@@ -131,6 +131,7 @@ struct Monitor {
     promptness: Promptness,
     standing: Standing,
     start: Start,
+    replay_stall: Stall<u64>,
     /// These four time what can stand still: the log, our own commands, their answers, and our calls
     /// to the leader.
     log_stall: Stall<u64>,
@@ -215,7 +216,11 @@ impl Monitor {
         if status.serving {
             self.start = Start::Over;
         }
-        let is_replaying = is_fit && is_in_touch;
+        // Its own commands wait for the whole replay, which is no stall while that moves on.
+        let is_advancing =
+            self.replay_stall.look(view.now, Some(status.applied)) < timeouts.ticks(STALLED_TICKS);
+        let is_catching_up = is_advancing && !is_level && node.barrier.lock().is_open();
+        let is_replaying = is_in_touch && (is_fit || is_catching_up);
         let voters = view.reports.iter().filter(|(id, _)| node.members.is_voter(*id));
         let peers = Vec::from_iter(voters.map(|(_, report)| report.serving));
         status.starting =
