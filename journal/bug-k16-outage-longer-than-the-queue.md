@@ -13,6 +13,6 @@ The run at 50 million pairs was not repeated, so that its vouchers went the same
 
 **What is promised.** [The 10 s](../docs/guarantees.md#a-failover-or-a-split-costs-at-most-10-seconds) need a majority of replicas that run. Both runs had none for over 10 s, so the vouchers that were turned away during the outage break no promise. Those that were turned away after it found a queue that was still full.
 
-No bound on a queue outlasts every outage, and a larger one in the benchmark would only hide this. What is left to try is a faster restart of a whole hub, in which replay is the larger half.
+No bound on a queue outlasts every outage, and a larger one in the benchmark would only hide this. What is left to try is a faster restart of a whole hub, in which [replay is the larger half](backlog-after-a-blackout.md#a-blackout).
 
 **The test.** `a_loss_of_power_that_outlasts_a_senders_queue`.

@@ -15,6 +15,9 @@ It first had the full load before the blackout too, and slow turns at relays. `b
 **Seed 15 of `backlog` failed** for [another reason](bug-new-cut-off-after-an-answer.md), which is fixed.
 The planted bug for the storm was therefore given to a unit test, since its runner needs seeds that pass.
 
-**What is left to try.** Keep the rates in the checkpoint, and let a turn read more when its connection has waited long.
+**Rates now [outlast a blackout](backlog-after-a-blackout.md), and that did not cure it.** Seeds 2 and 3 of the first four still fail, near 80% where they were at 61% and 82%.
+They also fail with turns of 16 KiB for all providers, with larger reserved turns, and with both and twice the time for handshakes.
+
+**What is left to try.** Write answers without a turn, as a relay does, and let a connection's weight follow its backlog.
 
 **The test.** `a_hub_that_is_short_of_turns_works_off_a_backlog_at_full_speed`.

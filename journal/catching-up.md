@@ -65,7 +65,7 @@ The third also has a faster escrow, roots computed in idle time, and a retry hor
 ## What is left
 
 - **The delta was 1 GB, where the trial's was 0.41.** We think that one layer also held the last of the resident pairs, which the follower had. A minute of history is 0.56 GB with the longer horizon. Whole layers are sent, even if little of them is new.
-- **Applying took 1.4 to 6.8 s a gigabyte.** It was slowest just after a restore, and slower with the longer horizon. We suspect the first touch of new pages of history on the machine's thread, and have no profile. The decoding threads could build those pages.
+- **Applying took 1.4 to 6.8 s a gigabyte.** It was slowest just after a restore, and slower with the longer horizon. We suspect the first touch of new pages of history on the machine's thread, and have no profile. The decoding threads [now build those pages](backlog-after-a-blackout.md#what-else-was-tried).
 - The surviving replica sent its clients away after 3 s without progress, so they had to connect again.
 - **The restarted follower in `recovery` was sent no delta,** and replayed for 7.5 s. Presumably the leader's layers were no smaller than the log up to its checkpoint.
 - After a power cut no replica is far ahead, so layers do not help. Three replicas read 14 GB from one disk, and the backlog was then served at no more than twice the load. That needs a smaller state to read, or a faster hub.
