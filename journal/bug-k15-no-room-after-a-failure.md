@@ -1,6 +1,7 @@
 # If two replicas lack the CPU or the descriptors for the whole load, the loss of the third lasts until it is back
 
-State: open
+State: limit
+Symptom: If the remaining replicas lack the CPU or the file descriptors for the whole load, payments are delayed until the failed one is back. Leave room for a failure.
 Found by: a search of the project's own records
 
 **How it shows.** With 40,000 direct connections and 20,000 descriptors on each of three replicas, a fault of 15 s cost 18 s. Where the two that were left lacked CPU, one cost 29 s. No answer was wrong.

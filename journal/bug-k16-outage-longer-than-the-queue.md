@@ -1,6 +1,7 @@
 # An outage of a whole hub that outlasts a sender's queue turns vouchers away
 
-State: open
+State: limit
+Symptom: If a whole hub is down for longer than a provider's queue can hold, further vouchers are turned away unsent. They may be submitted again.
 Found by: a search of the project's own records
 
 No answer is wrong and no money is lost: the link returns such a voucher at once as never sent, and it may be submitted again.

@@ -1,6 +1,7 @@
 # In an overload, one party can still slow others inside the fair queue
 
 State: open
+Symptom: At an overloaded hub, one party can slow others, such as a provider that sends through every replica and relay, or a payer with many calls open.
 Found by: a search of the project's own records
 
 No answer is wrong and nothing is lost. These five ways were read from the code and the documents, and none was shown on real processes.

@@ -1,6 +1,7 @@
 # With one of three replicas down, a reboot of a second stops the hub until the first is back
 
-State: open
+State: limit
+Symptom: With one of three replicas down, a reboot of a second stops the hub until the first is back or is declared lost. A group of five rides this out.
 Found by: a search of the project's own records
 
 **How it shows.** The rebooted replica waits at the restart barrier for the one that is down, although its disk is sound. A container's restart does the same, unless it shares the host's `/dev/shm`. No data is lost.

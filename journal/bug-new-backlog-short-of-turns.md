@@ -1,6 +1,7 @@
 # After a blackout, a hub whose threads cannot give every connection its turns works off its backlog well below its limit
 
 State: open
+Symptom: After a whole hub restarts with very many connections, it works off its backlog well below its usual speed.
 Found by: the simulation of a backlog
 
 No answer is wrong, and the hub goes on serving.

@@ -1,6 +1,7 @@
 # Old copies that caught up on other machines are taken for old on their first machines, and the group waits
 
 State: open
+Symptom: A hub waits for an operator if most of its replicas move back to their first machines at once, after running elsewhere from old copies.
 Found by: a tester of the core
 
 This is an outage that needs an operator. Nothing is lost, and no answer is wrong.

@@ -1,6 +1,7 @@
 # In an overload with a failover, an established provider can wait a little over a second
 
 State: open
+Symptom: After a failover at an overloaded hub, a provider that keeps to its usual rate can wait a little over a second.
 Found by: the simulation, on fresh seeds
 
 One of 40 fresh seeds of `overload`, with relays and a killed leader, answered an established provider after 1,090 ms. The story allows 1 s, not counting the hub's silence. No answer was wrong, and the voucher was served.

@@ -1,6 +1,7 @@
 # When all links are narrow, the lead can still move during a backlog, and vouchers then wait over 10 s
 
 State: open
+Symptom: If all replicas have little bandwidth, the leader can change during a backlog, and vouchers then wait over 10 s.
 Found by: a repeat of the case of a backlog on narrow links
 
 No answer is wrong, and every voucher is served.

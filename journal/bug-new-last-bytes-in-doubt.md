@@ -1,6 +1,7 @@
 # A call whose last bytes are lost can stay charged, and after a loss of power a lying payer can take back a call that was answered
 
-State: open
+State: limit
+Symptom: A call whose answer is lost on the way, and is not fetched again, can stay charged. After a gateway fails, a lying payer can sometimes take back a call that was answered just before.
 Found by: the end-to-end check of the promises
 
 This is what is left of [the kill between a charge and its answer](bug-new-killed-between-charge-and-answer.md) and of [the loss of power](bug-new-power-cut-before-the-answer.md), which are fixed. A payer still loses the price of one call, whose work the API has done, in these cases:

@@ -1,6 +1,7 @@
 # If several answers for one pair are lost, `accept` cannot always tell how their sum divides
 
-State: open
+State: limit
+Symptom: If the receipts for several bare vouchers of one pair are lost, `accept` reports the right sum, but may divide it wrongly among them.
 Found by: the repair of a lost step that took a later one
 Cost: `accept` waits for the disk once more, before it sends a voucher.
 

@@ -1,6 +1,7 @@
 # A gateway whose whole machine is restored to a recent snapshot serves from old books
 
-State: open
+State: limit
+Symptom: If a gateway's whole machine is restored to a snapshot that is newer than its store's position on the ledger, payers can spend the same credit again.
 Found by: the repair of the old copy on another machine
 
 A snapshot of a machine holds the store and its witness, and the two agree. [The ledger's counter](bug-new-old-copy-on-another-machine.md) was built for this case. It refuses every snapshot from before the watcher last raised it, which it does after each ten minutes of running, if the hot key has 100 fees.

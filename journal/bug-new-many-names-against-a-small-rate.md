@@ -1,6 +1,7 @@
 # Thousands of providers can stall an established provider on a thread, if its rate is not twice theirs
 
 State: open
+Symptom: An attacker with about 15,000 registered providers can stall a provider that has little traffic for over 10 s.
 Found by: the repair of the stall by many names
 
 No answer is wrong and nothing is lost. The attacker pays for about 15,000 registrations and accounts, and each name must keep up more than half of the victim's rate. Against a provider with a rate of 1, one payment a minute is enough.

@@ -1,6 +1,7 @@
 # A group whose disks are mostly old copies serves from them, unless its machines remember newer ones
 
 State: open
+Symptom: If most of a hub's replicas are started from old copies on machines that do not remember newer ones, **receipts are lost,** and their money can be spent again.
 Found by: the check of the promises
 
 Receipts are lost, and their money can be spent again. It needs old disks on a majority, which in a group of one is one disk. That is outside assumption A2, and [operators are told never to restore a hub](../docs/operations.md#never-restore-a-hub).

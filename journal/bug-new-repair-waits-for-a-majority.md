@@ -1,6 +1,7 @@
 # A damaged checkpoint is not repaired while no peer can confirm the replica's newest results
 
 State: open
+Symptom: With one replica down, a second far behind and a damaged checkpoint on the third, the hub stops until the first is back.
 Found by: a reading of the scrub's code
 
 **How it shows.** It takes a fault at each of three replicas. One stops before it has confirmed the last entries that it stored. A second is so far behind that it needs a checkpoint. The checkpoint of the third rots.

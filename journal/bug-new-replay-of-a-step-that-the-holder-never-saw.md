@@ -1,6 +1,7 @@
 # If a store is lost, a replay of a bare voucher that only it knew of can be recovered
 
-State: open
+State: limit
+Symptom: After a store is lost, a replayed bare voucher can get credit that was due to another payer. The provider gives no more than it was paid.
 Found by: the repair of the replay after a member's backup
 
 A member served a payer while the holder was away, and its files were then lost. That payer sent the same voucher to the holder, and the hub's answer was lost. So was the answer to another payer's new payment. The replay got credit, which can be the other payer's.

@@ -1,6 +1,7 @@
 # While each sync at a gateway takes over a second, its answers can take longer than 10 s
 
 State: open
+Symptom: While each sync of a gateway's disk takes over a second, its answers can take over 10 s.
 Found by: the check of the promises, with the fault `slow_store`
 
 With syncs of 1.1 s and two requests a second, each request took 11.0 to 13.1 s. No answer is wrong, and nothing is lost.

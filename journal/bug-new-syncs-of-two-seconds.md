@@ -1,6 +1,7 @@
 # While syncs take up to 2 s on most replicas, some answers take longer than 10 s
 
 State: open
+Symptom: While syncs take up to 2 s on most of a hub's replicas, some answers take over 10 s.
 Found by: the simulation, after slow syncs had ceased to stop a hub
 
 **How it shows.** A third to a half of the seeds of `slower-disks` have an answer that takes over 10 s, mostly 10 to 14 s and at worst 22 s. The hub goes on serving, and no answer is wrong. With syncs of up to 0.9 s the 10 s hold.

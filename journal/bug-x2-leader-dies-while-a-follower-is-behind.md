@@ -1,6 +1,7 @@
 # If the leader dies while a follower is far behind, the hub waits until that follower has caught up
 
 State: open
+Symptom: If the leader of three replicas dies while another is far behind, payments wait until that one has caught up, which can take over 10 s.
 Found by: fault workloads under load
 
 **How it shows.** A follower was paused for 60 s at 520,000 vouchers a second and 50 million pairs, and the leader was killed as it woke. There was no receipt for 22 s. No answer was wrong.

@@ -118,7 +118,7 @@ The check deals this fault in every run, and holds it until the leader has gone.
 Someone who had written none of it read the rules, both nodes, the replica, the client and the
 AVX-512 verifier. Each test below failed before its fix. The review found no way to lose a receipt,
 overdraw a deposit or stop a node from outside. What it found and left is in
-[the known limits](../docs/guarantees.md#known-limits). The hub's door, above, is also its find; after
+[the known limits](../docs/limitations.md). The hub's door, above, is also its find; after
 that fix the same 3,500 sockets cost 1.1 s.
 
 ## With short epochs, nothing could ever be claimed
@@ -304,7 +304,7 @@ not challenged again. The test is unchanged.
 - **The assembly promised to preserve flags,** and Rust counts the one for an inexact result among them. The promise is gone. The crate's machine code is the same, line for line, so no test can tell.
 - **A long flood could freeze a busy, honest hub.** While grace lasts every new root stays open to demands, but deadlines allowed for a walk of 36 epochs. By arithmetic, an archive of 45 MB/s was too slow within an hour, at a price of 288.
   A cap on grace would let a lie be bought, so deadlines now stretch with it. To multiply the whole allowance would not do: a demand made just after grace would count the slow pages before it as quick ones. So each page is owed at its own stretch.
-  The price is that a liar can [put off its own freeze](../docs/guarantees.md#known-limits) for far longer. That costs its parties time, where the other cost an honest hub its bond.
+  The price is that a liar can [put off its own freeze](../docs/limitations.md) for far longer. That costs its parties time, where the other cost an honest hub its bond.
 
 No wrong charge, lost wake-up or overtaken voucher was found, and no replaced test is weaker. But the simulation and the independent checker run with `root_gap` 0. With a gap of 2 wherever the lease allows it,
 60 seeds passed once. The wider gap while a demand holds a root has met no fault.

@@ -1,0 +1,421 @@
+# The fixed bugs, and what their fixes cost
+
+Each bug has an entry in the journal, which says how it showed, what caused it, how it was fixed and which test shows it.
+The table below is made from the first lines of those entries. [docs/limitations.md](../docs/limitations.md) lists those that are not fixed.
+
+## What the fixes cost together
+
+`meterline bench steady.toml --seed 7` ran on `73de72d` and on `a738149` in turn, three times each, on 32 cores without AVX-512. The host took 2.6 to 3.8 cores away.
+Every run served 500,000 vouchers a second, with none unserved and no violation.
+
+| | Before the fixes | After |
+|---|---|---|
+| CPU for a receipt | 27.2, 27.8 and 27.0 µs | 27.9, 27.5 and 28.6 µs |
+| Median wait | 18.5, 15.3 and 18.8 ms | 24.3, 22.1 and 20.1 ms |
+| p99 | 87, 90 and 89 ms | 102, 109 and 90 ms |
+| p99.9 | 116, 124 and 125 ms | 132, 174 and 134 ms |
+| Bytes written for a receipt | 196, 203 and 169 | 210, 199 and 205 |
+
+So a receipt takes about 3% more CPU, and waits are a few milliseconds longer. An earlier comparison on a calmer host, with `4af159b`, gave 4% more CPU, and a p99 of 36 to 50 ms against 29 to 48.
+
+A last comparison, with `5c3a117`, gave 23.2, 27.7 and 27.6 µs of CPU for a receipt, against 21.7, 29.6 and 26.8 before the fixes, and no violation. Its waits were not recorded.
+In the first pair of runs the host took about 10 cores away, and the newer commit then receipted 0.25% less money than in the other five runs.
+
+The examples `gate_load` and `provider_load` ran on `73de72d` and on `e8eac92` in the same way, with the gateway on one core. Each figure is the median of three runs, with their range.
+
+| | Before the fixes | After |
+|---|---|---|
+| 200 streams: a first token, p50 | 5.4 ms (4.5 to 5.8) | 6.4 ms (6.4 to 7.1) |
+| 200 streams: any token, p50 | 0.37 ms (0.31 to 0.39) | 0.37 ms (0.34 to 0.43) |
+| 200 streams: any token, p99 | 1.3 ms (1.2 to 1.7) | 3.6 ms (3.1 to 7.2) |
+| 1,000 streams: a first token, p50 | 8.5 ms (8.3 to 9.4) | 17 ms (14 to 17) |
+| 1,000 streams: any token, p99 | 73 ms (67 to 106) | 222 ms (107 to 250) |
+| 1,000 streams: the gateway's memory | 246 MB (246 to 248) | 292 MB (292 to 296) |
+| A provider at 300,000 payments a second, p50 | 16 ms (15 to 19) | 21 ms (21 to 22) |
+| The same, p99 | 291 ms (272 to 787) | 762 ms (439 to 883) |
+
+With 1,000 streams that core is saturated, before the fixes and after. The gateway's CPU for a token did not change there, and the provider kept its rate in every run. The [sync of the witness](bug-new-old-copy-on-another-machine.md) came after these runs.
+
+If the leader dies while a follower is a minute behind at the full rate, [vouchers wait up to 8 s](bug-x2-leader-dies-while-a-follower-is-behind.md).
+
+## The bugs
+
+<!-- tests/known/run --write begins: fixed -->
+
+| Bug | What the fix cost |
+|---|---|
+| [`exit` and `claim --watch` opened a new, empty store, said that nothing was unpaid, and presented no receipt](bug-c1-wrong-store.md) | One more lookup on the ledger for each command. Beside a gateway, `statement` and `sales` now need `--receipts`. |
+| [`claim --wait` and `statement` reported success at a frozen hub while receipts ran out of time](bug-c2-success-at-a-frozen-hub.md) | While a hub is frozen, `claim` opens the store and reads proofs. Beside a gateway it needs `--receipts` during that hub's window, and with `--wait` ever after. The store's format changed. |
+| [The retry that `accept` printed dropped the price, so a voucher for 1 bought work priced at 100](bug-c4-retry-without-its-price.md) | None. |
+| [`accept` said "Refused" of a payment that the frozen root paid](bug-c7-refused-but-paid.md) | In that case `accept` takes some seconds more, and at most 90. |
+| [One payment could buy a whole answer and stay credit too](bug-c8-work-and-credit.md) | The last piece of each answer waits for one sync. Not measured apart from the other syncs, which are in the entry on power cuts. |
+| [A gateway that was short of descriptors for a moment exited](bug-c9-short-of-descriptors.md) | A store holds three more descriptors, and the long reads of one process take turns. |
+| [`exit` and `statement` hid a loss behind what was earned before the store began](bug-c10-loss-behind-earlier-earnings.md) | `exit` reads the leaves of the open receipts once more. |
+| [A member that restarted while the holder was away did not guard its receipts](bug-c11-member-without-its-holder.md) | None. |
+| [After a failed sync and a restart, the store confirmed receipts that were not on the disk](bug-c12-failed-sync.md) | Each process that writes to a store writes its log, of about 16 MB at most, once more at its first sync. A gateway on the same store waits for that. Not measured. |
+| [A lost answer was never decided while a member that had been stopped in order stayed away](bug-c13-stopped-member.md) | The store's format and the messages between instances changed. |
+| [A lost answer was not decided while its payer went on paying at a busy store](bug-c14-busy-store.md) | After such a tally the log is not compacted for two minutes, and may grow by up to 1 GiB. The store's format changed. |
+| [One false root made every watcher pay a fee in each block, for ever](bug-c15-empty-pool.md) | One more lookup for each hub in a claim. |
+| [A payer's statement left out every account but the newest](bug-c17-one-account-in-a-statement.md) | None. |
+| [`verify --hub-key` exited with 0 for a made-up proof](bug-c18-proof-for-a-receipt.md) | `verify` no longer takes `--hub-key` and `--root` together. |
+| [A Rust `Payer` that had run dry went on refusing after its owner had topped up](bug-c19-dry-payer.md) | A payment that the deposit does not cover now costs one query of the hub, and waits up to 15 s if the hub is down. |
+| [A clock reading that was 1 ms old dropped the default cap to its floor](bug-c20-clock-goes-back.md) | None. |
+| [A lost answer at a hub that was dead and frozen stayed undecided for up to an hour](bug-c21-dead-and-frozen.md) | One lookup a second for each hub that leaves a payment unanswered. |
+| [A split that left a provider's three relays on the small side cost up to 13.6 s](bug-d2-split-with-relays.md) | None. |
+| [One cut link stopped every client that reached only one follower, for the whole cut](bug-d3-one-cut-link.md) | A link to the leader that stays cut for over 2 s now costs a handover. |
+| [Between distant replicas, a leader resigned to a follower that still needed its log](bug-d6-resigning-too-soon.md) | None. |
+| [A stranger could fill the gateway's memory by sending a prompt one byte at a time](bug-g1-byte-at-a-time.md) | None. |
+| [One request header gave a stranger any priced route for nothing, if the API ran under Gunicorn](bug-g2-script-name-header.md) | An API no longer gets a client's headers whose names have an underscore or a dot, such as `api_key`, nor the five that override a method or a path. |
+| [A stream whose hold passed a wallet's limit was charged in full and delivered nothing](bug-g3-declined-stream.md) | After a decline such a stream pauses until its report, and the gateway keeps up to 32 MiB of it. Wallets now consider one smaller `need` after they have declined. |
+| [A stream with an image that was cut off was charged 770 times its whole price](bug-g4-image-estimate.md) | The provider earns nothing for the images and files of a call that ends with no report. |
+| [A large upload never learned its price, so it could not be paid for](bug-g5-large-upload.md) | A connection that the server closes keeps its place until its peer closes too, or is silent for 2 s, and for at most 60 s. It can be evicted meanwhile. |
+| [A prompt that took over 3 s to upload could not be paid for beside other calls, and stalled them](bug-g6-slow-prompt.md) | If a prompt that took over a second to arrive is refused, its step is credit, where it used to cost nothing. |
+| [A gateway charged more than its own quote, and the wallet then refused that provider for good](bug-g7-more-than-most.md) | The provider earns nothing for tokens beyond a call's bounds. They show in `gate_unpaid_total` and in the log. |
+| [Answers that their payer did not read filled the gateway's memory](bug-g8-unread-answers.md) | While 512 MiB of whole answers are being read, a new large one waits. An answer that has not been read for 2 s, or has taken a minute, is then cut off and charged. |
+| [A payer that gave up on a hung API was charged, though the API then failed](bug-g9-hung-api.md) | Each paid request has a task of its own, and an API no longer sees a hang-up until it has sent something more. Not measured. |
+| [A hostile site could take any amount from two wallets that shared an account](bug-g10-two-wallets.md) | After a restart, a wallet's first guess at each provider now counts towards its budgets and its ceiling, unless it is given the new option `exclusive`. |
+| [A method in lower case got a priced route for nothing](bug-g11-lower-case-method.md) | None. |
+| [`TRACE` showed a stranger the API's secret headers](bug-g12-trace.md) | None. |
+| [A payer that broke its own upload got the work and its money back](bug-g13-broken-upload.md) | An honest payer whose upload breaks after the API has its request now pays too, since the two cannot be told apart. |
+| [A cost with a fraction of a unit was charged as the route's `most`](bug-g14-fraction-of-a-unit.md) | A request whose `cost_header` cannot be read earns nothing. |
+| [Over HTTP/1.0, an answer that was broken off looked whole](bug-g15-http-1-0.md) | None. |
+| [At a busy gateway, a stream that waited for its server was ended with no time to pay](bug-g16-no-time-to-pay.md) | None. |
+| [Stalled uploads to a route with a `cost_header` cut every payer's time to pay to 2 s](bug-g17-stalled-uploads.md) | None. |
+| [Idle strangers could shut a gateway or a facilitator whose limit on open files was low](bug-g18-few-descriptors.md) | With a hard `ulimit -n` below 16,896 a gateway takes fewer than its default 8,192 connections, and warns of it. |
+| [One odd event from the model server aborted the gateway](bug-g19-event-is-a-list.md) | None. |
+| [If the reply to a `due` payment was lost, the call was charged and its answer was gone](bug-g20-lost-answer-to-due.md) | Such answers stay in memory for `payment_timeout_s` more, up to 256 MiB in all. |
+| [A payer that hung up during its payment was charged if its body was large](bug-g21-hang-up-during-payment.md) | A gateway may hold up to 256 MiB more, of uploads whose payments are being decided. |
+| [A full gateway cut off paid requests, and kept their price](bug-g22-full-gateway.md) | A signer with more than eight paid requests open gets 503 and credit while half of `max_connections` are taken. Before, those requests ran unless the gateway was full. |
+| [A payer could lose the server's report by making the last event longer than 4 MiB](bug-g23-long-last-event.md) | None. |
+| [A label on a message hid its images from the bound on a call's cost](bug-g24-label-hides-images.md) | None. |
+| [Empty tools got a prompt far past its bound](bug-g25-empty-tools.md) | The formula of the quote changed, in the gateway and both wallets: each tool adds 256 tokens to the bound on input. |
+| [Reading slowly kept a server with running counts working unpaid](bug-g26-slow-reading.md) | A stream with running counts is ended if its reader keeps the gateway from the server for `payment_timeout_s`, on balance. It is charged to the next report. |
+| [Both middleware examples did their priced work for `HEAD`, unpaid](bug-g27-head-in-the-examples.md) | None. |
+| [A hostile site could make closing a Python stream hang for ever](bug-g28-closing-a-stream.md) | None. |
+| [The chunked body of a `GET` was dropped, and the request was charged](bug-g29-chunked-get.md) | None. |
+| [After a short outage, a gateway asked only a dead replica about pairs, for as long as it was dead](bug-h1-inquirer-stays-with-dead-replica.md) | None. |
+| [One provider that the hub had not heard of stopped all providers that shared its connection](bug-h2-unknown-sibling.md) | None. |
+| [Three silent relays and two silent replicas of five kept a provider waiting for 13 s](bug-h3-silent-relays-and-replicas.md) | A client may have an overdue handshake open with each endpoint at once, for 3 s each; the effect on a failover with thousands of connections was not measured. |
+| [Behind a relay, a busy payer's vouchers were shed two seconds into an outage](bug-h4-shed-in-a-failover-behind-a-relay.md) | None. |
+| [The benchmark reported a broken failover in a run in which nothing failed](bug-h5-benchmark-replays-after-top-up.md) | None. |
+| [A gateway that could not reach the ledger charged for calls and answered 503](bug-k2-cut-off-from-the-ledger.md) | While the ledger does not answer, a dishonest hub can date receipts further ahead. The cap still bounds that loss. One payment waits 1 s at the start of an outage. |
+| [Anyone could run a paid MCP tool for nothing behind Meterline's `ServerScheme`](bug-k3-mcp-tool.md) | Meterline cannot be used with `x402.mcp.create_payment_wrapper` at all. No wallet could pay through it before either. |
+| [An honest payer paid for a large answer that the API broke off](bug-k4-large-broken-answer.md) | A gateway may hold up to 256 MiB more, and copies each answer's bytes once more. Not measured. |
+| [After a cut, a hub withheld the refill that its validators were waiting for](bug-k5-withheld-refill.md) | None. |
+| [A keeper that had just started reordered payments, and good vouchers were refused](bug-k6-first-payments-out-of-order.md) | Each payment takes one more uncontended lock. `provider_load` now starts cold, so its published latencies do not include what it now measures in its first second. |
+| [In an overload, an innocent payer's vouchers were shed](bug-k7-innocent-payer-shed.md) | A flooding payer's vouchers are queued for 4 s before any is shed, and not 2 s, so a flood leaves up to twice the backlog; that was not measured on real processes. |
+| [A link stayed with a starved replica that still answered, and shed vouchers while two others were idle](bug-k8-starved-replica.md) | In an overload of the whole hub, a link that keeps falling behind makes a few more handshakes, at intervals that grow to 20 s. |
+| [The default cap refused a steady provider's payers with a code that tells agents to stop](bug-k9-cap-says-stop.md) | None. Payments above the cap still wait for the next root. |
+| [After a failover, providers gave up handshakes that were only queueing](bug-k14-failover-of-many-providers.md) | A client with no connection may have three overdue handshakes open with each endpoint, and not one. |
+| [A replica that computed wrongly, as from bad memory, gave wrong receipts for about a quarter of a second](bug-k20-wrong-answers-before-the-audit.md) | An answer waits for a majority to apply its entry, which is about one more round trip between replicas for the leader's clients; each replica keeps one more link to each peer, and sends it a digest for each entry; the effect on speed was not measured. |
+| [A hub of one replica could drop its last confirmed commit in silence](bug-k21-last-commit-of-one.md) | A group of one syncs twice for each commit, so its answers wait for one more sync; that was not measured, and larger groups are unchanged. |
+| [A step that had been paid was reported as superseded, if its retry came after the hub had forgotten it](bug-k22-retry-beyond-the-horizon.md) | A voucher that is superseded or meets a frozen hub after it was sent twice is now unknown to a bare `Provider`, even if it was never charged. |
+| [A relay that was cut off from the ledger honoured a provider's replaced key for up to an hour](bug-k23-replaced-key-at-a-cut-off-relay.md) | Hubs answer one more query, and a relay that has missed three blocks fetches up to 128 KiB of keys from each hub twice a second. |
+| [A payer whose deposit was spent could not use its credit, and a restarted wallet's first dear call failed](bug-k27-credit-needs-a-step.md) | The binding gains steps of 0. Each such call takes one more request, and `approve` is asked for it too. |
+| [After an election, a relay's links stayed at one replica until an overload came](bug-k28-relay-links-at-one-replica.md) | After an election, each link of a relay makes one more handshake within about a second. It used to make it within 20 s. |
+| [After a power cut a payment was served twice, spent credit came back, and a step was taken for nothing](bug-l1-power-cut-at-a-gateway.md) | Three syncs for each paid request, two of them before its first token. In turn on an overloaded machine, with debug builds and an `fdatasync` of 0.4 ms, the median request went from 12.0 to 18.4 ms and from 8.3 to 14.1 ms. Throughput was not measured. |
+| [A provider's own watcher froze a sound hub while it had no proofs, and so lost its receipts](bug-l2-freeze-without-proofs.md) | A dead hub is frozen by its providers only once one of its validators answers. |
+| [Each try at presenting paid again for receipts that were already paid, so a key with enough for its fees still lost receipts](bug-l3-presenting-again.md) | The ledger has one more query, `Presented`, and each try at presenting makes one more lookup for each pair. |
+| [If a facilitator's `success` was lost, the payer was charged, and its retry got neither work nor credit](bug-l4-lost-success.md) | A service must wrap its facilitator client in the plug-in's `Facilitator`, and talk to one facilitator. The store's format becomes 3, and a facilitator keeps up to 262,144 keys in memory and on disk. The effect on speed was not measured. |
+| [If its store failed after the hub's receipt, `accept` reported a failure, and the payer was charged](bug-l5-store-fails-after-the-receipt.md) | `accept` writes one more small row for each payment, which is kept for at least a day. |
+| [A step that was open during `forget-store` was counted twice, so a later lost answer got no credit](bug-l6-counted-twice.md) | The store's format and the messages between instances changed. |
+| [The cure for one member's lost folder dropped the lost answers of every sound instance](bug-l7-lost-member-folder.md) | If the lost store had served a voucher and not yet reported it, an undecided replay of that voucher can get credit. The store's format and the messages between instances changed. |
+| [If a gateway was away until its hub had paid out, one payer could take another's credit](bug-l8-away-until-paid-out.md) | Validators never free the memory and the storage of a retired hub's last leaves. Recovery at a hub that has paid out waits for a validator. |
+| [A compaction that did not fit took all of a validator's free room, and two such validators stopped roots](bug-l9-compaction-without-room.md) | A compaction that fails is put off for up to ten minutes, and only the log tells of it. |
+| [After over 512 refusals in one failover, a gateway's refused payers were charged and got no credit](bug-l10-too-many-doubts.md) | The provider's store has a new layout, so an older one cannot be opened. |
+| [Past the retry horizon, `accept --attempt` said "Refused" of a payment that was charged](bug-l11-past-the-retry-horizon.md) | In that case `accept` waits for a root, for at most 90 s. |
+| [A step that `pay --provider-key` had sold could become credit at a gateway too](bug-l12-sold-beside-a-gateway.md) | One more lookup, and `pay --provider-key` no longer works for a provider that has a store. |
+| [`exit` refunded only a payer's newest account at the hub, and reported success](bug-l13-one-account-refunded.md) | Each account costs a fee, and a payer with accounts at several hubs must name one with `--hub`. |
+| [`accept` piped into `verify` exited with 0 for a replay that `accept` had refused](bug-l14-verify-a-replay.md) | None. |
+| [Repeating one transaction bought over 15 times as much of the ledger's CPU for its fee](bug-l15-one-fee-many-checks.md) | Each transaction takes a shared lock twice at intake, which was not measured. |
+| [One validator of four, or another hub's key, stopped a hub's roots](bug-m1-one-validator-stops-roots.md) | A buffer that changes by 16 KiB updates two more maps. The effect on speed has not been measured. |
+| [Junk transactions for 0.12 a second kept a provider from presenting its receipts](bug-m2-junk-stops-presenting.md) | The ledger's listener now decodes and screens each transaction itself, which was not measured, and its protocol has one more reply, `Waiting`. |
+| [A transaction was reported as failed and then executed, so a retry paid twice](bug-m3-failed-then-executed.md) | There is one new command, `meterline resend`, and `withdraw`, `move` and `hub wind-up` now exit with 3 where they are cut short. |
+| [A deposit was reported as failed after it had locked the money, so a retry locked twice as much](bug-m4-deposit-reported-as-failed.md) | `Payer::deposit` returns `None`, and the command's JSON has null for the hub's figures, if the hub has not confirmed the deposit. |
+| [A payer could not leave during the notice for replacing a validator, and its deposit was stolen](bug-m5-notice-too-short.md) | Replacing a validator takes two days in place of one, which changes a rule of the ledger. |
+| [A validator that could not read its store at its start never read it again, so a frozen hub paid nobody](bug-m6-store-unreadable-at-the-start.md) | None. |
+| [`withdraw --collect` could not collect while the hub was down](bug-m7-collect-needs-the-hub.md) | None. |
+| [A provider's `exit` failed at a hub that had paid it everything, and the hub's leaves went three days early](bug-m8-exit-at-an-empty-hub.md) | `HubInfo` has one more field, and validators keep an empty hub's leaves until its window has closed. |
+| [A voucher that one call had given up on could use up the ceiling of the next](bug-new-abandoned-voucher-uses-a-ceiling.md) | None. |
+| [After `forget-store`, `accept` said that a step was never paid although it was](bug-new-accept-after-forget-store.md) | None. |
+| [`accept --attempt` paid for a voucher that the hub never saw, out of another step](bug-new-accept-pays-a-voucher-never-accepted.md) | The store's format changed. |
+| [Running relays cannot reach an added hub whose public port is closed to them](bug-new-added-hub-behind-running-relays.md) | A relay has one more thread, which reads its configuration every second. The operator must still add the hub's lines to each relay's file. |
+| [`hub set-addresses` and `validator register` accepted `0.0.0.0`, `*` and mistyped hosts](bug-new-address-that-is-no-host.md) | A fleet file can no longer give `0.0.0.0` as an address that is dialled, which worked on one machine. Its `listen` setting is for that. Short forms of IPv4 addresses, such as `127.1`, are refused too. |
+| [`hub set-addresses` and `validator register` put an address without a port on the ledger](bug-new-address-without-a-port.md) | None. |
+| [`adopt-store` on a store in use locked out its gateway](bug-new-adopt-store-beside-its-gateway.md) | An open store takes one more file descriptor. |
+| [`adopt-store` gave wrong answers for a store that the ledger did not name](bug-new-adopt-store-without-the-name.md) | A store that was adopted while it had no name pays one more fee when it is named. |
+| [After a killed member's store was adopted, the holder's `exit` said that not all might be paid](bug-new-adopted-member-raises-a-false-alarm.md) | The holder relies on the provider's word. If the files that stayed behind are still selling and cannot reach it, its commands do not count what they had in hand. The store's format is 9, and the version between instances is 5. |
+| [Two advised retries left out an option, and so exited with 0 after doing the wrong thing](bug-new-advice-drops-options.md) | None. |
+| [Two retries that a command advised exited with 0 while the job was not done](bug-new-advised-retry-leaves-the-job-undone.md) | `withdraw --collect` reads the hub's feed since its newest root, and waits for a root if a request is open. |
+| [At the start of a flood, a relay left an established provider's allowance unused for seconds](bug-new-allowance-unused-at-a-relay.md) | A relay looks at each link's waiting providers 16 times a second during an overload; that was not measured. |
+| [A call was charged if its answer was dropped for want of memory while its payer was paying in time](bug-new-answer-dropped-during-its-payment.md) | A call whose answer is dropped early keeps its place until its payer's time is over. A payer that has its own answers dropped and then pays gets no output, but its money is credit. |
+| [During a hub's failover, honest payers' large answers were dropped, and they were charged for them](bug-new-answers-dropped-in-a-failover.md) | The provider earns nothing for an answer that it drops before its payer could pay. |
+| [A payer that gave up on an API which hung partway through its answer was charged](bug-new-api-hangs-partway.md) | None. |
+| [On a starved machine, the test of a validator that spends another's time failed with a voucher that timed out](bug-new-attacker-starves-the-tests-client.md) | None. Only the test changed. |
+| [After an outage, a hub whose replicas all had narrow links needed far longer for its backlog than they could carry it in](bug-new-backlog-on-narrow-links.md) | The messages between replicas change; a leader with a narrow link hands over only to a follower whose link is about twice as wide; while its entries are slow, each follower spends up to a quarter of its link on tests. |
+| [A wallet said that a payment was not taken, although an earlier try had left it pending](bug-new-busy-after-pending.md) | None. |
+| [A gateway that waited for the ledger at its start held the calls that a load balancer gave it](bug-new-calls-queue-at-a-starting-gateway.md) | A client with no retries that calls a lone gateway during its start is now refused, where it waited. |
+| [After a top-up, parallel calls of a wallet that had lived on credit failed as over its ceiling](bug-new-ceiling-after-a-top-up.md) | None. |
+| [A call within its ceiling failed as `over_ceiling` when its answer was due, and had paid for nothing](bug-new-ceiling-after-the-first-payment.md) | A wallet's first call at a provider takes one more request if the call's highest possible cost is near or above a limit. |
+| [A wallet that had used its five tries left an answer that it had paid for](bug-new-challenge-at-the-last-try.md) | A site that keeps refusing challenges can hold a call for 60 s, as it already could by calling a payment early. |
+| [If a proxy repeated the answer to a challenge, the call was charged in full and got no answer](bug-new-challenge-repeated-by-a-proxy.md) | None. |
+| [The check of the cap counted a whole receipt of which only a part was taken](bug-new-check-counts-a-whole-receipt.md) | None in the system. The check now reads one table of the store, four times a second. |
+| [The check of the promises overlooked the room from a step that was in a root before it was taken](bug-new-check-overlooks-a-step-taken-late.md) | None in the system. The check now subtracts such a step exactly, by its receipt. |
+| [A checkpoint's transfer through a narrow link might not end](bug-new-checkpoint-through-a-narrow-link.md) | On a link that has just been slow, a dead stream is noticed later; probes are sent less often between distant replicas; a receiver no longer gives up on a sender whose disk hangs, and waits for the next leader instead. |
+| [On a busy machine checkpoints starved, and the log was not purged](bug-new-checkpoints-starved-on-a-busy-machine.md) | Writing checkpoints and the scrub now compete for cores with the threads that answer vouchers. The cost in speed was not measured. |
+| [Routine claims spent the fees that presenting needed](bug-new-claims-spend-the-last-fees.md) | With 50 fees or fewer on the hot key, earnings wait in their roots until it is given more, or until `meterline claim` is run. |
+| [After the lead had left a replica with a narrow link, some vouchers still waited over 10 s](bug-new-clients-behind-a-narrow-link.md) | A follower whose commands alone wait for 3 s drops its clients' connections, and does so again if they come back to the same trouble. A client that reaches no other replica must then send its vouchers again. |
+| [A wallet said `refused` of a top-up that was paid after its call had ended](bug-new-closed-call-told-as-a-refused-payment.md) | None |
+| [After `wind-up`, `exit` said only "refunded 0", and `withdraw --collect` blamed the validators](bug-new-commands-after-a-wind-up.md) | None. |
+| [A paid request could fail because the gateway had closed the connection of its 402 without saying so](bug-new-connection-closed-unannounced.md) | A request whose body is not read before its answer, such as an unpaid `POST`, now always ends its connection. |
+| [A read-only validator could not serve a copy that was mounted read-only](bug-new-copy-on-a-read-only-mount.md) | None. |
+| [In two more changes of holder, a payment whose answer was lost got no credit](bug-new-count-dropped-before-its-handover.md) | None in speed or formats. A former holder's store counts as a member's only once a holder has answered it, so until then commands treat it as a store that was replaced. |
+| [A restored store could begin its new count at an old root, and then pass its cap for good](bug-new-count-from-an-old-root.md) | The store's format changed. |
+| [When a count returned to its first holder, a replay got credit that nobody had paid for](bug-new-count-that-returns-credits-a-replay.md) | A count and its handover each have one more field, in the store's format 10 and in version 6 between instances. |
+| [A receipt that a lost answer hid was not paid if no validator answered during the whole window](bug-new-covered-receipt-not-presented.md) | If no validator answers the watcher or `exit` for 15 s in the last six hours of a window, it reserves a receipt for each pair that has paid since the last comparison. The cap does not bound their number. Reserving costs fees, and each pair then costs one more to settle, and holds up its payer's refund until a validator is back. |
+| [Reserving covered receipts spent the fee that an open receipt needed](bug-new-covered-receipts-take-the-last-fees.md) | A hot key with 50 fees or fewer reserves no covered receipt, so one that a root has left out can then still be lost. |
+| [If an API leaves out chunked encoding when told to close, its crash can look like the end of its answer](bug-new-crash-without-framing.md) | An API that sends neither a length nor chunks works unpaid, and its payers get 502, until it sends one or its route has `allow_unframed`. |
+| [After a lost store, a voucher that the hub never accepted got credit, and the provider gave more than it was paid](bug-new-credit-for-an-unaccepted-step.md) | The store's format is 10, and the version between instances is 6. A store and a tally take 9 more bytes for each pair. In each round of recovery an instance reads the leaves of all pairs with open attempts. A lost answer now waits while the surplus that it needs may belong to such an attempt, so [a stream of replays can delay it](../journal/bug-new-lost-answer-waits-for-a-replay.md). The effect on speed was not measured. |
+| [A `due` whose request was cut off became credit for other calls, and its own call failed](bug-new-cut-due-pays-for-other-calls.md) | If that payer never comes back, its payment is credit only when the answer is dropped. |
+| [A `move` that had been cut short exited with 0 if the target account had any deposit](bug-new-cut-move-passes-for-finished.md) | The ledger's record of an account has one more field. |
+| [A relay told a provider that it was cut off, just after it had passed on the hub's answer](bug-new-cut-off-after-an-answer.md) | None. |
+| [With a very short retry horizon, vouchers that were sent again and refused were answered only a few in each round trip](bug-new-distant-replicas-after-amnesia.md) | An old log could replay to other answers, so the folders' format becomes 13 and the version between replicas 17. During a batch a hub may hold that batch's voids beyond its limit. |
+| [`hub drain` exited with 1 although it had stopped the hub's intake for good](bug-new-drain-fails-although-drained.md) | None. |
+| [An answer that was dropped unpaid was then charged in full from its payer's credit](bug-new-dropped-answer-paid-from-credit.md) | A provider gets no more than a call's funds for an answer that it drops. |
+| [With an empty deposit, most parallel calls failed as `meterline_early`, and not as `insufficient_funds`](bug-new-dry-payer-told-early.md) | After a top-up, the first parallel calls sign the same total, and all but one of them sign again. |
+| [A wallet gave up on an answer after five rounds that had paid nothing](bug-new-due-again-five-times.md) | A site that keeps saying that an answer is due can hold the call for 60 s longer. It gets no more money by that. |
+| [A site that called each `due` short could take up to the ceiling](bug-new-due-again-without-limit.md) | None. |
+| [A call paid for nothing when the wallet's other calls took the totals of its `due` payment](bug-new-due-fails-among-other-calls.md) | A site that keeps calling a due payment early can hold the call for 60 s, and not for five tries. It gets no more money by that. |
+| [A wallet gave up on a `due` payment after 2.5 s, and the call was charged with no answer](bug-new-due-given-up-in-seconds.md) | A call whose gateway dies while its answer is due fails after a minute, and not after 2.5 s. |
+| [A call whose later payment got `meterline_busy` was charged, and had no answer](bug-new-due-meets-a-busy-gateway.md) | The provider earns nothing for a call whose payment it shed, unless some text was released. Each open call may have one undecided payment beyond the bounds. |
+| [A `due` that a proxy repeated was charged in full, and its call got no answer](bug-new-due-repeated-by-a-proxy.md) | None. Such a copy is now refused as `meterline_replay` and not as `meterline_superseded`, and does not go to the hub. |
+| [In TypeScript, a `due` payment whose reply never came was sent again only when its answer was gone](bug-new-due-without-a-timeout.md) | None. |
+| [Opening a store whose main file was empty deleted its write-ahead log](bug-new-emptied-store-loses-its-log.md) | None. |
+| [A read-only validator with nothing in its store said that it was ready](bug-new-empty-copy-is-ready.md) | None. |
+| [A `move` that had nothing to move said that money was waiting to be deposited](bug-new-empty-move-loses-a-race.md) | None. |
+| [A stream that was cut off was charged ten times its whole price, if its prompt was cached](bug-new-estimate-ignores-the-cache.md) | For a call that ends with no report, the provider earns only the cached price of its input. |
+| [The FastAPI example charged twice for one answer if the URL ended in a slash](bug-new-example-charges-without-a-handler.md) | None. |
+| [A hostile site could get a quarter more from parallel calls than the sum of their ceilings](bug-new-exchange-passes-the-ceilings.md) | None. |
+| [A provider's `exit` exited with 1, and its receipts were then presented and paid](bug-new-exit-fails-although-it-presented.md) | None. |
+| [`exit` did not present a hidden receipt from a replaced store, and after the window said that it was paid](bug-new-exit-overlooks-a-covered-receipt.md) | After the window too, `exit`, `claim`, `statement` and `forget-store` fetch a proof for each pair with a covered receipt, until the watcher retires the hub. For that they and the watcher need a validator, even if the hub has paid out. |
+| [Each start that could not listen left a log file, until the replica could not start at all](bug-new-failed-starts-add-log-files.md) | None. |
+| [In an overload, senders on a crowded intake thread starved while another thread's had plenty](bug-new-few-links-share-a-thread.md) | A connection that moves to another thread's queue waits for one commit, and from then on its vouchers cross between two threads. On a relay's link in an overload, receipts share shorter proofs. Neither was measured on real processes. |
+| [The check of the promises demanded that a new store find a hub without the ledger](bug-new-first-payment-without-the-ledger-counted.md) | None in the system. The check excuses a gateway that has no ledger at a hub where its store has yet to take a payment. |
+| [A group of one that had been started on an old disk with the unsafe flag refused its next start](bug-new-flag-needed-twice.md) | A start with the flag syncs the folder once more. After it, the disk that it replaced counts as old too, since it lacks what was confirmed since. |
+| [One flipped bit was saved in a checkpoint and passed on, and two replicas of three then could not start](bug-new-flipped-row-passed-on.md) | The checksums that an accepted voucher computes are about twice as long, and each page of the history is read once more when it is saved; the effect on speed was not measured. |
+| [`forget-store` after a hub's death took away the credit of a lost answer](bug-new-forget-store-at-a-dead-hub.md) | The store's format changed. |
+| [After `forget-store`, a frozen hub's receipts were never presented, and every command exited with 0](bug-new-forget-store-at-a-frozen-hub.md) | During any hub's window, `forget-store` needs the old store or `--lost`. |
+| [`forget-store` hid a receipt in three more ways](bug-new-forget-store-before-a-freeze.md) | While any hub posts no root, `forget-store` needs the old store or `--lost`. |
+| [`forget-store` hid a member's open receipt, and `exit` then said that nothing was unpaid](bug-new-forget-store-hides-a-members-receipt.md) | While a hub posts no root, `forget-store` also needs `--lost` if a member has takings in no root there, or an allowance in hand. |
+| [A backup from before its store became a member was counted twice, so later lost answers got no credit](bug-new-former-holders-backup-counted-twice.md) | A backup of the named store cannot join that store's count. |
+| [A relay with little room in its queue carried only that much in each round trip](bug-new-frame-cut-to-fit.md) | A link's queue at a relay can exceed its limit by one frame of 512 vouchers. |
+| [While no validator answered, the watcher began to present 22 s after a freeze](bug-new-freeze-unseen-while-fetching-proofs.md) | While it fetches proofs ahead of a freeze, the watcher looks the hub up each second. |
+| [Behind a middleware, a payer was told `meterline_frozen` of a voucher that was charged](bug-new-frozen-said-of-a-charged-voucher.md) | The x402 binding has one more error code, `meterline_inconclusive`. |
+| [If somebody else froze a hub and none of its validators answered for the whole window, a provider lost the receipts that were in no root](bug-new-frozen-without-validators.md) | The ledger has two more actions and two more tables. A reserved pair's proof becomes public, and its payer's refund needs a validator and one more fee. |
+| [A leader that had lost the ledger kept the lead for as long as its followers' reports were sometimes missing](bug-new-grace-period-restarted.md) | None. |
+| [After an agent's restart, a dear call that began beside a cheap one guessed, and then paid for no answer](bug-new-guess-behind-a-cheap-call.md) | One inquiry for each dear call that begins before the wallet has learned its total at that provider. |
+| [If a count that began after a hub was retired moved to another store, a lost answer at that hub got no credit](bug-new-handover-at-a-retired-hub.md) | None is known. |
+| [Five wrong answers followed a handover of the count to another store](bug-new-handover-of-the-count.md) | A member sends its whole tally again after each break in its connection to the holder. A member that was started from a store's backup is refused while that store holds the count. |
+| [A payment behind a lost voucher had no answer for 22 s while the payer's other calls filled the gap](bug-new-held-behind-a-gap.md) | A voucher that is still early 8 s after it was submitted is refused, uncharged, and must be signed again. After a long outage it therefore hardly waits for its predecessors. |
+| [If a holder was killed within a minute of `forget-store`, `exit` said that nothing was unpaid](bug-new-holder-killed-unnamed.md) | Between `forget-store` and the naming of a new store, `exit`, `claim` and `statement` exit with 1 at a frozen hub, unless they are given the forgotten store. |
+| [A holder that sold after `forget-store` and was stopped within a minute stayed unnamed](bug-new-holder-stops-unnamed.md) | A holder that stops with receipts in no root asks the ledger once, and waits up to 2 s for the answer. |
+| [The holder's `exit` and `claim` reported success while a member's receipt was unpaid](bug-new-holder-vouches-for-its-members.md) | A holder that was stopped before a freeze cannot hear its members, so those commands exit with 1 on its store until they have reported to it. |
+| [Over HTTP/1.0 with keep-alive, a connection was reset after a whole answer, which could drop that answer's end](bug-new-http-1-0-keep-alive.md) | A connection of HTTP/1.0 carries one request. |
+| [A hub that did not answer a payer, and went on posting roots, kept that payer's deposit](bug-new-hub-holds-a-withdrawal.md) | `withdraw` at a hub that is down pays a fee, leaves its request standing and exits with 3, where it used to exit with 1. |
+| [Calls that hung at a paused gateway made those at its sibling take up to 34 s, or fail after their first payment](bug-new-hung-calls-block-a-sibling.md) | When a hung gateway comes back, the calls that waited there may have to sign again. |
+| [While a load balancer keeps sending a wallet's calls to a hung instance, its calls at the healthy one take up to 30 s](bug-new-hung-instance-behind-one-origin.md) | Several instances need PostgreSQL, and none sells while it is down. |
+| [Behind a relay, a gateway stayed ready at a hub that had no lease until one payment had failed](bug-new-idle-gateway-behind-a-relay.md) | After 10 s with no serving replica, a relay's idle providers look for another way to the hub, as they do when it is dead. |
+| [An incoming validator stayed unready if a freeze cancelled its replacement while it was behind](bug-new-incoming-validator-after-a-freeze.md) | None. |
+| [A hub's outage of over 4 s made a restarted wallet's first dear call fail as `over_ceiling`](bug-new-inquiry-in-a-failover.md) | None. |
+| [An interrupted `accept` took the payment, printed nothing, and refused the repeat](bug-new-interrupted-accept.md) | `accept` takes up to 3 s to obey a signal. With `--request` it reads all the attempts that its store remembers. |
+| [A validator that started on a kept store with another key erased every hub that had paid out](bug-new-kept-store-erased.md) | A validator that was replaced while it was down keeps that hub's objects until its operator deletes them. |
+| [A gateway that was killed or stopped while it synced a charge kept that charge, though the payer got no answer](bug-new-killed-between-charge-and-answer.md) | Each call makes two small writes to a file in `/dev/shm`, and adds two records to the store's log. Not measured. |
+| [A voucher that landed after its wallet had taken it for lost used up another call's ceiling](bug-new-late-voucher-uses-up-a-ceiling.md) | In one of 40,000 random histories a hostile site got more than before, within the sum of the calls' ceilings. |
+| [A leader whose link was too narrow for the load kept the lead, and vouchers waited up to 25 s](bug-new-leader-behind-a-narrow-link.md) | The entries that are on their way at the handover are sent again. |
+| [A follower could purge the log that a peer needed, if that peer had only just fallen silent](bug-new-log-purged-for-a-follower-just-gone.md) | A purge waits for the peers' next reports. |
+| [A log line that could not be written aborted a node, and one that blocked hung it](bug-new-log-that-cannot-be-written.md) | One more thread in each process. A process that is killed can lose its last lines of the log. |
+| [An unfinished handshake held more memory than the documents said](bug-new-long-hello.md) | A node closes a caller that sends more than 8 KiB in its TLS handshake. |
+| [A lost answer hid a stopped member's receipt, and the holder's `exit` said that nothing was unpaid](bug-new-lost-answer-hides-a-members-receipt.md) | At a frozen hub, the holder fetches a proof for each pair of a member that has open receipts. If a member was killed between a report and its next tally, those sales count as not reported there. |
+| [A step whose answer was lost could hide a root that left another receipt out](bug-new-lost-answer-hides-a-short-root.md) | A store keeps one more receipt for each pair, about 500 bytes, which each compaction rewrites. Compaction also rebuilds every receipt in the log; that was not measured. An instance fetches a proof for each pair that has paid since its last comparison: when a sum is short, before it answers in a round of recovery, and during a frozen hub's window, where the holder does so for its members' pairs too. While a member is away without having left, or was stopped with open attempts, the others compare with each root. The store's format is 9. |
+| [A lost answer gets no credit for as long as a member has an open attempt for another payer's replay](bug-new-lost-answer-waits-for-a-replay.md) | Several instances need PostgreSQL, and none sells while it is down. |
+| [The benchmark counted a voucher as unserved if its refusal for want of funds was lost](bug-new-lost-refusal-counted-as-unserved.md) | None in the hub. While a short payer's top-up lands, the benchmark no longer notices that one of its resent vouchers was overtaken. |
+| [A `due` that credit had lowered got only one try](bug-new-lowered-due-gets-one-try.md) | None. |
+| [Thousands of providers that had each paid themselves once stalled an established provider on a thread](bug-new-many-names-with-a-rate-of-one.md) | An established provider's rate is looked up before each turn too, and one that waits is kept in a second map. While a queue lasts, the lightest callers may wait twice as long. The effect on speed has not been measured. |
+| [A member never joined a new count at a hub that it had retired, so its lost answer was never decided](bug-new-member-at-a-retired-hub.md) | None. |
+| [Far below the cap, a member left one of two parallel payments pending](bug-new-member-at-the-cap-with-room.md) | A payment may ask the holder more than once. |
+| [A member and its backup, both running, each sold the whole cap](bug-new-member-beside-its-backup.md) | A member whose backup has made a sale gets no more allowance, even while it runs. If the backup's clock is behind that of an earlier restore, it is refused, and must be restored again once the clock is right. |
+| [While the holder was away, a member never proved a short root](bug-new-member-proves-no-short-root.md) | Without word from the holder, a member fetches a proof for each open receipt under each root. |
+| [A member whose holder was dead said that it was ready, although nobody could pay it](bug-new-member-ready-without-its-holder.md) | While the holder is away, a member looks up its idle hubs each second too. |
+| [A holder vouched for a member that had reported after a freeze, and that then took one more receipt](bug-new-member-sells-after-its-last-report.md) | At a frozen hub, a member needs its holder to take a receipt that was under way. The allowance that a restored member forfeited counts as not reported until three hours after `forget-store`. The store's format is 5, and the version between instances is 3. |
+| [If a member is stopped while its holder is away, lost answers stay undecided until that member is back](bug-new-member-stopped-after-its-holder.md) | Several instances need PostgreSQL, and none sells while it is down. |
+| [A member refused payments for 18 s after its holder was back, if no validator answered](bug-new-member-waits-for-silent-validators.md) | None. |
+| [A member that was restored from a backup was counted twice, so later lost answers got no credit](bug-new-members-backup-counted-twice.md) | None. |
+| [A backup from before a member became the holder started as the named store](bug-new-members-backup-is-the-named-store.md) | None. |
+| [A member's backup spent its allowance a second time, and a trial of it locked out the sound store](bug-new-members-backup-spends-again.md) | The store's format is 4. The allowance that a restored member had in hand stays reserved until `forget-store`, even if it was never spent. |
+| [A member's loss was reported as nothing once the hub had paid out](bug-new-members-loss-hidden-after-the-payout.md) | Those commands need a validator while a store has open receipts at a hub that has paid out. |
+| [Behind a middleware, both wallets said `refused` of a voucher that was charged](bug-new-middleware-error-taken-for-a-refusal.md) | A failure with a code that the binding does not have is tried five times before the call fails. |
+| [The tests could read a garbled address of the model server](bug-new-model-servers-address-garbled.md) | None. |
+| [A further `move` exited with 0 although an earlier one had left a move's money on the key](bug-new-move-forgets-skipped-money.md) | A move of an account that has been moved before exits with 3 if it had by then paid out for several moves, even if all of that was deposited. If the hub is frozen or does not answer, each earlier request and a refund count as such a payout. The move still deposits what it should. |
+| [`move` exited with 0 although a later move's money was on the key](bug-new-move-passes-over-a-later-move.md) | A move also exits with 3 if it leaves money that was paid for a later withdrawal, which takes a top-up while the move runs. |
+| [`move` deposited the money that an overlapping `withdraw` had reported as withdrawn](bug-new-move-takes-a-withdrawal.md) | A move fetches one more proof, and reads the hub's feed since its newest root. |
+| [A paused `move` was told that another move had deposited its money, which was still on the key](bug-new-move-told-it-was-deposited.md) | Of two moves that wait for one payout, the later exits with 3 and no longer with 1, even if the other has deposited everything. |
+| [`move` did not finish if the hub's public port was out of reach and its epochs were long](bug-new-move-with-a-closed-port.md) | A repeated move that gets no answer from the hub fetches one more proof, and may read the hub's feed since the account opened, for up to 15 s. |
+| [A mistaken `count_address` on the named store wiped its count](bug-new-named-store-joins-a-count.md) | A member looks the provider up on the ledger when it starts. |
+| [A leader whose link falls to 50 or 100 Mbit/s keeps the lead, although the load needs more](bug-new-narrow-leader-at-a-high-rate.md) | The messages between replicas change. |
+| [A leader with a narrow link waited 5 s in vain before it gave way, so commands could wait over 10 s](bug-new-narrow-leader-drains-in-vain.md) | If every link is too narrow for the load, the first successor sends the entries again; a burst through such links took 28 to 37 s in a test, and 14 to 31 s before. |
+| [A leader with a narrow link handed over only after 8 to 18 s, once its successor had to show a wider one](bug-new-narrow-leader-hands-over-late.md) | Followers test their links sooner and more often while a leader's entries are slow. |
+| [One lost reply ended a stream that was within its ceiling, and it was charged in full](bug-new-need-paid-twice.md) | A call's payments are decided one at a time. |
+| [A stream of new connections could keep all waiting ones from their turns, so one validator stopped a hub's roots](bug-new-new-connections-overtake-the-woken.md) | A class may spend up to twice its credit in one round, and repays that in the next. The effect on speed has not been measured. |
+| [A new count forgot a stopped member's open receipts, and `exit` said that nothing was unpaid](bug-new-new-count-forgets-a-members-receipts.md) | The store's format changed. If that member's store is lost, the holder's `exit`, `claim` and `statement` go on reporting the loss at that hub. |
+| [A newest log file that was emptied or overwritten passed for an unused one, and its receipts were lost](bug-new-newest-log-file-destroyed.md) | One more small write and sync for each log file; a group of one waits for that sync, at its start and once in each 64 MiB of log; the folder's format is now 11, and the replicas' version 15. |
+| [After a lost reply, a wallet whose limit the call had reached exactly could not fetch the answer that it had paid for](bug-new-no-unit-left-to-fetch-an-answer.md) | None. The fetch used to take a step of 1, and now takes no money. |
+| [Node took a broken answer for a whole one, if the gateway was stopping or had not read the whole upload](bug-new-node-takes-a-cut-answer-for-whole.md) | An answer of unknown length does not announce that its connection will close, so a client's next request on it may fail, uncharged. |
+| [After a reboot, a gateway that was started on an old copy of its folder served from old books](bug-new-old-copy-after-a-reboot.md) | One more write after each of the store's syncs, and two small files in `/var/tmp` for each store. Those of deleted folders are removed only to make room, beyond 1,024 files. |
+| [`exit` refused a member's files once its backup had sold, and their receipts were lost](bug-new-old-copy-cannot-exit.md) | None. |
+| [An old copy of a holder's folder passed if only its members had sold since](bug-new-old-copy-of-a-holder.md) | Each grant, saved tally and round of recovery adds an empty record to the holder's log. |
+| [On another machine, a gateway that was started on an old copy of its folder served from old books](bug-new-old-copy-on-another-machine.md) | A store that moves to another machine, or to a container without the host's `/var/tmp`, waits for `adopt-store`. Each commit syncs one more file, beside the mark. A provider that sells pays a fee every ten minutes. The ledger has a new action, so the protocol's version is 6, and the folders' format 12. |
+| [A group served from old disks, although its machines had just proved them old](bug-new-old-disks-on-their-own-machines.md) | Each replica has one more thread, and writes a few bytes to `/var/tmp` each second, so its service may not have a private one. A group with a majority of old disks now waits for an operator, even if the rest could have repaired it. |
+| [A replica exited if a log file that it no longer needed had been removed](bug-new-old-log-file-removed.md) | None. |
+| [After `forget-store`, a member's older backup cost a later lost answer its credit](bug-new-older-backup-in-a-new-count.md) | None. |
+| [One replica with another genesis or hub number made up to half of all calls fail](bug-new-one-misconfigured-replica.md) | A client with a wrong network file hears so only after most replicas have said it. If most are down, it waits out its patience first. |
+| [`OPTIONS` got a priced answer through a free wildcard](bug-new-options-takes-a-free-wildcard.md) | On a path that a route prices, other methods get 404 unless a route names them or that exact path. |
+| [If two wallets pay from one account at once, a call can reach its limits and pay for no answer](bug-new-overtaken-vouchers-use-up-a-ceiling.md) | A call with no room under its ceiling takes one more request for each payment. |
+| [Paid prompts that the model server had not read were in no memory budget](bug-new-paid-prompts-unbounded.md) | While 256 MiB of large prompts are unread, another gets 503 and its payment is credit. |
+| [One pause of the gateway lengthened all of a stream's later waits for money](bug-new-pause-lengthens-later-waits.md) | None. |
+| [A gateway that was paused dropped the answer of a payer that had paid at once, and kept its first payment](bug-new-paused-gateway-drops-answers.md) | While the store is stalled, unpaid calls keep their places for longer than `payment_timeout_s`. |
+| [A command that was paused while it shared a gateway's store made that gateway exit](bug-new-paused-process-ends-the-gateway.md) | A gateway still takes no payment while a process that writes to its store is paused inside a commit. |
+| [A payment between two overlapping withdrawals shifted its amount from one report to the other](bug-new-payment-between-withdrawals.md) | The ledger numbers each account's requests. A hub keeps each account's last 64 releases, in up to 2 KiB, and has one more query (protocol version 6, format 12). A withdrawal asks the hub once more. `account_paid` and `collected` replace `for_other_requests`, and the library's `withdraw` returns a `Withdrawal`. |
+| [A wallet soon gave up on a call's later payment when a load balancer turned it away](bug-new-payment-given-up-at-a-proxy.md) | A later payment that a proxy keeps refusing fails after a minute, and not at once. A request at the wrong instance costs its connection. |
+| [A gateway refused a willing payer's second payment for a reason of its own, dropped the answer, and kept the first payment](bug-new-payment-turned-away.md) | The provider earns nothing for a call whose payment it could not take, unless some text was released. |
+| [Parallel payments could keep each other at the wrong instance until they failed](bug-new-payments-in-step-at-a-balancer.md) | From its second repeat, a payment at the wrong instance pauses for a random time, whose limit grows by 10 ms each time. |
+| [Second payments that met the cap together lost their answers, and their first payments were kept](bug-new-payments-meet-the-cap-together.md) | The provider earns nothing for a call whose payment stayed pending, unless some text was released. |
+| [A wallet paid for a call whose answer a loss of power at the gateway had kept from it](bug-new-power-cut-before-the-answer.md) | After a loss of power, a dishonest payer can take back the price of an answer that left during the last sync. Each payment grows by 60 bytes, and by up to 1.7 KB at an origin where calls have failed. |
+| [The check of the promises reported three sound runs as broken](bug-new-promise-check-misreads-three-cases.md) | None. |
+| [The proxies of the check of the promises split every group at once when a long cut ended](bug-new-proxies-of-the-check-split-every-group.md) | None in the system. The check runs 18 small processes in place of one. |
+| [After one flipped bit, a read returned a signed receipt for a false total](bug-new-read-of-a-damaged-row.md) | Each pair and each account takes 8 more bytes of memory, which is 400 MB for 50 million pairs; an accepted voucher computes four short checksums, and the effect on speed was not measured; a replica that finds a damaged row exits. |
+| [`sales` turned a backup into a store, so its second restore was not noticed](bug-new-reading-restores-a-backup.md) | A command that reads a backup first copies it to the temporary folder. |
+| [A replica with bad memory could give a wrong answer to a read of state that had no checksum](bug-new-reads-of-state-without-a-checksum.md) | A replica of the ledger keeps its state twice, and applies every command and looks up every query twice; its leader's clients hear of a block about one round trip later; a hub takes 16 more bytes for each account and provider, and 8 more in its directory; a `Pair` query that finds nothing reads the account's whole index; the effect on speed was not measured. |
+| [A gateway said that it was ready after a restart beside a dead hub, and after its relay had left a payment unanswered](bug-new-ready-beside-a-silent-hub.md) | A gateway connects to each hub that has paid it when it starts, and not at the first payment. |
+| [A redirect to a priced route was charged if the route was for `PUT`, or the path had a free `GET`](bug-new-redirect-of-other-methods.md) | None. |
+| [`status --key` showed a refunded account as still having its money](bug-new-refunded-account-shown-as-available.md) | For an account at a frozen hub, `status` no longer shows what is spent. `statement` does. |
+| [A payment that was refused at one instance could be charged later by another that had it in flight](bug-new-refused-then-charged-by-another-instance.md) | A refusal that may pass takes one more round trip to the hub, and one void. A payment whose request has gone may now end uncharged where it became credit. Not measured. |
+| [A gateway that was killed just after a refusal sent the refused voucher again, and the payer was charged](bug-new-refused-voucher-sent-again.md) | A hub's refusal waits for one more sync before it is passed on. Not measured. |
+| [A redirect to another priced route was charged if its `Location` was relative, so one answer cost twice its price](bug-new-relative-redirect.md) | None. |
+| [If a member's backup takes a new name and then joins its old holder, a lost answer can get no credit](bug-new-renamed-backup-counts-twice.md) | Several instances need PostgreSQL, and none sells while it is down. |
+| [A restarted leader never repaired the damaged checkpoint that its only peer needed](bug-new-repair-after-a-restart.md) | None. |
+| [A wallet reported a `due` as refused although it was charged, if a proxy had repeated it](bug-new-repeated-due-called-refused.md) | A `due` that is a replay of another call's voucher is reported as unknown too. |
+| [A `move` that was run again after a top-up moved only the top-up, and reported success](bug-new-repeated-move-after-a-top-up.md) | `Redeposit` has one more field, and the ledger's record of an account shows `moved` (protocol version 6, format 12). A move that overlaps a withdrawal, or follows an interrupted move, needs an answer from the hub. Without one it leaves the money on the key, and exits with 3. |
+| [A repeated `move` exited with 0 and left an earlier move's money on the key, if the old hub was frozen or unreachable](bug-new-repeated-move-without-the-hub.md) | If the old hub is frozen or unreachable, a move exits with 3 after an ordinary earlier withdrawal too, although it has deposited all that it should. It may first wait 15 s for the hub. |
+| [A wallet said `refused` of a stream's last payment, which a proxy had repeated and the hub had charged](bug-new-repeated-need-called-refused.md) | A stream's payment that is superseded is now reported as `unknown` even if it was never charged. So [the fix for late vouchers](../journal/bug-new-late-voucher-uses-up-a-ceiling.md) does not apply to it. |
+| [A receipt that was repeated after its root stayed open, so a test failed now and then](bug-new-repeated-receipt-stays-open.md) | None. |
+| [A gateway whose key was replaced cut off the calls that were under way](bug-new-replaced-key-cuts-calls-off.md) | Such a gateway can take 10 s longer to end. |
+| [After `forget-store`, a member's replaced files could sell again](bug-new-replaced-member-returns.md) | The store's format changed. |
+| [After a member was restored from a backup, a replay of a later step took another payer's credit](bug-new-replay-of-a-lost-stores-step.md) | A member that sells replays its log once a second, or less often so as to read at most 1 MiB a second, and the holder saves the result. The store's format and the messages between instances changed. |
+| [`accept --attempt` paid a replay out of another step whose answer was lost](bug-new-replay-paid-out-of-another-step.md) | Before it recovers a payment, `accept` reads all the steps that its store remembers. |
+| [Replayed payments could fill a service's queue of cancellations, so that a lost `success` stayed charged](bug-new-replays-push-cancellations-out.md) | While 1,024 cancellations wait, each settlement takes one more request to the facilitator. |
+| [The adapter for `requests` paid for an upload from a file or a generator, and sent no body](bug-new-requests-adapter-empty-upload.md) | Such a body is read into memory first, as the other transports do. |
+| [Five reservations used up a payer's fees, so its whole deposit stayed in the pool](bug-new-reservations-use-up-fees.md) | The ledger has one more table, and carries one free transaction for each reserved pair. A refund settles its pairs in turn, one block each. |
+| [A restarted gateway said that it was ready, and then took no payment while the ledger was away](bug-new-restarted-gateway-needs-the-ledger.md) | A gateway lists the hubs once before it listens. |
+| [After a lost reply, a wallet signed a whole `due` again, and could pass its ceiling with the answer paid for](bug-new-retry-signs-the-due-again.md) | One more request if the lost payment turns out not to have been made. |
+| [A change to the voids came with no new version, so an upgraded replica replayed its log differently](bug-new-rule-changed-without-a-version.md) | The folders' format becomes 10, the version between replicas 14, and the protocol's 5. |
+| [After `forget-store`, `exit` said that nothing was unpaid while another store had a receipt](bug-new-sales-that-a-new-count-never-hears-of.md) | A holder stops selling after an hour without the ledger, and a member after an hour without its holder. If a hub's frozen root is older than three hours after a change of store, `exit` exits with 1 there, and so do `claim` and `statement` during its window. A lost member's allowance counts as not reported at such a hub for good. The store's format changed. |
+| [Three scenarios could kill `accept` before it had sent its voucher](bug-new-scenario-kills-accept-too-early.md) | None. |
+| [A running replica did not notice that one of its files was gone, so its next restart lost data](bug-new-scrub-misses-a-missing-file.md) | None. |
+| [The watcher spent the whole hot key on settling, and then could not present at another hub](bug-new-settling-empties-the-hot-key.md) | With 50 fees or fewer on the hot key, reserved receipts wait until it is given more, or until their payers take their refunds. |
+| [If every replica of five had a cut link, the clients of one follower could wait for the whole cut](bug-new-several-cut-links.md) | While a link is cut, a third replica carries that follower's log and commands too. The protocol between replicas has two more kinds of stream, and a replica takes a peer's word for whose stream it passes on. |
+| [A racing recovery, or an instance that stalled during a naming, passed the shared cap](bug-new-shared-cap-passed.md) | A naming writes each hub's record twice more, and a process reads each once more when it starts. |
+| [A short root made a new count forget a former member's receipt](bug-new-short-root-ends-a-former-member.md) | A count keeps the last report of a former member that had unchecked receipts, and fetches the proofs of its pairs at a frozen hub. |
+| [After `forget-store`, a member dropped a receipt that a root had left out](bug-new-short-root-hidden-from-a-member.md) | An instance that joins a count with unchecked receipts fetches their proofs once. The store's format changed. |
+| [A step that came up short counted towards another call's ceiling](bug-new-short-step-counts-for-another-call.md) | None. |
+| [A call that cost just its ceiling paid for no answer after a short step of 1](bug-new-short-step-of-one.md) | That one unit is not credit for other calls until its call has paid again, or for `payment_timeout_s`. |
+| [A short step of 1 was left out of a payer's credit for 60 s, whatever the gateway's payment timeout](bug-new-short-step-outlasts-the-payment-timeout.md) | None at the default timeout. With a shorter one, a call has that much less time to pay again before other calls can spend its short step. |
+| [A call within its ceiling failed as `over_ceiling` after a first payment that came up short](bug-new-short-step-passes-the-ceiling.md) | If its calls could pass the ceiling, a wallet leaves up to one more first payment as credit at each origin. |
+| [Calls to a dead gateway kept a payer from being served at its healthy sibling](bug-new-signed-again-behind-a-dead-gateway.md) | If a server that gave no answer has just come back, two calls may sign the same total, and one of them must sign again. |
+| [After one lost voucher, a wallet with thousands of calls took quadratic time to sign them again](bug-new-signing-again-is-quadratic.md) | None. |
+| [A second without answers let a flooding payer's backlog grow for ten more](bug-new-silence-excuses-a-flood.md) | A payer that is already being turned away goes on being so through a failover that its relay hides. |
+| [One silent name server stopped roots, failovers and new connections](bug-new-silent-name-server.md) | While lookups are slow, a connection to a name waits 0.1 s, and may first go to the name's old address. |
+| [On a slow machine, the simulation took sound seeds for endless loops](bug-new-simulation-timed-in-real-time.md) | None. |
+| [A slow disk at the holder of a count made its members refuse payments as over the cap](bug-new-slow-holder.md) | A member notices a holder that has stalled after 20 s, and not 3. A payment beyond its allowance waits that long. |
+| [Providers stayed with one slow relay and shed vouchers, while every replica had room](bug-new-slow-relay-is-never-left.md) | A slow relay's busy providers connect straight to the replicas, for 20 to 40 s at a time. In an overload of the whole hub, they make a few handshakes there and stay where they are. |
+| [With a hub's public port closed to providers, `claim --wait` said that a sound hub was down](bug-new-sound-hub-called-down-behind-relays.md) | At a hub with relays, a provider's command takes up to 15 s longer to say that the hub is down. `overdue` moved from the library's `Client` to its `Provider`. |
+| [A replica of the ledger that was behind rejected a sound transaction](bug-new-stale-rejection-by-a-follower.md) | A transaction that cannot pay its fee, or that expires too far ahead, is rejected one round trip to the leader later, and its connection waits meanwhile. |
+| [A payer that stalled its upload got the work and its money back](bug-new-stalled-upload-is-free.md) | An honest payer is charged if it is still uploading after `upstream_timeout_s`, or is a second behind 16 KiB/s when the API fails. |
+| [A watcher or a gateway that was started while the ledger was away for over 30 s exited, and did not wait for it](bug-new-start-without-the-ledger.md) | With a wrong address for the ledger they warn for ever, and do not exit. |
+| [A payer that read steadily at 3 or 8 MiB/s paid for an answer that the API broke off](bug-new-steady-reader-blamed.md) | The kernel holds less for each slow reader, so the server wakes more often for it. Not measured. |
+| [A gateway that was stopped charged a stream that had released nothing](bug-new-stop-charges-a-silent-stream.md) | None. |
+| [A stream whose first payment was under way when its gateway was stopped could not make its second](bug-new-stop-during-a-first-payment.md) | None. |
+| [A stream that its gateway's stop cut off was charged for far more than it had released](bug-new-stopped-gateway-charges-a-cover.md) | None. |
+| [A gateway that was told to stop ended every stream that pays as it goes, instead of giving it 10 s](bug-new-stopping-gateway-takes-no-payments.md) | For up to 10 s a stopping gateway answers new requests with 503, where it used to refuse their connections. |
+| [A stranger who knew the URL of a held answer could fetch it with its payer's credit](bug-new-stranger-fetches-a-held-answer.md) | None. |
+| [A stream that its hub's outage stopped was charged for its whole answer](bug-new-stream-stopped-by-an-outage.md) | The provider writes off the part of such an answer that it did not release. |
+| [Past the retry horizon, a wallet told its owner `refused` of a voucher that was charged](bug-new-superseded-is-told-refused.md) | A settlement's `extra` has one more field, `inconclusive`, which older clients ignore. |
+| [After another store had held the count, a payment whose answer was lost was decided wrongly](bug-new-swapped-roles-cost-a-lost-answer.md) | After a change of holder, a payment that was open and would get less than its pair shows stays undecided until the previous holder's store joins, or for an hour. If that store never joins, the payment then gets no credit, even where the new holder's own earlier count would have given it. A member's report has one more field, in version 5 between instances and the store's format 9. |
+| [After the count had moved, a replay took another payer's credit while a member had yet to join](bug-new-tallies-not-handed-over.md) | The tallies go in the new message of version 6 between instances. A store also records its former names, in format 10. |
+| [A test of early vouchers failed in one run of twelve, because it left out the link's backoff](bug-new-test-ignores-the-links-backoff.md) | None in the system. |
+| [A test made one payment wait through two outages of a whole hub](bug-new-test-runs-two-outages-together.md) | None. |
+| [A test that counts a relay's connections stalled its own proxy](bug-new-test-stalls-its-own-proxy.md) | None. |
+| [Tests of replication that ran in two processes could take each other's ports](bug-new-tests-of-groups-share-ports.md) | None. |
+| [Tests that remove a node's witness could fail on the witnesses of other tests](bug-new-tests-read-other-tests-witnesses.md) | None. |
+| [The time to pay ran out while the gateway itself held the payment](bug-new-time-runs-out-during-a-payment.md) | A payer that sends early payments on purpose can keep its call's place for up to 14 s longer. |
+| [Behind `https`, an answer with no length was free if the API closed without `close_notify`](bug-new-tls-close-delimited.md) | An API that crashes during such an answer earns its price, as it does over plain HTTP. |
+| [A crash of the API looked like the end of its answer, because the gateway had told it to close](bug-new-told-to-close-for-every-body.md) | A paid request with a body of up to 64 KiB waits for that body, for at most a second, before it is passed on. |
+| [A trial of a member's backup gave one payer's credit to a replay](bug-new-trial-of-a-members-backup.md) | If a member was killed and its backup is started, lost answers wait until that backup has had a payment, or until `forget-store`. |
+| [A trial of a member's backup destroyed that member's list of unsent answers](bug-new-trial-takes-the-unsent-list.md) | None. |
+| [After `forget-store` was run twice, a payment whose answer was lost got no credit](bug-new-two-forget-stores.md) | None. |
+| [Two instances that settled together emptied the hot key, and then could not present at another hub](bug-new-two-instances-empty-the-hot-key.md) | `Settle` has one more field, and each queued transaction takes 8 more bytes (protocol version 6, format 12). |
+| [With two wallets on one account, a call gave up on its answer after five overtaken vouchers](bug-new-two-wallets-outbid-a-due.md) | A hostile site can take up to the ceiling on a call from two wallets that share an account, and not only five times what is due. After a collision a wallet pauses for up to 1.25 s and makes one more request. After repeated replays it pays a few units too much, which are credit. |
+| [A wallet forgot an unanswered call once 64 others had failed, and lost its price](bug-new-unanswered-calls-forgotten.md) | A wallet keeps up to 16,384 ids for each origin, which is about 1 MB. |
+| [A payer could have a sound answer for nothing, by leaving its JSON unbalanced](bug-new-unbalanced-json-is-free.md) | A crash amid JSON that has no framing is charged again, as part of an open bug. |
+| [A replica that computed wrongly could give wrong answers while one peer was down and the other applied a backlog](bug-new-unchecked-beside-a-backlog.md) | If a majority needs a follower that is far behind, answers wait until it has applied what it missed, and no longer only until it has stored that; this lengthens an outage that is an open bug. |
+| [The check of the promises demanded that a hub know of a deposit that it had not been able to read](bug-new-unconfirmed-deposit-counted-by-the-check.md) | None in the system. After a fault that kept a hub from the ledger, the check allows it up to 10 s to read a deposit that it has not confirmed. |
+| [If a member was killed before it heard a decision, and the count then moved, that payment got no credit](bug-new-unheard-decision-lost-in-a-swap.md) | A former holder sends its decisions and its saved tallies before it joins the next count, in a new message of version 6 between instances. |
+| [`accept --attempt` with no price reported 30 for a step of 10, and refused the next step](bug-new-unpriced-step-takes-a-later-one.md) | None. |
+| [A witness that could not be reached for a moment was removed first](bug-new-unreachable-witness-removed.md) | None. |
+| [With `upstream_drains_bodies`, a junk body still got much of an answer and its price back](bug-new-unread-body-with-draining.md) | An API that resets its connection in a crash, after a request with a body, now earns its price with this setting too. |
+| [A payer that added a body to its request got most of a sound API's answer, and its price back](bug-new-unread-body.md) | An honest payer whose request has a body pays for an answer that ends in a reset, unless `upstream_drains_bodies` is set. |
+| [`hub freeze` advised stopping validators that providers still need, and `status` left them out](bug-new-validators-of-a-paid-out-hub-hidden.md) | None. |
+| [If one wallet's vouchers land out of order, a call that is close to its ceiling can pay for no answer](bug-new-vouchers-out-of-order-use-up-a-ceiling.md) | A call whose ceiling has no room for a wasted payment takes one more request for each payment. |
+| [`forget-store` and `accept` took a long epoch for a hub that posts no roots](bug-new-waits-ignore-the-epoch.md) | They may wait for up to two epochs longer, and never for more than the lease. |
+| [After `replace-key`, a running watcher went on claiming, and lost its receipts at a freeze](bug-new-watcher-after-replace-key.md) | A watcher makes one more lookup on the ledger every 10 s. A gateway whose key is replaced stops. |
+| [After a repair, a machine took old disks for new ones, and new disks for old ones](bug-new-watermark-after-a-repair.md) | Each repair syncs the folder once more, and leaves an empty file, `generation-N`. The records in `/dev/shm` and `/var/tmp` are 8 bytes longer. The older ones are still read, so no version was raised. |
+| [`withdraw` said "Withdrew 0" while it collected 1,000,000 for an earlier request](bug-new-withdrawal-hides-an-earlier-one.md) | The JSON report has one more field, `account_paid`. |
+| [A `withdraw` that was paused through a whole presentation window reported part of the refund as its own](bug-new-withdrawal-reports-a-refund.md) | A withdrawal that another command collected before the freeze exits with 3 too, if it resumes only after the window. |
+| [Two withdrawals reported 1,600,000 from an account that paid 1,000,000](bug-new-withdrawals-report-too-much.md) | `withdraw` fetches one more proof, and reads the hub's feed since its newest root. |
+| [`withdraw` said "Withdrew 0", with success, although its money was paid out](bug-new-withdrew-nothing.md) | A withdrawal makes two more lookups on the ledger. |
+| [A replica's start could erase the restart record of a replica in another container](bug-new-witness-removed-by-a-neighbour.md) | The small files of deleted folders stay in `/dev/shm` for ten minutes longer. |
+| [An old copy of a provider's store passed for current if its restore took over ten minutes](bug-new-witness-removed-in-a-slow-restore.md) | Up to 1,024 files of deleted folders stay in `/dev/shm`, which is about 4 MiB. |
+| [`fleet add-hub` seated stolen validator keys in place of the honest ones](bug-o1-stolen-validators-seated.md) | The fleet file must name every validator by its `key` before a hub is added. |
+| [One hub's owner got its own key listed as a relay of another owner's hub](bug-o2-relay-of-another-owner.md) | A relay's line in the fleet file has a `key`, and `set-relays` writes to that file. |
+| [`set-relays` listed a stolen relay key again](bug-o3-relay-key-comes-back.md) | None. |
+| [A running provider never learnt of added addresses, so one death stopped it for good](bug-o4-added-addresses.md) | Each route has room for seven replicas, whatever its hub has. |
+| [`move`, run twice, deposited the money twice](bug-o5-move-twice.md) | The ledger has one more action, `Redeposit`, and keeps one more row for each account that is moved. |
+| [A hub that was added after the only one was frozen got no relays](bug-o6-new-hub-without-relays.md) | None. |
+| [`meterline dev` could not start again once a hub was frozen and empty](bug-o7-dev-after-a-freeze.md) | None. |
+| [`forget-store` waited up to an hour for a hub that the provider had never used](bug-o8-forget-store-waits.md) | At a hub whose root takes over a minute, the new count may start too low, as it does at a hub that is down. |
+| [`GroupNotServing` paged for ever in a healthy fleet with relays](bug-o9-relays-always-page.md) | None. |
+| [A gateway's `/readyz` was 200 while nobody could pay it](bug-o10-gateway-ready-but-unpayable.md) | An instance whose hubs are all closed asks the ledger for the list of hubs every 5 s. |
+| [A validator that no hub could reach said that it was ready, so a rolling change stopped roots](bug-o11-unreachable-validator-is-ready.md) | None. |
+| [A restored backup gave credit for payments that had bought their work](bug-o12-backup-gives-credit.md) | A payment that was undecided at the backup, and that the store never went on to decide, gets nothing. |
+| [`move` emptied the payer's working account, and left the frozen deposit](bug-o13-move-takes-the-wrong-account.md) | A payer with several accounts must name one, unless exactly one is at a hub that is closed or frozen. |
+| [The documented `set-relays` changed one hub and failed at the other](bug-o14-set-relays-half-done.md) | None. |
+| [Both wallets told their owner `refused` of a voucher that was charged](bug-p3-refused-voucher-was-charged.md) | A true refusal of a voucher that had to be sent again is reported as unknown too. |
+| [A gateway that was started on an old copy of its folder served from old books, with no warning](bug-p8-old-copy-of-a-folder.md) | One write to memory after each sync, and two small files in `/dev/shm` for each store. |
+| [One replica that started on another group's folder erased the data of the other two](bug-r1-wrong-folder.md) | The folder's format is now 9 and the replicas' greeting is 8 bytes longer, in version 13; a member that gets a new key now needs an empty folder. |
+| [Syncs that took about a second stopped a hub for as long as they lasted](bug-r2-slow-syncs.md) | Replicas report one more number (version 13), a candidate asks each voter twice, and a majority whose disks hang stops serving after 5 s instead of 3; speed was not measured. |
+| [A follower behind a narrow link never caught up, and the next failover did not end](bug-r3-narrow-link.md) | A follower reads the clock once more for each piece of an append that arrives; that was not measured. |
+| [A replica that had lost some of its log files started as if it were whole](bug-r4-lost-log-files.md) | Each log file begins with one more small record, in format 9. |
+| [While one replica of three was behind, the other two did not compare their results](bug-r5-audit-with-a-straggler.md) | A sound replica can stop serving for five heartbeats if a wrong one is found out before the third has applied the same entry. |
+| [A leader with wrong results copied them to the third replica, and the two expelled the sound one](bug-r6-wrong-state-passed-on.md) | A checkpoint takes effect about a round trip later, and the log is not purged while replicas disagree or no majority applies it. |
+| [Every transfer of a checkpoint that lasted over 10 s stalled until its link timed out](bug-r7-long-transfer.md) | None. |
+| [Two followers of five that were behind could be held to a pace at which neither caught up](bug-r8-two-stragglers.md) | With two followers behind or down, the lowest pace of catching up is higher by the log's own rate, and takes that much more of the leader's network. |
+| [A stranger's chain of empty certificates made any node keep 1 MiB for each connection](bug-s1-chain-of-certificates.md) | A chain of certificates, or a certificate of over 4 KiB, is now refused by both sides. |
+| [A relay answered almost no queries about pairs once the replicas were 40 ms apart](bug-s3-queries-at-a-distance.md) | None. |
+| [One address kept every newcomer out of any public port, and stopped the ledger's clients](bug-s4-one-address-keeps-everyone-out.md) | Honest callers behind one address share one part of the anonymous class while it is busy, and a full port closes their new connections once 128 wait. |
+| [A provider that had paid itself once stalled every established provider on a thread](bug-s5-many-connections.md) | A turn that has to wait makes a few more map operations. The effect on speed has not been measured. |
+| [The operator's `refuse` did not reach a provider's open connections](bug-s6-refuse-misses-open-connections.md) | Each turn of a provider reads its rate, in place of each frame of vouchers. |
+| [Names that took turns at paying themselves starved established providers](bug-s7-rates-earned-in-turn.md) | A provider that has been busy for only a few seconds loses its rate sooner in a pause. |
+| [One connection to a relay counted as 1,024 parties](bug-s8-many-channels.md) | None. |
+| [The schedule's virtual time overflowed, and the process aborted](bug-s9-virtual-time-overflows.md) | None. |
+| [A voucher was refused, and a stale copy of it was charged later](bug-x1-refused-then-charged.md) | Each voucher takes 9 more bytes on the wire and in the log, the protocol becomes version 4 and the folders format 9; the effect on speed at full rate was not measured. |
+
+<!-- tests/known/run --write ends -->
