@@ -1,5 +1,6 @@
 # Prometheus alert rules. docs/monitoring.md has the scrape configuration that they expect:
 # the job `meterline`, and on each target a label `group`, such as hub0, ledger or validators.
+# docs/runbooks.md says what to do when each fires.
 groups:
   - name: meterline
     rules:

@@ -1,5 +1,6 @@
 # Prometheus alert rules for a provider's gates and facilitators, scraped as the job `meterline-till`.
 # Load alerts.yml too, for its rules about disks, memory and restarts.
+# docs/runbooks.md says what to do when each fires.
 groups:
   - name: meterline-till
     rules:
