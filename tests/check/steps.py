@@ -37,6 +37,7 @@ STAGES = {
         Step("alerts", "tests/alerts/run", needs=("packages",)),
         Step("verify", "tests/verify/run", needs=()),
         Step("solana", "tests/solana/run", needs=()),
+        Step("docs", "tests/docs/run"),
         Step("planted-build", prepare("planted")),
         Step("simulations", "nice " + nextest(SIMULATED)),
         Step("few-seeds", '"$METERLINE-sim" run 16'),
@@ -71,7 +72,7 @@ STAGES = {
 }
 #: The whole check leaves these out, since they are parts of other steps.
 ONLY_IN_QUICK = {"few-seeds", "unit", "smoke", "paywall"}
-QUICK = {"lint", "clippy", "sdks"} | ONLY_IN_QUICK
+QUICK = {"lint", "clippy", "sdks", "docs"} | ONLY_IN_QUICK
 
 
 def other_suites() -> list[Step]:
