@@ -162,3 +162,4 @@ Each bug has an entry named `bug-*.md`. [bugs.md](bugs.md) lists the fixed ones,
 - [Tests that had been eased](eased-tests.md)
 - [Planted bugs that a test caught only by chance](planted-bugs-by-chance.md)
 - [The independent check on a slow host](independent-check-on-a-slow-host.md)
+- [Drills of the operator's procedures](drills.md)
