@@ -1,6 +1,6 @@
 # If two replicas lack the CPU or the descriptors for the whole load, the loss of the third lasts until it is back
 
-State: limit
+State: open
 Symptom: If the remaining replicas lack the CPU or the file descriptors for the whole load, payments are delayed until the failed one is back. Leave room for a failure.
 Found by: a search of the project's own records
 

@@ -1,6 +1,6 @@
 # An outage of a whole hub that outlasts a sender's queue turns vouchers away
 
-State: limit
+State: open
 Symptom: If a whole hub is down for longer than a provider's queue can hold, further vouchers are turned away unsent. They may be submitted again.
 Found by: a search of the project's own records
 

@@ -222,10 +222,10 @@ impl<T, Q: Access<Token = T>> Machine<Q> {
     /// `last_write` tells of a socket that other links share.
     ///
     /// Call it after all replies that have arrived, so that those are not taken for silence.
-    pub fn advance(
+    pub fn advance<S: Sink<Token = T>>(
         &mut self,
         out: &mut Vec<u8>,
-        sink: &mut impl Sink<Token = T>,
+        sink: &mut S,
         last_write: impl FnOnce() -> Option<LastWrite>,
         now: Instant,
     ) -> Result<Option<Instant>, Trouble> {
@@ -240,7 +240,7 @@ impl<T, Q: Access<Token = T>> Machine<Q> {
             {
                 self.window.follow(last_write);
             }
-            due = earlier(due, self.window.send(out, now));
+            due = earlier(due, self.window.send(out, S::FORWARDS, now));
         }
         self.keep_watch(out, now)?;
         Ok(earlier(due, self.talk.next_tick))

@@ -46,6 +46,13 @@ impl Pace {
         (due > now).then_some(due)
     }
 
+    /// The same for a link that carries many providers, which leaves only short gaps. Its delay may be
+    /// that of a flood in the hub's fair queue, for which its other providers must not wait.
+    pub fn wait_briefly(&self, submissions: usize, now: Instant) -> Option<Instant> {
+        let due = self.wait(submissions, now)?.min(self.last_write? + MAX_SHORT_GAP);
+        (due > now).then_some(due)
+    }
+
     pub fn prefetch(&self) {
         meterline_host::prefetch_back(&self.unanswered);
     }
@@ -152,5 +159,19 @@ mod tests {
         let (mut pace, now) = after(&[3, 9000]);
         pace.follow(Some(now));
         assert_eq!(pace.wait(1, now), Some(now + MAX_SHORT_GAP));
+    }
+
+    #[test]
+    fn a_flood_that_waits_at_the_hub_does_not_hold_up_a_shared_link() {
+        let (mut pace, mut now) = (Pace::default(), Instant::now());
+        for latency_ms in [10, 1200] {
+            pace.sent(1, now);
+            now += Duration::from_millis(latency_ms);
+            pace.answered(1, now);
+        }
+        pace.sent(1, now);
+        assert!(pace.wait(1, now) > Some(now + Duration::from_millis(500)));
+        assert_eq!(pace.wait_briefly(1, now), Some(now + MAX_SHORT_GAP));
+        assert_eq!(pace.wait_briefly(1, now + MAX_SHORT_GAP), None);
     }
 }
