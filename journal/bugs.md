@@ -279,6 +279,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After `forget-store`, a member's older backup cost a later lost answer its credit](bug-new-older-backup-in-a-new-count.md) | None. |
 | [One replica with another genesis or hub number made up to half of all calls fail](bug-new-one-misconfigured-replica.md) | A client with a wrong network file hears so only after most replicas have said it. If most are down, it waits out its patience first. |
 | [`OPTIONS` got a priced answer through a free wildcard](bug-new-options-takes-a-free-wildcard.md) | On a path that a route prices, other methods get 404 unless a route names them or that exact path. |
+| [A call that had paid could be told that it was short, beside an overtaken one](bug-new-overtaken-order-takes-anothers-credit.md) | An order whose voucher was overtaken now asks its hub one more question even when it has credit. |
 | [If two wallets pay from one account at once, a call can reach its limits and pay for no answer](bug-new-overtaken-vouchers-use-up-a-ceiling.md) | A call with no room under its ceiling takes one more request for each payment. |
 | [Paid prompts that the model server had not read were in no memory budget](bug-new-paid-prompts-unbounded.md) | While 256 MiB of large prompts are unread, another gets 503 and its payment is credit. |
 | [One pause of the gateway lengthened all of a stream's later waits for money](bug-new-pause-lengthens-later-waits.md) | None. |

@@ -4,8 +4,8 @@ use meterline_protocol::Amount;
 
 use super::{Transaction, wide};
 use crate::{
-    Balance, CallId, Closed, Delivery, Ending, Item, Job, Payment, Progress, Purpose, RETENTION_MS,
-    State, Take, Token, Verdict,
+    Balance, CallId, Closed, Delivery, Ending, Item, Job, Pair, Payment, Progress, Purpose,
+    RETENTION_MS, State, Take, Token, Verdict,
 };
 
 /// How far ahead of the store's clock a call's id may be.
@@ -200,7 +200,18 @@ impl Transaction<'_> {
         let Balance { unspent, held, .. } = self.rows.balance;
         let ahead = self.amount_ahead(id, has_started && payment.is_refused());
         let free = wide(unspent - held) - wide(barred) - ahead;
+        let is_behind = |pair: &Pair| voucher.total > pair.newest && !pair.is_final;
+        let is_unproven = payment == Payment::Reached
+            && self
+                .rows
+                .pairs
+                .get(&voucher.account)
+                .map_or(voucher.total > Amount::ZERO, |it| is_behind(it));
         if wide(amount) <= free {
+            // The credit may be another call's, which could not find this one's money in its place.
+            if is_unproven {
+                return Err(Verdict::AskNewest);
+            }
             self.leave_queue(id);
             return Ok(());
         }
@@ -219,7 +230,7 @@ impl Transaction<'_> {
         if !overtaken.is_empty() {
             return Err(Verdict::Fetch(overtaken));
         }
-        if payment == Payment::Reached && reached > pair.newest && !pair.is_final {
+        if is_unproven {
             return Err(Verdict::AskNewest);
         }
         match payment {

@@ -80,3 +80,22 @@ fn one_account_cannot_fill_its_hub() {
     let sent = (1..3000).take_while(|&total| store.offer(total) != Verdict::TooManyAttempts);
     assert_eq!(sent.count(), 2048);
 }
+
+#[test]
+fn an_overtaken_order_does_not_leave_a_paid_one_short() {
+    let mut store = Store::with_credit(0);
+    let [low, overtaken, high] = [10, 20, 30].map(|total| store.attempt(total));
+    store.learn([receipt(0, low), Finding::Refused(overtaken)]);
+    let [first, mut second] = [low, overtaken].map(|attempt| {
+        let call = store.new_call();
+        let mut take = store.order(call, 0, 10, wholly(10));
+        take.order.voucher.total = attempt.total;
+        take
+    });
+    if store.take(&second) == Verdict::AskNewest {
+        second.findings.push(receipt(10, high));
+    }
+    for take in [second, first] {
+        assert!(matches!(store.take(&take), Verdict::Started(_)));
+    }
+}
