@@ -15,3 +15,5 @@ So if the rot fell on the fourth at all three replicas, which is one run in 64, 
 | `read-without-a-quorum` | The leader that was cut off must still think that it leads |
 | `partial-transfer-installed` | The cut must come before the end of a transfer that takes seconds. It was caught in 40 more runs of 40 |
 | `kept-layer-removed`, `last-layers-removed`, `witness-not-updated` | Nothing that we found |
+
+`partial-transfer-installed` was caught in only 11 of 16 runs of its test on a group. The whole checkpoint fits in the receiver's buffers, so the cut probably often came after the last byte. That test is unchanged. The bug is now given to a new one, which ends a transfer after exactly half of a layer.

@@ -144,3 +144,36 @@ fn plan_delta(
     let wanted = Stack { base: BTreeMap::new(), deltas: offered.layers.after(since)? };
     (is_ancestor && is_sound && since <= offered.header.index()).then(|| (base.clone(), wanted))
 }
+
+#[cfg(test)]
+mod tests {
+    use meterline_host::Host;
+
+    use super::*;
+    use crate::{checkpoint::Header, log::DiskThreads, record, threads::Threads};
+
+    #[tokio::test]
+    async fn half_of_a_layer_is_no_checkpoint_and_the_next_transfer_completes_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let host = Host::os(folder.path()).unwrap();
+        let threads = Threads::new(host.clone());
+        let disk = DiskThreads::start(&threads, Default::default());
+        let checkpoints = Arc::new(Checkpoints::new(host, disk, 1, watch::channel(0).1, None));
+        let mut stored = Vec::new();
+        record::put(&mut stored, 0, &(), b"half");
+        let half = stored.len() as u64;
+        let layers = Stack::whole([(0, Listed { id: 7, bytes: 2 * half, written_at: 0 })].into());
+        let offered = Manifest { header: Header::default(), layers };
+
+        for (had, is_whole) in [(0, false), (half, true)] {
+            let Receiving { held, chunks, saved } =
+                checkpoints.receive(offered.clone(), Digests::new());
+            assert_eq!(held.await.unwrap(), [(7, had)].into());
+            chunks.send(Some((7, "half".into()))).await.unwrap();
+            drop(chunks);
+            assert_eq!(saved.await.is_ok(), is_whole);
+            assert_eq!(checkpoints.on_disk().await.is_some(), is_whole);
+        }
+        threads.join().await;
+    }
+}
