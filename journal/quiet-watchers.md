@@ -81,13 +81,21 @@ A new hello asks for the quiet connection, and a client falls back if the ledger
 The price is that an idle client finds a frozen replica after 4.5 s and not 2. Hubs and validators keep their heartbeats.
 We did not let a receipt's epoch run ahead by the clock, which would remove the rest of those lookups and weaken a promise.
 
-One run each, on 32 EPYC cores with AVX2. None had a violation or an unserved voucher, and receipted equalled paid. **Only the last change was measured by itself, and the whole 300 s have not been run since.**
+One run each, on 32 EPYC cores with AVX2. None had a violation, and receipted equalled paid. Only the last had unserved vouchers: 18. **Only the last change was measured by itself.**
 
 | | Measured, s | Receipts/s, of 89,500 | p50, p99 | Lag | Idle | Cores: hubs, generators, validators, ledger |
 |---|---|---|---|---|---|---|
 | Before | 300 | 83,160 | 2.8 s, 220 s | 341 s | None | 14.3, 11.1, 3.2, 2.1 |
 | The first four | 20 | 84,769 | 2.0 s, 4.2 s | Too short | 3% | 16.2, 8.6, 3.0, 1.9 |
 | All five | 130 | 89,471 | 0.10 s, 1.7 s | 122 s | 13% | 11.6, 9.6, 3.2, 2.2 |
+| All five, at `e78fc01d`, with up to 4 cores stolen | 300 | 89,147 | 0.72 s, 4.7 s | **335 s** | About 7% | 8.9, 10.8, 3.9, 2.7 |
+
+**So the whole run (seed 2066548763) still misses its aim.** In its first minute and a half the machine opened at most 2,000 connections a second. The host then took 4 cores for 100 s, and that rose to 14,000 to 18,000, where it stayed when the host took only 1 to 3.
+Senders reconnected 19,000 times in all, so nearly all of those were the watchers'. That is about one for each look, and 945 looks logged that no validator answered.
+Our guess is that a watcher whose own thread is late drops its connections at their timeouts, and that the handshakes keep the thread late. We have no profile of it, and do not know whether they led to the ledger or to validators. Nor do we know why the 18 were unserved.
+A link to a hub counts only the time that its own thread has lived through. These two connections should be tried that way next.
+
+In the same sitting `claim-flood` (seed 61988822) paid everyone in 16.0 s, with no violation and none unserved. Its slowest root took 9.4 s.
 
 The search for a port, our first guess, is not among the 45 costliest functions of either new profile. We have no profile of the first row. The watchers' threads still take 5.8 cores, and each watcher still walks its 40 hubs three times a second.
 
