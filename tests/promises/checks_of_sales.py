@@ -29,10 +29,19 @@ def calls_run_once(h):
             yield len(runs) == 1 or f"the API worked {len(runs)} times: {h.describe(call)}"
 
 
+def was_interrupted(h, order, work):
+    """An instance that is cut off from its store while it works finds the call closed, and says so to its own order."""
+    if order.outcome != "meterline_closed" or not order.began <= work.at <= order.at:
+        return False
+    struck = (it for it in h.faults if {work.instance, "store"} & set(it.nodes))
+    return any(it.began < order.at and order.began < it.undone for it in struck)
+
+
 @promise("B13", "no work is done without an order that was taken, and no answer leaves before it is paid for")
 def work_is_paid_first(h):
     for it in h.of["work"]:
-        is_taken = any(may_have_begun(order) and order.account == it.account for order in h.by_call[it.call])
+        orders = (order for order in h.by_call[it.call] if order.account == it.account)
+        is_taken = any(may_have_begun(order) or was_interrupted(h, order, it) for order in orders)
         yield is_taken or f"the API worked on {it.call}, whose orders were refused, {h.when(it.at, it.at)}"
     vouchers = [(min(it.began for it in payments), *voucher) for voucher, payments in h.accepted.items() if payments]
     # If two receipts in a row are lost, no later one shows whether the first voucher was accepted.

@@ -46,6 +46,20 @@ def roots(at, deposited, rooted):
     return dict(event="roots", began=at - 0.1, at=at, deposited=[deposited], rooted=[rooted])
 
 
+class InterruptedWork(unittest.TestCase):
+    def test_a_closed_call_was_begun_only_by_an_order_that_spans_its_work_and_a_fault_of_its_instance(self):
+        for outcome, worked, node, began, is_taken in [
+            ("meterline_closed", 11, "shared-a", 12, True),
+            ("meterline_short", 11, "shared-a", 12, False),
+            ("meterline_closed", 9, "shared-a", 12, False),
+            ("meterline_closed", 11, "shared-b", 12, False),
+            ("meterline_closed", 11, "shared-a", 21, False),
+        ]:
+            order = payment(10, outcome, gateway="shared") | dict(at=20)
+            events = order, work(worked, "shared-a") | dict(account="0/0"), fault("lose_commits", [node], began, 25)
+            self.assertEqual(holds("B13", *events), is_taken)
+
+
 class RefusalsAreTrue(unittest.TestCase):
     unconfirmed, away = deposit(10, 26, 1000, None), fault("ledger_away", LEDGER, 11, 30)
 
