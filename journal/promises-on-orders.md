@@ -50,4 +50,4 @@ The first four runs did not interrupt `accept`. In no run that reached its end w
 By hand, `accept --request` was refused for its deposit, and the same command was paid after a top-up. Line K13 demands the first verdict, but no run met that case.
 With recoveries timed, `tests/independent` held on 2e0b9e42 with seeds 2203628965, 2833173667 and 1155471553. Its longest wait was 4.1 s.
 
-**B13 took an interrupted call for a refused one** (seed 892141). The order was funded and the API worked. Its instance then lost the store's answers for 12 s, the call was closed with no charge, and the order got `meterline_closed`, as the documents say. The check counted that as a refusal. It now counts it as a start only if the work falls within that request, and so does a fault of that instance or of the store.
+**B13 took an interrupted call for a refused one** (seed 892141). The order was funded and the API worked. Its instance then lost the store's answers for 12 s, the call was closed with no charge, and the order got `meterline_closed`, as the documents say. The check counted that as a refusal. It now counts it as a start only if the work falls within that request, and so does a fault of that instance or of its own store. The first version also took a fault of PostgreSQL for a gateway that does not use it, and a cut from the ledger. A second reader removed both.

@@ -48,15 +48,26 @@ def roots(at, deposited, rooted):
 
 class InterruptedWork(unittest.TestCase):
     def test_a_closed_call_was_begun_only_by_an_order_that_spans_its_work_and_a_fault_of_its_instance(self):
-        for outcome, worked, node, began, is_taken in [
-            ("meterline_closed", 11, "shared-a", 12, True),
-            ("meterline_short", 11, "shared-a", 12, False),
-            ("meterline_closed", 9, "shared-a", 12, False),
-            ("meterline_closed", 11, "shared-b", 12, False),
-            ("meterline_closed", 11, "shared-a", 21, False),
+        def own(node, began, undone):
+            return fault("lose_commits", [node], began, undone, excuses=[node])
+
+        account = dict(event="account", at=1, account="0/0", payer="steady")
+        leaf = dict(event="leaf", at=99, account="0/0", provider="single", total=250)
+        database = fault("crash_primary", ["store"], 12, 25, excuses=["shared", *PROVIDERS["shared"]])
+        for outcome, worked, instance, struck, is_taken in [
+            ("meterline_closed", 11, "shared-a", own("shared-a", 12, 25), True),
+            ("meterline_short", 11, "shared-a", own("shared-a", 12, 25), False),
+            ("meterline_closed", 9, "shared-a", own("shared-a", 12, 25), False),
+            ("meterline_closed", 21, "shared-a", own("shared-a", 12, 25), False),
+            ("meterline_closed", 11, "shared-a", own("shared-b", 12, 25), False),
+            ("meterline_closed", 11, "shared-a", own("shared-a", 21, 25), False),
+            ("meterline_closed", 11, "shared-a", own("shared-a", 5, 9), False),
+            ("meterline_closed", 11, "shared-a", database, True),
+            ("meterline_closed", 11, "single", database, False),
+            ("meterline_closed", 11, "single", fault("gateway_without_ledger", ["single"], 12, 25), False),
         ]:
-            order = payment(10, outcome, gateway="shared") | dict(at=20)
-            events = order, work(worked, "shared-a") | dict(account="0/0"), fault("lose_commits", [node], began, 25)
+            order = payment(10, outcome, gateway=instance) | dict(at=20)
+            events = account, order, work(worked, instance) | dict(account="0/0"), struck, leaf
             self.assertEqual(holds("B13", *events), is_taken)
 
 
