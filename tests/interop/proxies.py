@@ -1,6 +1,7 @@
 """A paying proxy as a process, which a test can kill and start again."""
 
 import json
+import secrets
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -26,7 +27,8 @@ def code(response: httpx.Response) -> tuple[int, str]:
 
 class Proxy:
     def __init__(self, folder: Path, **options: object) -> None:
-        self.folder, self.state = folder, folder / "state"
+        # The machine remembers each state folder, and pytest uses its paths again in later runs.
+        self.folder, self.state = folder, folder / f"state-{secrets.token_hex(8)}"
         self.api_keys = write_secret(folder / "api.keys", API_KEY.encode())
         port = reserve_port()
         self.url = f"http://127.0.0.1:{port}"
