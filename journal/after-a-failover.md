@@ -81,7 +81,7 @@ after waking, and a restarted one after 10 to 20. No return began an outage in t
 
 ## Every run on the code as kept
 
-With the machines' own verifier. [docs/performance.md](../docs/performance.md#on-separate-machines) has the later runs, and
+With the machines' own verifier. [earlier-figures.md](earlier-figures.md#on-separate-machines) has the later runs, and
 [all-runs-recovery.json](../docs/results/separate-machines/all-runs-recovery.json) all that gave a report. Two gave none, through our script: one started too soon, and one before the last had let go of its port.
 
 At `09a2b3e`, a frozen leader cost 0.7 and 1.2 s, and a killed one 1.2 and 2.1. **Killing all three for 2 s cost 23 s,** and 610,044 vouchers were shed. They served 10, 18 and 26 s after

@@ -68,7 +68,7 @@ Both designs ran against one hub on a calm Zen 5, taking turns (the first is in 
 We had guessed that sorting was most of what was left for every client. It is only for those whose calls bunch up. The other four send theirs far enough apart
 that few are early, and gained nothing at the median. What is left of ours is some 0.7 ms for each step that changes instance.
 
-`tests/interop/time_parallel.py` now times this, and [performance.md](../docs/performance.md#the-gate) has three runs. Through the gate a payment
+`tests/interop/time_parallel.py` now times this, and [earlier-figures.md](earlier-figures.md#the-gate) has three runs. Through the gate a payment
 waits 1 to 4 ms at the till, and 8 to 12 under the stock Python client. The rest is on the agent's one thread, where a stock client makes two requests for each call.
 
 ## State: none on disk

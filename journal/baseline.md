@@ -20,7 +20,7 @@ The baseline and a later commit took turns. No run had a violation, and receipte
 
 We had expected 150,000 or more of the baseline, and **it missed that here**. The expectation came from a Zen 5,
 where the batch library takes 6 µs a signature; without AVX-512 it takes about 40.
-[docs/performance.md](../docs/performance.md) has a run of it on a Zen 5.
+[earlier-figures.md](earlier-figures.md) has a run of it on a Zen 5.
 
 Both low figures are the search's fault. Its first probe missed narrowly (p99 of 21 and 25 ms), and it never went
 above that rate again. Probes also cut the warm-up to 3 s, which ended while keys' tables were still being built.

@@ -83,7 +83,7 @@ What did shrink is the number of deadlines on which money depends: there were th
 
 ## Measured
 
-`172022f` took three turns with `47f7921` on a quiet 32-core machine without AVX-512. [docs/performance.md](../docs/performance.md#with-certified-roots-and-billing-by-usage) has every run.
+`172022f` took three turns with `47f7921` on a quiet 32-core machine without AVX-512. [earlier-figures.md](earlier-figures.md#with-certified-roots-and-billing-by-usage) has every run.
 
 | | `47f7921` | `172022f` |
 |---|---|---|

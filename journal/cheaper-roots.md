@@ -70,7 +70,7 @@ So even idle-time work costs a replica latency, and the more of its idle time is
 
 A root now costs a validator about 7.5 core-seconds on that machine. The placement that we kept has had **one run**, which met the 10 s with little margin.
 **The aim for the p99 is missed:** `47f7921` had 21 to 26 ms in earlier sittings. Intake and the client have changed since too, and these runs cannot tell their share from the validators'.
-[docs/performance.md](../docs/performance.md#with-cheaper-roots) has every run.
+[earlier-figures.md](earlier-figures.md#with-cheaper-roots) has every run.
 
 ## Roots during faults
 

@@ -57,7 +57,7 @@ We kept it for the processor time. The price is that a restart reads its checkpo
 
 A throw-away driver: three processes on one disk, 60 MB/s, a state of 600 MiB, on a busy machine. One follower was killed, wiped and restarted under load.
 It was serving again after 5.3 s. The longest wait on the other two, over 32 s that held this and their own checkpoints, was 76 ms.
-[performance.md](../docs/performance.md#recovery) has 50 million pairs.
+[earlier-figures.md](earlier-figures.md#recovery) has 50 million pairs.
 
 ## Later
 

@@ -1,7 +1,7 @@
 # Forty hubs: the slowest machine decides
 
 The second visit to [separate machines](separate-machines.md), now with an archive in S3. The figures of the whole fleet are in
-[docs/performance.md](../docs/performance.md#the-fleet), and all 47 runs that gave a report are in
+[earlier-figures.md](earlier-figures.md#the-fleet), and all 47 runs that gave a report are in
 [all-runs-with-archive.json](../docs/results/separate-machines/all-runs-with-archive.json). A trial was its commit with a small patch.
 Five more gave none, all through our script: it stopped a fleet before its claims were in, or started one before the last had let go of its port.
 

@@ -1,7 +1,7 @@
 # A provider's speed, through its real path
 
 [The store](provider-store.md) had been measured alone, with made-up receipts in runs of eight. `provider_load` now measures a `Keeper` against real hubs, and `watchers_load` what watchers cost others.
-[docs/performance.md](../docs/performance.md#a-provider) has the figures.
+[earlier-figures.md](earlier-figures.md#a-provider) has the figures.
 
 ## The limit was the start, and not the store
 

@@ -108,13 +108,13 @@ At 8,000, direct connections had a p99 of 1.7 s and relays 0.1 s. Each of those 
 The second sitting, below, has since done the first of these, and the runs on separate machines.
 
 - Direct TCP with shorter timers was not measured, and nor were 100 or 40,000 direct connections on this code.
-- No aim has its three runs. On one machine, `market.toml` and `headline.toml` each [missed in their only run](../docs/performance.md#with-40000-separate-providers-through-relays). One run of `market-failover.toml` on an overloaded machine [broke the 10 s](separate-senders.md#a-failure-that-is-still-open), and that is unexplained.
+- No aim has its three runs. On one machine, `market.toml` and `headline.toml` each [missed in their only run](earlier-figures.md#with-40000-separate-providers-through-relays). One run of `market-failover.toml` on an overloaded machine [broke the 10 s](separate-senders.md#a-failure-that-is-still-open), and that is unexplained.
 - A provider that has no trouble learns of new relays only after up to two hours.
 - A gateway behind a relay counts a dead hub as connected, because its channel is still open.
 
 # A second sitting on separate machines
 
-[docs/performance.md](../docs/performance.md#with-40000-separate-providers-through-relays) has three runs of each row. This part has the other runs, and what we learned.
+[earlier-figures.md](earlier-figures.md#with-40000-separate-providers-through-relays) has three runs of each row. This part has the other runs, and what we learned.
 
 ## A link shed vouchers after a rest
 

@@ -27,7 +27,7 @@ after 32 s, when the next fault took a second disk, and the hub had no whole maj
 A slow return is not free: it is time with nothing to spare.
 
 The corrected rule has a table test over a model of a link. The runs named here, and those under
-[Recovery](../docs/performance.md#recovery), came before it.
+[Recovery](earlier-figures.md#recovery), came before it.
 
 In that run the leader also lost touch with both followers twice while they were being sent checkpoints, and each time the transfers
 began again. A transfer cannot be resumed. We left that.

@@ -53,6 +53,33 @@ One whole run of `69700f2e`, seed 2340930338, on the same machine: 40,000 watche
 **The lag was 341 s, against an aim of 150** (379 before the fix). 83,160 receipts a second; p50 2.8 s, p99 220 s, longest 307 s; slowest root 7.0 s; final claims 14.3 s.
 The machine was full: hubs 14.3 cores, generators with the watchers 11.1, validators 3.2, ledger 2.1; 0.1 stolen. The generator was 3.4 s late at p99.
 
+## With datagrams and idle pairs
+
+`2e0b9e42` (old) and `bac4bf68` (new) took turns on the same kind of machine, with runs cut to 15 s. Three turns were planned, and time ran out in the second.
+These are all the runs, in order, but for one of `recovery.toml` after the fifth. None in the table had a violation, and receipted equalled paid. Waits are in ms.
+
+| | Workload | Scale | Seed | Receipts/s | Unserved | p50 | p99 | Median second's p99 | Longest | Slowest root, s | Cores: hubs, relays, validators, ledger, generators | Stolen | GiB |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| old | market | 0.75 | 3773341387 | 381,414 | 0 | 29.9 | 128.4 | 74.2 | 549 | 11.6 | 6.95, 6.91, 1.56, 0.36, 11.5 | 0.9 | 1.6 |
+| old | hot-hub | 0.45 | 1179727588 | 915,420 | 0 | 16.0 | 84.7 | 67.6 | 231 | 9.4 | 16.0, 0, 2.66, 0.63, 6.8 | 0.1 | 3.0 |
+| new | market | 0.75 | 1527261827 | 381,260 | 0 | 10.6 | 20.8 | 18.6 | 39 | 3.1 | 6.74, 4.73, 1.36, 1.07, 7.7 | 0.2 | 1.9 |
+| new | market | 1.4 | 1338133185 | 671,931 | **304,054** | 57.3 | Endless | 7,340 | Endless | 7.6 | 8.30, 5.59, 1.72, 0.50, 9.2 | 2.1 | 2.3 |
+| new | hot-hub | 0.7 | 3313462800 | 1,422,099 | 0 | 22.7 | 85.0 | 64.8 | 196 | 11.4 | 18.1, 0, 3.21, 0.43, 4.4 | 0.6 | 3.9 |
+| old | market | 0.75 | 549546248 | 381,290 | 0 | 20.4 | 65.0 | 51.2 | 202 | 7.9 | 6.72, 7.16, 1.33, 0.63, 11.5 | 0.1 | 1.6 |
+| old | hot-hub | 0.45 | 2819289831 | 914,480 | 0 | 22.6 | 176.6 | 69.6 | 217 | 11.0 | 15.5, 0, 2.61, 0.58, 7.0 | 1.3 | 3.0 |
+| new | market | 0.75 | 1445824242 | 381,163 | 0 | 11.5 | 24.4 | 19.7 | 52 | 5.5 | 6.92, 4.83, 1.42, 1.00, 8.0 | 0.6 | 1.8 |
+
+**`recovery.toml`, whole, at `bac4bf68`** (seed 4169028092, 0.02 cores stolen): 509,739 receipts a second, p50 20.1 ms, p99 9.5 s, the median second's p99 49.4 ms, slowest root 23.5 s, 9.2 GiB. Receipted equalled paid.
+**It left 32,633 unserved, and had two violations.** One was `failover_takes_ten_seconds`, with a count of 84,828. Our script cut off the other's name.
+
+| Fault | Outage from its start, and from its end | Longest wait | Serving again after |
+|---|---|---|---|
+| A follower is killed | 0, 0 | 873 ms | 9.2 s |
+| All three lose power | 20.8 s, 19.8 | Endless | 6.3 s |
+
+Until the power cut, every 4 s had 2.05 to 2.08 million receipts. From then on they had 0.03, 0.51, 3.43, 3.48, 2.57, 2.34 and 2.06 million, with no core stolen.
+So [the outage of 30 s after a follower's death](idle-pairs.md#measured) did not recur on a quiet host. One run does not show that stolen cores caused it.
+
 ## Not run
 
 `market-failover.toml`; anything with AVX-512.

@@ -5,7 +5,7 @@
 [With orders](orders-in-the-log.md#speed) the embedded store kept 25,000 of a gateway's calls a second, where `2e0b9e42` kept ten times as many. One thread ran all four commands of every call, and wrote 2,100 bytes for it.
 The library's p99 of 215 to 760 ms at 300,000 payments a second [had never been traced](provider-load.md).
 
-**A call is now 4.5 to 7 times faster, and still takes three times as long as at `2e0b9e42`.** [performance.md](../docs/performance.md#a-provider) has the final figures.
+**A call is now 4.5 to 7 times faster, and still takes three times as long as at `2e0b9e42`.** [earlier-figures.md](earlier-figures.md#a-provider) has the final figures.
 Those below are single runs of `store_speed DIRECTORY 1000000 2 8`, release builds without LTO, on 16 cores of a Xeon whose other work kept its load at 55 to 115.
 One setting gave 60,000 and 238,000 in two builds six minutes apart, so only rows in one table compare, and only roughly.
 
