@@ -135,8 +135,8 @@ def test_bad_files_get_a_clear_error(proxy: Proxy) -> None:
     assert "chmod 600" in proxy.refusal_to_start()
 
 
-def test_neither_an_old_nor_an_emptied_folder_renews_the_budget(proxy: Proxy, site: Site, tmp_path: Path) -> None:
-    old, newest = tmp_path / "old", tmp_path / "newest"
+def test_neither_an_old_nor_an_emptied_folder_renews_the_budget(proxy: Proxy, site: Site) -> None:
+    old, newest = proxy.state.with_suffix(".old"), proxy.state.with_suffix(".newest")
     site.answers *= 4
 
     def adopt(folder: Path) -> str:
@@ -148,7 +148,7 @@ def test_neither_an_old_nor_an_emptied_folder_renews_the_budget(proxy: Proxy, si
     proxy.processes[-1].stop()
     shutil.copytree(proxy.state, old)
     proxy.start()
-    twin = Proxy(tmp_path / "old", **proxy.options)
+    twin = Proxy(old, **proxy.options)
     try:
         twin.start(listen=twin.url, state=old)
         assert proxy.get("/paid").text == "work"
