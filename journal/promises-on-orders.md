@@ -51,3 +51,20 @@ By hand, `accept --request` was refused for its deposit, and the same command wa
 With recoveries timed, `tests/independent` held on 2e0b9e42 with seeds 2203628965, 2833173667 and 1155471553. Its longest wait was 4.1 s.
 
 **B13 took an interrupted call for a refused one** (seed 892141). The order was funded and the API worked. Its instance then lost the store's answers for 12 s, the call was closed with no charge, and the order got `meterline_closed`, as the documents say. The check counted that as a refusal. It now counts it as a start only if the work falls within that request, and so does a fault of that instance or of its own store. The first version also took a fault of PostgreSQL for a gateway that does not use it, and a cut from the ledger. A second reader removed both.
+
+## Fourteen fresh seeds on 85428701
+
+They ran seven at once, on four cores each, with the older B13. Every line was exercised in every run.
+
+| Seeds | Longest waits | Result |
+|---|---|---|
+| 484325 to 484331 | 6.8, 4.5, 5.3, 7.9, 8.7, 5.5 and 3.7 s | All held |
+| 749125 to 749129, and 749131 | 8.2, 5.1, 3.8, 5.6, 4.9 and 4.5 s | All held |
+| 749130 | 10.5 s | **B9 broke, by the product.** Every other line held |
+
+In 749130, hub 1 was paused from 3.0 to 35.0 s. One relay was cut off from the hubs from 33.0 to 45.1 s, and one follower from everyone from 39.3 s.
+The other relay and two replicas were in reach. `shared` was paid at that hub again at 35.4 s, but `single` only at 45.5 s.
+
+The logs do not show where its link was, so the cause is a guess from reading. After a long outage, `Search::escape` sleeps 2.5 to 5 s after each visit,
+and does not look at its pending visits meanwhile. One visit to a silent replica can then cost two sleeps and a handshake's timeout.
+The link may thus have stayed at the relay that was cut off until that one was healed.
