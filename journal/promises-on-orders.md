@@ -68,3 +68,7 @@ The other relay and two replicas were in reach. `shared` was paid at that hub ag
 The logs do not show where its link was, so the cause is a guess from reading. After a long outage, `Search::escape` sleeps 2.5 to 5 s after each visit,
 and does not look at its pending visits meanwhile. One visit to a silent replica can then cost two sleeps and a handshake's timeout.
 The link may thus have stayed at the relay that was cut off until that one was healed.
+
+A scripted hub confirmed the guess: with the relay cut off and one replica down after a pause of 30 s, a link waited 10.8 s. A visit that timed out also left its outcome unread, so every later visit's was read one backoff late.
+Now a silence counts towards the backoff, visits are read throughout it, and it is at most 3 s, so that three fit in the promise. In a long outage that makes up to twice as many dials.
+We rejected one backoff for each round of all endpoints, since every provider would then reach each restarting replica every few seconds.

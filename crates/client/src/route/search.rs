@@ -10,7 +10,7 @@ use meterline_protocol::{
 };
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
 use super::{Connection, Route, handshake::HANDSHAKE_TIMEOUT, tries::Tries};
@@ -18,9 +18,10 @@ use crate::{Identity, Trouble};
 
 /// The backoff after a round of visits that found no replica.
 const ESCAPE_BACKOFF: Duration = Duration::from_millis(200);
-/// A client of relays backs off after each visit, doubling up to this. When a hub is down, every
-/// provider is stuck, and they share nothing that could limit their handshakes.
-const MAX_ESCAPE_BACKOFF: Duration = Duration::from_secs(5);
+/// A client of relays spaces its visits, doubling the interval up to this. When a hub is down, every
+/// provider is stuck, and they share nothing that could limit their handshakes. Three intervals fit
+/// in the promised 10 s: the one under way, and one each for a failed relay and a failed replica.
+const MAX_ESCAPE_BACKOFF: Duration = Duration::from_secs(3);
 /// About how often a link that is not at its preferred endpoint tries to return.
 const RETURN_INTERVAL: Duration = Duration::from_secs(20);
 /// How soon it tries if its present replica is overloaded, since its own may be idle. That
@@ -229,12 +230,19 @@ impl Search {
                 if !self.route.is_shunned(endpoint) && visits.len() < count {
                     visits.push(self.route.visit(endpoint, &self.identity));
                 }
+                let began = Instant::now();
                 if let Ok(Some(Some(connection))) = timeout(HANDSHAKE_TIMEOUT, visits.next()).await
                 {
                     return connection;
                 }
                 if self.relays().next().is_some() {
-                    sleep(self.route.jitter(backoff)).await;
+                    let next_visit = began + self.route.jitter(backoff);
+                    while let Ok(Some(outcome)) = timeout_at(next_visit, visits.next()).await {
+                        if let Some(connection) = outcome {
+                            return connection;
+                        }
+                    }
+                    sleep_until(next_visit).await;
                     backoff = (backoff * 2).min(MAX_ESCAPE_BACKOFF);
                 }
             }

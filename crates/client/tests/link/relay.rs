@@ -12,7 +12,10 @@ use meterline_protocol::{
     hub::{MAX_REPLY, MAX_REQUEST, Party, Reply, Request},
     relay::{ENVELOPE_BYTES, Envelope},
 };
-use tokio::{sync::mpsc, time::sleep};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep},
+};
 
 use crate::{
     Collect,
@@ -78,5 +81,31 @@ async fn a_provider_leaves_a_starved_relay_unless_the_replicas_are_starved_too()
         } else {
             assert!(shed > 0 && hub.0.lock().dials < 60, "{}", hub.0.lock().dials);
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_long_outage_a_provider_finds_the_hub_within_10_s_past_a_relay_and_a_replica() {
+    for turn in 0..300 {
+        let (hub, behind) = (Hub::default(), Hub::default());
+        hub.0.lock().relay = Some(behind.clone());
+        let ((_client, route), (sender, mut deliveries)) =
+            (hub.client_and_route(), mpsc::unbounded_channel());
+        let provider = Identity::new(Party::Provider(ProviderId(0)), key());
+        let link = Link::open(route, provider, Limits::default(), Collect(sender));
+        link.submit(submission(REFUSED.0), 0).unwrap();
+        deliveries.recv().await.unwrap();
+
+        behind.set(0, Mood::CutOff);
+        hub.0.lock().moods = [Mood::Frozen; 3];
+        link.submit(submission(REFUSED.0), 1).unwrap();
+        sleep(Duration::from_millis(30_000 + 100 * turn as u64)).await;
+        assert!(hub.0.lock().dials < 45, "{} dials", hub.0.lock().dials);
+
+        hub.0.lock().moods = [Mood::Well; 3];
+        hub.set(turn % 3, [Mood::Frozen, Mood::Dead][turn % 2]);
+        let returned = Instant::now();
+        deliveries.recv().await.unwrap();
+        assert!(returned.elapsed() < Duration::from_secs(10), "{:?}", returned.elapsed());
     }
 }
