@@ -30,7 +30,12 @@ Now a replica never stands once its log has demoted it. So that its log is never
 
 **Declaring a removed member lost.** A check on real processes got a deposit receipted twice. Replica 2 was down while 3 replaced 1. Then 3 was paused, and 0 came back on an old disk on a new machine.
 Both 0 and 2 waited for the removed 1, their logs advised `declare-lost`, and they went on as the founders. Their disks cannot show the change, but their files did, since the operator had put the new members there.
-A file that is newer than every log in a round now keeps the barrier shut. If no file was updated, only the operator can know, and the advice says so. The model had checked declarations and changes only apart.
+A file that is newer than every log in a round now keeps the barrier shut. The model had checked declarations and changes only apart.
+
+We first held that only the operator could know, if no file was updated. But the old disk passed only because its machine was new, and a machine knows that it has no watermark.
+While a member is declared lost, such a disk now counts as lost too, so the command is refused. That also covers an old disk beside a member that really is lost.
+The price is that containers without the host's `/var/tmp` cannot use the command after a power cut, and must start the member on an empty disk. A machine that is restored whole still passes, which is [a limit](bug-new-old-disks-on-other-machines.md).
+The ledger's list of a hub's addresses is no witness, since the same operator keeps it, and a successor may take over an address.
 
 ## Rules that were reasoned, and that no model shows to be needed
 

@@ -106,9 +106,15 @@ impl<'a> Round<'a> {
 
     /// Only an intact majority is sure to overlap the majority that confirmed each entry. Half of an
     /// even number will not do, since that entry may be from when there was one voter fewer.
+    ///
+    /// A member that is declared lost may be the only one to know that another's disk is old, or that
+    /// the group has changed. So a disk then counts only if its own machine would know that too.
     fn has_intact_majority(&self, declared_lost: &[ReplicaId]) -> bool {
-        let has_lost_data = |id| self.report_of(id).is_some_and(|report| report.lost_data);
-        self.group.is_minority(|id| has_lost_data(id) || declared_lost.contains(&id))
+        let is_unsound =
+            |it: &Report| it.lost_data || (it.is_on_new_machine && !declared_lost.is_empty());
+        let is_lost =
+            |id| self.report_of(id).is_some_and(is_unsound) || declared_lost.contains(&id);
+        self.group.is_minority(is_lost)
     }
 
     /// Whether an operator may declare these members lost.
@@ -322,7 +328,11 @@ mod tests {
     fn a_member_that_is_declared_lost_counts_as_an_empty_disk_until_it_answers() {
         let (sound, last) = (up(3, at(2, 5)), [ReplicaId(4)]);
         let lost = Some(Report { lost_data: true, ..Report::default() });
+        let moved = sound.map(|report| Report { is_on_new_machine: true, ..report });
         for (reports, step, checked) in [
+            ([sound, sound, moved, None], Found(floor(3, at(2, 5))), Ok(())),
+            ([sound, moved, moved, None], MajorityLost, Err(Refusal::MajorityLost)),
+            ([moved; 4], Found(floor(3, at(2, 5))), Err(Refusal::Running(last[0]))),
             ([sound, sound, sound, None], Found(floor(3, at(2, 5))), Ok(())),
             ([sound, sound, lost, None], Found(floor(3, at(2, 5))), Ok(())),
             ([sound, lost, lost, None], MajorityLost, Err(Refusal::MajorityLost)),

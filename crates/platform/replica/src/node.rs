@@ -63,6 +63,7 @@ pub struct Node {
     pub log: Log,
     /// The watermark as it was at this start.
     pub watermark: Option<Extent>,
+    watermark_files: Watermark,
     pub checkpoints: Arc<Checkpoints>,
     pub progress: Arc<Progress>,
     pub peers: Arc<Peers>,
@@ -121,6 +122,7 @@ impl Node {
             unapplied_bytes: self.log.with_index(|log| log.weight(applied + 1..u64::MAX)),
             checkpointed: self.checkpoints.current().map_or(0, |it| it.header.index()),
             lost_data: self.barrier.lock().lost_data(),
+            is_on_new_machine: self.watermark.is_none() && !is_voter,
             leading: self.log.leader() == Some(self.config.id),
             stranded: self.is_stranded.load(Ordering::Relaxed),
             silence_ms: self.silence().as_millis().try_into().unwrap_or(u64::MAX),
@@ -367,6 +369,7 @@ async fn assemble<M: Machine>(
         last_reports: Mutex::default(),
         agreed,
         watermark: recalled,
+        watermark_files: watermark,
         host,
         config,
         disk,
@@ -472,6 +475,7 @@ async fn take_part(
     let shortcut = move |node, peer| shortcut::run(node, own_raft.clone(), peer);
     tasks.spawn(for_each_peer(node.clone(), shortcut));
     rejoin::catch_up(node, raft).await?;
+    node.watermark_files.update_copy();
     tasks.join_all().await;
     Ok(())
 }

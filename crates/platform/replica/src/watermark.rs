@@ -46,11 +46,16 @@ impl Watermark {
 
     /// Call it at a start. That may erase the witness's record, so the copy is brought up to date.
     pub fn recall(&self) -> Option<Extent> {
+        self.update_copy().or_else(|| record::read_file(self.lasting.as_deref()?))
+    }
+
+    /// Returns the witness's record, if there is one.
+    pub fn update_copy(&self) -> Option<Extent> {
         let recorded = self.memory.as_deref().and_then(witness::extent);
         if let Some((file, end)) = self.lasting.as_deref().zip(recorded) {
             let _ = write(file, end);
         }
-        recorded.or_else(|| record::read_file(self.lasting.as_deref()?))
+        recorded
     }
 
     /// For a group that is founded again with the same keys.

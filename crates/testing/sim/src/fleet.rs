@@ -90,7 +90,11 @@ impl Fleet {
             world.step();
         }
         for node in nodes.values() {
-            world.machine(node.machine).drive.trouble(|disk| disk.sync_ms = settings.sync_ms);
+            let drive = &world.machine(node.machine).drive;
+            drive.trouble(|disk| disk.sync_ms = settings.sync_ms);
+            if settings.declares_losses {
+                drive.offer_lasting_files();
+            }
             world.network.lock().paths(node.machine).distance = settings.distance;
         }
         Self { scenario: scenario.clone(), nodes }

@@ -43,8 +43,9 @@ pub enum Refusal {
     #[error("replica {0} is running, so it is not lost")]
     Running(ReplicaId),
     #[error(
-        "half or more of the voters would be lost or without their data, so confirmed data could \
-         be gone: see \"A lost majority\" in docs/operations.md"
+        "half or more of the voters would be lost, without their data, or on machines that have \
+         not run them before, so confirmed data could be gone: see \
+         \"A lost majority\" in docs/operations.md"
     )]
     MajorityLost,
     #[error(

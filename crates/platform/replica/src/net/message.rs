@@ -32,7 +32,7 @@ pub struct Hello {
 }
 
 impl Hello {
-    pub const VERSION: u8 = 21;
+    pub const VERSION: u8 = 22;
     pub const BYTES: usize = 20;
 
     /// The greeting for a link of one stream.
@@ -143,6 +143,8 @@ pub struct Report {
     pub checkpointed: u64,
     /// Its disk was wiped or damaged, and it has not yet been made whole.
     pub lost_data: bool,
+    /// It is behind its barrier, on a machine that has no watermark by which to notice an old disk.
+    pub is_on_new_machine: bool,
     pub leading: bool,
     /// Leading, but not heard by a majority.
     pub stranded: bool,

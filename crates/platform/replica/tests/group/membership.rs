@@ -9,7 +9,10 @@ use meterline_replica::{
 };
 use tokio::time::timeout;
 
-use crate::harness::{A_WHILE, Group, Writer, free_address, soon, until};
+use crate::{
+    harness::{A_WHILE, Group, Writer, free_address, soon, until},
+    restart::save_watermark,
+};
 
 fn id(id: usize) -> ReplicaId {
     ReplicaId(id as u8)
@@ -169,18 +172,41 @@ async fn two_old_disks_and_a_laggard_do_not_pass_for_the_group_of_three_that_the
     group.expect(&[(1, 5)]).await;
 }
 
-#[tokio::test]
-async fn an_old_disk_and_a_laggard_do_not_go_on_without_a_member_that_was_removed() {
+/// Replica 3 replaces 1 while 2 is down. Then all stop, and 0 gets its disk from before the change,
+/// with either a new machine or its own machine as it was then.
+async fn stopped_with_an_old_disk_and_a_laggard(is_machine_new: bool) -> Group {
     let mut group = Group::keeping_its_log(3).await;
     group.kill([2]).await;
     group.write(0, 1, 0..1).await;
     group.back_up(0);
+    let put_back = save_watermark(&group, 0);
     grow(&mut group, 0).await;
     change(&group, 0, Change::Remove(id(1))).await;
     group.write(0, 1, 1..5).await;
     group.kill(group.all()).await;
     group.rewind(0);
-    group.nodes[0].faults.machine.store(1, Relaxed);
+    group.lose_memory(0);
+    put_back();
+    group.nodes[0].faults.machine.store(is_machine_new.into(), Relaxed);
+    group
+}
+
+#[tokio::test]
+async fn no_member_is_declared_lost_beside_a_disk_on_a_new_machine_although_all_files_are_old() {
+    let mut group = stopped_with_an_old_disk_and_a_laggard(true).await;
+    group.start([0, 2]).await;
+    for through in [0, 2] {
+        let declaration = Command::DeclareLost(vec![id(1)]);
+        // One that has not heard from the other yet accepts it, and must still wait.
+        let refusal = until("a refusal", async || ask(&group, through, &declaration).await.err());
+        assert_eq!(refusal.await, Refusal::MajorityLost);
+    }
+    assert_unanswered(&group, 2).await;
+}
+
+#[tokio::test]
+async fn an_old_disk_and_a_laggard_do_not_go_on_without_a_member_that_was_removed() {
+    let mut group = stopped_with_an_old_disk_and_a_laggard(false).await;
     group.nodes[0].config.members = group.nodes[3].config.members.clone();
     group.nodes[0].config.members.remove(1);
     group.start([0, 2]).await;

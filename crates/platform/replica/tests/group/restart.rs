@@ -179,7 +179,7 @@ async fn a_copy_from_before_a_repair_is_known_to_be_old() {
 }
 
 /// Returns a way to undo later writes to the watermark's copy, as a loss of power may.
-fn save_watermark(group: &Group, id: usize) -> impl FnOnce() + use<> {
+pub fn save_watermark(group: &Group, id: usize) -> impl FnOnce() + use<> {
     let file = group.nodes[id].faults.lasting_file.lock().clone().unwrap();
     let mut bytes = vec![0; file.size().unwrap() as usize];
     file.read_at(&mut bytes, 0).unwrap();

@@ -88,6 +88,8 @@ struct State {
     image: Image,
     /// The machine's memory files. They stay when the disk is replaced, and go with the power.
     memory: BTreeMap<String, Arc<MemoryFile>>,
+    /// The files on the machine's own disk, if it has one beside this.
+    lasting: Option<BTreeMap<String, Arc<MemoryFile>>>,
     changes: u64,
     trouble: Trouble,
     /// Whether a call has failed lately.
@@ -105,6 +107,9 @@ impl State {
     fn stamp(&mut self) -> u64 {
         if self.fuse == Some(0) {
             self.blown = Some(self.image.clone());
+            for file in self.lasting.iter_mut().flat_map(BTreeMap::values_mut) {
+                *file = Arc::new(file.copy());
+            }
             (self.silence)();
         }
         self.fuse = self.fuse.and_then(|left| left.checked_sub(1));
@@ -145,6 +150,7 @@ impl Drive {
         let state = State {
             image,
             memory: BTreeMap::new(),
+            lasting: None,
             changes: 0,
             trouble,
             failed_a_call: false,
@@ -158,6 +164,10 @@ impl Drive {
 
     pub fn trouble(&self, change: impl FnOnce(&mut Trouble)) {
         change(&mut self.0.lock().trouble);
+    }
+
+    pub fn offer_lasting_files(&self) {
+        self.0.lock().lasting.get_or_insert_default();
     }
 
     pub fn has_failed_a_call(&self) -> bool {
@@ -315,8 +325,11 @@ impl Disk for Drive {
         Ok(self.0.lock().memory.entry(name.into()).or_default().clone())
     }
 
-    fn lasting_file(&self, _: &str) -> io::Result<Arc<dyn File>> {
-        Err(io::Error::new(io::ErrorKind::Unsupported, "a simulated machine has only one disk"))
+    fn lasting_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        match &mut self.0.lock().lasting {
+            Some(files) => Ok(files.entry(name.into()).or_default().clone()),
+            None => Err(io::Error::new(ErrorKind::Unsupported, "this machine has only one disk")),
+        }
     }
 }
 

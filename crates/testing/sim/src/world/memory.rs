@@ -9,6 +9,12 @@ use parking_lot::Mutex;
 #[derive(Default)]
 pub struct MemoryFile(Mutex<Vec<u8>>);
 
+impl MemoryFile {
+    pub fn copy(&self) -> Self {
+        Self(self.0.lock().clone().into())
+    }
+}
+
 #[async_trait]
 impl File for MemoryFile {
     fn size(&self) -> io::Result<u64> {
