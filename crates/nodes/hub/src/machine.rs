@@ -176,6 +176,10 @@ impl meterline_replica::Machine for Machine {
     }
 
     fn wants_checkpoint(&self) -> bool {
+        self.escrow.unsaved_leaving_pair_count() as usize > MOST_ACTIVE_PAIRS
+    }
+
+    fn is_checkpoint_urgent(&self) -> bool {
         self.escrow.leaving_pair_count() as usize > MOST_ACTIVE_PAIRS
     }
 

@@ -144,6 +144,12 @@ pub trait Machine: Send + 'static {
         false
     }
 
+    /// Whether so much memory waits for checkpoints that they must gain on the commands. They are then
+    /// not paced, and commands wait if the disk is still too slow.
+    fn is_checkpoint_urgent(&self) -> bool {
+        false
+    }
+
     /// Replaces the whole state with a checkpoint's, and abandons an unfinished checkpoint.
     /// It is given no chunks of on-demand layers.
     ///

@@ -329,9 +329,7 @@ async fn assemble<M: Machine>(
     let (applier, mut jobs) = Applier::new(checkpoints.clone());
     let mut worker = Worker::new(machine, log.clone(), lanes.clone(), progress.clone(), peeks);
     worker.may_lose_data = config.may_lose_data();
-    if let Some(checkpoint) = checkpoints.current() {
-        worker.resume_from(checkpoint);
-    }
+    worker.start_from(&checkpoints);
     let liveness = watch::Sender::new(());
     let watchdog = monitor::watchdog(config.clone(), liveness.subscribe(), status.clone());
     threads.spawn("machine", Priority::Foreground, async move {

@@ -4,6 +4,9 @@ use std::{collections::BTreeSet, io};
 
 use crate::{ChunkReader, Machine};
 
+/// A [`Recorder`]'s checkpoints are urgent if this is its first byte.
+pub const URGENT: u8 = 0xfe;
+
 /// Keeps the bytes of every command that it is given.
 pub struct Recorder(pub Vec<u8>);
 
@@ -23,6 +26,9 @@ impl Machine for Recorder {
     }
     fn next_chunk(&mut self) -> Option<(u64, Vec<u8>)> {
         None
+    }
+    fn is_checkpoint_urgent(&self) -> bool {
+        self.0.first() == Some(&URGENT)
     }
     async fn restore(&mut self, chunks: ChunkReader) -> io::Result<()> {
         while chunks.next_chunk()?.is_some() {}

@@ -242,8 +242,13 @@ impl Escrow {
         self.pairs.idle_count()
     }
 
-    /// How many more would turn idle after a new checkpoint.
+    /// How many more wait to turn idle.
     pub fn leaving_pair_count(&self) -> u32 {
+        self.pairs.leaving_count()
+    }
+
+    /// How many of those need a checkpoint that has not begun yet.
+    pub fn unsaved_leaving_pair_count(&self) -> u32 {
         self.pairs.unsaved_leaving_count()
     }
 

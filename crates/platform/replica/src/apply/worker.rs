@@ -21,7 +21,7 @@ use tokio::{
 use super::{Jobs, digests::Digests};
 use crate::{
     MAX_CHUNK_BYTES, Machine,
-    checkpoint::{Checkpoint, ChunkSender, Completer, Header, Layers, apply_deltas},
+    checkpoint::{Checkpoint, Checkpoints, ChunkSender, Completer, Header, Layers, apply_deltas},
     confirm::{Outbox, Sample},
     lanes::{Item, Lanes, Sessions, Ticket},
     log::Log,
@@ -29,6 +29,13 @@ use crate::{
 
 /// Peeks answered between two entries, when both are waiting.
 const PEEKS_AT_ONCE: usize = 64;
+/// A machine that is never idle still tidies once for so many bytes of the log.
+const TIDY_EVERY_BYTES: usize = 16 << 10;
+/// An urgent checkpoint saves this many bytes for each byte of the log that is applied meanwhile.
+/// That is more than a byte can add to later checkpoints, so each leaves less for the next.
+const SAVED_PER_APPLIED: i64 = 3;
+/// It may be so many bytes short of that, so that its syncs hold no command up.
+const HEAD_START_BYTES: i64 = 128 << 20;
 
 pub type Peek<M> = Box<dyn FnOnce(&M) + Send>;
 
@@ -119,6 +126,9 @@ pub struct Worker<M: Machine> {
     peeks: mpsc::Receiver<Peek<M>>,
     /// Where the checkpoint under way is going.
     chunks: Option<ChunkSender>,
+    /// By how many bytes it is ahead of the commands that were applied while it was urgent.
+    lead_bytes: i64,
+    is_urgent: Arc<AtomicBool>,
     /// The last checkpoint that the machine began or restored, once it is durable. The machine
     /// tracks its changes since that one, which need not be the newest on disk.
     last_checkpoint: Option<Arc<Checkpoint>>,
@@ -144,14 +154,24 @@ impl<M: Machine> Worker<M> {
             progress,
             peeks,
             chunks: None,
+            lead_bytes: 0,
+            is_urgent: Arc::default(),
             last_checkpoint: None,
             saved: oneshot::channel().1,
             may_lose_data: false,
         }
     }
 
+    /// The machine must have restored the current checkpoint, if there is one.
+    pub fn start_from(&mut self, checkpoints: &Checkpoints) {
+        self.is_urgent = checkpoints.is_urgent.clone();
+        if let Some(checkpoint) = checkpoints.current() {
+            self.resume_from(checkpoint);
+        }
+    }
+
     /// Carries on from a checkpoint that the machine has just restored.
-    pub fn resume_from(&mut self, checkpoint: Arc<Checkpoint>) {
+    fn resume_from(&mut self, checkpoint: Arc<Checkpoint>) {
         self.chunks = None;
         *self.progress.digests.lock() = Digests::default();
         self.skip_to(&checkpoint.header);
@@ -215,7 +235,7 @@ impl<M: Machine> Worker<M> {
             }
             Job::Checkpoint(index, ..) if index < self.progress.applied() => {}
             Job::Checkpoint(_, reply, chunks) => {
-                self.chunks = Some(chunks);
+                (self.chunks, self.lead_bytes) = (Some(chunks), HEAD_START_BYTES);
                 let _ = reply.send(self.begin_checkpoint());
             }
             Job::Install(checkpoint, reply) => {
@@ -254,12 +274,14 @@ impl<M: Machine> Worker<M> {
             entries.truncate(place.map_or(usize::MAX, |place| place + 1));
             let read_more = log.read(left.start + entries.len() as u64..left.end);
             let apply = async {
+                let bytes = entries.iter().map(|(_, batch)| batch.len()).sum();
                 for (head, batch) in entries {
                     assert_eq!(left.next(), Some(head.position.index));
                     self.apply(head.position.index, batch)?;
                     self.progress.advance(head.position.index, self.machine.digest());
                 }
-                self.take_a_turn();
+                self.take_a_turn(bytes);
+                self.wait_for_urgent_checkpoint(bytes).await;
                 Ok(())
             };
             (entries, ()) = tokio::try_join!(biased; read_more, apply)?;
@@ -348,14 +370,31 @@ impl<M: Machine> Worker<M> {
     }
 
     /// Commands come first, but cannot starve the rest.
-    fn take_a_turn(&mut self) {
+    fn take_a_turn(&mut self, applied_bytes: usize) {
         for _ in 0..PEEKS_AT_ONCE {
             let Ok(peek) = self.peeks.try_recv() else { break };
             peek(&self.machine);
         }
         self.send_chunk();
         self.notice_saved_checkpoint();
-        self.tidy();
+        (0..=applied_bytes / TIDY_EVERY_BYTES).for_each(|_| self.tidy());
+    }
+
+    /// The back-pressure that bounds the memory, and the log to replay, however fast commands come.
+    async fn wait_for_urgent_checkpoint(&mut self, applied_bytes: usize) {
+        if !self.machine.is_checkpoint_urgent() {
+            return;
+        }
+        self.lead_bytes -= SAVED_PER_APPLIED * applied_bytes as i64;
+        while self.lead_bytes < 0
+            && let Some(chunks) = self.chunks.clone().filter(|chunks| !chunks.is_closed())
+        {
+            tokio::select! {
+                biased;
+                () = async { drop(chunks.reserve().await) } => self.send_chunk(),
+                Some(peek) = self.peeks.recv() => peek(&self.machine),
+            }
+        }
     }
 
     fn tidy(&mut self) {
@@ -368,7 +407,10 @@ impl<M: Machine> Worker<M> {
     fn send_chunk(&mut self) {
         let Some(Ok(place)) = self.chunks.as_ref().map(ChunkSender::try_reserve) else { return };
         let chunk = self.machine.next_chunk();
-        assert!(chunk.as_ref().is_none_or(|(_, chunk)| chunk.len() <= MAX_CHUNK_BYTES));
+        let bytes = chunk.as_ref().map_or(0, |(_, chunk)| chunk.len());
+        assert!(bytes <= MAX_CHUNK_BYTES);
+        self.lead_bytes += bytes as i64;
+        self.is_urgent.store(self.machine.is_checkpoint_urgent(), Relaxed);
         let is_end = chunk.is_none();
         place.send(chunk.map(|(label, chunk)| (label, chunk.into())));
         if is_end {
@@ -381,7 +423,9 @@ impl<M: Machine> Worker<M> {
 mod tests {
     use std::path::Path;
 
+    use futures_util::FutureExt;
     use meterline_host::Host;
+    use openraft::storage::{IOFlushed, RaftLogStorage};
 
     use super::*;
     use crate::{
@@ -390,7 +434,7 @@ mod tests {
         lanes::Origin,
         log::{DiskThreads, Found},
         raft,
-        testing::Recorder,
+        testing::{Recorder, URGENT},
         threads::Threads,
     };
 
@@ -439,6 +483,43 @@ mod tests {
             assert_eq!((worker.progress.applied(), begun.await.is_ok()), (5, begins));
         }
         threads.join().await;
+    }
+
+    #[tokio::test]
+    async fn commands_wait_for_a_checkpoint_only_if_it_is_urgent_and_far_behind_them() {
+        const ENTRY_BYTES: usize = 1 << 20;
+        let allowed = (HEAD_START_BYTES / SAVED_PER_APPLIED) as u64 / ENTRY_BYTES as u64 + 1;
+        let last = allowed + 2;
+        for (byte, applied) in [(0, last), (URGENT, allowed)] {
+            let folder = tempfile::tempdir().unwrap();
+            let (mut worker, threads) = worker(folder.path()).await;
+            let origin = Origin { replica: ReplicaId(1), boot: 0 };
+            worker.sessions.open(origin, 1);
+            let entries = (0..=last).map(|index| {
+                let ticket = Ticket { slot: 0, lane: 1, sequence: index.saturating_sub(1) as _ };
+                let mut batch = Vec::new();
+                raft::put(&mut batch, &Item::Command { origin, ticket, bytes: ENTRY_BYTES as _ });
+                batch.extend(vec![byte; ENTRY_BYTES]);
+                let position = raft::Position { index, ..Default::default() };
+                let kind = raft::Kind::Batch { bytes: batch.len() as _ };
+                raft::Head { position, kind }.join(batch.into())
+            });
+            worker.log.append(entries, IOFlushed::noop()).await.unwrap();
+
+            let ((chunks, mut disk), progress) = (mpsc::channel(1), worker.progress.clone());
+            chunks.try_send(None).unwrap();
+            worker.work(Job::Checkpoint(0, oneshot::channel().0, chunks)).await.unwrap();
+            let applying = worker.work(Job::Apply { batches: 1..last + 1, last });
+            let mut applying = Box::pin(tokio::task::unconstrained(applying));
+            let is_done = (&mut applying).now_or_never().is_some();
+            assert_eq!((progress.applied(), is_done), (applied, applied == last));
+            if !is_done {
+                disk.recv().await;
+                applying.await.unwrap();
+                assert_eq!(progress.applied(), last);
+            }
+            threads.join().await;
+        }
     }
 
     #[tokio::test]

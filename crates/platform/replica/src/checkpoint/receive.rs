@@ -10,7 +10,8 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use super::{
     Checkpoint, Checkpoints, ChunkSender, Chunks, Digests, Layer, Layers, Listed, Manifest, Stack,
-    appender::Appender, manifest::Written,
+    appender::{Appender, Pace},
+    manifest::Written,
 };
 
 /// Enough to keep the network busy during a sync.
@@ -112,7 +113,7 @@ impl Checkpoints {
     ) -> io::Result<bool> {
         let sizes = BTreeMap::from_iter(wanted.values().map(|listed| (listed.id, listed.bytes)));
         let is_whole = |id: &u64| layers[id].bytes() == sizes[id];
-        let mut appender = Appender::unpaced(&*self.host.system);
+        let (mut appender, pace) = (Appender::new(), Pace::unlimited(&*self.host.system));
         loop {
             let chunk = tokio::select! {
                 biased;
@@ -121,7 +122,7 @@ impl Checkpoints {
             };
             let is_wanted = |(id, _): &(u64, _)| layers.contains_key(id) && !is_whole(id);
             let Some((id, chunk)) = chunk.filter(is_wanted) else { break };
-            appender.append(&layers[&id], &chunk).await?;
+            appender.append(&layers[&id], &chunk, pace).await?;
         }
         appender.sync().await?;
         Ok(layers.keys().all(is_whole))

@@ -3,16 +3,21 @@
 use std::{
     collections::btree_map::Entry,
     io,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use meterline_host::{Host, note_rare};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::Instant};
 
 use super::{
     Checkpoint, Chunks, Completer, Digests, FIRST_ON_DEMAND_LABEL, Folder, Header, Layer, Layers,
-    Manifest, NAME, Stack, UNFINISHED_PREFIX, UNREADABLE, appender::Appender, receive::Transfers,
+    Manifest, NAME, Stack, UNFINISHED_PREFIX, UNREADABLE,
+    appender::{Appender, Pace},
+    receive::Transfers,
 };
 use crate::{log::DiskThreads, recover::leave_note, threads::stopping};
 
@@ -31,6 +36,8 @@ pub struct Checkpoints {
     /// The bytes that each of this replica's last two checkpoints wrote.
     written: Mutex<[u64; 2]>,
     pub is_building: AtomicBool,
+    /// See [`crate::Machine::is_checkpoint_urgent`].
+    pub is_urgent: Arc<AtomicBool>,
 }
 
 impl Checkpoints {
@@ -51,6 +58,7 @@ impl Checkpoints {
             transfers: Transfers::default(),
             written: Default::default(),
             is_building: false.into(),
+            is_urgent: Arc::default(),
         }
     }
 
@@ -84,7 +92,7 @@ impl Checkpoints {
         chunks: Chunks,
         complete: Completer,
     ) -> io::Result<Option<Arc<Checkpoint>>> {
-        let this = self.clone();
+        let (this, began) = (self.clone(), Instant::now());
         let save = async move {
             let Some(mut layers) =
                 this.write_new_layers(header.index(), &kept, chunks, complete).await?
@@ -105,7 +113,8 @@ impl Checkpoints {
             }
             let checkpoint = Checkpoint::new(header, Stack::whole(layers), Digests::new());
             this.name(&checkpoint).await?;
-            tracing::debug!(written = bytes, total = checkpoint.bytes(), "saved a checkpoint");
+            let (total, took) = (checkpoint.bytes(), began.elapsed());
+            tracing::debug!(written = bytes, total, ?took, "saved a checkpoint");
             let mut written = this.written.lock();
             *written = [bytes, written[0]];
             // This replica is making progress, so nobody will resume an old transfer to it.
@@ -122,7 +131,7 @@ impl Checkpoints {
         mut chunks: Chunks,
         mut complete: Completer,
     ) -> io::Result<Option<Layers>> {
-        let mut appender = Appender::paced(&*self.host.system, self.bytes_per_s);
+        let mut appender = Appender::new();
         let mut layers = Layers::new();
         while let Some(chunk) = chunks.recv().await {
             let Some((label, chunk)) = chunk else {
@@ -139,9 +148,16 @@ impl Checkpoints {
                 note_rare("on-demand-layer-unreadable");
                 leave_note(&*self.host.disk, UNREADABLE).await?;
             }
-            appender.append(layer, &chunk?).await?;
+            appender.append(layer, &chunk?, self.pace()).await?;
         }
         Ok(None)
+    }
+
+    fn pace(&self) -> Pace {
+        match self.is_urgent.load(Relaxed) {
+            true => Pace::unlimited(&*self.host.system),
+            false => Pace::at_most(&*self.host.system, self.bytes_per_s),
+        }
     }
 
     pub(super) fn create_layer(

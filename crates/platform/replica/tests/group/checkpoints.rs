@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use crate::{
     harness::{Group, PROMISED, Writer, until},
-    machine::{BULKY_WRITER, command},
+    machine::{BULKY_WRITER, URGENT_WRITER, command},
     repair::{flip, write_past_a_purge},
 };
 
@@ -49,6 +49,17 @@ async fn old_layers_are_kept_and_replaced_ones_are_removed() {
         group.start([0]).await;
         group.expect(&[(1, written)]).await;
     }
+}
+
+#[tokio::test]
+async fn an_urgent_checkpoint_is_not_paced() {
+    let mut group = Group::created(1).await;
+    group.nodes[0].config.tuning.checkpoint_bytes_per_s = 1;
+    let group = group.started().await;
+    group.write(0, URGENT_WRITER, 0..1).await;
+    group.write(0, BULKY_WRITER, 0..30).await;
+    write_past_a_purge(&group, 0, 0).await;
+    assert!(layers(&group, 0).iter().any(|layer| size(layer) > 8 << 20));
 }
 
 #[tokio::test]

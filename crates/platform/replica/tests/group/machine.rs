@@ -31,6 +31,9 @@ pub const ARCHIVING_WRITER: u32 = 0xa4c1;
 pub const ARCHIVE_BYTES: usize = 5 << 20;
 const ARCHIVE_CHUNK_BYTES: usize = 2 << 20;
 
+/// If this writer wrote the first command, every checkpoint is urgent.
+pub const URGENT_WRITER: u32 = 0x0a5a;
+
 /// Command number `count` of one `writer`.
 pub fn command(writer: u32, count: u32) -> Bytes {
     let id = u64::from(writer) << 32 | u64::from(count);
@@ -152,6 +155,10 @@ impl<const CHECKS: bool> Machine for Tape<CHECKS> {
 
     fn note_saved(&mut self, mut layers: BTreeMap<u64, OnDemandLayer>) {
         self.archive = layers.remove(&FIRST_ON_DEMAND_LABEL).map(Arc::new);
+    }
+
+    fn is_checkpoint_urgent(&self) -> bool {
+        self.ids.first() == Some(&(u64::from(URGENT_WRITER) << 32))
     }
 
     async fn restore(&mut self, chunks: ChunkReader) -> io::Result<()> {

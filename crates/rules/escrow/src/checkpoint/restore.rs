@@ -39,12 +39,13 @@ impl Restore {
     pub fn new(salt: u64, outline: &[u8]) -> io::Result<Self> {
         let Outline { head, providers, accounts, pairs, history, statements, voids, idle_pairs } =
             Outline::decode(outline)?;
+        let horizon = head.terms.limits.retry_horizon;
         Ok(Self {
             salt,
             providers: LoadingTable::new(providers)?,
             accounts: LoadingTable::new(accounts)?,
             pairs: LoadingPairs::new(pairs, idle_pairs)?,
-            history: LoadingHistory::new(history, statements)?,
+            history: LoadingHistory::new(History::new(salt, horizon), history, statements)?,
             voids: Voids::restore(voids),
             head,
         })
@@ -80,7 +81,6 @@ impl Restore {
 
     /// Fails unless every row has come.
     pub fn loaded(self) -> io::Result<Loaded> {
-        let horizon = self.head.terms.limits.retry_horizon;
         let escrow = Escrow {
             providers: self.providers.finish()?,
             accounts: self.accounts.finish()?,
@@ -94,14 +94,13 @@ impl Restore {
             saving: None,
             salt: self.salt,
         };
-        Ok(Loaded { escrow, horizon, history: Mutex::new(Some(self.history)) })
+        Ok(Loaded { escrow, history: Mutex::new(Some(self.history)) })
     }
 }
 
 /// An escrow that has all of its rows, but not yet what follows from them.
 pub struct Loaded {
     escrow: Escrow,
-    horizon: u32,
     history: Mutex<Option<LoadingHistory>>,
 }
 
@@ -126,8 +125,7 @@ impl Loaded {
     pub fn scan(&self, part: u32, of: u32) -> io::Result<Scan> {
         if part == of {
             let history = self.history.lock().expect("a panic ends the process").take();
-            let history =
-                history.map(|it| it.finish(self.escrow.salt, self.horizon)).transpose()?;
+            let history = history.map(LoadingHistory::finish).transpose()?;
             return Ok(Scan { history, ..Scan::default() });
         }
         let Escrow { head: Head { epochs, .. }, accounts, pairs, .. } = &self.escrow;

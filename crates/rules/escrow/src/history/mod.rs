@@ -122,7 +122,7 @@ impl History {
         // A store that misses the cache holds up all later ones.
         prefetch_index(&self.filling.statements, self.filling.statements.len() + 16);
         prefetch_index(&self.filling.links, self.filling.links.len() + 32);
-        let link = self.chain_next(&statement);
+        let link = self.chain_next(self.chain(statement.row, statement.total));
         self.filling.links.push(link);
         self.filling.statements.push(statement);
         self.filling.checksum = add(self.filling.checksum, &statement);
@@ -147,8 +147,7 @@ impl History {
     }
 
     /// Gives a statement the next number, and makes it the head of its chain. Returns its link.
-    fn chain_next(&mut self, statement: &Overtaken) -> u32 {
-        let chain = self.chain(statement.row, statement.total);
+    fn chain_next(&mut self, chain: usize) -> u32 {
         let number = self.pushed as u32;
         self.pushed += 1;
         number.wrapping_sub(replace(&mut self.heads[chain], number))

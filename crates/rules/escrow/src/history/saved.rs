@@ -15,10 +15,14 @@ use std::{
 use meterline_protocol::{Amount, AttemptId, Epoch};
 
 use super::{History, Overtaken, PAGE, Page, Pages, add};
-use crate::checkpoint::{
-    Shape,
-    layers::Generation,
-    row::{Row, malformed, put_below, take_below},
+use crate::{
+    Checksummed,
+    checkpoint::{
+        Shape,
+        layers::Generation,
+        row::{Row, malformed, put_below, take_below},
+    },
+    prefetch,
 };
 
 /// How many statements ahead the index is brought into the cache.
@@ -121,13 +125,25 @@ impl History {
             page.statements.into_iter().skip(known as usize).for_each(|it| self.push(it));
             return Ok(());
         }
-        for (place, link) in page.links.iter_mut().enumerate() {
-            page.statements.get(place + WARMED_AHEAD).inspect(|it| self.warm(it.row, it.total));
-            *link = self.chain_next(&page.statements[place]);
-        }
+        self.find_chains(&mut page);
+        self.link(&mut page);
         self.kept = self.kept.saturating_add(PAGE as u32).min(self.horizon);
         self.add_full(page);
         Ok(())
+    }
+
+    /// Puts each statement's chain in the place of its link, for [`Self::link`].
+    fn find_chains(&self, Page { statements, links, .. }: &mut Page) {
+        links.clear();
+        links.extend(statements.iter().map(|it| self.chain(it.row, it.total) as u32));
+    }
+
+    /// Adds the next page's statements to the index.
+    fn link(&mut self, Page { links, .. }: &mut Page) {
+        for place in 0..links.len() {
+            links.get(place + WARMED_AHEAD).inspect(|it| prefetch(&self.heads[**it as usize]));
+            links[place] = self.chain_next(links[place] as usize);
+        }
     }
 
     pub fn matches(&self, pushed: u64, kept: u32, horizon: u32) -> bool {
@@ -137,23 +153,24 @@ impl History {
 
 /// A history that is being restored. It takes pieces in any order, and from several threads at once.
 pub struct LoadingHistory {
+    empty: History,
     shape: Shape,
     pushed: u64,
     /// The number of the oldest statement that has not expired.
     oldest: u64,
     /// From that statement's page to the one that is being filled.
-    pages: Vec<Mutex<Vec<Overtaken>>>,
+    pages: Vec<Mutex<Page>>,
     statements_read: AtomicU64,
 }
 
 impl LoadingHistory {
-    pub fn new(shape: Shape, pushed: u64) -> io::Result<Self> {
+    pub fn new(empty: History, shape: Shape, pushed: u64) -> io::Result<Self> {
         shape.check()?;
         let oldest = pushed.checked_sub(shape.len.into()).filter(|_| pushed < u64::MAX / 2);
         let oldest = oldest.ok_or_else(|| malformed("a checkpoint miscounts its statements"))?;
         let page_numbers = oldest / PAGE as u64..=pushed / PAGE as u64;
         let pages = page_numbers.map(|_| Mutex::default()).collect();
-        Ok(Self { shape, pushed, oldest, pages, statements_read: AtomicU64::new(0) })
+        Ok(Self { empty, shape, pushed, oldest, pages, statements_read: AtomicU64::new(0) })
     }
 
     pub fn load(&self, generation: Generation, mut piece: &[u8]) -> io::Result<()> {
@@ -165,9 +182,10 @@ impl LoadingHistory {
         let misplaced = || malformed("a saved statement lies outside the history");
         let page = self.pages.get(page as usize).ok_or_else(misplaced)?;
         let mut page = page.lock().expect("a panic ends the process");
-        page.resize(PAGE, Overtaken::default());
+        page.statements.resize(PAGE, Overtaken::default());
+        page.links.clear();
         let mut number = first;
-        for place in &mut page[first as usize % PAGE..] {
+        for place in &mut page.statements[first as usize % PAGE..] {
             if piece.is_empty() {
                 break;
             }
@@ -177,28 +195,33 @@ impl LoadingHistory {
         if !piece.is_empty() || number > self.pushed {
             return Err(misplaced());
         }
+        if number - first == PAGE as u64 {
+            page.checksum = page.computed();
+            self.empty.find_chains(&mut page);
+        }
         self.statements_read.fetch_add(number.saturating_sub(first.max(self.oldest)), Relaxed);
         Ok(())
     }
 
     /// Rebuilds the index.
-    pub fn finish(self, salt: u64, horizon: u32) -> io::Result<History> {
+    pub fn finish(self) -> io::Result<History> {
         let Shape { len, layers } = self.shape;
-        if self.statements_read.into_inner() != u64::from(len) || len > horizon {
+        if self.statements_read.into_inner() != u64::from(len) || len > self.empty.horizon {
             return Err(malformed("a checkpoint has too few statements, or too many"));
         }
-        let mut history = History { kept: len, layers, ..History::new(salt, horizon) };
+        let mut history = History { kept: len, layers, ..self.empty };
         history.saved = self.pushed;
         history.pushed = self.oldest - self.oldest % PAGE as u64;
         for page in self.pages {
-            let mut statements = page.into_inner().expect("a panic ends the process");
-            let count = (self.pushed - history.pushed).min(PAGE as u64);
-            statements.resize(count as usize, Overtaken::default());
-            let mut links = Vec::with_capacity(PAGE);
-            for statement in &statements {
-                links.push(history.chain_next(statement));
+            let mut page = page.into_inner().expect("a panic ends the process");
+            // A page that came in one piece has been prepared by the thread that loaded it.
+            if page.links.is_empty() {
+                let count = (self.pushed - history.pushed).min(PAGE as u64);
+                page.statements.resize(count as usize, Overtaken::default());
+                page.checksum = page.computed();
+                history.find_chains(&mut page);
             }
-            let page = Page { checksum: statements.iter().fold(0, add), statements, links };
+            history.link(&mut page);
             if page.statements.len() == PAGE {
                 history.full.push_back(Arc::new(page));
             } else {

@@ -77,6 +77,10 @@ impl Pairs {
         self.len() - self.rows.slots()
     }
 
+    pub fn leaving_count(&self) -> u32 {
+        self.inactive - self.idle_count()
+    }
+
     fn active_count(&self) -> u32 {
         self.len() - self.inactive
     }
@@ -153,7 +157,7 @@ impl Pairs {
     }
 
     pub fn needs_tidying(&self, most_active: u32) -> bool {
-        let has_work = self.active_count() > most_active || self.inactive > self.idle_count();
+        let has_work = self.active_count() > most_active || self.leaving_count() > 0;
         self.pass.slots_left > 0 || (self.pass.is_due && has_work)
     }
 

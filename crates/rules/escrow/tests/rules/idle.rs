@@ -51,9 +51,9 @@ fn a_pair_turns_idle_only_in_a_crowd_after_two_seals_and_a_durable_checkpoint() 
 
     pay(&mut hub, 90..110, 2);
     end_epoch(&mut hub);
-    assert_eq!(hub.escrow.leaving_pair_count(), 90);
+    assert_eq!(hub.escrow.unsaved_leaving_pair_count(), 90);
     saved.begin(&mut hub, true);
-    assert_eq!(hub.escrow.leaving_pair_count(), 0);
+    assert_eq!((hub.escrow.unsaved_leaving_pair_count(), hub.escrow.leaving_pair_count()), (0, 90));
     while hub.escrow.next_chunk().is_some() {}
     hub.tidy();
     assert_eq!(hub.escrow.idle_pair_count(), 0, "that checkpoint never became durable");
