@@ -68,7 +68,7 @@ impl Row for Packed {
         self.step.attempt.0.put(out);
     }
 
-    #[inline]
+    #[inline(always)]
     fn take(bytes: &mut &[u8]) -> io::Result<Self> {
         let total = Amount(Row::take(bytes)?);
         let previous = take_below(bytes, total)?;
