@@ -18,7 +18,7 @@ use pinocchio::{
     cpi::{self, Signer},
     sysvars::{Sysvar, rent::Rent},
 };
-use pinocchio_system::{create_account_with_minimum_balance_signed, instructions::Transfer};
+use pinocchio_system::instructions::{Assign, Transfer};
 
 use crate::{refuse, require};
 
@@ -28,6 +28,8 @@ pub struct Accounts {
     all: Vec<AccountView>,
     /// The seeds whose addresses have been derived.
     derived: RefCell<Vec<(Seed, AccountView)>>,
+    /// Those that [`Self::pay_rent`] must look at.
+    grown: RefCell<Vec<AccountView>>,
 }
 
 pub fn address(account: &AccountView) -> Address {
@@ -49,6 +51,7 @@ impl Accounts {
             payer: *all.first().unwrap_or_else(|| refuse(Fault::MISSING_ACCOUNT)),
             all: all.to_vec(),
             derived: RefCell::default(),
+            grown: RefCell::default(),
         }))
     }
 
@@ -92,32 +95,17 @@ impl Accounts {
         call(&[Signer::from(&seeds[..])])
     }
 
-    /// Creates `account`, which is that of `seed`, at the payer's cost.
-    #[inline(never)]
-    pub fn create(&self, seed: Seed, mut account: AccountView, size: usize, owner: Address) {
-        let (owner, payer) = (owner.0.into(), &self.payer);
-        let created = self.signed(seed, |signers| {
-            create_account_with_minimum_balance_signed(
-                &mut account,
-                size,
-                &owner,
-                payer,
-                None,
-                signers,
-            )
-        });
-        created.expect("the account is not borrowed");
-    }
-
     /// Sets the only row of a table, and creates the account if need be.
     pub fn set(&self, seed: Seed, table: Table, value: &impl BorshSerialize) {
         self.edit(self.created(seed), table, 0, Some(&encode(value)));
     }
 
+    #[inline(never)]
     pub fn created(&self, seed: Seed) -> AccountView {
         let account = self.of(seed);
         if !self.owns(&account) {
-            self.create(seed, account, 0, self.program);
+            let assign = Assign { account: &account, owner: &self.program.0.into() };
+            self.signed(seed, |it| assign.invoke_signed(it)).expect("the account is not borrowed");
         }
         account
     }
@@ -131,16 +119,27 @@ impl Accounts {
         for (range, new) in edits {
             splice(&mut account, range, &new).expect("an account grows by less than 10 KiB");
         }
-        if account.data_len() > size {
-            self.pay_rent(&account).expect("an account is shorter than 10 MiB");
+        if account.data_len() > size && !self.grown.borrow().contains(&account) {
+            self.grown.borrow_mut().push(account);
         }
     }
 
-    fn pay_rent(&self, to: &AccountView) -> ProgramResult {
-        match Rent::get()?.try_minimum_balance(to.data_len())?.saturating_sub(to.lamports()) {
-            0 => Ok(()),
-            lamports => Transfer { from: &self.payer, to, lamports }.invoke(),
+    /// Takes the rent of all that has grown from the payer, in one transfer. A transaction may make
+    /// only 63 calls, so each account must take at most one.
+    #[inline(never)]
+    pub fn pay_rent(&self) -> ProgramResult {
+        let (rent, mut head, mut lacking) = (Rent::get()?, self.of(Seed::Head), Vec::new());
+        for account in self.grown.take() {
+            let least = rent.try_minimum_balance(account.data_len())?;
+            lacking.push((account, least.saturating_sub(account.lamports())));
         }
+        Transfer { from: &self.payer, to: &head, lamports: lacking.iter().map(|it| it.1).sum() }
+            .invoke()?;
+        for (mut account, lamports) in lacking {
+            head.set_lamports(head.lamports() - lamports);
+            account.set_lamports(account.lamports() + lamports);
+        }
+        Ok(())
     }
 }
 

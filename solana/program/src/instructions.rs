@@ -151,6 +151,7 @@ impl Change {
     #[inline(never)]
     fn finish(&self, outcome: Option<Outcome>) -> ProgramResult {
         self.accounts.set(Seed::Head, Table::Head, &self.head);
+        self.accounts.pay_rent()?;
         let (sequence, carrier) = (self.head.sequence, PublicKey(self.payer.0));
         set_return_data(&encode(&Report { sequence, height: self.now, carrier, outcome }));
         Ok(())

@@ -6,6 +6,7 @@
 use meterline_protocol::Amount;
 use meterline_solana_layout::{Address, Fault, Seed};
 use pinocchio::{AccountView, ProgramResult};
+use pinocchio_system::create_account_with_minimum_balance_signed as create_account;
 use pinocchio_token::instructions::{InitializeAccount3, Transfer};
 
 use crate::{accounts::Accounts, require};
@@ -30,8 +31,11 @@ fn vault_and_other(accounts: &Accounts, other: &Address) -> (AccountView, Accoun
 
 #[inline(never)]
 pub fn create(accounts: &Accounts, mint: &Address) -> ProgramResult {
-    let (vault, mint) = (vault(accounts), of_tokens(accounts.at(mint)));
-    accounts.create(Seed::Vault, vault, TOKEN_ACCOUNT_BYTES, Address::TOKEN_PROGRAM);
+    let (mut vault, mint) = (vault(accounts), of_tokens(accounts.at(mint)));
+    let (owner, payer) = (&pinocchio_token::ID, &accounts.payer);
+    accounts.signed(Seed::Vault, |signers| {
+        create_account(&mut vault, TOKEN_ACCOUNT_BYTES, owner, payer, None, signers)
+    })?;
     InitializeAccount3::new(&vault, &mint, vault.address()).invoke()
 }
 

@@ -15,6 +15,7 @@ const TOKEN_2022: Address = Address::known("TokenzQdBNbLqP5VEhdkAS6EPFLC1PHnBqCX
 const TOO_FEW_TOKENS: Fault = Fault("Custom(1)");
 const OTHER_MINT: Fault = Fault("Custom(3)");
 const OTHER_OWNER: Fault = Fault("Custom(4)");
+const FROZEN: Fault = Fault("Custom(17)");
 
 fn funded() -> Ledger {
     let mut ledger = Ledger::new(setup());
@@ -325,5 +326,137 @@ fn a_call_from_another_program_or_before_another_instruction() {
     let mut through = Call { program: FALSE, ..call };
     through.accounts.push(AccountMeta { address: program(), is_signer: false, is_writable: false });
     ledger.vm.refuses(&through, Fault::NOT_LAST);
+    ledger.audit();
+}
+
+fn set_frozen(vm: &mut Vm, address: Address, is_frozen: bool) {
+    let mut data = vm.account(address).data;
+    data[108] = 1 + u8::from(is_frozen);
+    vm.put(address, Address::TOKEN_PROGRAM, data);
+}
+
+#[test]
+fn cashing_out_to_a_frozen_closed_or_reopened_token_account() {
+    let mut ledger = funded();
+    let (call, real) = (ledger.call_for(RICH, cash_out(TOKENS, 5)), ledger.vm.account(TOKENS));
+    let to_own = [Seed::Head, Seed::Balance(key(RICH))].map(at).into_iter().chain([wallet(0)]);
+    for to in to_own {
+        let call = ledger.call_for(RICH, cash_out(to, 5));
+        ledger.vm.refuses(&call, Fault::WRONG_OWNER);
+    }
+    let to_mint = ledger.call_for(RICH, cash_out(MINT, 5));
+    let vm = &mut ledger.vm;
+    vm.refuses(&to_mint, Fault("InvalidAccountData"));
+    set_frozen(vm, TOKENS, true);
+    vm.refuses(&call, FROZEN);
+    vm.refuses(&fund(0, TOKENS, 5), FROZEN);
+    vm.svm.set_account(TOKENS.0.into(), Default::default()).unwrap();
+    vm.refuses(&call, Fault::WRONG_OWNER);
+    vm.add_tokens(TOKENS, FALSE_MINT, wallet(1), 0);
+    vm.refuses(&call, OTHER_MINT);
+
+    vm.svm.set_account(TOKENS.0.into(), real).unwrap();
+    ledger.audit();
+    assert_eq!(ledger.execute(&call), Fate::Executed(Ok(Effect::CashedOut { amount: Amount(5) })));
+    ledger.audit();
+}
+
+#[test]
+fn a_frozen_vault_holds_up_no_exit() {
+    let mut send = honestly;
+    let mut story = Story::new(USUAL, &mut send);
+    story.before_the_roots();
+    set_frozen(&mut story.ledger.vm, at(Seed::Vault), true);
+    story.roots();
+    story.exits();
+    let ledger = &mut story.ledger;
+    let call = ledger.call_for(PAYER, cash_out(TOKENS, 5));
+    ledger.vm.refuses(&call, FROZEN);
+    ledger.vm.refuses(&fund(0, TOKENS, 5), FROZEN);
+    set_frozen(&mut ledger.vm, at(Seed::Vault), false);
+    assert!(matches!(ledger.execute(&call), Fate::Executed(Ok(_))));
+    ledger.audit();
+}
+
+#[test]
+fn in_every_slot_either_receipts_or_refunds_are_paid() {
+    let mut send = honestly;
+    let mut story = Story::new(USUAL, &mut send);
+    story.until_the_freeze();
+    let closes = story.ledger.book().freeze(HUB).unwrap().closes;
+    story.ledger.pass((closes.0 - story.ledger.now().0) * SLOTS);
+    for slot in 0..2 * SLOTS {
+        let answers =
+            [story.present(2 + slot), story.refund()].map(|it| story.ledger.act(RICH, it));
+        assert_eq!(answers.map(|it| it.is_ok()), [slot < SLOTS, slot >= SLOTS]);
+        story.ledger.pass(1);
+    }
+    assert_eq!(story.ledger.book().recovered(HUB, PROVIDER), Amount(SLOTS));
+    story.ledger.audit();
+}
+
+fn send_lamports(to: Address, lamports: u64) -> Call {
+    let listed = |address, is_signer| AccountMeta { address, is_signer, is_writable: true };
+    let accounts = vec![listed(wallet(0), true), listed(to, false)];
+    Call { program: Address::SYSTEM_PROGRAM, accounts, data: encode(&(2_u32, lamports)) }
+}
+
+/// An account that has lamports at the end of its transaction is not deleted.
+#[test]
+fn a_mark_that_is_swept_and_revived_in_one_transaction() {
+    let mut ledger = funded();
+    let transaction = ledger.sign(&KEYS[RICH], cash_out(TOKENS, 5));
+    let (call, mark) = (ledger.call(&transaction), at(Seed::Mark(transaction.id())));
+    ledger.execute(&call);
+    let calls = [
+        send_lamports(wallet(1), 1),
+        Call::sweep(program(), wallet(0), &[mark]),
+        send_lamports(mark, 1 << 30),
+        call,
+    ];
+    assert!(ledger.vm.send_all(&calls).unwrap_err().says(Fault::EXECUTED.0));
+    ledger.pass(6 * SLOTS);
+    let forgotten = format!("Custom({})", Fault::code(&Rejection::Forgotten));
+    assert!(ledger.vm.send_all(&calls).unwrap_err().says(&forgotten));
+    ledger.vm.send_all(&calls[..3]).unwrap();
+    assert!(ledger.vm.owned().iter().all(|it| it.0 != mark));
+    assert!(ledger.vm.send(&calls[3]).unwrap_err().says(&forgotten));
+    ledger.audit();
+}
+
+#[test]
+fn a_second_deployment_with_the_same_admin_terms_and_mint() {
+    let (mut ledger, second) = (funded(), wallet(1));
+    let transaction = ledger.sign(&KEYS[RICH], cash_out(TOKENS, 5));
+    let (ours, book) = (ledger.call(&transaction), ledger.book().clone());
+    let vm = &mut ledger.vm;
+    vm.deploy(second);
+    let initialize = Call::initialize(second, wallet(0), setup());
+    vm.refuses(&swapped(&initialize, second, program()), Fault::MISSING_ACCOUNT);
+    vm.send(&initialize).unwrap();
+    let wrong_ledger = Fault::code(&Rejection::WrongLedger { this: book.ledger() });
+    let replayed = vm.send(&Call::execute(second, wallet(0), &book, &transaction));
+    assert!(replayed.unwrap_err().says(&format!("Custom({wrong_ledger})")));
+    vm.refuses(&Call { program: second, ..ours.clone() }, Fault::MISSING_ACCOUNT);
+    for seed in [Seed::Head, Seed::Vault] {
+        for call in [&ours, &fund(0, TOKENS, 5)] {
+            vm.refuses(&swapped(call, at(seed), seed.address(&second)), Fault::MISSING_ACCOUNT);
+        }
+    }
+    ledger.audit();
+}
+
+/// An account without its rent would be deleted, and a deleted mark allows a replay.
+#[test]
+fn a_carrier_that_cannot_pay_the_rent() {
+    let mut ledger = funded();
+    ledger.carrier = wallet(1);
+    let call = ledger.call_for(RICH, cash_out(TOKENS, 5));
+    ledger.vm.put(wallet(1), Address::SYSTEM_PROGRAM, Vec::new());
+    ledger.vm.give_lamports(wallet(1), 10_000);
+    ledger.vm.refuses(&call, Fault("insufficient lamports"));
+    ledger.audit();
+    ledger.vm.give_lamports(wallet(1), 1 << 30);
+    assert!(matches!(ledger.execute(&call), Fate::Executed(Ok(_))));
     ledger.audit();
 }

@@ -230,6 +230,7 @@ impl Ledger {
         let mut rows = Rows::new();
         for (address, account) in self.vm.owned() {
             let mut rest = &account.data[..];
+            assert!(account.lamports >= self.vm.svm.minimum_balance_for_rent_exemption(rest.len()));
             while let Some(header) = rest.split_off(..7) {
                 let (table, width, count): (u8, u16, u32) = borsh::from_slice(header).unwrap();
                 for _ in 0..count {

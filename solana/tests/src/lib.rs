@@ -7,6 +7,7 @@ mod actions;
 mod agreement;
 mod attacks;
 mod ledger;
+mod limits;
 mod sizes;
 mod story;
 mod vm;

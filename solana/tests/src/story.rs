@@ -154,8 +154,7 @@ impl<'a> Story<'a> {
             self.act(name, RICH, self.next_root(hub));
         }
         let claim = |hubs: u16| {
-            let row =
-                |hub| ClaimRow { hub: HubId(hub), epoch: EPOCH, proof: self.providers.prove(0) };
+            let row = |hub| self.claim_row(hub);
             Action::Claim { provider: PROVIDER, rows: (0..hubs).map(row).collect() }
         };
         let (one, most) = (claim(1), claim(if self.depths == USUAL { 4 } else { 3 }));
@@ -183,7 +182,7 @@ impl<'a> Story<'a> {
         self.act("`ProveFraud`", HOT, Action::ProveFraud(Box::new(fraud)));
     }
 
-    fn exits(&mut self) {
+    pub fn exits(&mut self) {
         let paid = |paid| Effect::Presented {
             provider: PROVIDER,
             paid: Amount(paid),
@@ -196,8 +195,7 @@ impl<'a> Story<'a> {
         self.ledger.pass(16 * SLOTS);
         assert_eq!(self.act("`Settle`", PAYER, self.settle()), paid(20));
         let account = account(0, 0);
-        let refunded =
-            self.act("`Refund`", RICH, Action::Refund { account, proof: self.accounts.prove(0) });
+        let refunded = self.act("`Refund`", RICH, self.refund());
         assert_eq!(refunded, Effect::Refunded { account, paid: Amount(900 - 31 - 5) });
     }
 
@@ -209,6 +207,14 @@ impl<'a> Story<'a> {
         let certificate =
             Certificate { hub, validators: attestations(&VALIDATORS[..3], &root.message()) };
         Action::PostRoot { root: Box::new(root), certificate }
+    }
+
+    pub fn claim_row(&self, hub: u16) -> ClaimRow {
+        ClaimRow { hub: HubId(hub), epoch: EPOCH, proof: self.providers.prove(0) }
+    }
+
+    pub fn refund(&self) -> Action {
+        Action::Refund { account: account(0, 0), proof: self.accounts.prove(0) }
     }
 
     pub fn present(&self, total: u64) -> Action {
@@ -243,9 +249,13 @@ impl<'a> Story<'a> {
 
     /// A receipt out of a full group, without proofs.
     fn row(&self, index: u32, total: u64) -> PresentedRow {
+        self.row_among(MAX_GROUP, index, total)
+    }
+
+    pub fn row_among(&self, group: usize, index: u32, total: u64) -> PresentedRow {
         let (ledger, signer) = (self.ledger.book().ledger(), &KEYS[index as usize]);
         let statement = receipted_on(ledger, (index, 0, total, EPOCH.0)).0.statement;
-        let proof = Group::sign(&[statement.hash(); MAX_GROUP], &other_key(0)).prove(0..1);
+        let proof = Group::sign(&vec![statement.hash(); group], &other_key(0)).prove(0..1);
         PresentedRow {
             receipt: Receipt { statement, proof },
             signer: signer.public(),

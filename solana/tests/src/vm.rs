@@ -31,6 +31,7 @@ pub fn program() -> Address {
 pub struct Vm {
     pub svm: LiteSVM,
     pub slot: u64,
+    pub heap_bytes: u32,
 }
 
 #[derive(Debug)]
@@ -51,14 +52,22 @@ impl Refused {
 
 impl Vm {
     pub fn new() -> Self {
-        let file = env::var("METERLINE_SO").expect("run this by tests/solana/run");
-        let mut vm = Self { svm: LiteSVM::new().with_transaction_history(0), slot: 0 };
+        let mut vm = Self {
+            svm: LiteSVM::new().with_transaction_history(0),
+            slot: 0,
+            heap_bytes: HEAP_BYTES,
+        };
         vm.slot = vm.svm.get_sysvar::<solana_clock::Clock>().slot;
-        vm.svm.add_program_from_file(program().0, file).unwrap();
+        vm.deploy(program());
         (0..3).for_each(|n| vm.give_lamports(wallet(n), 1 << 44));
         vm.add_mint(MINT, Address::TOKEN_PROGRAM);
         vm.add_tokens(TOKENS, MINT, wallet(0), u64::MAX);
         vm
+    }
+
+    pub fn deploy(&mut self, address: Address) {
+        let file = env::var("METERLINE_SO").expect("run this by tests/solana/run");
+        self.svm.add_program_from_file(address.0, file).unwrap();
     }
 
     pub fn pass(&mut self, slots: u64) {
@@ -75,7 +84,7 @@ impl Vm {
             .with_priority_fee(0)
             .with_compute_unit_limit(1_400_000)
             .with_loaded_accounts_data_size_limit(64 << 20)
-            .with_heap_size(HEAP_BYTES);
+            .with_heap_size(self.heap_bytes);
         let recent = self.svm.latest_blockhash();
         let message = v1::Message::try_compile_with_config(&payer, &instructions, recent, config);
         let message = VersionedMessage::V1(message.unwrap());

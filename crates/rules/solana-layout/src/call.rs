@@ -14,6 +14,8 @@ use crate::{Address, Instruction, MAX_TRANSACTION_ADDRESSES, MAX_TRANSACTION_BYT
 /// lists the accounts of this many ids.
 const NEXT_HUBS: usize = 8;
 const NEXT_PROVIDERS: usize = 48;
+/// A claim decodes and encodes each of its hubs, and the heap has no room for more of the largest.
+const MAX_CLAIMED_HUBS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AccountMeta {
@@ -97,6 +99,12 @@ impl Call {
     pub fn fits(&self) -> bool {
         self.transaction_bytes() <= MAX_TRANSACTION_BYTES
             && self.addresses() <= MAX_TRANSACTION_ADDRESSES
+    }
+
+    /// Whether this call, which executes `action`, fits, and stays within the VM's limits too.
+    pub fn can_run(&self, action: &Action) -> bool {
+        self.fits()
+            && !matches!(action, Action::Claim { rows, .. } if rows.len() > MAX_CLAIMED_HUBS)
     }
 
     fn addresses(&self) -> usize {

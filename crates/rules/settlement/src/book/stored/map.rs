@@ -7,7 +7,6 @@ use core::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterline_protocol::encode;
 
 use crate::{Key, Storage};
 
@@ -73,8 +72,14 @@ impl<K: Copy + Eq, V: Clone + BorshSerialize + BorshDeserialize> OrdMap<K, V> {
 
     #[inline(never)]
     pub(super) fn commit(&self) {
+        // The heap frees nothing, so the rows share one buffer.
+        let mut bytes = Vec::new();
         for (key, value) in &self.changed {
-            self.storage.write((self.key)(*key), value.as_ref().map(encode).as_deref());
+            bytes.clear();
+            if let Some(value) = value {
+                value.serialize(&mut bytes).expect("a Vec takes any bytes");
+            }
+            self.storage.write((self.key)(*key), value.as_ref().map(|_| &bytes[..]));
         }
     }
 }
