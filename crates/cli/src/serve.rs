@@ -113,9 +113,9 @@ pub struct FacilitatorArgs {
     /// A PostgreSQL database that all of your instances share, as postgres://user@host/database
     #[arg(long, value_name = "URL")]
     store: Option<String>,
-    /// How often to claim earnings. Each claim costs a fee
-    #[arg(long, default_value_t = 3600, value_parser = clap::value_parser!(u32).range(1..))]
-    claim_every_s: u32,
+    /// How often to claim earnings. Each claim costs a fee [default: 3600, or a day on Solana]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    claim_every_s: Option<u32>,
     /// The most to have taken at one hub beyond what its newest root pays [default: ten minutes'
     /// takings there, and at least 1000000000]
     #[arg(long)]
@@ -146,7 +146,7 @@ impl FacilitatorArgs {
             origins: self.origins,
             store: self.store.as_deref(),
             folder: Some(&self.folder),
-            claim_every: Duration::from_secs(self.claim_every_s.into()),
+            claim_every: self.claim_every_s.map(|it| Duration::from_secs(it.into())),
             cap: self.cap,
             drain: FACILITATOR_DRAIN,
             slow_payment: Duration::from_millis(SLOW_PAYMENT_MS.into()),

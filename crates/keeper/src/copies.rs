@@ -51,7 +51,7 @@ impl Keeper {
 
     pub(crate) async fn keep_recording_position(&self) -> Result<Infallible, Error> {
         loop {
-            sleep(self.policy.position_interval).await;
+            sleep(self.policy.position_interval_on(&self.terms().await?)).await;
             outlast("record the store's position", self.record_position_if_funded().await).await?;
         }
     }

@@ -26,6 +26,7 @@ mod copies;
 mod exposure;
 mod guard;
 mod hubs;
+mod intervals;
 mod line;
 mod location;
 mod memory;
@@ -76,7 +77,7 @@ use crate::{hubs::Hubs, postgres::Access, store::Store};
 pub struct Policy {
     /// Claim once this much is due, from all hubs together.
     pub threshold: Amount,
-    /// Claim whatever has been due for this long.
+    /// Claim whatever has been due for this long. On the default terms, the default is an hour.
     pub age: Duration,
     /// The most to have taken on one hub's receipts beyond what its newest root pays (S5).
     /// `None` means the last ten minutes of takings that this root pays for, and at least
@@ -86,7 +87,8 @@ pub struct Policy {
     /// once, and a power cut about 50 ms later.
     pub sync: bool,
     /// How often the watcher tells the ledger how far the store has come, for one fee, unless it has
-    /// been idle. A machine that is restored to before that moment refuses its store.
+    /// been idle. A machine that is restored to before that moment refuses its store. On the default
+    /// terms, the default is ten minutes.
     pub position_interval: Duration,
 }
 
@@ -94,10 +96,10 @@ impl Default for Policy {
     fn default() -> Self {
         Self {
             threshold: Amount(100_000_000),
-            age: Duration::from_secs(3600),
+            age: Self::BY_TERMS,
             cap: None,
             sync: true,
-            position_interval: Duration::from_secs(600),
+            position_interval: Self::BY_TERMS,
         }
     }
 }

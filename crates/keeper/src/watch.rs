@@ -14,7 +14,7 @@ use meterline_client::{Error as ClientError, KEPT_FEES, STRAGGLERS};
 use meterline_host::{Os, System};
 use meterline_protocol::{
     Amount, Height, HubId,
-    ledger::{BLOCK_INTERVAL, ProviderInfo},
+    ledger::{BLOCK_INTERVAL, ProviderInfo, Terms},
 };
 use tokio::{
     sync::Mutex,
@@ -129,7 +129,7 @@ impl Keeper {
                     for info in hubs {
                         self.hubs.learn(info);
                     }
-                    let interval = self.policy.age.max(MIN_SWEEP_INTERVAL);
+                    let interval = self.policy.age_on(&self.terms().await?).max(MIN_SWEEP_INTERVAL);
                     let _ = timeout(interval, self.keep_noticing_new_hubs()).await;
                 }
                 Err(error) => outlast("list the hubs", Err(error.into())).await?,
@@ -149,13 +149,18 @@ impl Keeper {
         }
     }
 
-    async fn keep_guarding(&self) -> Result<Infallible, Error> {
-        let terms = loop {
+    /// It waits for the ledger only the first time.
+    pub(crate) async fn terms(&self) -> Result<Terms, Error> {
+        loop {
             match self.client().terms().await {
-                Ok(terms) => break terms,
+                Ok(terms) => return Ok(terms),
                 Err(error) => outlast("read the ledger's terms", Err(error.into())).await?,
             }
-        };
+        }
+    }
+
+    async fn keep_guarding(&self) -> Result<Infallible, Error> {
+        let terms = self.terms().await?;
         let (mut guards, slots) = (BTreeMap::new(), Guard::slots(&terms));
         let mut tasks = HubTasks::new("look after a hub");
         let mut now = Height(0);
@@ -214,7 +219,8 @@ impl Keeper {
         let is_gathering = age < STRAGGLERS
             && !open.is_empty()
             && claims.owed.values().any(|&owed| owed == Amount::ZERO);
-        let is_time = due >= self.policy.threshold || age >= self.policy.age;
+        let longest = self.policy.age_on(&self.terms().await?);
+        let is_time = due >= self.policy.threshold || age >= longest;
         if due == Amount::ZERO || is_gathering || !is_time {
             return Ok(());
         }

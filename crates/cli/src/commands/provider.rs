@@ -175,9 +175,10 @@ pub struct Claim {
     #[arg(long, requires = "watch", value_parser = positive)]
     #[arg(default_value_t = Policy::default().threshold)]
     threshold: Amount,
-    /// With --watch: claim whatever has been due for this many seconds
-    #[arg(long, requires = "watch", default_value_t = Policy::default().age.as_secs())]
-    age_s: u64,
+    /// With --watch: claim whatever has been due for this many seconds [default: 3600, or a day on
+    /// Solana]
+    #[arg(long, requires = "watch")]
+    age_s: Option<u64>,
     #[command(flatten)]
     files: ProviderFiles,
 }
@@ -231,8 +232,8 @@ impl Claim {
     }
 
     async fn keep_claiming(self, client: &Client) -> Result<Report> {
-        let (threshold, age) = (self.threshold, Duration::from_secs(self.age_s));
-        let policy = Policy { threshold, age, ..Policy::default() };
+        let age = self.age_s.map_or(Policy::BY_TERMS, Duration::from_secs);
+        let policy = Policy { threshold: self.threshold, age, ..Policy::default() };
         let (key, store) = (self.files.key.read()?, self.files.store()?);
         let provider = despite_outages(|| Provider::resume(client, key.clone())).await?;
         let keeper =

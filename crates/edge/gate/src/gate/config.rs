@@ -65,8 +65,7 @@ pub struct Config {
     /// It has no effect, since any instance takes any payment.
     #[serde(rename = "instance")]
     _instance: Option<String>,
-    #[serde(default = "seconds::<3600>")]
-    pub claim_every_s: NonZeroU32,
+    pub claim_every_s: Option<NonZeroU32>,
     pub cap: Option<Amount>,
     /// The key that pays unused credit back. Without it there are no refunds.
     pub refund_key_file: Option<PathBuf>,

@@ -146,7 +146,7 @@ impl Gate {
             origins: config.origins.clone(),
             store: config.store.as_deref(),
             folder: config.folder.as_deref(),
-            claim_every: Duration::from_secs(config.claim_every_s.get().into()),
+            claim_every: config.claim_every_s.map(|it| Duration::from_secs(it.get().into())),
             cap: config.cap,
             drain: Duration::from_secs(config.drain_s.into()),
             slow_payment: Duration::from_millis(config.slow_payment_ms.into()),

@@ -52,7 +52,7 @@ pub struct Settings<'a> {
     pub store: Option<&'a str>,
     /// Where the store is if there is no such URL. Otherwise nothing is written there.
     pub folder: Option<&'a Path>,
-    pub claim_every: Duration,
+    pub claim_every: Option<Duration>,
     pub cap: Option<Amount>,
     /// How long the calls under way may go on after the signal to stop.
     pub drain: Duration,
@@ -107,7 +107,7 @@ impl Instance {
             None => shared.context("set `folder`, or `store` if there are several instances")?,
         };
         // If a power cut undid a charge, a used order would be served again.
-        let (threshold, age) = (Amount::MAX, claim_every);
+        let (threshold, age) = (Amount::MAX, claim_every.unwrap_or(Policy::BY_TERMS));
         let policy = Policy { threshold, age, cap, sync: true, ..Policy::default() };
         let keeper = Keeper::open_to_sell(provider.clone(), &location, policy).await?;
         let exposure = Arc::new(keeper.clone());
