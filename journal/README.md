@@ -25,6 +25,8 @@ Each bug has an entry named `bug-*.md`. [bugs.md](bugs.md) lists the fixed ones,
 - [Pausing accounts, raising the limit on pairs, and bounding the feeds](limits-of-a-hub.md)
 - [The ledger's rules as a Solana program](solana-program.md)
 - [A mirror between the fleet and Solana](solana-mirror.md)
+- [A review of the Solana program and its mirror](solana-review.md)
+- [Fees on Solana: defaults, wasted fees, and a deployment that can be repeated](solana-fees.md)
 
 ### A hub's speed
 

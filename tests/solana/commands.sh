@@ -11,6 +11,8 @@ field() { python3 -c 'import json, sys; print(json.load(sys.stdin)[sys.argv[1]])
 expect() { [[ $2 == "$3" ]] && echo "$1: $2" || { echo "$1 is $2, and should be $3" && false; }; }
 balance() { meterline status --key "$1" --json | field balance; }
 tokens() { meterline solana balance --wallet "$1" --json | field "${2:-tokens}"; }
+refused() { ! meterline "${@:2}" 2>refusal && grep "$1" refusal; }
+kit() { node "$SOLANA_KIT/client.mjs" "$@"; }
 start_mirror() {
     "$METERLINE" ledger mirror out/ledger-0/mirror.toml 2>>mirror.log &
     mirror=$!
@@ -30,13 +32,36 @@ hub = [{ replicas = [{ clients = "$host:7030", private = "$host:7031", peers = "
 END
 export METERLINE_WALLET=id.json METERLINE_NETWORK=out/network.toml METERLINE_PROGRAM
 mint=$(meterline solana test-token)
-METERLINE_PROGRAM=$(meterline solana deploy fleet.toml out --mint "$mint" "$@" --json | field program)
+deploy=(solana deploy fleet.toml out --mint "$mint" "$@")
+# interrupt_deploy CONDITION...: kills a deployment as soon as that holds.
+interrupt_deploy() {
+    "$METERLINE" "${deploy[@]}" &
+    until METERLINE_PROGRAM=$(grep -sPo '^program = "\K\w+' out/ledger-0/mirror.toml) && "$@" 2>/dev/null; do
+        kill -0 $!
+    done
+    kill -9 $!
+    wait $! 2>/dev/null || true
+    test -e out/unfinished/seed.key
+}
+# The mirror's 10 SOL come first, and then the rent of the code's buffer.
+is_uploading() { (($(kit lamports id.json) < 989000000000)); }
+vault_holds() { local held && held=$(tokens id.json vault) && ((held >= $1)); }
+interrupt_deploy true
+interrupt_deploy is_uploading
+interrupt_deploy vault_holds 1
+sed s/10_000_000/20_000_000/ fleet.toml >other.toml
+refused "another fleet file" "${deploy[@]/#fleet.toml/other.toml}"
+expect "the program" "$(meterline "${deploy[@]}" --json | field program)" "$METERLINE_PROGRAM"
+test ! -e out/unfinished
+refused "holds a fleet already" "${deploy[@]}"
 start_mirror
 for node in validator-0 validator-1 hub0-0 relay-0; do
     "$METERLINE" "${node%%[-0]*}" run out/$node/node.toml 2>$node.log &
 done
 
 fee=1000 supply=1000000000000 founded=$(tokens id.json vault)
+expect "what was paid in" "$founded" $((5 * 10000000 + 2 * 250000 + 3 * fee))
+expect "the admin's balance" "$(balance out/cold-keys/admin.key)" 10000000
 expect "the wallet's tokens" "$(tokens id.json)" $((supply - founded))
 payer=$(meterline solana balance --wallet payer.key --json | field address)
 provider=$(meterline keys show provider.key)
@@ -76,4 +101,16 @@ expect "the payer's tokens" "$(tokens payer.key)" $((left - fee))
 expect "the payee's balance" "$(balance payee.key)" $((moved - fee))
 expect "the wallet's tokens" "$(tokens id.json)" $((supply - founded - 3000000 + 70000))
 expect "the vault" "$(tokens id.json vault)" $((founded + 3000000 - 70000 - (left - fee)))
+
+for key in payee.key provider.key; do
+    expect "the balance of $key, by Solana's library" "$(kit balance $key)" "$(balance $key)"
+done
+for key in id.json payer.key; do
+    expect "the tokens of $key, by Solana's library" "$(kit tokens $key "$mint")" "$(tokens $key)"
+done
+expect "the vault, by Solana's library" "$(kit vault id.json)" "$(tokens id.json vault)"
+
+refused "is no wallet" solana cash-out 1 --key payee.key --to "$mint"
+kit hand-over id.json "$mint" "$payer"
+refused "was handed to" solana cash-out 1 --key payee.key
 rm -r "$folder"

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use console::style;
-use meterline_cluster::{Fleet, Launch, Layout, Plan};
+use meterline_cluster::{Fleet, Launch, Layout, Plan, Solana};
 use meterline_host::keyfile;
 use meterline_protocol::{
     Amount,
@@ -107,6 +107,7 @@ async fn lay_out(args: &Args) -> Result<Layout> {
     let layout = match args.solana.prepare(&wallet).await? {
         None => plan.write(&args.folder).await?,
         Some(solana) => {
+            Solana::fill_in(&mut plan.terms, |_| false);
             let layout =
                 solana.found(plan, &args.folder, &[payer.clone(), provider.clone()]).await?;
             let file = args.folder.join("wallet.key");

@@ -7,10 +7,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use meterline_client::Client;
-use meterline_cluster::Solana;
+use meterline_cluster::{FleetFile, Plan, Solana};
 use meterline_host::keyfile;
 use meterline_mirror::solana::{
-    Address, Commitment::Confirmed, Head, Http, Rpc, Seed, Wallet, token_account_of,
+    Address, Commitment::Confirmed, Head, Http, Rpc, Seed, TokenAccount, Wallet, token_account_of,
 };
 use meterline_protocol::{Amount, PublicKey, SecretKey, ledger::Action};
 use serde_json::json;
@@ -46,6 +46,7 @@ enum Command {
     ///
     /// This takes the place of `fleet write`. Each of the file's ledger sites gets a mirror with 10
     /// SOL. The wallet pays for all of it, provides the file's money, and may upgrade the program.
+    /// If it is interrupted, run it again.
     Deploy(Deploy),
     /// Move tokens from the wallet to a key's balance on the ledger
     Fund {
@@ -131,8 +132,8 @@ impl Build {
     fn on(&self, wallet: Wallet, rpc: Vec<String>, mint: Address) -> Result<Solana> {
         let code = fs::read(&self.code)
             .with_context(|| format!("cannot read {}: run solana/build", self.code.display()))?;
-        let (program, slots_per_height) = (keyfile::generate(), self.slots_per_block);
-        Ok(Solana { wallet, rpc, code, program, mint, slots_per_height })
+        let (seed, slots_per_height) = (keyfile::generate(), self.slots_per_block);
+        Ok(Solana { wallet, rpc, code, seed, mint, slots_per_height })
     }
 }
 
@@ -165,10 +166,14 @@ impl Args {
 
 impl Deploy {
     async fn run(self, wallet: Wallet, rpc: Vec<String>) -> Result<Report> {
-        let solana = self.build.on(wallet, rpc, self.mint)?;
+        let solana = self.build.on(wallet, rpc, self.mint)?.resuming(&self.folder)?;
         let keys: Vec<_> =
             self.signers.iter().map(|it| keyfile::read(it)).collect::<Result<_, _>>()?;
-        let found = async |plan, folder: &Path| solana.found(plan, folder, &keys).await;
+        let found = async |mut plan: Plan, folder: &Path| {
+            let text = FleetFile::read(&self.file)?;
+            Solana::fill_in(&mut plan.terms, |term| text.sets_term(term));
+            solana.found(plan, folder, &keys).await
+        };
         let nodes = fleet::write(&self.file, &self.folder, found).await?;
         let folder = |node| format!("{}/{node}", self.folder.display());
         let (folders, program) = (Vec::from_iter(nodes.iter().map(folder)), solana.address());
@@ -240,12 +245,16 @@ async fn test_token(wallet: &Wallet) -> Result<Address> {
 
 /// Returns the token account of `owner`, once it is known to take tokens.
 pub async fn open_token_account(wallet: &Wallet, owner: Address, mint: Address) -> Result<Address> {
-    // Nobody could ever spend what a token account's own token account holds.
-    let is_wallet = wallet.rpc.token_account(owner).await?.is_none();
-    ensure!(is_wallet, "{owner} is a token account: give the wallet that owns it");
+    // Nobody could ever spend from the token account of a token account, a mint or a program.
+    let (_, found) = wallet.rpc.account(owner, Confirmed).await?;
+    let is_wallet = found.is_none_or(|it| it.owner == Address::SYSTEM_PROGRAM);
+    ensure!(is_wallet, "{owner} is no wallet: for a token account, give the wallet that owns it");
     let address = token_account_of(owner, mint);
     match wallet.rpc.token_account(address).await? {
-        Some(account) => ensure!(account.is_usable, "token account {address} is frozen"),
+        Some(TokenAccount { authority, is_usable, .. }) => {
+            ensure!(authority == owner, "token account {address} was handed to {authority}");
+            ensure!(is_usable, "token account {address} is frozen");
+        }
         None => wallet.open_token_account(owner, mint).await?,
     }
     Ok(address)

@@ -51,8 +51,9 @@ impl Venue {
     }
 
     /// `keys` are those of the plan's providers.
-    pub async fn found(&self, plan: Plan, folder: &Path, keys: &[SecretKey]) -> Result<Layout> {
+    pub async fn found(&self, mut plan: Plan, folder: &Path, keys: &[SecretKey]) -> Result<Layout> {
         let Some(solana) = &self.0 else { return plan.write(folder).await };
+        Solana::fill_in(&mut plan.terms, |term| term == "backlog");
         let layout = solana.found(plan, folder, keys).await?;
         seen(format!("the ledger is Solana program {}, behind three mirrors", solana.address()));
         seen(format!("its money is SPL token {}", solana.mint));

@@ -5,28 +5,34 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
     future::ready,
     sync::Arc,
     time::Duration,
 };
 
-use futures_util::FutureExt;
+use futures_util::{FutureExt, StreamExt, stream};
 use meterline_ledger::server::{Backend, Decision, Standing, Verdict, View};
 use meterline_protocol::{
     PublicKey, SecretKey,
     ledger::{Rejection, Transaction, TransactionId},
 };
 use meterline_settlement::{Authentic, Envelope};
-use meterline_solana_layout::{Address, Call, MAX_TRANSACTION_BYTES, Seed};
+use meterline_solana_layout::{
+    Address, Call, MAX_TRANSACTION_BYTES, Rent, Seed,
+    data::{self, Table},
+};
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
+    Config,
     rent::Budget,
     solana::{self, Commitment::Confirmed, Rpc, address_of, wire},
+    stakes::{Fate, Stake, Stakes},
     sync::Freshness,
 };
 
@@ -40,6 +46,9 @@ const SENDS_AT_ONCE: usize = 32;
 /// A third of a blockhash's life. Until it is replaced, a resend is the same Solana transaction,
 /// which costs no second fee.
 const BLOCKHASH_USE: Duration = Duration::from_secs(10);
+/// Longer than any blockhash lasts.
+const BLOCKHASH_LIFE: Duration = Duration::from_secs(70);
+const SETTLE_EVERY: Duration = Duration::from_secs(1);
 
 /// One listener's way to the chain. The two share nothing, so roots never wait behind strangers.
 #[derive(Clone)]
@@ -51,6 +60,8 @@ struct Shared {
     view: View,
     freshness: Freshness,
     budget: Mutex<Budget>,
+    stakes: Mutex<Stakes>,
+    priority_lamports: u64,
     /// The transactions that are being carried, by sender.
     in_flight: Mutex<BTreeMap<PublicKey, BTreeSet<TransactionId>>>,
     sends: Semaphore,
@@ -72,25 +83,38 @@ impl Drop for Place<'_> {
 }
 
 impl Carrier {
-    pub fn new(
-        program: Address,
-        wallet: SecretKey,
-        view: View,
-        freshness: Freshness,
-        budget: Budget,
-    ) -> Self {
-        let (budget, sends) = (Mutex::new(budget), Semaphore::new(SENDS_AT_ONCE));
-        let (in_flight, blockhash) = Default::default();
+    pub fn new(config: &Config, wallet: SecretKey, view: View, freshness: Freshness) -> Self {
         Self(Arc::new(Shared {
-            program,
+            program: config.program,
             wallet,
             view,
             freshness,
-            budget,
-            in_flight,
-            sends,
-            blockhash,
+            budget: Mutex::new(Budget::new(config.free_accounts_per_hour)),
+            stakes: Mutex::default(),
+            priority_lamports: config.priority_lamports,
+            in_flight: Mutex::default(),
+            sends: Semaphore::new(SENDS_AT_ONCE),
+            blockhash: Mutex::default(),
         }))
+    }
+
+    /// Finds out what became of each fee. It does not depend on the sender's staying connected.
+    pub async fn keep_settling(&self) -> Infallible {
+        let mut attempt = 0;
+        loop {
+            sleep(SETTLE_EVERY).await;
+            let rpc = self.0.freshness.node(attempt);
+            let settle = |stake: Stake| async move {
+                if let Ok(Some(fate)) = self.0.fate(rpc, &stake).await {
+                    self.0.stakes.lock().settle(&stake, fate, Instant::now());
+                }
+            };
+            let open = self.0.stakes.lock().open(Instant::now());
+            // A node that does not answer must not hold up the turn of one that does.
+            let _ = timeout(RESEND, stream::iter(open).for_each_concurrent(SENDS_AT_ONCE, settle))
+                .await;
+            attempt += 1;
+        }
     }
 }
 
@@ -164,7 +188,7 @@ impl Shared {
     ) -> Result<Option<Place<'a>>, Verdict> {
         let chain = self.view.chain();
         chain.read(|chain| chain.screen(envelope)).map_or(Ok(()), Err)?;
-        if !self.wrap(transaction).fits() {
+        if !self.wrap(transaction).can_run(envelope.action()) {
             return Err(Err(Rejection::TooLarge));
         }
         let mut in_flight = self.in_flight.lock();
@@ -202,7 +226,7 @@ impl Shared {
     async fn keep_sending(&self, transaction: &Transaction) {
         let (mut attempt, mut pause, mut since) = (0, RESEND, Instant::now());
         loop {
-            match self.send(self.freshness.node(attempt), transaction).await {
+            match self.send(self.freshness.node(attempt), transaction, since).await {
                 Ok(true) => since = Instant::now(),
                 sent if since.elapsed() > PATIENCE => {
                     let why = sent.map_or_else(|it| it.to_string(), |_| "it does not land".into());
@@ -218,16 +242,55 @@ impl Shared {
         }
     }
 
-    /// Sends a transaction, unless it is in a confirmed block. Says whether it is.
-    async fn send(&self, rpc: &dyn Rpc, transaction: &Transaction) -> solana::Result<bool> {
+    /// Sends a transaction that has waited from `since`, unless it is in a confirmed block. Says
+    /// whether it is.
+    async fn send(
+        &self,
+        rpc: &dyn Rpc,
+        transaction: &Transaction,
+        since: Instant,
+    ) -> solana::Result<bool> {
         let _turn = self.sends.acquire().await;
-        let mark = Seed::Mark(transaction.id()).address(&self.program);
-        if rpc.account(mark, Confirmed).await?.1.is_some_and(|mark| mark.owner == self.program) {
+        let (sender, id) = (transaction.body.sender, transaction.id());
+        if self.carrier_of(rpc, id).await?.is_some() {
             return Ok(true);
         }
-        let blockhash = self.blockhash(rpc).await?;
-        let signed = wire::sign(&[self.wrap(transaction)], &[&self.wallet], blockhash);
-        rpc.send(&signed.bytes).await.map(|()| false)
+        let (fetched, blockhash) = self.blockhash(rpc).await?;
+        // The bid changes only with the blockhash, or it would make one more copy that can land.
+        let bid = if fetched >= since + RESEND { self.priority_lamports } else { 0 };
+        let signed = wire::sign_bidding(&[self.wrap(transaction)], &[&self.wallet], blockhash, bid);
+        let stake = Stake { sender, id, signature: signed.signature, placed: Instant::now() };
+        if !self.stakes.lock().place(stake) {
+            return Err(solana::Error::NoCredit);
+        }
+        let sent = rpc.send(&signed.bytes).await;
+        if let Err(solana::Error::Refused(_)) = sent {
+            self.stakes.lock().refused(&stake);
+        }
+        sent.map(|()| false)
+    }
+
+    /// Who carried the transaction, if it is in a confirmed block.
+    async fn carrier_of(
+        &self,
+        rpc: &dyn Rpc,
+        id: TransactionId,
+    ) -> solana::Result<Option<Address>> {
+        let (_, mark) = rpc.account(Seed::Mark(id).address(&self.program), Confirmed).await?;
+        let mark = mark.filter(|mark| mark.owner == self.program);
+        Ok(mark.and_then(|mark| data::read(&mark.data, Table::Rent)).map(|rent: Rent| rent.payer))
+    }
+
+    /// `None` while it may still land.
+    async fn fate(&self, rpc: &dyn Rpc, stake: &Stake) -> solana::Result<Option<Fate>> {
+        let Some(landed) = rpc.transaction(stake.signature, Confirmed).await? else {
+            return Ok((stake.placed.elapsed() > BLOCKHASH_LIFE).then_some(Fate::Void));
+        };
+        if landed.failure.is_none() {
+            return Ok(Some(Fate::Paid));
+        }
+        let is_ours = self.carrier_of(rpc, stake.id).await? == Some(address_of(&self.wallet));
+        Ok(Some(if is_ours { Fate::Void } else { Fate::Lost }))
     }
 
     fn wrap(&self, transaction: &Transaction) -> Call {
@@ -235,13 +298,14 @@ impl Shared {
         chain.read(|chain| Call::execute(self.program, carrier, chain.book(), transaction))
     }
 
-    async fn blockhash(&self, rpc: &dyn Rpc) -> solana::Result<[u8; 32]> {
+    /// The blockhash in use, and when it was fetched.
+    async fn blockhash(&self, rpc: &dyn Rpc) -> solana::Result<(Instant, [u8; 32])> {
         let known = || self.blockhash.lock().filter(|(at, _)| at.elapsed() < BLOCKHASH_USE);
-        if let Some((_, blockhash)) = known() {
-            return Ok(blockhash);
+        if let Some(known) = known() {
+            return Ok(known);
         }
         let fetched = (Instant::now(), rpc.blockhash().await?);
         let chosen = known().unwrap_or(fetched);
-        Ok(self.blockhash.lock().insert(chosen).1)
+        Ok(*self.blockhash.lock().insert(chosen))
     }
 }

@@ -28,6 +28,9 @@ pub struct Config {
     /// For how many accounts an hour each listener may pay rent that no fee covers.
     #[serde(default = "default_free_accounts")]
     pub free_accounts_per_hour: u32,
+    /// The priority fee for a transaction that has not landed without one.
+    #[serde(default = "default_priority")]
+    pub priority_lamports: u64,
     #[serde(default)]
     pub listener: meterline_listener::Settings,
 }
@@ -42,6 +45,11 @@ pub struct Identity {
 
 fn default_free_accounts() -> u32 {
     100
+}
+
+/// What the default fee leaves after a signature, with SOL at $100.
+fn default_priority() -> u64 {
+    5_000
 }
 
 fn address<'a, D: Deserializer<'a>>(from: D) -> Result<Address, D::Error> {

@@ -54,6 +54,8 @@ pub struct Follower<'a> {
     pub rpc: &'a dyn Rpc,
     pub system: &'a dyn System,
     pub replay: &'a mut Replay,
+    /// It is shown each instruction that has been applied.
+    pub applied: &'a mut (dyn FnMut(&Step) + Send),
 }
 
 /// Instructions that were fetched before their turn, by number. They are all of one slot.
@@ -128,6 +130,7 @@ impl Follower<'_> {
                     return Ok(true);
                 }
                 self.replay.apply(&next, self.system.unix_ms())?;
+                (self.applied)(&next);
             }
         }
         Ok(false)

@@ -16,6 +16,7 @@ mod founding;
 mod rent;
 mod replay;
 pub mod solana;
+mod stakes;
 mod sync;
 
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
@@ -31,7 +32,7 @@ use tokio::{sync::watch, time::sleep};
 
 use crate::{
     carrier::Carrier,
-    rent::{Budget, Sweeper},
+    rent::Sweeper,
     replay::{Finished, Replay},
     solana::{Commitment, Head, Http, Rpc},
     sync::Syncer,
@@ -61,6 +62,8 @@ pub enum Error {
     NoNode,
     #[error("key {0} must sign for its part in the founding: give its file")]
     NoKey(meterline_protocol::PublicKey),
+    #[error("someone else has registered as provider {0}: begin again in another folder")]
+    IdTaken(meterline_protocol::ProviderId),
 }
 
 /// Reads the files that `config` names, and runs until `shutdown` or until the mirror must stop.
@@ -100,15 +103,15 @@ pub async fn run_with(
     let (to_save, newest) = watch::channel(start.clone());
     let saving = checkpoint::keep(host.disk.clone(), head, newest);
     host.spawn("checkpoint", Priority::Background, saving);
-    let carriers = [(); 2].map(|()| {
-        let budget = Budget::new(config.free_accounts_per_hour);
-        Carrier::new(program, wallet.clone(), view.clone(), freshness.clone(), budget)
-    });
+    let carrier = |()| Carrier::new(&config, wallet.clone(), view.clone(), freshness.clone());
+    let carriers = [(); 2].map(carrier);
     let replay = Replay::resume(head, start);
     tokio::select! {
         biased;
         stop = syncer.run(program, &*host.system, replay, publisher, to_save) => Err(stop.into()),
-        never = server.start(&host, &view, carriers, &probe) => Ok(never),
+        never = server.start(&host, &view, carriers.clone(), &probe) => Ok(never),
+        never = carriers[0].keep_settling() => Ok(never),
+        never = carriers[1].keep_settling() => Ok(never),
         never = Sweeper { program, wallet: &wallet, view: &view }.run(&freshness) => Ok(never),
     }
 }

@@ -37,7 +37,8 @@ impl Budget {
     pub fn covers(book: &Book, action: &Action) -> bool {
         match action {
             Action::Transfer { to, .. } => book.balance(to) == Amount::ZERO,
-            Action::ReplaceProviderKey { .. } => true,
+            // A validator chooses the length of its addresses, and can lengthen them for one fee.
+            Action::ReplaceProviderKey { .. } | Action::RegisterValidator { .. } => true,
             _ => false,
         }
     }

@@ -148,7 +148,8 @@ impl Syncer {
             let trouble = loop {
                 let (began, least) =
                     (Instant::now(), self.highest.load(Relaxed).saturating_sub(MAX_LAG));
-                let mut follower = Follower { program, rpc: &**rpc, system, replay: &mut replay };
+                let (rpc, applied) = (&**rpc, &mut |_: &_| {});
+                let mut follower = Follower { program, rpc, system, replay: &mut replay, applied };
                 let caught_up = follower.catch_up().await;
                 let caught_up = caught_up
                     .and_then(|slot| (slot >= least).then_some(slot).ok_or(Trouble::Behind));

@@ -31,6 +31,10 @@ impl FleetFile {
         }
     }
 
+    pub fn sets_term(&self, name: &str) -> bool {
+        self.0.get("terms").is_some_and(|terms| terms.get(name).is_some())
+    }
+
     pub fn write(&self, path: &Path) -> Result<()> {
         let draft = path.with_added_extension("new");
         write_synced(&draft, self.0.to_string().as_bytes())?;

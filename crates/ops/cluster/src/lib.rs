@@ -18,6 +18,7 @@ mod layout;
 mod node;
 mod plan;
 mod solana;
+mod unfinished;
 
 pub use fleet::Fleet;
 pub use fleet_file::FleetFile;

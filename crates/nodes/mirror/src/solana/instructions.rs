@@ -21,6 +21,8 @@ const TOKEN_ACCOUNT_BYTES: usize = 165;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TokenAccount {
+    /// Who can spend from it. An associated account can be handed to another.
+    pub authority: Address,
     pub amount: Amount,
     /// It is neither frozen nor still to be initialized.
     pub is_usable: bool,
@@ -31,8 +33,8 @@ impl TokenAccount {
         if owner != TOKEN || data.len() != TOKEN_ACCOUNT_BYTES {
             return None;
         }
-        let amount = borsh::from_slice(&data[64..72]).ok()?;
-        Some(Self { amount, is_usable: data[108] == 1 })
+        let (authority, amount) = borsh::from_slice(&data[32..72]).ok()?;
+        Some(Self { authority, amount, is_usable: data[108] == 1 })
     }
 }
 

@@ -26,6 +26,8 @@ pub enum Error {
     Refused(String),
     #[error("{0}: the program is not audited, so it runs only on a local test network")]
     NotLocal(String),
+    #[error("too many of its sender's transactions are on their way, or have wasted a fee")]
+    NoCredit,
     /// It was sent, and the node then fell silent.
     #[error("Solana transaction {0} may have been executed, or may yet be: look before repeating")]
     Undecided(String),

@@ -19,6 +19,8 @@ use super::{
 
 /// Longer than a blockhash lasts.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// A blockhash lasts 150 blocks, and some slots have none.
+const BLOCKHASH_SLOTS: u64 = 200;
 const POLL: Duration = Duration::from_millis(100);
 const RESEND: Duration = Duration::from_secs(2);
 /// The loader reads no instruction of over 1,232 bytes, and a transaction holds three such.
@@ -104,13 +106,41 @@ impl Wallet {
         Ok((slots as f64 * time.div_duration_f64(began.elapsed())) as u64)
     }
 
-    /// Deploys `code` at the address of `program`. This wallet may upgrade it.
-    pub async fn deploy(&self, program: &SecretKey, code: &[u8]) -> Result<()> {
-        let (me, buffer_key) = (self.address(), keyfile::generate());
-        let buffer = address_of(&buffer_key);
-        let create = self.create(buffer, BUFFER_BYTES + code.len(), LOADER).await?;
-        self.send(&[create, instructions::initialize_buffer(buffer, me)], &[&buffer_key]).await?;
+    /// Waits until whatever was signed before is final, or can never land.
+    pub async fn outwait(&self) -> Result<()> {
+        let (now, _) = self.rpc.account(self.address(), Confirmed).await?;
+        let is_over =
+            async || (self.rpc.finalized_slot().await.ok()? > now + BLOCKHASH_SLOTS).then_some(());
+        poll(is_over).await.ok_or_else(|| Error::NoAnswer("it finalizes no blocks".into()))
+    }
+
+    /// Deploys `code` at the address of `program`, unless it is there. This wallet may upgrade it.
+    /// The code is first uploaded to `buffer_key`'s account, as far as that lacks it.
+    pub async fn deploy(
+        &self,
+        program: &SecretKey,
+        buffer_key: &SecretKey,
+        code: &[u8],
+    ) -> Result<()> {
+        let (me, buffer) = (self.address(), address_of(buffer_key));
+        let loaded = async |address| {
+            let (_, account) = self.rpc.account(address, Confirmed).await?;
+            Ok(account.filter(|it| it.owner == LOADER).map_or(Vec::new(), |it| it.data))
+        };
+        if !loaded(address_of(program)).await?.is_empty() {
+            return Ok(());
+        }
+        let uploaded = loaded(buffer).await?;
+        if uploaded.is_empty() {
+            let create = self.create(buffer, BUFFER_BYTES + code.len(), LOADER).await?;
+            self.send(&[create, instructions::initialize_buffer(buffer, me)], &[buffer_key])
+                .await?;
+        }
+        let has = |at, part| {
+            uploaded.get(BUFFER_BYTES + at..).is_some_and(|it: &[u8]| it.starts_with(part))
+        };
         let parts = (0..).step_by(WRITE_BYTES).zip(code.chunks(WRITE_BYTES));
+        let parts = parts.filter(|&(at, part): &(usize, _)| !has(at, part));
         let writes = parts.map(|(at, part)| instructions::write_buffer(buffer, me, at, part));
         let upload = async |writes: &[Call]| self.send(writes, &[]).await.map(drop);
         let writes = Vec::from_iter(writes);

@@ -23,6 +23,11 @@ pub struct Signed {
 /// Makes a transaction of version 1, which the first key pays for. The same arguments give the same
 /// bytes. It panics unless `keys` has every signer's.
 pub fn sign(calls: &[Call], keys: &[&SecretKey], blockhash: [u8; 32]) -> Signed {
+    sign_bidding(calls, keys, blockhash, 0)
+}
+
+/// As [`sign`], with a priority fee in lamports.
+pub fn sign_bidding(calls: &[Call], keys: &[&SecretKey], blockhash: [u8; 32], bid: u64) -> Signed {
     let payer = AccountMeta { address: address_of(keys[0]), is_signer: true, is_writable: true };
     let mut all = vec![payer];
     for call in calls {
@@ -45,7 +50,7 @@ pub fn sign(calls: &[Call], keys: &[&SecretKey], blockhash: [u8; 32]) -> Signed 
     let mut bytes = vec![VERSION_1, signers.len() as u8, read_only(signers), read_only(others)];
     bytes.extend(encode(&(SETTINGS, blockhash, calls.len() as u8, all.len() as u8)));
     bytes.extend(all.iter().flat_map(|account| account.address.0));
-    bytes.extend(encode(&(0_u64, COMPUTE_UNITS, LOADED_BYTES, HEAP_BYTES)));
+    bytes.extend(encode(&(bid, COMPUTE_UNITS, LOADED_BYTES, HEAP_BYTES)));
     for Call { program, accounts, data } in calls {
         bytes.extend(encode(&(index(*program), accounts.len() as u8, data.len() as u16)));
     }

@@ -1,5 +1,6 @@
 //! Whatever an RPC node does, short of inventing, costs time and no money.
 
+mod fees;
 mod host;
 mod solana;
 mod world;
@@ -10,8 +11,8 @@ use futures_util::future::join_all;
 use meterline_ledger_client::{Error, Ledger};
 use meterline_mirror::solana::{self as client, Http, Rpc};
 use meterline_protocol::{
-    Amount, Height, HubId, encode,
-    ledger::{Action, Failure, Rejection},
+    Amount, Epoch, Height, HubId, ProviderId, encode,
+    ledger::{Action, ClaimRow, Failure, Rejection},
     relay::RelayInfo,
 };
 use meterline_solana_layout::Report;
@@ -273,6 +274,9 @@ async fn the_wallet_pays_for_nothing_hopeless_and_for_few_free_accounts() {
     let relays = (0..70).map(|seed| RelayInfo { key: key(seed).public(), address: "a:1".into() });
     let wide = Action::SetHubRelays { hub: HubId(0), relays: relays.collect() };
     assert_eq!(ledger.execute(&key(1), wide).await, Err(Rejection::TooLarge.into()));
+    let row = |hub| ClaimRow { hub: HubId(hub), epoch: Epoch(1), proof: Default::default() };
+    let claim = Action::Claim { provider: ProviderId(0), rows: (0..5).map(row).collect() };
+    assert_eq!(ledger.execute(&key(1), claim).await, Err(Rejection::TooLarge.into()));
 
     let attempts =
         join_all((0..10).map(async |_| ledger.submit(&key(3), pay(2, FUNDS)).await)).await;

@@ -4,9 +4,11 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use meterline_mirror::solana::{Account, Commitment, Error, Landed, Listed, Result, Rpc, wire};
-use meterline_protocol::{PublicKey, Signature, encode};
+use meterline_protocol::{PublicKey, SecretKey, Signature, encode};
 use meterline_settlement::{Chain, Envelope};
-use meterline_solana_layout::{Address, Head, Instruction, Rent, Report, Seed, Setup, data::Table};
+use meterline_solana_layout::{
+    Address, Call, Head, Instruction, Rent, Report, Seed, Setup, data::Table,
+};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -116,6 +118,10 @@ pub struct Faults {
     /// It shows its newest slot where the finalized one is asked for, except by `finalized_slot`.
     pub ignores_finality: bool,
     pub drops_sends: bool,
+    /// It drops what offers a lower priority fee.
+    pub least_bid: u64,
+    /// This key carries each transaction itself, between its simulation and its landing.
+    pub outrun_by: Option<SecretKey>,
     pub hidden: BTreeSet<[u8; 64]>,
     /// It knows no later slot than this.
     pub stuck_at: Option<u64>,
@@ -169,6 +175,11 @@ impl Node {
         };
         self.solana.log.lock().iter().map(|it| &it.0).filter(is_shown).cloned().collect()
     }
+}
+
+pub fn bid(transaction: &[u8]) -> u64 {
+    let settings = &transaction[42 + 32 * usize::from(transaction[41])..];
+    u64::from_le_bytes(*settings.first_chunk().unwrap())
 }
 
 fn account(table: Table, value: &impl borsh::BorshSerialize) -> Account {
@@ -228,8 +239,14 @@ impl Rpc for Node {
         if simulated.is_none() || !self.solana.is_fresh(transaction) {
             return Err(Error::Refused("the simulation failed".into()));
         }
-        let drops_sends = self.faults.lock().drops_sends;
-        if !drops_sends && !self.happens() {
+        let Faults { drops_sends, least_bid, outrun_by, .. } = self.faults.lock().clone();
+        if let Some(rival) = outrun_by {
+            let data = wire::last_instruction(transaction).unwrap().into();
+            let call = Call { program: PROGRAM, accounts: Vec::new(), data };
+            let blockhash = *transaction[8..].first_chunk().unwrap();
+            self.solana.land(&wire::sign(&[call], &[&rival], blockhash).bytes);
+        }
+        if !drops_sends && bid(transaction) >= least_bid && !self.happens() {
             let (solana, bytes, delay) =
                 (self.solana.clone(), transaction.to_vec(), self.delay(40_000));
             tokio::spawn(async move {

@@ -18,6 +18,7 @@ use crate::{
 };
 
 pub const FREE_ACCOUNTS: u32 = 3;
+pub const PRIORITY: u64 = 777;
 
 pub fn key(seed: u8) -> SecretKey {
     SecretKey::from_seed([seed; 32])
@@ -99,6 +100,7 @@ impl World {
             program: PROGRAM,
             ledger: self.network(&[]).ledger,
             free_accounts_per_hour: FREE_ACCOUNTS,
+            priority_lamports: PRIORITY,
             listener: Default::default(),
         };
         let identity = Identity { key: key(101), wallet: wallet(mirror) };
