@@ -12,6 +12,8 @@ class Step:
     cores: int = 0
     #: Earlier steps that must pass first.
     needs: tuple[str, ...] = ("build",)
+    #: Earlier steps that must end first, if they are run at all.
+    after: tuple[str, ...] = ()
 
 
 def with_needs(steps: list[Step], names: set[str]) -> set[str]:
@@ -35,10 +37,11 @@ class Schedule:
             needs = [self.passed.get(name) for name in step.needs]
             free = [core for core in self.cores if not any(core in it for it in self.reserved.values())]
             has_room = len(free) >= min(step.cores, len(self.cores)) and not (self.in_turn and self.reserved)
+            is_next = not any(it.name in step.after for it in (*self.waiting, *self.reserved))
             if False in needs:
                 self.waiting.remove(step)
                 self.passed[step.name] = False
-            elif all(needs) and has_room:
+            elif all(needs) and has_room and is_next:
                 self.waiting.remove(step)
                 self.reserved[step] = free[: step.cores]
                 yield step, self.reserved[step] if step.cores and not self.in_turn else self.cores

@@ -9,6 +9,8 @@ WITH_PACKAGES = ("build", "packages")
 
 # Sets of Rust tests, in nextest's language.
 SIMULATED = "package(meterline-sim) | package(meterline-model) | (package(meterline-replica) & test(/^model::/))"
+#: It plays its seeds one at a time. With the same priority as hundreds of others it would end long after them.
+REPLAYS = "package(meterline-sim) & test(=a_seed_repeats_exactly)"
 BENCH = "binary_id(meterline::bench)"
 
 
@@ -39,11 +41,17 @@ STAGES = {
         Step("solana", "tests/solana/run", needs=()),
         Step("docs", "tests/docs/run"),
         Step("planted-build", prepare("planted")),
-        Step("simulations", "nice " + nextest(SIMULATED)),
+        Step("replays", nextest(REPLAYS)),
+        Step("simulations", "nice " + nextest(f"({SIMULATED}) - ({REPLAYS})")),
         Step("few-seeds", '"$METERLINE-sim" run 16'),
-        Step("planted-seeds", "nice tests/planted/run --seeds", needs=("planted-build",)),
-        Step("clippy", "cargo clippy --locked --workspace --all-targets --keep-going -- -D warnings"),
-        Step("doc-tests", "cargo test --locked --workspace --doc --no-fail-fast"),
+        Step("planted-seeds", "tests/planted/run --seeds", needs=("planted-build",)),
+        # Cargo lets one build run at a time, and nothing waits for these two.
+        Step(
+            "clippy",
+            "cargo clippy --locked --workspace --all-targets --keep-going -- -D warnings",
+            after=("planted-build",),
+        ),
+        Step("doc-tests", "cargo test --locked --workspace --doc --no-fail-fast", after=("planted-build",)),
     ],
     # From here on tests run in real time, so nothing is built beside them, and no two steps share a core.
     # These three have the tightest limits. Virtual cores share real ones, so they leave much of the machine idle.

@@ -20,7 +20,7 @@ def test_every_step_runs_once_after_its_needs_and_on_cores_of_its_own(count):
             schedule, running = Schedule(steps, cores, in_turn, passed), {}
             while True:
                 for step, given in schedule.start():
-                    assert all(passed[name] for name in step.needs)
+                    assert all(passed[name] for name in step.needs + step.after)
                     assert set(given) <= set(cores) and len(given) >= min(step.cores or count, count)
                     assert not (step.cores or in_turn) or not any(set(given) & it for it in running.values())
                     running[step] = set(given)
