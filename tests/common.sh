@@ -26,6 +26,6 @@ run_rust() {
 # run_in_shards MOST FOLDER [PYTEST'S ARGUMENTS]: three shards for four cores, up to MOST, or as many as SHARDS says.
 run_in_shards() {
     local fit=$(((3 * $(nproc) + 1) / 4))
-    "${pytest[@]}" -o pythonpath=tests/interop -o testpaths="$2" -o console_output_style=classic -p shards \
-        --dist=each --numprocesses="${SHARDS:-$((fit < $1 ? fit : $1))}" "${@:3}"
+    "${pytest[@]}" -o "pythonpath=tests/interop tests/harness" -o testpaths="$2" -o console_output_style=classic \
+        -p shards --dist=each --numprocesses="${SHARDS:-$((fit < $1 ? fit : $1))}" "${@:3}"
 }

@@ -10,8 +10,8 @@ import shutil
 
 from exits import PATIENCE_S, acting, streamers
 from faults import HEALING_S, Nemesis, empty_disk, impose, layers_of, unsynced_writes_lost
+from links import CHOKE_AFTER_BYTES
 from load import PROVIDERS, RICH
-from proxy import CHOKE_AFTER_BYTES
 
 HUBS = [dict(replicas=3)]
 VALIDATORS, RELAYS = 4, 1

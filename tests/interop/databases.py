@@ -1,11 +1,7 @@
 """One PostgreSQL server, with a database for each provider that has several instances."""
 
-import runpy
-from pathlib import Path
-
-from processes import reserve_port
-
-Postgres = runpy.run_path(Path(__file__).parents[1] / "servers/servers.py")["Postgres"]
+from addresses import reserve_port
+from servers import Postgres
 
 
 class Databases:

@@ -1,9 +1,9 @@
 """A cluster apart from the world's, for tests that write their own server and pay only as a user's program does."""
 
 import json
-import threading
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from http.server import BaseHTTPRequestHandler
 
+from web import serve
 from world import PROGRAM, World
 
 GATEWAY = """
@@ -70,9 +70,7 @@ class Market(World):
 
     def open_shop(self, name, settings, answer=None, upstream="http://{}"):
         """A new provider's server, which calls its `answer` with each request. Its `gateway` stands before it."""
-        server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
-        server.answer = answer
-        threading.Thread(target=server.serve_forever, daemon=True).start()
+        server = serve(Handler, answer=answer)
         self.new_key(f"{name}.key")
         self.run("register", "--key", f"{name}.key")
         upstream = upstream.format(f"127.0.0.1:{server.server_port}")

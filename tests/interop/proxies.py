@@ -8,17 +8,12 @@ from typing import Any
 
 import httpx
 
+from layout import write_secret
 from processes import PATIENCE_S, Process, reserve_port
 from world import PROGRAM
 
 #: The stock clients in agents/ send this.
 API_KEY = "a-local-key-for-tests"
-
-
-def write_secret(path: Path, content: bytes) -> Path:
-    path.touch(0o600)
-    path.write_bytes(content)
-    return path
 
 
 def code(response: httpx.Response) -> tuple[int, str]:
@@ -55,8 +50,7 @@ class Proxy:
 
     def kill(self) -> None:
         for process in self.processes:
-            process.child.kill()
-            process.child.wait()
+            process.kill()
 
     def get(self, path: str, key: str = API_KEY, **headers: str) -> httpx.Response:
         return self.http.get(path, headers={"authorization": f"Bearer {key}", **headers})

@@ -2,12 +2,13 @@
 
 import sys
 import threading
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from http.server import BaseHTTPRequestHandler
 
 import pytest
 
 from processes import PATIENCE_S, reserve_port
 from receipts import decode, encode
+from web import serve
 from world import HERE, PRICE, Result, numbered
 
 
@@ -76,8 +77,7 @@ def test_a_success_that_a_middleware_never_heard_is_credit(world, account, tag, 
 
         do_POST = do_GET
 
-    proxy = ThreadingHTTPServer(("127.0.0.1", 0), LossyProxy)
-    threading.Thread(target=proxy.serve_forever, daemon=True).start()
+    proxy = serve(LossyProxy)
     arguments = [f"http://127.0.0.1:{proxy.server_port}", world.upstream, reserve_port()]
     service = world.spawn(f"lossy-{kind}", program, HERE / "servers" / file, *arguments)
     url, origin = f"{service.url}/work?tag={tag}", world.servers[kind][0]

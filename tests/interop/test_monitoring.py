@@ -6,13 +6,14 @@ import re
 import shutil
 import signal
 import subprocess
-from contextlib import suppress
 from pathlib import Path
 
 import httpx
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
+from file_systems import records_in
+from layout import role_of
 from processes import PATIENCE_S, Process, until
 from world import PROGRAM, scrape
 
@@ -20,20 +21,11 @@ ROOT = Path(__file__).parents[2]
 expect.set_options(timeout=PATIENCE_S * 1000)
 
 
-def witness_links():
-    """Each link in the machine's memory, with the folder that its witness describes."""
-    links = {}
-    for link in Path(f"/dev/shm/meterline-{os.getuid()}").glob("*.folder"):
-        with suppress(FileNotFoundError):  # Other tests' nodes replace and remove their links meanwhile.
-            links[link] = link.readlink()
-    return links
-
-
 class Dev:
     def __init__(self, folder):
         self.folder, self.processes = folder, []
         # An earlier run may have had a folder of the same name, and witnesses outlast their folders.
-        self.older_links = witness_links()
+        self.older_records = {record for record, _ in records_in("/dev/shm")}
         self.main = self.spawn("dev", "dev", "--relays=1")
         self.page = self.main.prints(r"status page is at (\S+)\s+Ready")[1]
 
@@ -53,12 +45,12 @@ class Dev:
     def lose_memory(self, node):
         """Removes the node's witness, as a loss of power would. Without it a replica waits at the restart barrier."""
         folder = (self.folder / ".meterline" / node).resolve()
-        [link] = {link for link, to in witness_links().items() if to.is_relative_to(folder)} - self.older_links.keys()
-        link.with_suffix("").unlink()
+        [record] = {record for record, of in records_in("/dev/shm") if of.is_relative_to(folder)} - self.older_records
+        record.unlink()
 
     def revive(self, node):
         """Gives the address of its HTTP port, from a log in which every line must be JSON."""
-        kind, config = re.match("[a-z]+", node)[0], f".meterline/{node}/node.toml"
+        kind, config = role_of(node), f".meterline/{node}/node.toml"
         process = self.spawn(node, kind, "run", config, "--http=127.0.0.1:0", "--log=json")
         process.prints("serving metrics.*\n")
         events = [json.loads(line) for line in process.log.read_text().split("\n")[:-1]]

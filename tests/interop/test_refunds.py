@@ -1,13 +1,10 @@
 """Unused credit goes back to its account's owner, once, from either store, and the books say so."""
 
 import json
-import os
-import re
-import signal
 import subprocess
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +12,7 @@ import pytest
 
 from market import Market
 from meterline import Balance, PaymentError, Wallet, paying_client
-from processes import PATIENCE_S, is_running, reserve_port, until
+from processes import PATIENCE_S, pausing, reserve_port, until
 from proxies import API_KEY, Proxy
 from world import HERE, PROGRAM, Account, World
 
@@ -68,8 +65,7 @@ class Shop:
 
     def kill(self) -> None:
         for gateway in self.gateways:
-            gateway.child.kill()
-            gateway.child.wait()
+            gateway.kill()
 
     @property
     def store(self) -> str | Path:
@@ -112,18 +108,8 @@ def balance_at(wallet: Wallet, url: str) -> Balance | None:
         return None
 
 
-@contextmanager
-def paused(market: Market, nodes: str) -> Iterator[None]:
-    pids = [int(pid) for pid in re.findall(rf"{nodes}\S* +pid (\d+)", market.dev.log.read_text())]
-    assert pids
-    try:
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
-        until(lambda: not any(map(is_running, pids)), f"each {nodes} to stop")
-        yield
-    finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
+def paused(market: Market, nodes: str) -> AbstractContextManager[None]:
+    return pausing(*market.pids(nodes))
 
 
 def test_each_client_gets_its_credit_back_once_through_kills_and_an_outage(

@@ -1,7 +1,8 @@
 """Times 20 parallel calls of 100 ms through two instances, beside one call, and beside 20 that are free.
 
     tests/interop/run --prepare
-    METERLINE=$PWD/target/release/meterline tests/interop/.venv/bin/python tests/interop/time_parallel.py
+    METERLINE=$PWD/target/release/meterline PYTHONPATH=tests/harness \
+        tests/interop/.venv/bin/python tests/interop/time_parallel.py
 
 Each cell is one call, then twenty, in ms: the medians of nine rounds. Arguments leave out the other servers.
 """

@@ -1,7 +1,8 @@
 """Times the commands that need no block, and what paying adds to each agent's CPU time. Linux only.
 
     tests/interop/run --prepare
-    METERLINE=$PWD/target/release/meterline tests/interop/.venv/bin/python tests/interop/time_wallets.py
+    METERLINE=$PWD/target/release/meterline PYTHONPATH=tests/harness \
+        tests/interop/.venv/bin/python tests/interop/time_wallets.py
 
 An agent's figures include the tests' own record of each exchange.
 """

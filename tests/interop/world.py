@@ -20,12 +20,12 @@ from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
 from databases import Databases
 from meterline import Signer
-from processes import PATIENCE_S, Process, is_running, reserve_port, until
+from processes import PATIENCE_S, Process, reserve_port, send_signal, until
+from program import PROGRAM, run
 from receipts import Receipts, decode, encode
 
 HERE = Path(__file__).parent
 EXAMPLES = Path(os.environ.get("EXAMPLES", HERE.parents[1] / "examples"))
-PROGRAM = os.environ["METERLINE"]
 PRICE = 250
 #: Enough for the fees of registering or opening an account, and of some thousand claims.
 FEE_MONEY = 3_000_000
@@ -138,10 +138,9 @@ class World:
         return self.processes[-1]
 
     def run(self, *arguments):
-        command = [PROGRAM, *map(str, arguments), "--json"]
-        done = subprocess.run(command, cwd=self.folder, capture_output=True, text=True, timeout=PATIENCE_S)
-        assert done.returncode == 0, f"{command}: {done.stdout} {done.stderr}"
-        return json.loads(done.stdout)
+        said = run(self.folder, PROGRAM, *arguments, "--json")
+        assert said.code == 0, f"{arguments}: {said.out} {said.err}"
+        return json.loads(said.out)
 
     def new_key(self, key, balance=FEE_MONEY):
         public = self.run("keys", "new", key)["public"]
@@ -199,12 +198,14 @@ class World:
         statuses = (replica.get("status", {}) for replica in self.run("status")["hubs"][hub]["replicas"])
         return next((it["replica"] for it in statuses if it and it["leader"] == it["replica"]), None)
 
+    def pids(self, nodes):
+        """Of the nodes whose names begin so."""
+        pids = [int(pid) for pid in re.findall(rf"{nodes}\S* +pid (\d+)", self.dev.log.read_text())]
+        assert pids
+        return pids
+
     def kill(self, hub, replica, how=signal.SIGKILL):
-        pid = int(re.search(rf"hub{hub}-{replica} +pid (\d+)", self.dev.log.read_text())[1])
-        os.kill(pid, how)
-        if how == signal.SIGSTOP:
-            # Its other threads go on until the one that takes the signal has run.
-            until(lambda: not is_running(pid), "a replica to stop")
+        send_signal(how, self.pids(f"hub{hub}-{replica}")[0])
 
 
 class Agent:

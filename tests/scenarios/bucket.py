@@ -4,7 +4,8 @@ import hashlib
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, urlsplit
 
-from proxies import in_background, parse
+from addresses import parse
+from web import in_background
 
 
 class Bucket(ThreadingHTTPServer):

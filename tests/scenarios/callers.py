@@ -16,9 +16,9 @@ from x402.http import FacilitatorConfig, HTTPFacilitatorClientSync
 from x402.schemas import PaymentPayload, PaymentRequirements
 
 import meterline
+from addresses import parse
 from fleet import PRICE, require, until
 from meterline.x402 import FacilitatorSync
-from proxies import parse
 
 ORIGIN = "https://shop.example"
 

@@ -3,19 +3,17 @@
 import base64
 import json
 import os
-import random
 import signal
-import subprocess
-import threading
-import time
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from typing import NamedTuple
-from urllib.error import HTTPError
-from urllib.request import ProxyHandler, Request, build_opener
+from http.server import BaseHTTPRequestHandler
 
+from addresses import addresses_at, own_host
+from layout import PORTS, role_of, settings
+from processes import Process
+from program import PROGRAM, run
 from proxies import Proxy
+from waits import require, within
+from web import get, metrics_in, serve
 
-PROGRAM = os.environ["METERLINE"]
 PRICE = 250
 FEE = 1000
 #: A presentation window of 40 s. Silence is still a day.
@@ -23,47 +21,9 @@ SHORT_WINDOW = "lease_s = 36\npresentation = 20\nbacklog = 2"
 VALIDATORS = [f"validator-{index}" for index in range(4)]
 
 
-class SetupError(Exception):
-    """The scenario did not get as far as its promise. This fails even a test that is expected to fail."""
-
-
-def require(condition, what=""):
-    if not condition:
-        raise SetupError(what)
-
-
-def within(seconds, condition):
-    """The first true value of the condition, or its last value when the time is up."""
-    deadline = time.monotonic() + seconds
-    while not (found := condition()) and time.monotonic() < deadline:
-        time.sleep(0.3)
-    return found
-
-
 def until(what, condition, seconds=90):
     require(found := within(seconds, condition), f"waited in vain for {what}")
     return found
-
-
-def get(url, payment=None, timeout=60):
-    request = Request(url, headers={"PAYMENT-SIGNATURE": payment} if payment else {})
-    try:
-        return build_opener(ProxyHandler({})).open(request, timeout=timeout)
-    except HTTPError as refusal:
-        return refusal
-
-
-def tables(rows):
-    return "[" + ", ".join("{ " + ", ".join(f'{k} = "{v}"' for k, v in it.items()) + " }" for it in rows) + "]"
-
-
-class Said(NamedTuple):
-    code: int
-    out: str
-    err: str
-
-    def __str__(self):
-        return f"exit code {self.code}: {' '.join((self.out + self.err).split())[:400]}"
 
 
 class Api(BaseHTTPRequestHandler):
@@ -86,17 +46,16 @@ class Fleet:
 
     def __init__(self, folder):
         self.folder, self.network = folder, "out/network.toml"
-        # All of 127/8 is loopback, so no other test has this address.
-        self.host = f"127.{random.randint(1, 250)}.{random.randint(0, 250)}.{random.randint(1, 250)}"
-        self.ports = iter(range(12000, 13000))
+        self.host = own_host()
+        self.addresses = addresses_at(self.host, 12000)
         self.processes, self.folders, self.monitors, self.api = {}, {}, {}, None
 
     def launch(self, terms="", hubs=1, replicas=1, relays=0, epoch_ms=500, one_owner=False):
         self.terms, self.epoch_ms, self.hubs = terms, epoch_ms, []
         self.keys = {name: self.new_key(name) for name in ("shop", "payee", "payer", "other", "owner")}
-        self.ledger = [self.site("clients", "admitted", "peers")]
-        self.validators = [self.site("hubs", "proofs") for _ in VALIDATORS]
-        self.relays = [self.site("address") for _ in range(relays)]
+        self.ledger = [self.site(*PORTS["ledger"])]
+        self.validators = [self.site(*PORTS["validator"]) for _ in VALIDATORS]
+        self.relays = [self.site(*PORTS["relay"]) for _ in range(relays)]
         for _ in range(hubs):
             self.plan_hub(replicas, one_owner)
         self.write_file()
@@ -114,20 +73,20 @@ class Fleet:
     # The fleet file
 
     def address(self):
-        return f"{self.host}:{next(self.ports)}"
+        return next(self.addresses)
 
     def site(self, *names):
         return {name: self.address() for name in names}
 
     def plan_hub(self, replicas, has_owner):
-        self.hubs.append(([self.site("clients", "private", "peers") for _ in range(replicas)], has_owner))
+        self.hubs.append(([self.site(*PORTS["hub"]) for _ in range(replicas)], has_owner))
 
     def write_file(self):
         balances = [[self.keys[name], 10**10] for name in ("shop", "payer", "other")]
-        text = f"epoch_ms = {self.epoch_ms}\nbalances = {json.dumps(balances)}\nledger = {tables(self.ledger)}\n"
-        text += f"validators = {tables(self.validators)}\nrelays = {tables(self.relays)}\n[terms]\n{self.terms}\n"
+        text = settings(epoch_ms=self.epoch_ms, balances=balances, ledger=self.ledger, validators=self.validators)
+        text += settings(relays=self.relays) + f"[terms]\n{self.terms}\n"
         for sites, has_owner in self.hubs:
-            text += f"[[hub]]\nreplicas = {tables(sites)}\n" + f'owner = "{self.keys["owner"]}"\n' * has_owner
+            text += "[[hub]]\n" + settings(replicas=sites) + settings(owner=self.keys["owner"]) * has_owner
         (self.folder / "fleet.toml").write_text(text)
 
     # Processes
@@ -137,10 +96,8 @@ class Fleet:
 
     def spawn(self, name, line, **options):
         """Call it from the main thread, since the process ends with the thread that started it."""
-        command = ["setpriv", "--pdeathsig", "KILL", *self.command(line)]
-        with open(self.folder / f"{name}.log", "a") as log:
-            options = {"cwd": self.folder, "stdout": log, "stderr": log, **options}
-            self.processes[name] = subprocess.Popen(command, **options)
+        options = {"cwd": self.folder, "appends": True, "text": False, **options}
+        self.processes[name] = Process(self.folder / f"{name}.log", *self.command(line), **options).child
         return self.processes[name]
 
     def log(self, name):
@@ -156,8 +113,7 @@ class Fleet:
 
     def start(self, *nodes):
         for node in nodes:
-            kind = node.split("-")[0].rstrip("0123456789")
-            self.spawn(node, f"{kind} run {self.folders[node]}/node.toml --http {self.monitor(node)}")
+            self.spawn(node, f"{role_of(node)} run {self.folders[node]}/node.toml --http {self.monitor(node)}")
 
     def kill(self, *names, how=signal.SIGKILL):
         for name in names:
@@ -176,18 +132,12 @@ class Fleet:
         return self.look(name, "/readyz")[0] == 200
 
     def metrics(self, name):
-        rows = [it.rsplit(" ", 1) for it in self.look(name, "/metrics")[1].splitlines() if it.startswith("meterline_")]
-        return {key.removeprefix("meterline_"): float(value) for key, value in rows}
+        return metrics_in(self.look(name, "/metrics")[1])
 
     # Commands
 
     def run(self, line, text=None, seconds=150):
-        options = {"cwd": self.folder, "capture_output": True, "text": True, "timeout": seconds, "input": text}
-        try:
-            done = subprocess.run(self.command(line), **options)
-        except subprocess.TimeoutExpired:
-            return Said(-1, "", f"still running after {seconds} s")
-        return Said(done.returncode, done.stdout, done.stderr)
+        return run(self.folder, *self.command(line), text=text, seconds=seconds)
 
     def do(self, line):
         said = self.run(line)
@@ -260,11 +210,12 @@ class Fleet:
             {settings}
         """)
 
+    def start_api(self, handler=Api):
+        self.api = self.api or serve(handler, f"{self.host}:8000", on_work=lambda: None)
+        return self.api
+
     def gate(self, name="gate", port=8402, settings="", price=PRICE, **options):
-        if not self.api:
-            self.api = ThreadingHTTPServer((self.host, 8000), Api)
-            self.api.on_work = lambda: None
-            threading.Thread(target=self.api.serve_forever, daemon=True).start()
+        self.start_api()
         self.write_gate_config(name, port, settings, price)
         (self.folder / f"{name}.log").write_text("")
         self.spawn(name, f"gate {name}.toml --http {self.monitor(name)}", **options)

@@ -13,8 +13,9 @@ from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
+from file_systems import records_in
 from fleet import PRICE, VALIDATORS, require
-from old_fleet import HUBS, PAYERS, PROVIDERS, SAMPLES, SampleFleet, record_places, records_in
+from old_fleet import HUBS, PAYERS, PROVIDERS, SAMPLES, SampleFleet, record_places
 from proxies import Proxy
 
 #: A store logs its route with each sale, so a few sales of this one fill a log that compresses well.
@@ -142,7 +143,7 @@ class Maker(SampleFleet):
         self.kill("ledger-0", how=ending)
 
     def records(self, directory, prefix):
-        ours = [(file, folder) for file, folder in records_in(directory) if folder.is_relative_to(self.folder)]
+        ours = [(file, folder) for file, folder in records_in(directory.parent) if folder.is_relative_to(self.folder)]
         return {
             file.name.removeprefix(prefix): [str(folder.relative_to(self.folder)), file.read_bytes().hex()]
             for file, folder in ours

@@ -7,11 +7,11 @@ import socket
 import tarfile
 from collections import Counter
 from contextlib import suppress
-from http.server import ThreadingHTTPServer
 from pathlib import Path
 
-from fleet import Api, Fleet, until
-from proxies import in_background
+from addresses import addresses_at
+from file_systems import records_in
+from fleet import Fleet, until
 
 SAMPLES = Path(__file__).with_name("samples")
 #: Each provider's key, in the order of their numbers, with its gateways.
@@ -29,13 +29,6 @@ def record_places():
     return {"memory": (Path("/dev/shm", own), f"{boot}-"), "disk": (Path("/var/tmp", own), "")}
 
 
-def records_in(directory):
-    """Each record there, with the folder that it describes."""
-    for link in directory.glob("*.folder"):
-        with suppress(FileNotFoundError):  # Other tests' nodes replace their links meanwhile.
-            yield link.with_suffix(""), link.readlink()
-
-
 def add_up(reports):
     """The rows of several stores' `sales`, as one table."""
     table = Counter()
@@ -49,10 +42,7 @@ class SampleFleet(Fleet):
     """What the making of a sample and its tests both need."""
 
     def start_gate(self, name):
-        if not self.api:
-            self.api = ThreadingHTTPServer((self.host, 8000), Api)
-            self.api.on_work = lambda: None
-            in_background(self.api.serve_forever)
+        self.start_api()
         (self.folder / f"{name}.log").write_text("")
         gate = self.spawn(name, f"gate {name}.toml --http {self.monitor(name)}")
         until(name, lambda: "listening on" in self.log(name) or gate.poll() is not None)
@@ -72,7 +62,7 @@ class SampleFleet(Fleet):
 
     def forget_records(self):
         for directory, _ in record_places().values():
-            for record, folder in records_in(directory):
+            for record, folder in records_in(directory.parent):
                 if self.folder.name in folder.parts:
                     record.unlink(missing_ok=True)
                     record.with_suffix(".folder").unlink()
@@ -93,7 +83,8 @@ class OldFleet(SampleFleet):
             sample.extraction_filter = getattr(tarfile, "data_filter", None)
             sample.extractall(self.folder)
         self.facts = json.loads((self.folder / "facts.json").read_text())
-        self.host, self.folders, self.ports = self.facts["host"], self.facts["folders"], iter(range(12500, 13000))
+        self.host, self.folders = self.facts["host"], self.facts["folders"]
+        self.addresses = addresses_at(self.host, 12500)
         # Its addresses are on its ledger, and its records go by its ids. So the tests of one sample take turns.
         self.turn = until("another test of this sample to end", self.take_turn, seconds=900)
         self.forget_records()

@@ -1,60 +1,60 @@
 """TCP proxies that lose or hold what passes between a client and a server."""
 
-import queue
 import socket
 import struct
-import threading
 import time
 from contextlib import suppress
 from pathlib import Path
 
-
-def parse(address):
-    host, port = address.rsplit(":", 1)
-    return host, int(port)
+from tcp_proxy import Poller, TcpProxy
+from web import in_background
 
 
-def in_background(job, *arguments):
-    threading.Thread(target=job, args=arguments, daemon=True).start()
+class OnThread(TcpProxy):
+    """It runs on a thread of its own. When one end leaves, the other learns of it only once it has spoken again."""
 
-
-class Listener:
     def __init__(self, address, target):
-        self.target = parse(target)
-        in_background(self.serve, socket.create_server(parse(address)))
+        super().__init__(Poller(), address, target)
+        self.waker, self.woken = socket.socketpair()
+        self.woken.setblocking(False)
+        self.poller.watch(self.woken, self.on_wake)
+        in_background(self.run)
 
-    def serve(self, listener):
+    def run(self):
         while True:
-            client = listener.accept()[0]
-            try:
-                self.join(client, socket.create_connection(self.target))
-            except OSError:
-                client.close()
+            self.poller.poll()
+
+    def wake(self):
+        """Has it look again at all that it holds back. Any thread may call this."""
+        self.waker.send(b".")
+
+    def on_wake(self):
+        with suppress(BlockingIOError):
+            self.woken.recv(1 << 16)
+        self.flow_all()
+
+    def on_read(self, stream):
+        stream.has_ended = any(it.has_ended for it in stream.connection.streams)
+
+    def on_end(self, stream):
+        if all(it.has_ended and not it.held for it in stream.connection.streams):
+            stream.connection.close()
 
 
-class Proxy(Listener):
+class Proxy(OnThread):
     """While `mutes_after` is set, a connection loses all answers once its client has spoken that many times.
 
     With 3, the handshake and the greeting pass, and the answer to the voucher does not."""
 
     mutes_after = None
 
-    def join(self, client, server):
-        state = {"turns": 0, "last": None, "client": client}
-        in_background(self.pump, client, server, True, state)
-        in_background(self.pump, server, client, False, state)
+    def on_read(self, stream):
+        super().on_read(stream)
+        if stream.is_answer and self.is_mute(stream.connection):
+            stream.held = b""
 
-    def pump(self, source, sink, is_up, state):
-        with suppress(OSError):
-            while data := source.recv(65536):
-                state["turns"] += is_up and state["last"] is not True
-                state["last"] = is_up
-                if is_up or not self.is_mute(state):
-                    sink.sendall(data)
-        sink.close()
-
-    def is_mute(self, state):
-        return self.mutes_after is not None and state["turns"] >= self.mutes_after
+    def is_mute(self, connection):
+        return (turns := self.mutes_after) is not None and connection.turns >= turns
 
 
 class MutesSome(Proxy):
@@ -62,8 +62,8 @@ class MutesSome(Proxy):
 
     muted, mutes_after = (), 3
 
-    def is_mute(self, state):
-        return super().is_mute(state) and any(is_peer(it, state["client"]) for it in self.muted)
+    def is_mute(self, connection):
+        return super().is_mute(connection) and any(is_peer(it, connection.client) for it in self.muted)
 
 
 def peer_inode(connection):
@@ -97,11 +97,11 @@ class BreakFirst(Proxy):
         self.is_delivered, self.before_the_break, self.is_first = is_delivered, before_the_break, True
         super().__init__(address, target)
 
-    def join(self, client, server):
+    def join(self, client):
         if not self.is_first:
-            return super().join(client, server)
-        self.is_first = False
-        with client, server:
+            return super().join(client)
+        with suppress(OSError), client, socket.create_connection(self.target) as server:
+            self.is_first = False
             time.sleep(0.5)
             request = client.recv(65536)
             if self.is_delivered:
@@ -110,54 +110,65 @@ class BreakFirst(Proxy):
             self.before_the_break()
 
 
-class Delay(Listener):
-    """After `stall`, the connections that are open keep what their clients send until `release`."""
+class Delay(OnThread):
+    """After `stall`, the connections that are open keep what their clients send until `release`.
+
+    Neither end ever learns that the other has left."""
 
     def __init__(self, address, target):
-        self.gates = []
+        self.stalled, self.kept = set(), {}
         super().__init__(address, target)
 
     def stall(self):
-        for gate in self.gates:
-            gate.clear()
+        self.stalled = set(self.connections)
 
     def release(self):
-        for gate in self.gates:
-            gate.set()
+        self.stalled = set()
+        self.wake()
 
-    def join(self, client, server):
-        gate, sent = threading.Event(), queue.Queue()
-        gate.set()
-        self.gates.append(gate)
-        in_background(self.read, client, sent.put)
-        in_background(self.write, sent, gate, server)
-        in_background(self.read, server, client.sendall)
+    def on_read(self, stream):
+        if not stream.is_answer and (stream.connection in self.stalled or stream.connection in self.kept):
+            self.kept.setdefault(stream.connection, []).append(stream.held)
+            stream.held = b""
 
-    def read(self, source, deliver):
-        with suppress(OSError):
-            while data := source.recv(65536):
-                with suppress(OSError):
-                    deliver(data)
+    def flow(self, connection):
+        if connection in self.kept and connection not in self.stalled:
+            connection.streams[0].held += b"".join(self.kept.pop(connection))
+        super().flow(connection)
 
-    def write(self, sent, gate, server):
-        with suppress(OSError):
-            while data := sent.get():
-                gate.wait()
-                server.sendall(data)
+    def send(self, stream):
+        try:
+            return super().send(stream)
+        except (BrokenPipeError, ConnectionResetError):
+            return len(stream.held)
+
+    def on_end(self, stream):
+        pass
 
 
-class Narrow(Listener):
+class Narrow(OnThread):
     """While `pause_s` is set, it waits that long after each 100 bytes of the answers."""
 
     pause_s = 0
 
-    def join(self, client, server):
-        in_background(self.pump, client, server, True)
-        in_background(self.pump, server, client, False)
+    def __init__(self, address, target):
+        self.pausing = set()
+        super().__init__(address, target)
 
-    def pump(self, source, sink, is_up):
-        with suppress(OSError):
-            while data := source.recv(65536 if is_up else 100):
-                sink.sendall(data)
-                time.sleep(0 if is_up else self.pause_s)
-        sink.close()
+    def read_size(self, stream):
+        return 100 if stream.is_answer else super().read_size(stream)
+
+    def holds_back(self, stream):
+        return stream in self.pausing
+
+    def send(self, stream):
+        sent = super().send(stream)
+        if stream.is_answer and self.pause_s:
+            self.pausing.add(stream)
+            in_background(self.end_pause, stream)
+        return sent
+
+    def end_pause(self, stream):
+        time.sleep(self.pause_s)
+        self.pausing.remove(stream)
+        self.wake()

@@ -2,11 +2,9 @@
 
 import signal
 from contextlib import suppress
-from http.server import ThreadingHTTPServer
 
 from callers import Signer
 from fleet import PRICE, require, until, within
-from proxies import in_background
 from servers import Nginx, Postgres
 
 
@@ -33,9 +31,7 @@ class Shop:
         return self.servers[-1].url
 
     def serve(self, handler):
-        self.fleet.api = ThreadingHTTPServer((self.fleet.host, 8000), handler)
-        self.fleet.api.socket.listen(512)
-        in_background(self.fleet.api.serve_forever)
+        self.fleet.start_api(handler).socket.listen(512)
         return self.fleet.api
 
     # Instances

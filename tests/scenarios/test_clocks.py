@@ -1,11 +1,10 @@
 """A provider's machines need not agree on the time."""
 
-import os
-import subprocess
 from pathlib import Path
 
 import httpx2
 
+from file_systems import preloading
 from fleet import PRICE
 from meterline import PayingTransport, Wallet
 
@@ -13,9 +12,8 @@ from meterline import PayingTransport, Wallet
 def test_a_gateway_whose_clock_is_ahead_of_its_databases_sells_on(fleet, shop, trigger):
     """Trigger: its clock is an hour ahead. A wallet takes its time from the first reply."""
     fleet.launch()
-    source, library = Path(__file__).with_name("clock_ahead.c"), fleet.folder / "clock_ahead.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
-    gate = shop.start(0, env=os.environ | {"LD_PRELOAD": str(library)} if trigger else None)
+    environment = preloading(Path(__file__).with_name("clock_ahead.c"), fleet.folder)
+    gate = shop.start(0, env=environment if trigger else None)
     wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=3 * PRICE)
     with httpx2.Client(transport=PayingTransport(wallet, httpx2.HTTPTransport()), timeout=60) as client:
         assert [client.get(f"{gate}/work").status_code for _ in range(3)] == [200] * 3

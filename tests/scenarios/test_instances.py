@@ -11,9 +11,10 @@ import pytest
 
 from fleet import FEE, PRICE, SHORT_WINDOW, VALIDATORS, require, until, within
 from meterline import Wallet, new_call_id
-from proxies import MutesSome, Proxy, in_background
+from proxies import MutesSome, Proxy
 from test_model_calls import FIRST, MODEL, Model, ask
 from test_short_roots import short_root
+from web import in_background
 
 
 def shorten_the_horizon(fleet, statements):

@@ -6,7 +6,7 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from http.server import BaseHTTPRequestHandler
 from queue import Queue
 from threading import Event
 
@@ -16,7 +16,7 @@ import pytest
 from callers import Signer
 from fleet import PRICE, require, until, within
 from meterline import PayingTransport, Wallet
-from proxies import Narrow, in_background
+from proxies import Narrow
 
 MODEL = 'name = "tiny", input = 0, output = "$1 / 1M", max_output = 10000'
 #: The first payment of each call. A token costs 1.
@@ -56,9 +56,7 @@ class StreamingModel(Model):
 
 
 def model_gate(fleet, model=Model, settings='server = "vllm"', terms=""):
-    fleet.api = ThreadingHTTPServer((fleet.host, 8000), model)
-    fleet.api.on_work = lambda: None
-    in_background(fleet.api.serve_forever)
+    fleet.start_api(model)
     return fleet.gate(settings=f"{settings}\nmodel = [{{ {MODEL}{terms} }}]")
 
 

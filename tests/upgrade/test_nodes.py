@@ -5,7 +5,8 @@ import os
 import random
 import time
 
-from fleet import VALIDATORS, tables
+from fleet import VALIDATORS
+from layout import PORTS, settings
 
 PAIRS = int(os.environ.get("PAIRS", 2_000_000))
 RATE = int(os.environ.get("RATE", 50_000))
@@ -39,12 +40,13 @@ WORKLOAD = f"""
 
 
 def lay_out(fleet, run):
-    ledger = [fleet.site("clients", "admitted", "peers") for _ in range(3)]
-    text = f"epoch_ms = 10000\nledger = {tables(ledger)}\n"
-    text += f"validators = {tables(fleet.site('hubs', 'proofs') for _ in VALIDATORS)}\n"
-    text += f"relays = {tables(fleet.site('address') for _ in range(2))}\n"
+    def sites(role, count):
+        return [fleet.site(*PORTS[role]) for _ in range(count)]
+
+    text = settings(epoch_ms=10000, ledger=sites("ledger", 3), validators=sites("validator", len(VALIDATORS)))
+    text += settings(relays=sites("relay", 2))
     for _ in range(HUBS):
-        text += f"[[hub]]\nreplicas = {tables(fleet.site('clients', 'private', 'peers') for _ in range(3))}\n"
+        text += "[[hub]]\n" + settings(replicas=sites("hub", 3))
     (fleet.folder / "fleet.toml").write_text(text)
     (fleet.folder / "workload.toml").write_text(WORKLOAD)
     groups = ["ledger", *(f"hub{hub}" for hub in range(HUBS))]

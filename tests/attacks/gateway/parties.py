@@ -67,8 +67,7 @@ class Gateway:
         return self
 
     def crash(self):
-        self.process.child.kill()
-        self.process.child.wait()
+        self.process.kill()
 
     def metric(self, name, *labels):
         return scrape(self.monitor).get((f"meterline_{name}", *labels), 0)

@@ -12,7 +12,7 @@ import httpx
 import pytest
 
 from parties import CHAT, Payer, ask, read_stream
-from processes import PATIENCE_S, until
+from processes import PATIENCE_S, memory_kib, until
 from props import is_readable, send, serving, status_of
 from world import PRICE, numbered
 
@@ -195,8 +195,7 @@ def test_stalled_uploads_neither_fill_the_memory_nor_keep_large_prompts_out(star
                 uploads[-1].sendall(request)
         assert uploads[0].recv(12) == b"HTTP/1.1 503"
         assert Payer(gateway, account).call(ask("word " * 200_000, max_tokens=1)).status == 200
-        with open(f"/proc/{gateway.process.child.pid}/status") as status:
-            [peak_kb] = [int(line.split()[1]) for line in status if line.startswith("VmHWM")]
+        peak_kb = memory_kib(gateway.process.child.pid, "VmHWM")
         assert peak_kb * 1024 < len(uploads) * size * 0.7
     assert httpx.get(f"{gateway.url}/work").status_code == 402
 

@@ -1,8 +1,7 @@
 """Model servers whose answers could let work out unpaid, or make a broken answer look whole."""
 
 import json
-import threading
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from http.server import BaseHTTPRequestHandler
 
 import anthropic
 import openai
@@ -10,6 +9,7 @@ import pytest
 
 from meterline import Wallet, paying_client
 from parties import RESPONSES, Payer, ask, price
+from web import serve
 from world import numbered
 
 
@@ -26,10 +26,8 @@ def scripted():
             self.end_headers()
             self.wfile.write(body.encode())
 
-    server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
-    server.requests = []
+    server = serve(Handler, requests=[])
     server.url = f"http://127.0.0.1:{server.server_port}"
-    threading.Thread(target=server.serve_forever, daemon=True).start()
     yield server
     server.shutdown()
 

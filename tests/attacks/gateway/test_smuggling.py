@@ -1,13 +1,13 @@
 """Requests that are hidden in the body of another, for an API that does not read that body."""
 
 import queue
-import threading
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from http.server import BaseHTTPRequestHandler
 
 import pytest
 
 from parties import Payer
 from processes import PATIENCE_S
+from web import serve
 from world import PRICE
 
 SMUGGLED = b"GET /work?smuggled HTTP/1.1\r\nhost: api\r\nmeterline-payer: 0/0\r\n\r\n"
@@ -36,9 +36,7 @@ def careless():
         def do_POST(self):
             self.do_GET()
 
-    server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
-    server.connections = queue.Queue()
-    threading.Thread(target=server.serve_forever, daemon=True).start()
+    server = serve(Handler, connections=queue.Queue())
     yield server
     server.shutdown()
 

@@ -12,7 +12,7 @@ pub struct Server {
 
 impl Server {
     pub fn start() -> Self {
-        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/servers/servers.py");
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/harness/servers.py");
         let mut command = Command::new("python3");
         command.args([script, "postgres"]).stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut server = Self { process: command.spawn().unwrap(), url: String::new() };

@@ -143,7 +143,7 @@ impl Shop {
 
     pub fn database(&self) -> &str {
         let start = || {
-            let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/servers/servers.py");
+            let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/harness/servers.py");
             let mut command = Command::new("python3");
             command.args([script, "postgres"]).stdin(Stdio::piped());
             first_line(command)
@@ -151,7 +151,7 @@ impl Shop {
         self.database.get_or_init(start).1.trim_matches('"')
     }
 
-    /// Calls a method of `Postgres` in `tests/servers/servers.py`, and does not wait for it.
+    /// Calls a method of `Postgres` in `tests/harness/servers.py`, and does not wait for it.
     pub fn tell_database(&self, method: &str) {
         let mut input = self.database.get().unwrap().0.stdin.as_ref().unwrap();
         writeln!(input, "[\"{method}\"]").unwrap();

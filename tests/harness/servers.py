@@ -11,17 +11,18 @@ import fcntl
 import json
 import os
 import pwd
-import random
 import shutil
 import signal
 import socket
 import subprocess
 import sys
 import tempfile
-import time
 from contextlib import closing, suppress
 from functools import cache
 from pathlib import Path
+
+from addresses import own_host
+from waits import require, within
 
 UNPACKED = Path(os.environ.get("CARGO_TARGET_DIR") or Path(__file__).parents[2] / "target").resolve() / "servers"
 PROGRAMS = {"postgresql": "usr/lib/postgresql/*/bin/postgres", "nginx": "usr/sbin/nginx"}
@@ -62,12 +63,8 @@ def environment():
     return {"PATH": os.environ["PATH"], "LD_LIBRARY_PATH": libraries}
 
 
-def wait_for(what, condition, seconds=90):
-    deadline = time.monotonic() + seconds
-    while not condition():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"waited in vain for {what}")
-        time.sleep(0.05)
+def wait_for(what, condition):
+    require(within(90, condition, 0.05), f"waited in vain for {what}")
 
 
 class Server:
@@ -284,9 +281,7 @@ class Nginx(Server):
 
 
 def serve_postgres():
-    # All of 127/8 is loopback, so no other test has this address.
-    host = ".".join(["127", *(str(random.randint(1, 250)) for _ in range(3))])
-    with closing(Postgres(f"{host}:15432")) as server:
+    with closing(Postgres(f"{own_host()}:15432")) as server:
         print(json.dumps(server.url()), flush=True)
         for line in sys.stdin:
             method, *arguments = json.loads(line)
