@@ -237,6 +237,7 @@ def test_the_kubernetes_settings_start_a_gateway_that_has_the_dashboards_metrics
     monitor = "http://" + pod.prints(r"serving metrics and health address=(\S+)\s")[1]
     shown = set(re.findall(r"meterline_\w+", (DEPLOY / "grafana-gateway.json").read_text()))
     paying_client(shop.wallet).get(f"{shop.gates[0].url}/work").raise_for_status()
+    until(lambda: market.http.get(f"{monitor}/metrics").status_code != 503, "the gateway to start")
     until(lambda: shown <= {name for name, *_ in scrape(monitor)}, f"the metrics {shown}")
     pod.stop()
 
