@@ -91,3 +91,34 @@ nextest gives each test a process, so the lock that made the listener's attacks 
 ## The first whole run
 
 On 32 cores, with the dependencies built, it took 1,275 s: 546 to compute, 197 for the deadlines and 532 for the suites. Other work shared the machine during the first stage. Two of 29 steps failed, both for faults that are now fixed, and neither for lack of time.
+
+
+## Four minutes less, by order alone
+
+The check took 1,406 s with the dependencies built and 1,621 s from nothing, against a limit of 1,500. These are three whole runs on 32 cores, before the change:
+
+| Stage | Time, s | Cores busy | What it waited for |
+|---|---|---|---|
+| `compute` | 387, 475, 524 | 28 to 30 | The CPU. The seeds took 5,000 to 6,800 s of it, and the search for planted bugs 3,650 to 4,950 |
+| `deadlines` | 198, 198, 204 | 11 to 13 | Three steps of about equal, fixed length. We left it alone |
+| `suites` | 701, 650, 679 | 9 to 10 | `interop`, the longest step, which got its cores only after 231 to 300 s |
+
+No step has more tests at once or fewer cores than before. **The gains are computed, not measured,** since the machine was never free.
+
+| Change | Basis | Gain, s |
+|---|---|---|
+| Each planted bug's search begins with the seed that caught it before, and each catching seed is replayed without a bug only once | 56 bugs took 613 seeds and 56 replays. Now they take 56 and 37, and some that are under way when their bug is caught. A change to simulated code can spoil a first seed, which then costs one seed more than before | About 110 |
+| The longest steps of `suites` go first, and so do the longest scenarios | A model of the scheduler gives the three old times to the second, and 580, 532 and 573 s for the new order | About 115 |
+| The planted build goes before clippy and the doc tests, and the search no longer calls Cargo | They share Cargo's lock. The search had waited up to 64 s for it, which was hidden while the search was long | None by itself |
+| `a_seed_repeats_exactly` is no longer niced | It plays 16 seeds in turn among 700 processes, and ended 30 s after all others. The long search hid this too | None by itself |
+
+The longest scenario takes 205 s and came last in the alphabet. A model of xdist with 40 workers gives 414 s for that order, against 373 to 412 measured. It gives 297 s with the ten longest first, 276 with 80 and 255 with all.
+
+| Not taken | Why |
+|---|---|
+| Start `interop`, `rust`, `scenarios` and the gateway's attacks together | 18 s better in the model, but the four hungriest steps would all start their fleets at once |
+| Four planted tests at once, or two on two cores | 3 s better, or 7 s worse |
+| `nice -n 19` for the seeds | A seed that gets under 10 ms of CPU in 30 s counts as blocked, and this would cut that margin to a seventh |
+| A higher `opt-level` for the simulation | Not measured. It is the largest cost that remains |
+
+The scenarios that unpack one old sample take turns, since its addresses are on its ledger. At a load average of 150 to 300 that queue took 14 minutes. On a quiet machine none waited over 83 s.

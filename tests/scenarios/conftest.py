@@ -2,6 +2,7 @@
 
 import os
 import resource
+from pathlib import Path
 
 import pytest
 
@@ -15,11 +16,22 @@ def pytest_configure():
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
-def pytest_collection_modifyitems(items):
+def longest_first(items: list[pytest.Function], workers: int) -> list[pytest.Function]:
+    """longest.txt lists the long scenarios, in the order that `--durations` prints them."""
+    ranks = {name: rank for rank, name in enumerate(Path(__file__).with_name("longest.txt").read_text().split())}
+    items = sorted(items, key=lambda it: ranks.get(it.originalname, len(ranks)))
+    # xdist begins by giving each worker two neighbours, so a short one goes beside each of the longest.
+    for worker in range(min(workers, len(items) // 2)):
+        items.insert(2 * worker + 1, items.pop())
+    return items
+
+
+def pytest_collection_modifyitems(config, items):
     """A known bug excuses only a scenario's assertions, and no error on the way to them."""
     for item in items:
         if mark := item.get_closest_marker("xfail"):
             item.add_marker(pytest.mark.xfail(**mark.kwargs, raises=AssertionError), append=False)
+    items[:] = longest_first(items, getattr(config, "workerinput", {}).get("workercount", 0))
 
 
 @pytest.fixture
