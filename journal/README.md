@@ -127,6 +127,7 @@ Each bug has an entry named `bug-*.md`. [bugs.md](bugs.md) lists the fixed ones,
 - [Local clusters that leave nothing behind](local-clusters.md)
 - [Watching a fleet](watching-a-fleet.md)
 - [How long the checks take](check-time.md)
+- [One harness for the tests of real processes](one-harness.md)
 
 ## Decisions that were replaced, wholly or in large part
 

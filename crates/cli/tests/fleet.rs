@@ -2,15 +2,14 @@
 
 use std::{
     fs,
-    io::{Read, Write},
-    net::TcpStream,
     path::Path,
-    process::{Child, Command, Stdio},
+    process::{Command, Stdio},
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
 use meterline_client::{Client, Network, Outcome, Payer, Provider};
 use meterline_cluster::{LedgerSite, Plan, Site, ValidatorSite};
+use meterline_fixture::{Running, command, metrics};
 use meterline_protocol::{Amount, HubId};
 use serde_json::Value;
 
@@ -21,9 +20,7 @@ const WORKLOAD: &str = "name = 'apart'\nhubs = 2\nreplicas = 1\nproviders = 20\n
     priced = true\n";
 
 fn meterline(folder: &Path, line: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_meterline"));
-    command.args(line.split(' ')).current_dir(folder).env_remove("METERLINE_NETWORK");
-    command
+    command(env!("CARGO_BIN_EXE_meterline"), folder, line)
 }
 
 /// What it printed, or else its complaint.
@@ -33,14 +30,6 @@ fn run(folder: &Path, line: &str) -> Result<String, String> {
     match output.status.success() {
         true => Ok(text(&output.stdout)),
         false => Err(text(&output.stdout) + &text(&output.stderr)),
-    }
-}
-
-struct Running(Child);
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        let _ = (self.0.kill(), self.0.wait());
     }
 }
 
@@ -253,17 +242,14 @@ async fn relays_come_and_go_and_a_running_provider_follows() {
     let http = &plan.relays[2].address;
     let mut relay = meterline(folder, &format!("relay run more/relay-0/node.toml --http {http}"));
     let _relay = Running(relay.stderr(Stdio::null()).spawn().unwrap());
-    let has_relayed = || {
-        let mut page = String::new();
-        let mut stream = TcpStream::connect(http).ok()?;
-        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").ok()?;
-        stream.read_to_string(&mut page).ok()?;
+    let has_relayed = async || {
+        let page = metrics::page(http).await.ok()?;
         page.lines()
             .find(|line| line.starts_with("meterline_relay_receipted"))
             .map(|it| !it.ends_with(" 0"))
     };
     let began = Instant::now();
-    while has_relayed() != Some(true) {
+    while has_relayed().await != Some(true) {
         assert!(began.elapsed() < Duration::from_secs(60), "the provider has not moved");
         buy().await;
         tokio::time::sleep(Duration::from_millis(100)).await;

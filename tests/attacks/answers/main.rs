@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use meterline_client::keyfile;
 use meterline_cluster::{Group, Plan};
+use meterline_fixture::Proxy;
 use meterline_gate::x402::Payment;
 use meterline_protocol::{HubId, SecretKey, ledger::Action};
 use serde_json::Value::Null;
@@ -22,7 +23,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use self::world::{DEPOSIT, EVER, PRICE, Server, Shop, proxy::Proxy};
+use self::world::{DEPOSIT, EVER, PRICE, Server, Shop};
 
 const HUB: HubId = HubId(0);
 /// The hub refuses a voucher for this many steps.

@@ -1,14 +1,12 @@
 //! A hub of three replicas, a relay, four validators and the ledger, with the parties of the tests.
 
-use std::{collections::BTreeMap, env, fs};
+use std::{collections::BTreeMap, env};
 
-use meterline_cluster::{Fleet, Group, Launch, Node, NodeId, Plan};
-use meterline_protocol::{
-    AccountId, AccountIndex, Amount, HubId, LedgerId, PublicKey, SecretKey,
-    ledger::{GenesisAccount, GenesisProvider},
-};
+use meterline_cluster::{Group, Launch, NodeId, Plan};
+use meterline_fixture::{Fixture, Parties, extends_fixture};
+pub use meterline_fixture::{account, resident_mib};
+use meterline_protocol::{Amount, HubId, LedgerId, PublicKey, SecretKey};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tempfile::TempDir;
 use tokio::sync::{Mutex, MutexGuard};
 
 pub const HUB: Group = Group::Hub(HubId(0));
@@ -28,13 +26,14 @@ const LIMIT_DESCRIPTORS: &str = r#"ulimit -n 4096 && exec "$0" "$@""#;
 const MANY_DESCRIPTORS: &str = r#"ulimit -n 20000 && exec "$0" "$@""#;
 
 pub struct World {
-    pub fleet: Fleet,
+    fixture: Fixture,
     /// The private addresses of the hub's replicas.
     pub private: Vec<String>,
     has_small_budgets: bool,
-    _folder: TempDir,
     _turn: MutexGuard<'static, ()>,
 }
+
+extends_fixture!(World);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -65,10 +64,6 @@ pub fn provider_key(party: u32) -> SecretKey {
 
 pub fn payer_key(party: u32) -> SecretKey {
     key(2, party)
-}
-
-pub fn account(party: u32) -> AccountId {
-    AccountId { hub: HubId(0), index: AccountIndex(party) }
 }
 
 impl World {
@@ -119,24 +114,19 @@ impl World {
             }
         }
         for party in 0..PARTIES {
-            let key = provider_key(party).public();
-            plan.providers.push(GenesisProvider { key, payee: key });
-            let owner = payer_key(party).public();
-            plan.balances.extend([key, owner].map(|holder| (holder, Amount(1 << 30))));
-            let deposit = Amount(1 << 40);
-            plan.hubs[0].accounts.push(GenesisAccount { owner, signer: owner, deposit, pairs: 10 });
+            let (provider, payer) = (provider_key(party), payer_key(party));
+            plan.add_provider(&provider, &provider, Amount(1 << 30));
+            plan.balances.push((payer.public(), Amount(1 << 30)));
+            plan.add_payer(&payer, Amount(1 << 40), 10);
         }
         adjust(&mut plan);
 
         let program = env::var("METERLINE").unwrap_or(env!("CARGO_BIN_EXE_meterline").into());
         let mut launch = Launch::new("sh");
         launch.leading_args = vec!["-c".into(), wrapper.into(), program];
-        let folder = tempfile::tempdir().unwrap();
         let private = plan.hubs[0].replicas.iter().filter_map(|it| it.private.clone()).collect();
-        let layout = plan.write(folder.path()).await.unwrap();
-        let launch = launch.with_local_http(&layout);
-        let fleet = Fleet::start(layout, launch).await.unwrap();
-        Self { fleet, private, has_small_budgets, _folder: folder, _turn: turn }
+        let fixture = Fixture::start(plan, async |layout| launch.with_local_http(layout)).await;
+        Self { fixture, private, has_small_budgets, _turn: turn }
     }
 
     /// The memory of each node that is running.
@@ -160,26 +150,18 @@ impl World {
     }
 
     pub fn targets(&self, kinds: &[Kind]) -> Vec<Target> {
-        let layout = self.fleet.layout();
-        let ledger = layout.network.ledger;
-        let target =
-            |kind, address: &String, key| Target { kind, address: address.clone(), key, ledger };
-        let (hub_key, replicas) = &layout.hubs[0];
-        let mut targets = Vec::from_iter(replicas.iter().map(|it| target(Kind::Hub, it, *hub_key)));
-        targets.extend(layout.relays.iter().map(|it| target(Kind::Relay, &it.address, it.key)));
-        for validator in &layout.validators {
-            targets.push(target(Kind::Validator, &validator.proof_address, validator.key));
+        let groups = [
+            (Kind::Hub, HUB),
+            (Kind::Relay, Group::Relays),
+            (Kind::Validator, Group::Validators),
+            (Kind::Ledger, Group::Ledger),
+        ];
+        let (ledger, mut targets) = (self.ledger_id(), Vec::new());
+        for (kind, group) in groups.into_iter().filter(|(kind, _)| kinds.contains(kind)) {
+            for (address, key) in self.public_ports(group) {
+                targets.push(Target { kind, address: address.into(), key, ledger });
+            }
         }
-        for address in &layout.network.addresses {
-            targets.push(target(Kind::Ledger, address, layout.network.key));
-        }
-        targets.retain(|target| kinds.contains(&target.kind));
         targets
     }
-}
-
-pub fn resident_mib(node: &Node) -> u64 {
-    let status = fs::read_to_string(format!("/proc/{}/status", node.pid().unwrap())).unwrap();
-    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap();
-    kib.trim().trim_end_matches(" kB").parse::<u64>().unwrap() >> 10
 }

@@ -1,26 +1,21 @@
 //! nginx as a plain reverse proxy, which shows what passing the traffic on costs by itself.
 
-use std::{
-    fs,
-    net::{TcpListener, TcpStream},
-    process::{Child, Command},
-    thread,
-    time::Duration,
-};
+use std::{fs, net::TcpStream, process::Command, thread, time::Duration};
 
+use meterline_fixture::{Running, unused_address};
 use tempfile::TempDir;
 
 /// It is one process, and so uses one core.
 pub struct Nginx {
     pub url: String,
-    pub process: Child,
+    pub process: Running,
     _folder: TempDir,
 }
 
 impl Nginx {
     pub fn before(api_url: &str) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let address = unused_address(8080);
         let api = api_url.trim_start_matches("http://");
         let settings = format!(
             "daemon off; master_process off; pid pid; error_log stderr;
@@ -42,19 +37,12 @@ impl Nginx {
         fs::write(folder.path().join("nginx.conf"), settings).unwrap();
         let mut command = Command::new("nginx");
         command.args(["-e", "stderr", "-c", "nginx.conf", "-p"]).arg(folder.path());
-        let process = command.spawn().expect("nginx must be on the PATH");
+        let process = Running(command.spawn().expect("nginx must be on the PATH"));
         let mut nginx = Self { url: format!("http://{address}"), process, _folder: folder };
-        while TcpStream::connect(address).is_err() {
+        while TcpStream::connect(&address).is_err() {
             assert!(nginx.process.try_wait().unwrap().is_none(), "nginx did not start");
             thread::sleep(Duration::from_millis(10));
         }
         nginx
-    }
-}
-
-impl Drop for Nginx {
-    fn drop(&mut self) {
-        let _ = self.process.kill();
-        let _ = self.process.wait();
     }
 }

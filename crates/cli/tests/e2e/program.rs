@@ -4,25 +4,21 @@ use std::{
     fs,
     io::{BufRead, BufReader},
     path::Path,
-    process::{Child, Command, Output, Stdio},
+    process::{Command, Stdio},
     time::{Duration, Instant},
 };
 
 use meterline_cluster::Plan;
+pub use meterline_fixture::{Running, said};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::rig::{EVER, PROGRAM};
 
 pub fn meterline(folder: &Path, line: &str) -> Command {
-    let mut command = Command::new(PROGRAM);
-    command.args(line.split(' ')).current_dir(folder).env("TMPDIR", folder);
-    command.env_remove("METERLINE_NETWORK").env_remove("METERLINE_KEY");
+    let mut command = meterline_fixture::command(PROGRAM, folder, line);
+    command.env("TMPDIR", folder);
     command
-}
-
-pub fn said(output: &Output) -> String {
-    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into()
 }
 
 /// The processes whose command line names something in `folder`.
@@ -62,9 +58,6 @@ fn balances_and_leaves_nothing_behind(line: &str) {
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
 }
 
-/// Killed when dropped.
-pub struct Running(pub Child);
-
 struct Dev {
     _running: Running,
     suggestions: Vec<String>,
@@ -78,12 +71,6 @@ impl Dev {
         let suggestions: Vec<String> = lines.filter_map(suggested).take(3).collect();
         assert_eq!(suggestions.len(), 3, "it suggests what to try");
         Self { _running: Running(child), suggestions }
-    }
-}
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        let _ = (self.0.kill(), self.0.wait());
     }
 }
 

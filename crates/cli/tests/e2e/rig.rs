@@ -1,25 +1,18 @@
 //! A running fleet with two payers at hub 0 and two providers, and ways to talk to it raw.
 
-use std::{
-    fs,
-    time::{Duration, Instant},
-};
+use std::fs;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterline_client::{Client, Outcome, Payer, Provider};
-use meterline_cluster::{Fleet, Group, Launch, Node, Plan};
+use meterline_client::{Outcome, Payer, Provider};
+use meterline_cluster::{Group, Launch, Node, Plan};
+pub use meterline_fixture::{EVER, account, until as eventually};
+use meterline_fixture::{Fixture, Parties, extends_fixture};
 use meterline_host::{Net, Stream, Tls, frame, keyfile};
 use meterline_protocol::{
-    AccountId, AccountIndex, Amount, HubId, LedgerId, ProviderId, PublicKey, Receipt, SecretKey,
-    VERSION, Voucher,
+    AccountId, Amount, HubId, ProviderId, PublicKey, Receipt, SecretKey, VERSION, Voucher,
     hub::{Hello, Party, Reply, Request},
-    ledger::{GenesisAccount, GenesisProvider},
 };
-use tempfile::TempDir;
-use tokio::{
-    io::AsyncWriteExt,
-    time::{sleep, timeout},
-};
+use tokio::{io::AsyncWriteExt, time::timeout};
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_meterline");
 pub const HUB: Group = Group::Hub(HubId(0));
@@ -29,21 +22,16 @@ pub const BALANCE: Amount = Amount(5_000_000);
 /// What one transaction costs.
 pub const FEE: Amount = Amount(1000);
 pub const PRICE: Amount = Amount(10);
-/// Only a hang takes this long.
-pub const EVER: Duration = Duration::from_secs(120);
 
 pub struct Rig {
-    pub fleet: Fleet,
+    fixture: Fixture,
     pub payers: [SecretKey; 2],
     pub providers: [SecretKey; 2],
     /// The keys that the providers' earnings go to.
     pub payees: [SecretKey; 2],
-    _folder: TempDir,
 }
 
-pub fn account(index: u32) -> AccountId {
-    AccountId { hub: HubId(0), index: AccountIndex(index) }
-}
+extends_fixture!(Rig);
 
 impl Rig {
     pub async fn start(replicas: u8) -> Self {
@@ -54,32 +42,14 @@ impl Rig {
         let [payers, providers, payees] = [(); 3].map(|()| [(); 2].map(|()| keyfile::generate()));
         plan.epoch_ms = 500;
         for (key, payee) in providers.iter().zip(&payees) {
-            plan.providers.push(GenesisProvider { key: key.public(), payee: payee.public() });
+            plan.add_provider(key, payee, BALANCE);
+        }
+        for key in &payers {
             plan.balances.push((key.public(), BALANCE));
+            plan.add_payer(key, DEPOSIT, plan.terms.opening_pairs);
         }
-        for owner in payers.iter().map(SecretKey::public) {
-            let pairs = plan.terms.opening_pairs;
-            plan.balances.push((owner, BALANCE));
-            plan.hubs[0].accounts.push(GenesisAccount {
-                owner,
-                signer: owner,
-                deposit: DEPOSIT,
-                pairs,
-            });
-        }
-        let folder = tempfile::tempdir().unwrap();
-        let layout = plan.write(folder.path()).await.unwrap();
-        let launch = launch.with_local_http(&layout);
-        let fleet = Fleet::start(layout, launch).await.unwrap();
-        Self { fleet, payers, providers, payees, _folder: folder }
-    }
-
-    pub fn client(&self) -> &Client {
-        self.fleet.client()
-    }
-
-    pub fn ledger_id(&self) -> LedgerId {
-        self.fleet.network().ledger
+        let fixture = Fixture::start(plan, async |layout| launch.with_local_http(layout)).await;
+        Self { fixture, payers, providers, payees }
     }
 
     /// A new instance each time, which knows nothing of the ones before.
@@ -89,7 +59,7 @@ impl Rig {
 
     /// A new instance each time, with connections of its own.
     pub fn provider(&self, id: usize) -> Provider {
-        Provider::new(self.client(), ProviderId(id as u32), self.providers[id].clone())
+        self.provider_with(id as u32, &self.providers[id])
     }
 
     /// By payer 0.
@@ -109,19 +79,7 @@ impl Rig {
 
     /// The address at which a group's first node takes clients, and the key it shows them.
     pub fn door(&self, group: Group) -> (&str, PublicKey) {
-        let (network, hubs) = (self.fleet.network(), &self.fleet.layout().hubs);
-        match group {
-            Group::Ledger => (&network.addresses[0], network.key),
-            Group::Validators => {
-                let validator = &self.fleet.layout().validators[0];
-                (&validator.proof_address, validator.key)
-            }
-            Group::Relays => {
-                let relay = &self.fleet.layout().relays[0];
-                (&relay.address, relay.key)
-            }
-            Group::Hub(hub) => (&hubs[usize::from(hub.0)].1[0], hubs[usize::from(hub.0)].0),
-        }
+        self.public_ports(group)[0]
     }
 
     pub async fn dial(&self, group: Group, key: Option<&SecretKey>) -> Raw {
@@ -137,24 +95,6 @@ impl Rig {
         let mut raw = self.dial(HUB, key).await;
         assert_eq!(raw.call::<Reply>(&Request::Hello(self.hello(party))).await, Reply::Welcome);
         raw
-    }
-}
-
-impl Drop for Rig {
-    fn drop(&mut self) {
-        for node in self.fleet.nodes().iter().filter(|_| std::thread::panicking()) {
-            let log = fs::read_to_string(&node.log).unwrap_or_default();
-            let last: Vec<&str> = log.lines().rev().take(15).collect();
-            last.iter().rev().for_each(|line| eprintln!("{}: {line}", node.id));
-        }
-    }
-}
-
-pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
-    let began = Instant::now();
-    while !holds().await {
-        assert!(began.elapsed() < EVER, "never {what}");
-        sleep(Duration::from_millis(100)).await;
     }
 }
 

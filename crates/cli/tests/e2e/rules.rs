@@ -2,16 +2,13 @@
 
 use meterline_client::{Error, Outcome, Reason, Trouble};
 use meterline_cluster::{Group, Launch, Node, Plan};
+use meterline_fixture::metrics;
 use meterline_protocol::{
     AttemptId, ProviderId, Refusal, Submission,
     hub::{Finding, Goodbye, Party, Query, Reply, Request},
     relay::Envelope,
 };
 use serde_json::{Value, json};
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-};
 
 use crate::{
     program::{meterline, said},
@@ -70,12 +67,8 @@ async fn is_refused_at(rig: &Rig, group: Group) -> Option<bool> {
 /// Whether a new connection of the provider's is put in the class of established providers.
 async fn is_established_at(rig: &Rig, group: Group) -> bool {
     let Some(_open) = request(rig, group, Request::Ping).await else { return false };
-    let mut http = TcpStream::connect(first(rig, group).http().unwrap()).await.unwrap();
-    http.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.unwrap();
-    let mut page = String::new();
-    http.read_to_string(&mut page).await.unwrap();
-    let series = r#"meterline_listener_connections{port="public",class="established"} "#;
-    page.lines().any(|line| line.strip_prefix(series).is_some_and(|count| count != "0.0"))
+    let series = r#"listener_connections{port="public",class="established"}"#;
+    metrics::value(first(rig, group).http().unwrap(), series).await != 0.0
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
 use futures_util::future::join_all;
 use meterline_client::{Error::NoProof, ledger::Error};
 use meterline_cluster::{Group, Launch, Node, Plan};
+use meterline_fixture::resident_mib;
 use meterline_host::{Net, Tls, keyfile};
 use meterline_protocol::{
     AccountIndex, Attestation, Certificate, Epoch, HubId, ProviderId, Root, Submission, VERSION,
@@ -141,12 +142,6 @@ async fn a_stranger_cannot_speak_to_a_group_or_take_a_place_in_it() {
     assert!(!status.serving && status.leader.is_none_or(|leader| leader == 0), "{status:?}");
     assert_eq!(status.accounts, 2, "its state is its own");
     nodes[0].crashed().unwrap();
-}
-
-fn resident_mib(node: &Node) -> u64 {
-    let status = fs::read_to_string(format!("/proc/{}/status", node.pid().unwrap())).unwrap();
-    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap();
-    line.trim().trim_end_matches(" kB").parse::<u64>().unwrap() / 1024
 }
 
 /// Sends `bytes` over and over and reads nothing, until the node stops reading or hangs up.

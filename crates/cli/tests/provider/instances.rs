@@ -1,19 +1,16 @@
 //! Keepers that take bare vouchers on one store in PostgreSQL.
 
-#[path = "../../../keeper/tests/postgres/server.rs"]
-mod server;
-
 use std::{future::poll_fn, task::Poll, time::Duration};
 
 use futures_util::future::{join_all, maybe_done};
 use meterline_client::Outcome;
+use meterline_fixture::Postgres as Server;
 use meterline_keeper::{Error, Keeper, Location, Policy, Storage, store::Purpose};
 use meterline_liar::Thief;
 use meterline_payments::Exposure;
 use meterline_protocol::{Amount, Epoch, Submission, ledger::Terms};
 use tokio::time::{sleep, timeout};
 
-use self::server::Server;
 use crate::shop::{HUB, PAYERS, Shop, until};
 
 const CAP: u64 = 100;

@@ -1,41 +1,26 @@
 //! The store in PostgreSQL, on a real server. tests/scenarios has it under real gateways.
 
 mod proxy;
-mod server;
 mod traffic;
 
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use meterline_fixture::{Postgres as Server, account};
 use meterline_keeper::{
     postgres::Database,
     store::{Deposit, Purpose},
 };
 use meterline_orders::{Closed, Ending, Verdict};
 use meterline_payments::Store;
-use meterline_protocol::{AccountId, AccountIndex, Amount, Epoch, HubId};
+use meterline_protocol::{Amount, Epoch};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 use tokio::time::{sleep, timeout};
 
 use crate::{
     proxy::{Link, proxy},
-    server::Server,
     traffic::{PRICE, finish, open, receipt, signer, start, voucher},
 };
-
-impl Server {
-    fn sql(&mut self, text: &str) -> String {
-        self.call(&["sql", &format!("SET search_path = meterline; {text}")])
-    }
-
-    fn address(&self) -> &str {
-        self.url.split(['@', '/']).nth(3).unwrap()
-    }
-}
-
-fn account(index: u32) -> AccountId {
-    AccountId { hub: HubId(0), index: AccountIndex(index) }
-}
 
 fn times(count: u64) -> Amount {
     Amount(count * PRICE.0)

@@ -2,14 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
+use meterline_fixture::Postgres;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     time::sleep,
 };
-
-use crate::server::Server;
 
 #[derive(Clone, Copy, Default)]
 pub enum Link {
@@ -25,7 +24,7 @@ pub enum Link {
 }
 
 /// Returns the URL that goes through the proxy.
-pub async fn proxy(server: &Server) -> (String, Arc<Mutex<Link>>) {
+pub async fn proxy(server: &Postgres) -> (String, Arc<Mutex<Link>>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (target, link) = (server.address().to_owned(), Arc::<Mutex<Link>>::default());
     let url = server.url.replace(&target, &listener.local_addr().unwrap().to_string());

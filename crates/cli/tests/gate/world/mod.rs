@@ -2,38 +2,29 @@
 
 pub mod agent;
 pub mod api;
-pub mod proxy;
 
 use std::{
-    fs,
-    io::{BufRead, BufReader, Write},
+    fs, io,
     path::PathBuf,
-    process::{Child, Command, Stdio},
+    process::{Command, Stdio},
     sync::OnceLock,
-    time::Duration,
 };
 
 use meterline_client::keyfile;
-use meterline_cluster::{Fleet, Group, Launch, Layout, NodeId, Plan};
+use meterline_cluster::{Group, Launch, Layout, NodeId, Plan};
+pub use meterline_fixture::EVER;
+use meterline_fixture::{
+    Fixture, Parties, Postgres, Proxy, Running, account, command, extends_fixture, metrics, until,
+    until_promptly, unused_address,
+};
 use meterline_gate::x402::{self, Payment, Requirements};
-use meterline_host::{Os, System};
-use meterline_protocol::{
-    AccountId, AccountIndex, Amount, HubId, ProviderId, PublicKey, SecretKey,
-    ledger::{GenesisAccount, GenesisProvider},
-};
-use rustix::process::{Pid, Signal, kill_process};
+use meterline_protocol::{Amount, HubId, ProviderId, PublicKey, SecretKey};
 use serde_json::Value::Null;
-use tempfile::TempDir;
-use tokio::{
-    io::AsyncWriteExt,
-    net::TcpStream,
-    time::{sleep, timeout},
-};
+use tokio::{io::AsyncWriteExt, net::TcpStream, time::timeout};
 
 use self::{
     agent::Agent,
     api::{Api, CHAT, Prompt},
-    proxy::Proxy,
 };
 
 /// Every server claims this origin, as the instances behind one load balancer do.
@@ -44,26 +35,25 @@ pub const PRICE: u64 = 10;
 /// Of 100 tokens of output, and so a call's first payment. One token has no round price, so that
 /// rounding is tested.
 pub const UNIT_PRICE: u64 = 150;
-/// Only a hang takes this long.
-pub const EVER: Duration = Duration::from_secs(120);
 
 pub struct Shop {
-    pub fleet: Fleet,
+    fixture: Fixture,
     pub api: Api,
     program: PathBuf,
     payee: PublicKey,
     payers: Vec<SecretKey>,
-    folder: TempDir,
-    /// The PostgreSQL server that several gates share, and its URL. It ends with its input.
-    database: OnceLock<(Child, String)>,
+    /// The server that several gates share.
+    database: OnceLock<Postgres>,
 }
+
+extends_fixture!(Shop);
 
 /// Dropping it is a crash.
 pub struct Server {
     pub url: String,
     /// Where its metrics and health are.
     pub http: String,
-    pub process: Child,
+    pub process: Running,
 }
 
 fn plan_with_relays(replicas: u8, relays: usize) -> Plan {
@@ -72,26 +62,13 @@ fn plan_with_relays(replicas: u8, relays: usize) -> Plan {
     plan
 }
 
-/// All of 127/8 is loopback, so no other test has this address.
-fn unused_address(port: u16) -> String {
-    let [a, b, c, ..] = Os.random().to_le_bytes();
-    format!("127.{}.{b}.{}:{port}", a.max(1), c.clamp(1, 254))
-}
-
-fn first_line(mut command: Command) -> (Child, String) {
-    let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
-    let mut line = String::new();
-    BufReader::new(process.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
-    (process, line.trim().into())
-}
-
 impl Shop {
     pub async fn start(program: PathBuf, replicas: u8, payers: usize) -> Self {
-        Self::start_with(program, Plan::local(1, replicas).unwrap(), payers, async |_| ()).await.0
+        Self::start_with(program, Plan::local(1, replicas).unwrap(), payers, async |_| ()).await
     }
 
     pub async fn with_relays(program: PathBuf, replicas: u8, relays: usize) -> Self {
-        Self::start_with(program, plan_with_relays(replicas, relays), 4, async |_| ()).await.0
+        Self::start_with(program, plan_with_relays(replicas, relays), 4, async |_| ()).await
     }
 
     /// With a hub of one replica, which is reached through the proxy.
@@ -100,35 +77,36 @@ impl Shop {
     }
 
     pub async fn plan_behind_proxy(program: PathBuf, plan: Plan) -> (Self, Proxy) {
-        Self::start_with(program, plan, 4, async |layout| {
+        let proxy = Proxy::default();
+        let shop = Self::start_with(program, plan, 4, async |layout| {
             let folder = layout.folder_of(NodeId { group: Group::Hub(HubId(0)), replica: 0 });
-            Proxy::before(&folder.join("node.toml"), &layout.hubs[0].1[0]).await
+            proxy.stand_before(&folder.join("node.toml"), &layout.hubs[0].1[0]).await;
         })
-        .await
+        .await;
+        (shop, proxy)
     }
 
-    async fn start_with<T>(
+    async fn start_with(
         program: PathBuf,
         mut plan: Plan,
         payers: usize,
-        prepare: impl AsyncFnOnce(&Layout) -> T,
-    ) -> (Self, T) {
-        let (provider, folder) = (keyfile::generate(), tempfile::tempdir().unwrap());
+        prepare: impl AsyncFnOnce(&Layout),
+    ) -> Self {
+        let (provider, payee) = (keyfile::generate(), keyfile::generate());
         let payers: Vec<_> = (0..payers).map(|_| keyfile::generate()).collect();
-        let account =
-            |owner| GenesisAccount { owner, signer: owner, deposit: Amount(DEPOSIT), pairs: 1 };
         plan.epoch_ms = 500;
-        let payee = keyfile::generate().public();
-        plan.providers = vec![GenesisProvider { key: provider.public(), payee }];
-        let owners = payers.iter().take(2).chain([&provider]);
-        plan.balances = owners.map(|key| (key.public(), Amount(1_000_000))).collect();
-        plan.hubs[0].accounts = payers.iter().map(SecretKey::public).map(account).collect();
-        let layout = plan.write(folder.path()).await.unwrap();
-        keyfile::write(&folder.path().join("provider.key"), &provider).unwrap();
-        let prepared = prepare(&layout).await;
-        let fleet = Fleet::start(layout, Launch::new(&program)).await.unwrap();
-        let api = Api::start().await;
-        (Self { fleet, api, program, payee, payers, folder, database: OnceLock::new() }, prepared)
+        plan.balances =
+            payers.iter().take(2).map(|key| (key.public(), Amount(1_000_000))).collect();
+        plan.add_provider(&provider, &payee, Amount(1_000_000));
+        payers.iter().for_each(|payer| plan.add_payer(payer, Amount(DEPOSIT), 1));
+        let fixture = Fixture::start(plan, async |layout| {
+            prepare(layout).await;
+            Launch::new(&program)
+        })
+        .await;
+        keyfile::write(&fixture.folder().join("provider.key"), &provider).unwrap();
+        let (api, payee) = (Api::start().await, payee.public());
+        Self { fixture, api, program, payee, payers, database: OnceLock::new() }
     }
 
     /// A gate of the same name carries on in the same folder.
@@ -142,35 +120,24 @@ impl Shop {
     }
 
     pub fn database(&self) -> &str {
-        let start = || {
-            let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/harness/servers.py");
-            let mut command = Command::new("python3");
-            command.args([script, "postgres"]).stdin(Stdio::piped());
-            first_line(command)
-        };
-        self.database.get_or_init(start).1.trim_matches('"')
+        &self.database.get_or_init(Postgres::start).url
     }
 
-    /// Calls a method of `Postgres` in `tests/harness/servers.py`, and does not wait for it.
     pub fn tell_database(&self, method: &str) {
-        let mut input = self.database.get().unwrap().0.stdin.as_ref().unwrap();
-        writeln!(input, "[\"{method}\"]").unwrap();
+        self.database.get().unwrap().tell(&[method]);
     }
 
     pub fn has_folder(&self, name: &str) -> bool {
-        self.folder.path().join(name).exists()
+        self.folder().join(name).exists()
     }
 
     /// What a gate of this name, with the default settings, says as it refuses to start.
     pub fn refusal_to_start(&self, name: &str) -> String {
         self.configure("vllm", "", name, "");
-        let mut gate = self.command("gate");
-        let mut gate = gate.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-        let has_started = BufReader::new(gate.stdout.take().unwrap()).lines().next().is_some();
-        let _ = gate.kill();
-        let output = gate.wait_with_output().unwrap();
-        assert!(!has_started);
-        String::from_utf8(output.stderr).unwrap()
+        let (mut gate, line) =
+            Running::with_first_line(self.command("gate").stderr(Stdio::piped()));
+        assert_eq!(line, "", "it has started");
+        io::read_to_string(gate.stderr.take().unwrap()).unwrap()
     }
 
     /// A gate in front of this kind of `server`, whose one model has `model_settings` too.
@@ -212,12 +179,12 @@ impl Shop {
             {model_settings}",
             self.api.url
         );
-        fs::write(self.folder.path().join("gate.toml"), file).unwrap();
+        fs::write(self.folder().join("gate.toml"), file).unwrap();
     }
 
     fn command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(&self.program);
-        command.args(arguments.split(' ')).current_dir(self.folder.path()).env("RUST_LOG", "warn");
+        let mut command = command(&self.program, self.folder(), arguments);
+        command.env("RUST_LOG", "warn");
         command
     }
 
@@ -232,14 +199,14 @@ impl Shop {
         let mut command = self.command(arguments);
         let http = unused_address(9402);
         command.args(["--http", &http]);
-        let (process, line) = first_line(command);
+        let (process, line) = Running::with_first_line(&mut command);
         let url = line.strip_prefix("listening on ").expect("it did not start").into();
         Server { url, http: format!("http://{http}"), process }
     }
 
     /// The lines of `meterline sales` for the gate of this name, without their dates.
     pub fn sales(&self, name: &str) -> Vec<String> {
-        let store = format!("{name}/{}-0/provider.receipts", self.fleet.network().ledger);
+        let store = format!("{name}/{}-0/provider.receipts", self.ledger_id());
         let files = format!("--network network.toml --key provider.key --receipts {store}");
         let csv = self.run(&format!("sales --from 2020-01-01 {files}"));
         csv.lines().skip(1).map(|line| line.split_once(',').unwrap().1.into()).collect()
@@ -247,7 +214,7 @@ impl Shop {
 
     #[allow(dead_code, reason = "only the attacks on lost answers use it")]
     pub fn provider_key(&self) -> SecretKey {
-        keyfile::read(&self.folder.path().join("provider.key")).unwrap()
+        keyfile::read(&self.folder().join("provider.key")).unwrap()
     }
 
     /// A payer's credit, by an inquiry.
@@ -260,30 +227,21 @@ impl Shop {
 
     /// One series of a server's metrics, by its name and labels.
     pub async fn metric(&self, server: &Server, series: &str) -> f64 {
-        let get = format!("GET {}/metrics", server.http);
-        let page = self.agent(0).call(&get, None, &Null).await.text().await;
-        let series = format!("meterline_{series} ");
-        let value = page.lines().find_map(|line| line.strip_prefix(&series));
-        value.unwrap_or_else(|| panic!("no {series}in {page}")).parse().unwrap()
+        metrics::value(server.http.trim_start_matches("http://"), series).await
     }
 
     pub async fn await_metric(&self, server: &Server, series: &str, value: u64) {
-        let there = async {
-            while self.metric(server, series).await != value as f64 {
-                sleep(Duration::from_millis(10)).await;
-            }
-        };
-        timeout(EVER, there).await.unwrap_or_else(|_| panic!("{series} never came to {value}"));
+        let is_there = async || self.metric(server, series).await == value as f64;
+        until_promptly(&format!("{series} to come to {value}"), is_there).await;
     }
 
     /// A new one each time, which knows nothing of the ones before.
     pub fn agent(&self, index: usize) -> Agent {
-        let account = AccountId { hub: HubId(0), index: AccountIndex(index as u32) };
-        Agent::new(self.fleet.network().ledger, account, self.payers[index].clone())
+        Agent::new(self.ledger_id(), account(index as u32), self.payers[index].clone())
     }
 
     pub fn terms(&self, amount: u64) -> Requirements {
-        Requirements::new(self.fleet.network().ledger, ProviderId(0), Amount(amount), None)
+        Requirements::new(self.ledger_id(), ProviderId(0), Amount(amount), None)
     }
 
     /// The terms of the model, as a wallet accepts them: with the first payment as their amount.
@@ -299,12 +257,9 @@ impl Shop {
     pub async fn assert_earned(&self, amount: u64) {
         let root = timeout(EVER, self.fleet.client().settled(HubId(0))).await.unwrap().unwrap();
         assert_eq!(root.providers.sum, amount);
-        let claimed = async {
-            while self.fleet.ledger().balance(self.payee).await != Ok(Amount(amount)) {
-                sleep(Duration::from_millis(100)).await;
-            }
-        };
-        timeout(EVER, claimed).await.unwrap();
+        let is_claimed =
+            async || self.fleet.ledger().balance(self.payee).await == Ok(Amount(amount));
+        until("the claim", is_claimed).await;
         self.fleet.crashed().unwrap();
     }
 }
@@ -323,17 +278,6 @@ impl Server {
 
     /// Asks the server to stop, as an operator would, and waits until it has.
     pub async fn stop(&mut self) {
-        kill_process(Pid::from_child(&self.process), Signal::TERM).unwrap();
-        while self.process.try_wait().unwrap().is_none() {
-            sleep(Duration::from_millis(10)).await;
-        }
-        assert!(self.process.wait().unwrap().success());
-    }
-}
-
-impl Drop for Server {
-    fn drop(&mut self) {
-        let _ = self.process.kill();
-        let _ = self.process.wait();
+        self.process.stop().await;
     }
 }
