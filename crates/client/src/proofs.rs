@@ -8,15 +8,15 @@
 //! with the validator that last answered it, and such queries go one after another. Routine ones are
 //! not hedged, since a hedge costs a handshake, and those would keep slow validators slow.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    pin::pin,
-    sync::Arc,
-    time::Duration,
-};
+mod routine;
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
-use meterline_host::{Stream, frame};
+use std::{collections::VecDeque, pin::pin, time::Duration};
+
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use meterline_host::{
+    Stream, frame,
+    patience::{sleep, timeout},
+};
 use meterline_protocol::{
     AccountIndex, AccountLeaf, Amount, Epoch, HubId, Node, PairProof, Proof, ProviderId,
     ProviderLeaf, PublicKey, Root, SecretKey, VERSION,
@@ -30,7 +30,7 @@ use meterline_sumtree::Leaf;
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep_until},
 };
 
 use crate::{Client, Error, PATIENCE, ledger::ProofSource};
@@ -45,6 +45,7 @@ const MAX_CONNECTIONS: usize = 32;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// When no validator has answered, the pause before the next try doubles up to this.
 const MAX_PAUSE: Duration = Duration::from_secs(2);
+const SILENT: &str = "it does not answer";
 
 /// Leaves under one root that is on the ledger, in the order in which they were asked for.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,12 +71,15 @@ pub struct ProvenPair {
     pub proof: PairProof,
 }
 
+/// A validator's reply, or why there is none.
+type Answer = Result<Reply, String>;
+
 /// Connections to validators that are kept between queries.
 pub(crate) struct ConnectionPool {
     queries: Semaphore,
-    /// Queries for one provider's leaf wait here. Routine ones have a line for each set of validators,
-    /// which the first one's key names.
-    lines: Mutex<BTreeMap<Option<PublicKey>, Arc<tokio::sync::Mutex<()>>>>,
+    /// Hedged queries for one provider's leaf wait here.
+    urgent: tokio::sync::Mutex<()>,
+    routine: routine::Queues,
     /// Each with when it was last used. The most recent is last.
     idle: Mutex<VecDeque<(Connection, Instant)>>,
 }
@@ -92,7 +96,8 @@ impl Default for ConnectionPool {
     fn default() -> Self {
         Self {
             queries: Semaphore::new(MAX_CONNECTIONS),
-            lines: Mutex::default(),
+            urgent: tokio::sync::Mutex::default(),
+            routine: routine::Queues::default(),
             idle: Mutex::default(),
         }
     }
@@ -114,23 +119,19 @@ impl ConnectionPool {
         idle.push_back((connection, Instant::now()));
     }
 
-    /// Which of the `sources` was the last to answer on a connection that is idle now.
+    /// Which of the `sources` was the last to answer on a connection that is idle now, and still open.
+    /// A full validator closes some, and would stay full if their clients all came back.
     fn last_used(&self, sources: &[ProofSource]) -> Option<usize> {
-        let idle = self.idle.lock();
+        let mut idle = self.idle.lock();
+        idle.retain_mut(|(kept, _)| kept.reader.fill(&mut kept.stream).now_or_never().is_none());
         idle.iter().rev().find_map(|(kept, _)| sources.iter().position(|it| *it == kept.source))
     }
 
     /// Runs `query` after those that came before it, so that it finds their connection idle. One that
-    /// is slow holds up the next for no longer than `delay`.
-    async fn in_turn<T>(
-        &self,
-        line: Option<PublicKey>,
-        delay: Duration,
-        query: impl Future<Output = T>,
-    ) -> T {
-        let line = self.lines.lock().entry(line).or_default().clone();
-        let (turn, mut query) = (line.lock().await, pin!(query));
-        if let Ok(answer) = timeout(delay, &mut query).await {
+    /// is slow holds up the next for no longer than [`HEDGE_DELAY`].
+    async fn in_turn<T>(&self, query: impl Future<Output = T>) -> T {
+        let (turn, mut query) = (self.urgent.lock().await, pin!(query));
+        if let Ok(answer) = timeout(HEDGE_DELAY, &mut query).await {
             return answer;
         }
         drop(turn);
@@ -150,10 +151,11 @@ impl Client {
         let request =
             Request { version: VERSION, ledger, hub, at_least: Epoch(0), query: Query::Status };
         match timeout(REQUEST_TIMEOUT, self.exchange(&validator.into(), None, &request)).await {
-            Ok(Ok(Finding::Status(status))) => Ok(status),
-            Ok(Ok(_)) => Err("it answered another question".into()),
-            Ok(Err(why)) => Err(why),
-            Err(_) => Err("it does not answer".into()),
+            Ok(answer) => match finding_in(answer)? {
+                Finding::Status(status) => Ok(status),
+                _ => Err("it answered another question".into()),
+            },
+            Err(_) => Err(SILENT.into()),
         }
     }
 
@@ -241,29 +243,28 @@ impl Client {
         let ledger = self.ledger().id();
         let request =
             Request { version: VERSION, ledger, hub: hub.id, at_least: known.epoch, query };
-        let line = hub.validators.first().filter(|_| is_routine).map(|it| it.key);
-        let delay = if is_routine { REQUEST_TIMEOUT } else { HEDGE_DELAY };
         let _permit = self.connections.queries.acquire().await;
 
-        let ask = async |source: &ProofSource| {
-            let finding = self.exchange(source, key, &request).await?;
-            let proven = verify(finding).ok_or("it sent a false proof")?;
+        let accept = async |answer| {
+            let proven = verify(finding_in(answer)?).ok_or("it sent a false proof")?;
             self.confirm(&known, &proven.root).await?;
             Ok::<_, String>(proven)
         };
         let attempt = async |source: &ProofSource| {
-            let asked = timeout(REQUEST_TIMEOUT, ask(source)).await;
-            let asked = asked.unwrap_or_else(|_| Err("it does not answer".into()));
+            let ask = pin!(async { accept(self.exchange(source, key, &request).await).await });
+            let asked = timeout(REQUEST_TIMEOUT, ask).await.unwrap_or_else(|_| Err(SILENT.into()));
             asked.map_err(|why| format!("{}: {why}", source.address))
         };
         let (deadline, mut pause) = (Instant::now() + PATIENCE, HEDGE_DELAY);
         loop {
             let ask_all = async {
                 let sources = self.proof_sources(hub);
-                hedge(sources.iter().map(&attempt), delay).await
+                hedge(sources.iter().map(&attempt), HEDGE_DELAY).await
             };
-            let asked = if takes_turns {
-                self.connections.in_turn(line, delay, ask_all).await
+            let asked = if is_routine {
+                self.ask_routinely(hub, &request, &accept).await
+            } else if takes_turns {
+                self.connections.in_turn(ask_all).await
             } else {
                 ask_all.await
             };
@@ -297,19 +298,18 @@ impl Client {
         source: &ProofSource,
         key: Option<&SecretKey>,
         request: &Request,
-    ) -> Result<Finding, String> {
+    ) -> Answer {
         let ours = key.map(SecretKey::public);
         if let Some(kept) = self.connections.take(source, ours)
             && let Ok(reply) = self.exchange_on(kept, request).await
         {
-            return reply.map_err(|denied| denied.to_string());
+            return Ok(reply);
         }
         let stream = self.net.dial(&source.address, source.key, key).await;
         let stream = stream.map_err(|error| error.to_string())?;
         let reader = frame::Reader::new(MAX_REPLY);
         let connection = Connection { source: source.clone(), ours, stream, reader };
-        let reply = self.exchange_on(connection, request).await;
-        reply.map_err(|error| error.to_string())?.map_err(|denied| denied.to_string())
+        self.exchange_on(connection, request).await.map_err(|error| error.to_string())
     }
 
     async fn exchange_on(
@@ -336,6 +336,10 @@ impl Client {
         }
         Err("its root is not the ledger's newest".into())
     }
+}
+
+fn finding_in(answer: Answer) -> Result<Finding, String> {
+    answer?.map_err(|denied| denied.to_string())
 }
 
 fn verify_all<L: Leaf + Copy>(

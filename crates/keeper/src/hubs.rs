@@ -6,18 +6,22 @@
 
 use std::{
     collections::BTreeMap,
+    pin::pin,
     sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use meterline_client::Provider;
-use meterline_host::{Os, System};
+use meterline_host::{Os, System, patience};
 use meterline_protocol::{
     Amount, Epoch, HubId,
     ledger::{BLOCK_INTERVAL, HubInfo, Terms, wire::MAX_LISTED_HUBS},
 };
 use parking_lot::{Mutex, RwLock};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::OwnedMutexGuard,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{
     Error, Storage,
@@ -42,7 +46,7 @@ pub struct Hub {
     /// Recounts take turns, so that an older result never replaces a newer one.
     pub counting: tokio::sync::Mutex<()>,
     /// Payments that need a lookup take turns, so that one lookup serves many.
-    looking: tokio::sync::Mutex<()>,
+    looking: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Hub {
@@ -96,7 +100,7 @@ impl Hubs {
                 id: info.id,
                 standing: Standing::new(info.clone()).into(),
                 counting: tokio::sync::Mutex::default(),
-                looking: tokio::sync::Mutex::default(),
+                looking: Arc::default(),
             })
         };
         let hub = self.known.write().entry(info.id).or_insert_with(new).clone();
@@ -155,14 +159,14 @@ impl Hubs {
     }
 
     /// Whether the hub could have reached `epoch`. It asks the ledger before it says no.
-    pub async fn is_plausible(&self, hub: &Hub, epoch: Epoch) -> bool {
+    pub async fn is_plausible(&self, hub: &Arc<Hub>, epoch: Epoch) -> bool {
         let is_plausible = || hub.standing.lock().is_plausible(epoch);
         if !is_plausible() {
             let look_again = async {
-                let _turn = hub.looking.lock().await;
-                is_plausible() || self.look_up_with_neighbours(hub.id).await.is_ok()
+                let turn = hub.looking.clone().lock_owned().await;
+                is_plausible() || self.look_up_with_neighbours(hub, turn).await
             };
-            if Box::pin(timeout(PAYMENT_TIMEOUT, look_again)).await != Ok(true) {
+            if Box::pin(patience::timeout(PAYMENT_TIMEOUT, look_again)).await != Ok(true) {
                 hub.standing.lock().note_no_news();
             }
         }
@@ -170,23 +174,34 @@ impl Hubs {
     }
 
     /// Also learns of the other hubs in use that one lookup can list, since payments there would soon
-    /// wait for lookups of their own.
-    async fn look_up_with_neighbours(&self, id: HubId) -> Result<(), Error> {
-        let first = HubId(id.0 - id.0 % MAX_LISTED_HUBS as u16);
+    /// wait for lookups of their own. It takes their turns too. Returns whether the ledger answered.
+    async fn look_up_with_neighbours(&self, hub: &Arc<Hub>, turn: OwnedMutexGuard<()>) -> bool {
+        let first = HubId(hub.id.0 - hub.id.0 % MAX_LISTED_HUBS as u16);
         let page = first..=HubId(first.0 + (MAX_LISTED_HUBS as u16 - 1));
-        let is_in_use = |hub: &Hub| hub.id == id || hub.standing.lock().takings.is_open();
-        let in_use = Vec::from_iter(
-            self.known.read().range(page).filter(|(_, hub)| is_in_use(hub)).map(|(&id, _)| id),
-        );
-        if in_use == [id] {
-            return self.look_up(id).await.map(drop);
-        }
-        for info in self.provider.client().ledger().hubs_from(in_use[0]).await? {
-            if in_use.contains(&info.id) {
-                self.learn(info);
+        let mut wanted = BTreeMap::from([(hub.id, (hub.clone(), turn))]);
+        for (&id, other) in self.known.read().range(page) {
+            if other.standing.lock().takings.is_open()
+                && let Ok(turn) = other.looking.clone().try_lock_owned()
+            {
+                wanted.insert(id, (other.clone(), turn));
             }
         }
-        Ok(())
+        let ledger = self.provider.client().ledger().clone();
+        // It outlasts the payment's wait, or each payment would ask a slow ledger again.
+        let lookup = tokio::spawn(async move {
+            let &from = wanted.keys().next()?;
+            let found = match wanted.len() {
+                1 => vec![ledger.hub(from).await.ok()??],
+                _ => ledger.hubs_from(from).await.ok()?,
+            };
+            for info in found {
+                if let Some((hub, _)) = wanted.get(&info.id) {
+                    hub.standing.lock().learn(info);
+                }
+            }
+            Some(())
+        });
+        matches!(lookup.await, Ok(Some(())))
     }
 
     /// Refreshes the hubs that need it, twice a block, until the store fails. It runs with or
@@ -272,8 +287,8 @@ impl Hubs {
 
     /// Looks the hub up, and reads our leaf if it has a new root.
     async fn read_news(&self, hub: &Hub) -> Result<(), Error> {
-        let read = match timeout(LOOKUP_TIMEOUT, self.read_ledger(hub)).await {
-            Ok(Ok(())) => timeout(LOOKUP_TIMEOUT, self.read_leaf(hub)).await,
+        let read = match patience::timeout(LOOKUP_TIMEOUT, pin!(self.read_ledger(hub))).await {
+            Ok(Ok(())) => patience::timeout(LOOKUP_TIMEOUT, pin!(self.read_leaf(hub))).await,
             unanswered => {
                 hub.standing.lock().note_no_news();
                 unanswered
@@ -369,3 +384,6 @@ impl Hubs {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;

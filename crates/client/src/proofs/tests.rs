@@ -2,9 +2,11 @@ use std::{future::pending, io, sync::Arc};
 
 use async_trait::async_trait;
 use borsh::BorshDeserialize;
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use meterline_host::{Listener, Net, Os};
 use meterline_protocol::{Height, LedgerId, ledger::PostedRoot, validator::proofs::MAX_REQUEST};
+
+use tokio::time::{advance, sleep, timeout};
 
 use super::*;
 use crate::{Network, ledger::Remote};
@@ -53,6 +55,10 @@ struct Validators {
     dialled: Arc<Mutex<Vec<String>>>,
     hung: Arc<Mutex<Vec<String>>>,
     slowness: Duration,
+    /// How often a handshake must wait for the other side.
+    round_trips: u32,
+    /// Whether each connection is closed after one answer.
+    are_full: bool,
 }
 
 impl Validators {
@@ -73,7 +79,10 @@ impl Net for Validators {
     async fn dial(&self, to: &str, _: PublicKey, _: Option<&SecretKey>) -> io::Result<Stream> {
         let ((near, mut far), name) = (tokio::io::duplex(1 << 16), to.to_owned());
         self.dialled.lock().push(name.clone());
-        let (hung, slowness) = (self.hung.clone(), self.slowness);
+        for _ in 0..self.round_trips {
+            sleep(ANSWER_TIME).await;
+        }
+        let Self { hung, slowness, are_full, .. } = self.clone();
         tokio::spawn(async move {
             let mut frames = frame::Reader::new(MAX_REQUEST);
             while let Ok(request) = frames.next::<Request>(&mut far).await {
@@ -83,7 +92,9 @@ impl Net for Validators {
                 sleep(ANSWER_TIME + slowness).await;
                 let root = hub(request.hub).newest.unwrap().root;
                 let reply: Reply = Ok(Finding::Providers { root, proofs: vec![Proof::default()] });
-                frame::send(&mut far, &reply).await.unwrap();
+                if frame::send(&mut far, &reply).await.is_err() || are_full {
+                    break;
+                }
             }
         });
         Ok(Box::new(near))
@@ -126,4 +137,52 @@ async fn slow_validators_get_no_more_connections_from_routine_queries() {
     let leaf = async |id| client.routine_provider_leaf(&hub(HubId(id)), ProviderId(0)).await;
     try_join_all((0..40).map(&leaf)).await.unwrap();
     assert_eq!(validators.dialled.lock().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_routine_queries_than_a_validator_can_answer_keep_it_at_useful_work() {
+    let validators = Validators { slowness: Duration::from_secs(4), ..Validators::default() };
+    let client = validators.client();
+    // A watcher looks every 3 s, and gives each look 20 s.
+    let look = async |id: u16| {
+        sleep(Duration::from_secs(3) * id.into()).await;
+        let hub = hub(HubId(id));
+        let leaf = client.routine_provider_leaf(&hub, ProviderId(0));
+        matches!(timeout(Duration::from_secs(20), leaf).await, Ok(Ok(_)))
+    };
+    let answered = join_all((0..80).map(&look)).await.into_iter().filter(|it| *it).count();
+    assert!(answered >= 60, "{answered}");
+    assert_eq!(validators.dialled.lock().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_routine_query_that_is_given_up_leaves_its_connection_to_the_next() {
+    let validators = Validators::default();
+    let (client, hub) = (validators.client(), hub(HubId(0)));
+    timeout(ANSWER_TIME / 2, client.routine_provider_leaf(&hub, ProviderId(0))).await.unwrap_err();
+    client.routine_provider_leaf(&hub, ProviderId(0)).await.unwrap();
+    assert_eq!(validators.dialled.lock().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_whose_own_thread_is_late_blames_no_validator() {
+    let validators = Validators { round_trips: 2, ..Validators::default() };
+    tokio::spawn(async {
+        loop {
+            advance(Duration::from_secs(2)).await;
+        }
+    });
+    validators.client().routine_provider_leaf(&hub(HubId(0)), ProviderId(0)).await.unwrap();
+    assert_eq!(validators.dialled.lock().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_does_not_stay_with_a_validator_that_has_no_room_for_it() {
+    let validators = Validators { are_full: true, ..Validators::default() };
+    let client = validators.client();
+    for id in 0..40 {
+        client.routine_provider_leaf(&hub(HubId(id)), ProviderId(0)).await.unwrap();
+    }
+    let dialled = validators.dialled.lock();
+    assert!(dialled.iter().any(|it| *it != dialled[0]));
 }

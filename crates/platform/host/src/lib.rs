@@ -15,6 +15,7 @@ mod intercept;
 pub mod keyfile;
 pub mod memory;
 mod net;
+pub mod patience;
 mod prefetch;
 mod probe;
 pub mod ready;

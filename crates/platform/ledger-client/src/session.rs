@@ -4,6 +4,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering},
@@ -11,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use meterline_host::{Net, Stream, frame};
+use meterline_host::{Net, Stream, frame, patience};
 use meterline_protocol::{
     Height, SecretKey, VERSION,
     ledger::{
@@ -41,7 +42,8 @@ const PAUSE: Duration = Duration::from_millis(50);
 
 /// Asks one replica how it is doing, whether it is serving or not.
 pub async fn status_of(net: &dyn Net, network: &Network, address: &str) -> Result<Status, Error> {
-    match greet(net, network, address, None, Request::Status { id: 0 }).await? {
+    let greeting = greet(net, network, address, None, Request::Status { id: 0 });
+    match patience::timeout(SILENCE, greeting).await.map_err(|_| silent(address))?? {
         (Reply::Status { status, .. }, ..) => Ok(status),
         _ => Err(Error::Nonsense),
     }
@@ -61,12 +63,15 @@ async fn greet(
         let mut reader = frame::Reader::new(MAX_REPLY);
         Ok::<_, frame::Error>((reader.next(&mut stream).await?, stream, reader))
     };
-    match timeout(SILENCE, exchange).await {
-        Ok(Ok((Reply::Goodbye(goodbye), ..))) => Err(goodbye.into()),
-        Ok(Ok(greeted)) => Ok(greeted),
-        Ok(Err(error)) => Err(unreachable(format_args!("{address}: {error}"))),
-        Err(_) => Err(unreachable(format_args!("{address} does not answer"))),
+    match exchange.await {
+        Ok((Reply::Goodbye(goodbye), ..)) => Err(goodbye.into()),
+        Ok(greeted) => Ok(greeted),
+        Err(error) => Err(unreachable(format_args!("{address}: {error}"))),
     }
+}
+
+fn silent(address: &str) -> Error {
+    unreachable(format_args!("{address} does not answer"))
 }
 
 fn unreachable(why: impl ToString) -> Error {
@@ -105,7 +110,7 @@ impl Line {
         let (calls, waiting) = mpsc::channel(MAX_UNANSWERED);
         let trouble = watch::Sender::new(Error::Nonsense);
         let news = Arc::new(News { height: watch::Sender::new(None), trouble });
-        let keeper = Keeper { net, network, key, waiting, news: news.clone() };
+        let keeper = Keeper { net, network, key, waiting, news: news.clone(), timeouts: 0 };
         let task = tokio::spawn(keeper.run(first as u16, patience));
         Self { next_id: AtomicU32::new(0), calls, news, task }
     }
@@ -162,6 +167,8 @@ struct Keeper {
     key: Option<SecretKey>,
     waiting: mpsc::Receiver<Call>,
     news: Arc<News>,
+    /// How many greetings have timed out since the last welcome.
+    timeouts: usize,
 }
 
 impl Keeper {
@@ -171,10 +178,10 @@ impl Keeper {
         let mut mismatched = BTreeSet::new();
         let count = self.network.addresses.len();
         for turn in usize::from(first).. {
-            let error = match self.connect(turn).await {
+            let error = match self.connect(turn, || served.elapsed() >= patience).await {
                 Ok((stream, reader)) => {
                     let Err(error) = self.converse(stream, reader).await;
-                    served = Instant::now();
+                    (served, self.timeouts) = (Instant::now(), 0);
                     mismatched.clear();
                     error
                 }
@@ -205,10 +212,33 @@ impl Keeper {
         self.key.is_none()
     }
 
-    async fn connect(&self, turn: usize) -> Result<(Stream, frame::Reader), Error> {
+    /// The public is many, so it waits longer for a welcome while no replica gives one in time.
+    /// Once the line `is_overdue`, calls do not wait with it.
+    async fn connect(
+        &mut self,
+        turn: usize,
+        is_overdue: impl Fn() -> bool,
+    ) -> Result<(Stream, frame::Reader), Error> {
         let addresses = &self.network.addresses;
         let address = turn.checked_rem(addresses.len()).map(|index| &addresses[index]);
         let address = address.ok_or_else(|| unreachable("no address is given"))?;
+        let timeouts = if self.is_quiet() { self.timeouts } else { 0 };
+        {
+            let mut hello = pin!(self.say_hello(address));
+            for _ in 0..patience::backoff(timeouts, addresses.len()) {
+                if let Ok(answer) = patience::timeout(SILENCE, &mut hello).await {
+                    return answer;
+                }
+                if is_overdue() {
+                    self.news.trouble.send_replace(silent(address));
+                }
+            }
+        }
+        self.timeouts += 1;
+        Err(silent(address))
+    }
+
+    async fn say_hello(&self, address: &str) -> Result<(Stream, frame::Reader), Error> {
         let say = |hello| greet(&*self.net, &self.network, address, self.key.as_ref(), hello);
         let (version, ledger) = (VERSION, self.network.ledger);
         let quiet = match self.is_quiet() {
@@ -296,7 +326,7 @@ impl Open {
         if is_quiet && self.calls.lock().is_empty() {
             let _ = timeout(QUIET_HEARTBEAT, self.called.notified()).await;
         }
-        sleep(SILENCE).await;
+        patience::sleep(SILENCE).await;
     }
 
     async fn listen(
@@ -313,12 +343,13 @@ impl Open {
             if oldest_now != oldest_call {
                 oldest_call = oldest_now;
                 oldest_since = Instant::now();
-            } else if oldest_call.is_some() && oldest_since.elapsed() > CALL_TIMEOUT {
-                return Err(unreachable("a replica left a call unanswered"));
             }
+            let is_stuck = oldest_call.is_some() && oldest_since.elapsed() > CALL_TIMEOUT;
             let reply = tokio::select! {
                 biased;
                 reply = reader.next(&mut from) => reply.map_err(unreachable)?,
+                // If it is we who are late, the answer is among what we have yet to read.
+                () = async {}, if is_stuck => return Err(unreachable("a replica left a call unanswered")),
                 () = self.until_overdue(is_quiet) => return Err(unreachable("a replica fell silent")),
             };
             if let Reply::Tip { height } | Reply::Found { height, .. } = reply {
@@ -347,3 +378,6 @@ impl Open {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
