@@ -32,7 +32,7 @@ use self::{
     backlog::Backlog,
     line::{Line, Position},
     speed::Speed,
-    window::SpareWindow,
+    window::{PROMPT_TIME, SpareWindow},
 };
 pub use self::{speed::BURST_TIME, window::MAX_SPARE_WINDOW};
 use crate::rates::Allowances;
@@ -45,8 +45,6 @@ const SPARE_ROUND: usize = 1024;
 const MIN_TURN: usize = 8;
 /// In a congested queue, a reserved turn is what the sender's providers send in this part of a second.
 const RESERVED_TURNS_A_SECOND: f64 = 16.0;
-/// Spare vouchers that are answered in this part of [`BURST_TIME`] hold nobody up.
-const PROMPT_PART: usize = 8;
 /// A server that has answered nothing for this long is stuck, and not busy.
 const LATELY: Duration = Duration::from_secs(1);
 
@@ -267,7 +265,8 @@ impl<T> FairQueue<T> {
     /// So many vouchers of any kind have been answered. A queue that is never told allows no burst.
     pub fn measure_speed(&mut self, count: usize, now: Instant) {
         self.speed.answered(count, now);
-        self.spare_window.prompt = self.speed.burst() / PROMPT_PART;
+        self.spare_window.prompt =
+            self.speed.burst() / BURST_TIME.div_duration_f64(PROMPT_TIME) as usize;
     }
 
     /// Gives the senders in the spare line what their allowances have grown back. A push or a turn
