@@ -107,7 +107,7 @@ No step has more tests at once or fewer cores than before. **The gains are compu
 
 | Change | Basis | Gain, s |
 |---|---|---|
-| Each planted bug's search begins with the seed that caught it before, and each catching seed is replayed without a bug only once | 56 bugs took 613 seeds and 56 replays. Now they take 56 and 37, and some that are under way when their bug is caught. A change to simulated code can spoil a first seed, which then costs one seed more than before | About 110 |
+| Each planted bug's search begins with the seed that caught it before, and each catching seed is replayed without a bug only once | 56 bugs took 613 seeds and 56 replays. Now they take 56 and 37, and some that are under way when their bug is caught. A change to simulated code can spoil a first seed, which then costs one seed more than before. After one such change, three of the four highest still caught their bugs | About 110 |
 | The longest steps of `suites` go first, and so do the longest scenarios | A model of the scheduler gives the three old times to the second, and 580, 532 and 573 s for the new order | About 115 |
 | The planted build goes before clippy and the doc tests, and the search no longer calls Cargo | They share Cargo's lock. The search had waited up to 64 s for it, which was hidden while the search was long | None by itself |
 | `a_seed_repeats_exactly` is no longer niced | It plays 16 seeds in turn among 700 processes, and ended 30 s after all others. The long search hid this too | None by itself |

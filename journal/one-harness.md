@@ -22,3 +22,9 @@ The check of promises also lost a virtual environment of its own, which held a p
 | Scenarios, promises, the independent check, PostgreSQL | A random loopback address, with fixed ports below the ephemeral ones | 254 scenarios, 40 at once among 15 million addresses, would collide about once in 1,500 runs. Each now holds a lock on its subnet, an abstract Unix socket, which ends with its process |
 | Rust fleets | A random address, a random first port below the ephemeral ones, and a trial of each | Left alone. Two would need the same address and overlapping ports |
 | nginx in `gate_load` | Bound port 0 of 127.0.0.1, and closed it | A real race, since any connection could take the port. It now has an address of its own |
+
+## Trying it on a busy machine
+
+At load averages of 140 to 260, the independent check's first story and the check of promises each broke a limit of 10 s, and no other promise. Both recorders reported that they had been stalled themselves, the first for 110 s in all. The proxy was not the cause: it takes 8.1 to 9.3 µs of CPU for a message, and the old one 7.6 to 8.4. On quiet cores the same seeds had longest waits of 3.6 and 3.7 s, although the second was then played for only 30 s.
+
+The load also showed a race in one test, which read a gateway's metrics while it was still starting. It now waits for the start.
