@@ -14,4 +14,6 @@ This is what [a fix](bug-new-told-to-close-for-every-body.md) has left. A paid r
 
 **So the gateway now demands framing.** It knows from an answer's head that its end could not be told. It then passes none of it on: the payer gets 502 and its credit, and the log names the two cures. Since nothing is released, no payer can have an answer for nothing this way, though one can make such a server work unpaid. A redirect, and an answer that cannot have a body, are still sold. A route with `allow_unframed = true` behaves as before. We did not choose to pass the body on and break it off at its end, which would give it away. Our own example API sent no length, so this will meet others who use Python's `http.server`.
 
+**Short JSON is an exception,** which we added so that the earlier release's example runs unchanged. The undone check had passed a body on and then judged it. This one reads up to 64 KiB first, and sells only one whole object or array, with which no longer JSON text can begin. Anything else is refused as before, with nothing released.
+
 The last case of `test_a_crash_is_credit_at_a_server_that_drops_chunking_when_told_to_close` in `tests/attacks/gateway` showed it. It still demands that nothing is charged, and now expects a 502 in place of a broken connection. `test_an_answer_that_could_have_been_cut_short_is_sold_only_where_the_provider_allows_it` in `tests/interop` covers the setting.

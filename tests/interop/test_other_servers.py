@@ -154,6 +154,17 @@ def test_an_answer_that_could_have_been_cut_short_is_sold_only_where_the_provide
         assert charged(http.get("/render")) == 2150
 
 
+def test_json_with_no_length_is_sold_only_if_it_is_whole(shop, http):
+    whole, long = b'{"rows": ["half", {}]}\n', b'["half"' + b" " * 100_000 + b"]"
+    cases = [(whole, "application/json; charset=utf-8", True), (whole, "application/jsonl", False)]
+    for body, kind, is_sold in [*cases, *((it, "application/json", False) for it in (whole[:-3], long))]:
+        headers = {"x_cost": "0.00215", "content_type": kind, "content_length": None}
+        shop.answer = lambda it, body=body, headers=headers: it.reply(body, **headers)
+        answer = http.get("/render")
+        assert (answer.status_code, charged(answer)) == ((200, 2150) if is_sold else (502, 0))
+        assert answer.content == body if is_sold else "half" not in answer.text
+
+
 def test_a_prompt_over_the_limit_is_refused_from_its_header(shop, http):
     for expect in ["", "expect: 100-continue\r\n"]:
         with socket.create_connection(("127.0.0.1", http.base_url.port), PATIENCE_S) as line:

@@ -16,9 +16,23 @@ pub fn may_hold_request(body: &[u8]) -> bool {
     body.windows(5).any(|it| it.eq_ignore_ascii_case(b"HTTP/")) || METHODS.iter().any(has_method)
 }
 
+/// Whether this is one JSON object or array. No longer JSON text begins with one, but for blanks.
+pub fn is_whole_json(body: &[u8]) -> bool {
+    matches!(body.trim_ascii_start(), [b'{' | b'[', ..])
+        && serde_json::from_slice::<serde::de::IgnoredAny>(body).is_ok()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_start_of_a_json_text_passes_for_a_whole_one() {
+        for text in [r#" {"a": ["}", {}], "b": 10}"#, "[[], [1]]", "1234", r#""{}""#] {
+            assert!((0..text.len()).all(|cut| !is_whole_json(&text.as_bytes()[..cut])), "{text}");
+            assert_eq!(is_whole_json(text.as_bytes()), text.ends_with(['}', ']']));
+        }
+    }
 
     #[test]
     fn a_request_is_found_anywhere_in_a_body_and_in_any_form_that_a_server_takes() {

@@ -18,6 +18,7 @@ use std::{
 use anyhow::{Context as _, Result};
 use bytes::Bytes;
 use flate2::write::MultiGzDecoder;
+use http_body_util::{BodyExt, Limited};
 use hyper::{
     HeaderMap, Request, Response, Uri,
     body::{Body as _, Frame, Incoming, SizeHint},
@@ -34,7 +35,7 @@ use tokio::{
 };
 use tower_service::Service;
 
-use super::call_alias::IdRestorer;
+use super::{call_alias::IdRestorer, framing::is_whole_json, spool::PIECE_BYTES};
 use crate::http::{self, Body};
 
 /// Below the 5 s after which Node and uvicorn close an idle connection, so we never race them.
@@ -66,6 +67,8 @@ pub struct Answer {
     loan: Loan,
     /// Whether only the close of the connection marks its end.
     is_close_delimited: bool,
+    /// What is left of it, if all of it was read ahead.
+    whole: Option<Bytes>,
     gzip: Option<Box<MultiGzDecoder<Vec<u8>>>>,
     ids: Option<Box<IdRestorer>>,
 }
@@ -108,8 +111,14 @@ impl Lines {
                 Ok(response) => {
                     let loan = Loan(Some(line), self.idle.clone(), reuse);
                     let is_close_delimited = !is_framed(response.headers());
-                    let answer =
-                        |body| Answer { body, loan, is_close_delimited, gzip: None, ids: None };
+                    let answer = |body| Answer {
+                        body,
+                        loan,
+                        is_close_delimited,
+                        whole: None,
+                        gzip: None,
+                        ids: None,
+                    };
                     return Ok(response.map(answer));
                 }
                 // It comes back only if none of it was sent.
@@ -182,6 +191,13 @@ impl Answer {
         self.is_close_delimited && !self.body.is_end_stream()
     }
 
+    /// Reads a short answer to its end, and says whether its JSON shows it to be whole. If not, it is spent.
+    pub async fn read_whole_json(&mut self) -> bool {
+        let read = Limited::new(&mut *self, PIECE_BYTES).collect().await;
+        self.whole = read.ok().map(|body| body.to_bytes()).filter(|body| is_whole_json(body));
+        self.whole.is_some()
+    }
+
     /// Decompresses it as it is read. It then ends at the first bytes that are not gzip, so this is
     /// only for an answer whose text shows whether it is whole.
     pub fn gunzip(&mut self) {
@@ -202,7 +218,10 @@ impl hyper::body::Body for Answer {
         self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        let Self { body, loan, is_close_delimited, gzip, ids } = self.get_mut();
+        let Self { body, loan, is_close_delimited, whole, gzip, ids } = self.get_mut();
+        if let Some(rest) = whole.as_mut().map(mem::take) {
+            return Poll::Ready((!rest.is_empty()).then(|| Ok(Frame::data(rest))));
+        }
         let line = loan.0.as_mut().expect("it is given back only when dropped");
         match line.drive(context, |it| Pin::new(&mut *body).poll_frame(it)) {
             // Many servers close without TLS's `close_notify`. We take that as we do over plain HTTP.
@@ -224,7 +243,7 @@ impl hyper::body::Body for Answer {
     }
 
     fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
+        self.whole.as_ref().map_or(self.body.is_end_stream(), Bytes::is_empty)
     }
 
     fn size_hint(&self) -> SizeHint {

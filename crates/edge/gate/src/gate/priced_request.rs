@@ -120,7 +120,7 @@ impl PricedRequest {
             let price = self.price.amount;
             return self.fail(error, price).await;
         }
-        let cost = gate.take_cost(&method, &target, &mut answer, &self.price);
+        let cost = gate.take_cost(&method, &target, &mut answer, &self.price).await;
         let (head, body) = match answer {
             Ok(answer) => answer.into_parts(),
             Err(silence) => return self.fail(silence.into(), Amount::ZERO).await,

@@ -5,6 +5,7 @@ use hyper::{
     header::{self, HeaderValue},
 };
 use meterline_protocol::Amount;
+use tokio::time::timeout;
 
 use super::{
     Gate,
@@ -17,7 +18,7 @@ use crate::billing::Money;
 impl Gate {
     /// What an answer costs if it does not break off. It removes the header that names the cost,
     /// points a free redirect at the gateway, and turns an answer that may not be sold into a failure.
-    pub(super) fn take_cost(
+    pub(super) async fn take_cost(
         &self,
         method: &Method,
         target: &Uri,
@@ -38,7 +39,11 @@ impl Gate {
         };
         // All that a redirect says is in its head.
         let may_be_cut = answer.body().is_unframed() && !answer.status().is_redirection();
-        if may_be_cut && cost > Amount::ZERO && !price.allow_unframed {
+        if may_be_cut
+            && cost > Amount::ZERO
+            && !price.allow_unframed
+            && !self.proves_whole(answer).await
+        {
             tracing::warn!(
                 path = target.path(),
                 "an answer had neither a length nor chunks, so it was not sold: have the API send \
@@ -48,6 +53,14 @@ impl Gate {
             return Amount::ZERO;
         }
         cost
+    }
+
+    /// Whether an answer with no framing is JSON that shows its own end. None of it is released meanwhile.
+    async fn proves_whole(&self, answer: &mut hyper::Response<Answer>) -> bool {
+        let kind = answer.headers().get(header::CONTENT_TYPE).and_then(|it| it.to_str().ok());
+        kind.and_then(|it| it.split(';').next()) == Some("application/json")
+            && timeout(self.upstream.patience, answer.body_mut().read_whole_json()).await
+                == Ok(true)
     }
 
     /// Whether an answer only sends the payer to another priced route here, as FastAPI does for a
