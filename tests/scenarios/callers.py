@@ -102,12 +102,13 @@ def told(settlement):
 class Ledger:
     """One connection to the ledger's public port, for one key."""
 
-    def __init__(self, fleet, key="other.key"):
+    def __init__(self, fleet, key="other.key", address=None):
         self.id = tomllib.loads((fleet.folder / "out/network.toml").read_text())["ledger"]
         self.key = Key(bytes.fromhex((fleet.folder / key).read_text()))
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-        self.socket = context.wrap_socket(socket.create_connection(parse(fleet.ledger[0]["clients"]), timeout=60))
+        address = parse(address or fleet.ledger[0]["clients"])
+        self.socket = context.wrap_socket(socket.create_connection(address, timeout=60))
         self.file = self.socket.makefile("rb")
         self.socket.sendall(self.frame(a("Hello", version=wire.VERSION, ledger=self.id)))
         self.height = self.hear("Welcome")["height"]
@@ -120,6 +121,10 @@ class Ledger:
         while (reply := wire.Reply.decode(self.file.read(u32.decode(self.file.read(4)))))["is"] != kind:
             require(reply["is"] == "Tip", reply)
         return reply
+
+    def ask(self, query, **fields):
+        self.socket.sendall(self.frame(a("Ask", id=0, at_least=0, query=a(query, **fields))))
+        return self.hear("Found")["finding"]["value"]
 
     def signed(self, action):
         transaction = wire.sign_transaction(self.key, self.id, self.height + 100, random.getrandbits(64), action)

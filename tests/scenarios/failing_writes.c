@@ -1,8 +1,9 @@
-// Preloaded into a process, this lets GOOD_WRITES of its writes and syncs of files succeed. Then the process is killed
-// if KILL is set, and otherwise finds its disk full.
+// Preloaded into a process, this lets GOOD_WRITES of its writes, syncs and renames of files succeed. Then the process
+// is killed if KILL is set, and otherwise finds its disk full.
 
 #define _GNU_SOURCE
 #include <errno.h>
+#include <fcntl.h>
 #include <signal.h>
 #include <stdlib.h>
 #include <sys/syscall.h>
@@ -22,6 +23,10 @@ ssize_t pwrite64(int descriptor, const void *bytes, size_t length, off64_t offse
 
 ssize_t pwrite(int descriptor, const void *bytes, size_t length, off_t offset) {
     return pwrite64(descriptor, bytes, length, offset);
+}
+
+int rename(const char *from, const char *to) {
+    return fails() ? -1 : syscall(SYS_renameat, AT_FDCWD, from, AT_FDCWD, to);
 }
 
 int fsync(int descriptor) { return fails() ? -1 : syscall(SYS_fsync, descriptor); }

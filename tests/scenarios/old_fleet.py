@@ -4,14 +4,17 @@ import json
 import os
 import re
 import socket
+import subprocess
 import tarfile
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
+import httpx
+
 from addresses import addresses_at
 from file_systems import records_in
-from fleet import Fleet, until
+from fleet import PRICE, Fleet, until
 
 SAMPLES = Path(__file__).with_name("samples")
 #: Each provider's key, in the order of their numbers, with its gateways.
@@ -20,6 +23,8 @@ PROVIDERS = {"shop": ["holder", "member"], "solo": ["lone"], "counter": []}
 PAYERS = ["payer", "other"]
 #: Hub 0 lives on. Hub 1 died owing answers to payments that its root holds, and hub 2 with receipts in no root.
 HUBS = [0, 1, 2]
+#: The paying proxy's account, and how many calls its budget covers.
+PROXY_ACCOUNT, PROXY_CALLS = "0/2", 5
 
 
 def record_places():
@@ -50,6 +55,18 @@ class SampleFleet(Fleet):
 
     def url(self, gate):
         return f"http://{self.host}:{8401 + ['lone', 'holder', 'member'].index(gate)}"
+
+    def ledgers(self):
+        return [node for node in self.folders if node.startswith("ledger")]
+
+    def ask_proxy(self, calls):
+        """Starts the paying proxy, and returns the status of each call to the lone gateway."""
+        files = "--key agent.key --state proxy-state --api-key-file api.keys"
+        account = f"--account {PROXY_ACCOUNT} --budget {PROXY_CALLS * PRICE}"
+        self.spawn("proxy", f"proxy --to {self.url('lone')} --listen {self.host}:8405 {account} {files}")
+        until("the proxy", lambda: "listening on" in self.log("proxy"))
+        options = {"headers": {"x-api-key": (self.folder / "api.keys").read_text().strip()}, "trust_env": False}
+        return [httpx.get(f"http://{self.host}:8405/work", timeout=90, **options).status_code for _ in range(calls)]
 
     def proofs(self):
         """Every pair's total and proof, under its hub's newest root."""
@@ -101,19 +118,30 @@ class OldFleet(SampleFleet):
                 (directory / f"{prefix}{name}.folder").symlink_to((self.folder / folder).resolve())
                 (directory / f"{prefix}{name}").write_bytes(bytes.fromhex(content))
 
+    def failing_after(self, good_writes, fault):
+        """The environment of a process whose disk then fills, or that is then killed."""
+        library, source = self.folder / "failing_writes.so", Path(__file__).with_name("failing_writes.c")
+        if not library.exists():
+            subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+        settings = {"LD_PRELOAD": str(library), "GOOD_WRITES": str(good_writes)}
+        return os.environ | settings | ({"KILL": "1"} if fault == "kill" else {})
+
+    def gates(self, key):
+        return [gate for gate in PROVIDERS[key] if gate in self.facts["sales"]]
+
     def migration(self, options="", members=("member",)):
         members = "".join(f" --member {self.store(it)}" for it in members)
         return f"migrate-store --key shop.key --receipts {self.store('holder')}{members} {options}"
 
     def replace_count_settings(self, setting=""):
-        for file in (self.folder / f"{gate}.toml" for gate in PROVIDERS["shop"]):
-            file.write_text(re.sub("count_.*", setting, file.read_text()))
+        for file in (self.folder / f"{gate}.toml" for gate in self.gates("shop")):
+            file.write_text(f"{setting}\n{re.sub('count_.*', '', file.read_text())}")
 
     def sales(self, key, store=None):
         return self.json(f"sales --key {key}.key --receipts {store or self.store(PROVIDERS[key][0])}")
 
     def has_its_sales(self, key, store=None, gates=None):
-        before = add_up(self.facts["sales"][gate] for gate in gates or PROVIDERS[key])
+        before = add_up(self.facts["sales"][gate] for gate in gates or self.gates(key))
         return add_up([self.sales(key, store)]) == before
 
     def resume_hubs(self):

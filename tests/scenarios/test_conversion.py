@@ -1,17 +1,14 @@
 """No fault and no mistake during the conversion of a provider's store loses anything, or counts anything twice."""
 
 import fcntl
-import os
 import shutil
 import signal
 import sqlite3
 import struct
-import subprocess
 import zlib
 from contextlib import closing
 from datetime import date
 from itertools import count
-from pathlib import Path
 
 import pytest
 
@@ -58,18 +55,24 @@ def refusal(old, line, store):
     return said.out + said.err
 
 
-@killed
-@pytest.mark.parametrize("fault", [{"KILL": "1"}, {}], ids=["kill", "full-disk"])
+@pytest.mark.parametrize(
+    ("old", "fault"),
+    [("2e0b9e42-killed", "kill"), ("2e0b9e42-killed", "full-disk"), ("73de72d-stopped", "kill")],
+    indirect=["old"],
+)
 def test_a_merge_that_ends_at_any_write_leaves_the_old_store_or_the_whole_new_one(old, fault):
     old.restore_records()
     old.start("ledger-0", *VALIDATORS)
     old.resume_hubs()
     # The ledger then records no position, by which it would refuse to go back to the old files.
     old.do("forget-store --lost --key shop.key")
-    library, store = old.folder / "failing_writes.so", old.store("holder")
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("failing_writes.c")], check=True)
+    store = old.store("holder")
     pristine, member = shutil.copytree(store.parent, old.folder / "pristine"), files(old.store("member"))
-    records = {it: it.read_bytes() for place in ("/dev/shm", "/var/tmp") for it in records_of(store.parent, place)}
+
+    def all_records():
+        return [it for place in ("/dev/shm", "/var/tmp") for it in records_of(store.parent, place)]
+
+    records = {it: it.read_bytes() for it in all_records()}
     before = contents(store)
     old.do(old.migration())
     after, outcomes = contents(store), set()
@@ -79,10 +82,9 @@ def test_a_merge_that_ends_at_any_write_leaves_the_old_store_or_the_whole_new_on
     for good_writes in count(0, 3):
         shutil.rmtree(store.parent)
         shutil.copytree(pristine, store.parent)
-        for record, content in records.items():
-            record.write_bytes(content)
-        settings = os.environ | fault | {"LD_PRELOAD": str(library), "GOOD_WRITES": str(good_writes)}
-        if old.spawn("migration", old.migration(), env=settings).wait() == 0:
+        for record in all_records():
+            record.write_bytes(records.get(record, b""))
+        if old.spawn("migration", old.migration(), env=old.failing_after(good_writes, fault)).wait() == 0:
             break
         outcomes.add([before, after].index(contents(store)))
         old.do(old.migration())

@@ -1,12 +1,13 @@
 """All that an earlier release stored is there for this one, and can be spent and claimed."""
 
+import re
 from collections import Counter
 
 import pytest
 
 from fleet import PRICE, VALIDATORS, until, within
 from meterline import Wallet, paying_client
-from old_fleet import PAYERS, PROVIDERS
+from old_fleet import PAYERS, PROXY_ACCOUNT, PROXY_CALLS, SAMPLES
 from servers import Postgres
 
 
@@ -29,16 +30,23 @@ def spend_credit(old, key, gates):
     return due
 
 
-@pytest.mark.parametrize(
-    ("old", "is_shared"), [("2e0b9e42-stopped", True), ("2e0b9e42-killed", False)], indirect=["old"]
-)
-def test_every_root_total_receipt_and_unit_of_credit_is_there_and_is_paid(old, is_shared, request):
-    """A holder and its member go on as two instances on PostgreSQL if `is_shared`, and else as one."""
-    facts = old.facts
+def spend_budget(old):
+    """The proxy buys as much as is left of its budget. Returns what it paid for that."""
+    found, before = old.json("payments --state proxy-state"), old.facts["payments"]
+    assert (found["calls"], found["signed"]["total"]) == (before["calls"], before["signed"]["total"])
+    left = PROXY_CALLS - old.facts["paid"]["solo"][PROXY_ACCOUNT] // PRICE
+    assert old.ask_proxy(left + 1) == [200] * left + [402]
+    return left * PRICE
+
+
+@pytest.mark.parametrize("old", sorted(it.name.removesuffix(".tar.xz") for it in SAMPLES.glob("*.xz")), indirect=True)
+def test_every_root_total_receipt_and_unit_of_credit_is_there_and_is_paid(old, request):
+    """After a clean stop, the first provider's instances go on with PostgreSQL. After a kill, they go on as one."""
+    facts, is_shared = old.facts, old.folder.name.endswith("stopped")
     old.restore_records()
 
     # No hub runs yet, so the validators have only their stores to prove from.
-    old.start("ledger-0", *VALIDATORS)
+    old.start(*old.ledgers(), *VALIDATORS)
     assert old.balances() == facts["balances"]
     assert old.proofs() == facts["proofs"]
 
@@ -56,10 +64,10 @@ def test_every_root_total_receipt_and_unit_of_credit_is_there_and_is_paid(old, i
         database = Postgres(old.address())
         request.addfinalizer(database.close)
         stores["shop"] = database.url()
-    old.do(old.migration(f"--to {stores['shop']}" * is_shared))
+    old.do(old.migration(f"--to {stores['shop']}" * is_shared, members=old.gates("shop")[1:]))
     old.replace_count_settings(f'store = "{stores["shop"]}"' * is_shared)
 
-    sellers = {"shop": PROVIDERS["shop"] if is_shared else ["holder"], "solo": ["lone"]}
+    sellers = {"shop": old.gates("shop") if is_shared else ["holder"], "solo": ["lone"]}
     for gate in sellers["shop"] + sellers["solo"]:
         old.start_gate(gate)
     paid = {key: Counter(totals) for key, totals in facts["paid"].items()}
@@ -68,6 +76,9 @@ def test_every_root_total_receipt_and_unit_of_credit_is_there_and_is_paid(old, i
         assert received(old, key, stores[key]) == paid[key].total(), "the undecided payments were paid, so are credit"
         assert old.has_its_sales(key, stores[key])
         paid[key].update(spend_credit(old, key, gates))
+    if facts.get("payments"):
+        paid["solo"][PROXY_ACCOUNT] += spend_budget(old)
+        assert re.search("idle_pairs=[1-9]", old.log("hub0-0"))
 
     for key, store in stores.items():
         files = f"--key {key}.key --receipts {store}"
@@ -76,3 +87,6 @@ def test_every_root_total_receipt_and_unit_of_credit_is_there_and_is_paid(old, i
         assert sum(int(it["receipted"]) for it in old.json(f"statement {files}")["lines"]) == paid[key].total()
         for account in "0/0", "0/1":
             assert int(old.json(f"proof {account} --key {key}.key")["total"]) == paid[key][account]
+    # A replica whose results differ exits, and one that cannot use its files fetches its peers'.
+    until("every replica", lambda: all(old.is_ready(it) for it in old.folders if it not in VALIDATORS))
+    assert not [node for node in old.folders if "repaired from its peers" in old.log(node)]

@@ -119,7 +119,8 @@ pub fn write_snapshot(
         next_segment = segments.end;
         manifest.days.push((day, segments));
     }
-    let covered = Vec::from_iter(covered.into_values());
+    let mut covered = Vec::from_iter(covered.values());
+    covered.sort_unstable_by_key(|kept| kept.voucher.account);
     (manifest.covered, _) = write_segments(repeat, next_segment, &covered)?;
     (manifest.snapshot, manifest.snapshot_bytes) =
         write_segments(repeat, manifest.covered.end, &state)?;

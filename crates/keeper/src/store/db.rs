@@ -24,7 +24,7 @@ use crate::{exposure::Takings, predecessor::Predecessor, sales::Day};
 
 /// Another process may be paused while it holds SQLite's write lock. That is no failure of the
 /// store, so we wait for as long as SQLite can, which is 24 days.
-const BUSY_TIMEOUT: Duration = Duration::from_millis(i32::MAX as u64);
+pub const BUSY_TIMEOUT: Duration = Duration::from_millis(i32::MAX as u64);
 /// A commit writes about three pages even for one payment, so small pages suit a quiet provider.
 /// A busy one pays four system calls for each.
 const PAGE_BYTES: u32 = 4096;

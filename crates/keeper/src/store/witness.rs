@@ -53,7 +53,12 @@ impl Default for Witness {
 impl Witness {
     /// Makes the witness of a store that is about to take this name and generation.
     pub fn create(database: &Path, owner: Owner) {
-        number_of_log(database, owner).fill(0);
+        Self::create_at(database, owner, 0);
+    }
+
+    /// The same for a store that has a log already. A witness that exists is left as it is.
+    pub fn create_at(database: &Path, owner: Owner, log_end: u64) {
+        number_of_log(database, owner).fill(log_end);
     }
 
     /// Opens the store's witness, and compares it with the end of the store's log.

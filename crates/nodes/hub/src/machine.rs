@@ -9,7 +9,9 @@ use std::{
     },
 };
 
-use meterline_escrow::{Applied, Checked, Checksummed, Command, Escrow, Head, Sealed, Verdicts};
+use meterline_escrow::{
+    Applied, Checked, Checksummed, Command, Escrow, Head, Sealed, Verdicts, format8,
+};
 use meterline_host::System;
 use meterline_protocol::{ProviderId, feed::Event, hub::Answer};
 use meterline_replica::{ChunkReader, Completer, OnDemandLayer};
@@ -201,5 +203,15 @@ impl meterline_replica::Machine for Machine {
         let seals = delta::apply(&*self.system, &mut self.escrow, chunks).await?;
         self.resume(seals);
         Ok(())
+    }
+
+    fn command_from_format_8(old: &[u8]) -> io::Result<Vec<u8>> {
+        format8::command(old)
+    }
+
+    fn layer_from_format_8(label: u64, old: ChunkReader) -> io::Result<Option<Vec<Vec<u8>>>> {
+        let chunks = std::iter::from_fn(|| old.next_chunk().transpose());
+        let convert = || chunks.map(|chunk| format8::chunk(&chunk?)).collect();
+        (!format8::is_unchanged(label)).then(convert).transpose()
     }
 }

@@ -8,7 +8,7 @@ use meterline_protocol::{
     ledger::{Rejection, wire::Admitted},
 };
 use meterline_replica::{ChunkReader, Machine, Publication};
-use meterline_settlement::{Chain, Checked, Chunks};
+use meterline_settlement::{Chain, Checked, Chunks, format8};
 use tokio::{sync::watch, time::Instant};
 
 use crate::copies::Copies;
@@ -19,6 +19,8 @@ pub enum Command {
     Admit(Vec<Checked>),
     /// Does nothing unless `height` is the next, so two leaders that both call for it make one.
     MakeBlock { height: Height, unix_ms: u64 },
+    /// The same by the rules of `format-8`. Only a log that was converted from that has it.
+    MakeOldBlock { height: Height, unix_ms: u64 },
 }
 
 pub type Verdict = Result<Admitted, Rejection>;
@@ -167,6 +169,20 @@ impl Machine for Mock {
         self.show_to_intake(Instant::now()).publish(&self.tip);
         Ok(())
     }
+
+    fn command_from_format_8(old: &[u8]) -> io::Result<Vec<u8>> {
+        let Some(mut batch) = old.strip_prefix(&[0]) else {
+            let (_, height, unix_ms): (u8, _, _) = borsh::from_slice(old)?;
+            return borsh::to_vec(&Command::MakeOldBlock { height, unix_ms });
+        };
+        let batch = (0..u32::deserialize(&mut batch)?).map(|_| format8::transaction(&mut batch));
+        borsh::to_vec(&Command::Admit(batch.collect::<io::Result<_>>()?))
+    }
+
+    fn layer_from_format_8(_: u64, old: ChunkReader) -> io::Result<Option<Vec<Vec<u8>>>> {
+        let chunks = std::iter::from_fn(|| old.next_chunk().transpose());
+        Ok(Some(format8::checkpoint(&chunks.collect::<io::Result<Vec<_>>>()?)?.collect()))
+    }
 }
 
 /// Each copy of the chain decodes the command for itself, so that they share nothing.
@@ -177,6 +193,10 @@ fn execute(chain: &mut Chain, command: &[u8]) -> Vec<Verdict> {
             if height.0 == chain.newest().height.0 + 1 {
                 chain.make_block(unix_ms);
             }
+            Vec::new()
+        }
+        Command::MakeOldBlock { height, unix_ms } => {
+            format8::make_block(chain, height, unix_ms);
             Vec::new()
         }
     }

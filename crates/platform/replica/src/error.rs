@@ -33,6 +33,11 @@ pub enum Error {
     )]
     Format { found: String, known: &'static str },
     #[error(
+        "this folder of an earlier format is damaged ({0}), so it was left as it is: let the version \
+         that wrote it repair it, or give this replica an empty folder if its peers' are sound"
+    )]
+    Unconvertible(String),
+    #[error(
         "this folder belongs to {found}, and the configuration is that of {wanted}: correct the \
          configuration, or give it that replica's folder or an empty one. Nothing was changed"
     )]

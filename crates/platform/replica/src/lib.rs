@@ -166,4 +166,14 @@ pub trait Machine: Send + 'static {
     fn apply_delta(&mut self, _: ChunkReader) -> impl Future<Output = io::Result<()>> + Send {
         async { Err(io::Error::other("this machine's checkpoints are always whole")) }
     }
+
+    /// A command that gives the results which this one gave in a folder of `format-8`.
+    fn command_from_format_8(old: &[u8]) -> io::Result<Vec<u8>> {
+        Ok(old.to_vec())
+    }
+
+    /// The chunks that take the place of a layer of `format-8`, unless it can stay as it is.
+    fn layer_from_format_8(_label: u64, _old: ChunkReader) -> io::Result<Option<Vec<Vec<u8>>>> {
+        Ok(None)
+    }
 }

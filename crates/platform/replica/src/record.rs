@@ -45,7 +45,8 @@ pub fn body(bytes: &[u8], salt: u64) -> Option<&[u8]> {
 pub fn read_file<T: BorshDeserialize>(file: &dyn File) -> Option<T> {
     let mut bytes = vec![0; file.size().ok()? as usize];
     file.read_at(&mut bytes, 0).ok()?;
-    T::deserialize_reader(&mut io::Read::chain(body(&bytes, 0)?, &[0; 16][..])).ok()
+    let body = body(&bytes, 0).filter(|body| !crate::format::v8::is_witness(body))?;
+    T::deserialize_reader(&mut io::Read::chain(body, &[0; 16][..])).ok()
 }
 
 /// The length of the record at `offset`, which must end by `end`.

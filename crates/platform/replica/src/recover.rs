@@ -55,14 +55,14 @@ pub struct Recovered {
 }
 
 /// `machine` must have applied nothing yet.
-pub async fn recover(
+pub async fn recover<M: Machine>(
     folder: &Folder,
     config: &Config,
     watermark: Option<Extent>,
-    machine: &mut impl Machine,
+    machine: &mut M,
 ) -> Result<Recovered, Error> {
     let disk = &*folder.disk;
-    let names = disk.list()?;
+    let names = format::v8::convert::<M>(folder, config, disk.list()?).await?;
     format::check(&names)?;
     identity::check(config, &names, names.iter().any(|name| is_state(name)))?;
     let has = |wanted| names.iter().any(|name| name == wanted);

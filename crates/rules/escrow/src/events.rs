@@ -7,7 +7,7 @@ use meterline_protocol::{
     ledger::Closed,
 };
 
-use crate::{Account, Escrow, Guarded, Provider, checksum::Checksummed};
+use crate::{Account, Escrow, Guarded, Provider, checksum::Checksummed, format8};
 
 impl Escrow {
     /// Applies a page only if it starts at the cursor, so each event counts once, whoever leads.
@@ -64,7 +64,9 @@ impl Escrow {
         let account = self.accounts.change(index.0);
         let leaf = account.verified().leaf.now();
         let released = leaf.released + asked.min(leaf.available());
-        account.releases.change(|releases| releases.note(asked, leaf.released, released));
+        if account.releases.get().requests != format8::UNCOUNTED {
+            account.releases.change(|releases| releases.note(asked, leaf.released, released));
+        }
         self.fund(index, |leaf| leaf.released = released);
     }
 

@@ -43,7 +43,7 @@ use meterline_protocol::{
 pub use self::{
     changes::Changes,
     checkpoint::{
-        Delta, Loaded, Piece, Restore, Scan, Share,
+        Delta, Loaded, Piece, Restore, Scan, Share, format8,
         signatures::{Completer, FIRST_SIGNATURES_LABEL, SIGNATURES_CHUNK_BYTES, SignatureFile},
     },
     checksum::{Checksummed, Guarded},
@@ -266,7 +266,12 @@ impl Escrow {
     }
 
     pub fn releases(&self, account: AccountIndex) -> Option<Releases> {
-        Some(self.accounts.get(account.0)?.releases.get().clone())
+        let releases = self.accounts.get(account.0)?.releases.get();
+        Some(if releases.requests == format8::UNCOUNTED {
+            Releases::default()
+        } else {
+            releases.clone()
+        })
     }
 
     /// Whether [`Self::tidy`] has work to do.

@@ -3,17 +3,17 @@
 use std::{collections::BTreeSet, io};
 
 use meterline_protocol::{
-    Amount, Hash, Height,
+    Amount, Hash, Height, PublicKey,
     ledger::{
-        BadGenesis, Entry, Genesis, Header, Queued, Rejection, TransactionId,
+        BadGenesis, Entry, Genesis, Header, Outcome, Queued, Rejection, TransactionId,
         wire::{Admitted, Finding, MAX_ENTRIES, MAX_LISTED_HUBS, Query},
     },
 };
 
 use crate::{
-    Book, Checked, Chunks, Envelope,
+    Book, Checked, Chunks, Envelope, Operation,
     check::{Summary, TxClass},
-    history::History,
+    history::{History, NextDigest, next_digest},
     mempool::Mempool,
     table::Table,
 };
@@ -29,7 +29,7 @@ pub struct Chain {
 impl Chain {
     pub fn new(genesis: &Genesis) -> Result<Self, BadGenesis> {
         let mut chain = Self { book: Book::new(genesis)?, ..Self::default() };
-        chain.history.record(Header::default(), Vec::new());
+        chain.history.record(Header::default(), Vec::new(), next_digest);
         Ok(chain)
     }
 
@@ -111,15 +111,24 @@ impl Chain {
 
     /// Makes the next block. Whoever calls this keeps the pace (R10).
     pub fn make_block(&mut self, unix_ms: u64) {
+        self.make_block_by(unix_ms, Book::execute, next_digest);
+    }
+
+    pub(crate) fn make_block_by(
+        &mut self,
+        unix_ms: u64,
+        execute: fn(&mut Book, PublicKey, &Operation) -> Outcome,
+        digest: NextDigest,
+    ) {
         let transactions = self.mempool.take_block();
         let bytes = transactions.iter().map(|checked| u64::from(checked.summary.bytes)).sum();
         let mut entries = Vec::with_capacity(transactions.len());
         for transaction in &transactions {
             let Summary { id, sender, .. } = transaction.summary;
-            let outcome = self.book.execute(sender, &transaction.operation);
+            let outcome = execute(&mut self.book, sender, &transaction.operation);
             entries.push(Entry { id, sender, outcome });
         }
-        self.finish_block(unix_ms, bytes, entries);
+        self.record(unix_ms, bytes, entries, digest);
     }
 
     /// The book, for a mirror, which repeats on it what a real chain has executed.
@@ -129,8 +138,12 @@ impl Chain {
 
     /// Records the next block, whose transactions the book has executed. `bytes` is their size.
     pub fn finish_block(&mut self, unix_ms: u64, bytes: u64, entries: Vec<Entry>) {
+        self.record(unix_ms, bytes, entries, next_digest);
+    }
+
+    fn record(&mut self, unix_ms: u64, bytes: u64, entries: Vec<Entry>, digest: NextDigest) {
         let (height, transactions) = (Height(self.newest().height.0 + 1), entries.len() as u32);
-        self.history.record(Header { height, unix_ms, transactions, bytes }, entries);
+        self.history.record(Header { height, unix_ms, transactions, bytes }, entries, digest);
         self.book.end_block();
     }
 

@@ -40,6 +40,10 @@ impl Feed {
         }
     }
 
+    pub fn events(&self) -> impl Iterator<Item = (&Place, &Event)> {
+        self.events.iter()
+    }
+
     fn count(&self, audience: Option<HubId>, height: Height) -> u32 {
         let last = self.events.get_prev(&(audience, height, u32::MAX));
         last.filter(|(key, _)| (key.0, key.1) == (audience, height)).map_or(0, |(key, _)| key.2 + 1)

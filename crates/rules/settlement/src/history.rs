@@ -30,6 +30,12 @@ struct Digest(Hash);
 
 impl Single for Digest {}
 
+pub(crate) type NextDigest = fn(Hash, Header, &[Entry]) -> Hash;
+
+pub(crate) fn next_digest(before: Hash, header: Header, entries: &[Entry]) -> Hash {
+    Hash::of(&[&encode(&(before, header, entries))])
+}
+
 impl History {
     pub fn knows(&self, id: &TransactionId) -> bool {
         self.places.contains_key(id)
@@ -44,8 +50,8 @@ impl History {
         Some(Executed { height: place.0, outcome: self.entries[place].outcome.clone() })
     }
 
-    pub fn record(&mut self, header: Header, entries: Vec<Entry>) {
-        self.digest.0 = Hash::of(&[&encode(&(&self.digest, header, &entries))]);
+    pub fn record(&mut self, header: Header, entries: Vec<Entry>, digest: NextDigest) {
+        self.digest.0 = digest(self.digest.0, header, &entries);
         self.headers.insert(header.height, header);
         for (order, entry) in (0..).zip(entries) {
             self.places.insert(entry.id, Some((header.height, order)));

@@ -28,6 +28,8 @@ mod mempool;
 #[cfg(not(target_arch = "bpf"))]
 mod table;
 
+#[cfg(not(target_arch = "bpf"))]
+pub use book::format8;
 pub use book::{Book, Key, Storage};
 #[cfg(not(target_arch = "bpf"))]
 pub use chain::Chain;

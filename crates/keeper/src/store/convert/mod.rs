@@ -6,6 +6,7 @@
 //! store from another machine is afterwards just what it was before.
 
 mod attempts;
+mod format1;
 mod format10;
 mod merge;
 mod write;
@@ -26,7 +27,7 @@ use super::{
 };
 use crate::Error;
 
-const OLDEST_FORMAT: u32 = 10;
+const OLD_FORMATS: [u32; 2] = [format1::FORMAT, format10::FORMAT];
 
 /// The names of all the stores that went into this one. A store that was never converted has no such record.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -43,12 +44,13 @@ pub fn upgrade(
     mark: &Mark,
     ours: (LedgerId, ProviderId),
 ) -> Result<()> {
-    if db::is_empty(db)? || db::format(db)? != OLDEST_FORMAT {
+    if db::is_empty(db)? || !OLD_FORMATS.contains(&db::format(db)?) {
         return Ok(());
     }
     let old = read(db, file, mark, ours)?;
-    write::write(db, merge::merge(old, Vec::new(), false)?)?;
-    tracing::info!(file = %file.display(), from = OLDEST_FORMAT, to = db::FORMAT, "converted the store");
+    let from = old.owner.format;
+    write::write(db, file, merge::merge(old, Vec::new(), false)?)?;
+    tracing::info!(file = %file.display(), from, to = db::FORMAT, "converted the store");
     Ok(())
 }
 
@@ -58,7 +60,11 @@ fn read(
     mark: &Mark,
     ours: (LedgerId, ProviderId),
 ) -> Result<Contents> {
-    let (synced, old) = (mark.read()?, format10::read(db, file)?);
+    let synced = mark.read()?;
+    let old = match db::format(db)? {
+        format1::FORMAT => format1::read(db)?,
+        _ => format10::read(db, file)?,
+    };
     super::mark::check(synced, old.commits)?;
     old.owner.check(ours)?;
     Ok(old)
@@ -85,9 +91,9 @@ impl Merger {
     fn read_member(&self, file: &Path) -> Result<Contents> {
         let (db, mark) = open(file)?;
         let format = db::format(&db)?;
-        if format != OLDEST_FORMAT {
+        if !OLD_FORMATS.contains(&format) {
             return Err(Fault::Other(format!(
-                "it has format {format}, and only a store of format {OLDEST_FORMAT} can be a member's"
+                "it has format {format}, and only a store of an earlier format can be a member's"
             )));
         }
         let member = self.read_newest(&db, file, &mark)?;
@@ -99,7 +105,7 @@ impl Merger {
 
     fn merge(&self, members: Vec<Contents>) -> Result<()> {
         let (mut db, mark) = open(&self.holder)?;
-        if db::format(&db)? != OLDEST_FORMAT {
+        if !OLD_FORMATS.contains(&db::format(&db)?) {
             db::verify(&db)?;
             return check_merged(&db, &members);
         }
@@ -109,7 +115,7 @@ impl Merger {
             let why = "the ledger names another store. Give that as --receipts, or else add --lost";
             return Err(Fault::Other(why.into()));
         }
-        write::write(&mut db, merge::merge(holder, members, self.others_are_lost)?)
+        write::write(&mut db, &self.holder, merge::merge(holder, members, self.others_are_lost)?)
     }
 
     /// The command is its provider's word for the files that come from other machines.

@@ -1,6 +1,6 @@
 //! Writes the contents of format 10 as a snapshot of the present format, over the records that held them.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, path::Path};
 
 use foldhash::HashMap;
 use meterline_orders::Rows;
@@ -8,7 +8,7 @@ use meterline_protocol::{AccountId, Amount};
 use rusqlite::Connection;
 
 use super::{
-    MergedNames, attempts,
+    MergedNames, attempts, format1,
     format10::{Contents, records},
 };
 use crate::{
@@ -23,9 +23,12 @@ use crate::{
 };
 
 /// It is one transaction, which commits only if the present reader finds the same credit.
-pub fn write(db: &mut Connection, old: Contents) -> Result<()> {
+pub fn write(db: &mut Connection, file: &Path, old: Contents) -> Result<()> {
     let transaction = db::begin(db)?;
     let db = &*transaction;
+    if old.owner.format == format1::FORMAT {
+        format1::complete(db, file, old.owner)?;
+    }
     db.execute_batch("DELETE FROM log; DELETE FROM segments")?;
     db.execute_batch(db::ANSWERS_SCHEMA)?;
     db.execute_batch(db::REQUESTS_SCHEMA)?;

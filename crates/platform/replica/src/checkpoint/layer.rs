@@ -197,7 +197,7 @@ impl Layer {
         self.is_kept.store(true, Relaxed);
     }
 
-    fn salt(&self, offset: u64) -> u64 {
+    pub fn salt(&self, offset: u64) -> u64 {
         self.id.wrapping_add(offset)
     }
 

@@ -145,7 +145,7 @@ pub struct ChunkReader(Arc<Mutex<Unread>>);
 type Unread = Vec<(Arc<Layer>, u64)>;
 
 impl ChunkReader {
-    fn new(layers: &Layers) -> Self {
+    pub(crate) fn new(layers: &Layers) -> Self {
         Self(Arc::new(Mutex::new(layers.values().rev().map(|layer| (layer.clone(), 0)).collect())))
     }
 

@@ -3,10 +3,11 @@
 //! It is the name of an empty file, so it can be neither torn nor damaged. It is looked at before
 //! anything else, since what another version wrote would pass for damage and be thrown away.
 //!
-//! A start marks a folder of an older version as its own, by one rename, before it writes anything
-//! new. The modules here read the files of older versions until those are replaced.
+//! A start marks a folder of an older version as its own, by one rename, before it changes any
+//! file. The modules here convert the files of older versions, or read them until they are replaced.
 
 pub mod v13;
+pub mod v8;
 
 use std::io;
 

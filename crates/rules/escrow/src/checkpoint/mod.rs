@@ -9,6 +9,7 @@
 //! A chunk is a body, then its layer's generation, and then one byte that names its section.
 
 mod delta;
+pub mod format8;
 pub mod layers;
 mod restore;
 pub mod row;

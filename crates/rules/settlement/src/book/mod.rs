@@ -7,6 +7,8 @@
 mod accounts;
 mod exits;
 #[cfg(not(target_arch = "bpf"))]
+pub mod format8;
+#[cfg(not(target_arch = "bpf"))]
 mod genesis;
 mod hubs;
 mod keys;

@@ -10,12 +10,13 @@ use std::{
     path::Path,
 };
 
+use borsh::BorshDeserialize;
 use meterline_host::memory;
 use meterline_protocol::HubId;
 use rusqlite::Connection;
 
 use self::{
-    records::{Head, HubRecord, Identity, Recoveries, SaleKey, Snapshot, Takings},
+    records::{Batch, Head, HubRecord, Identity, Recoveries, SaleKey, Snapshot, Takings},
     replay::Replay,
 };
 use crate::store::{
@@ -24,7 +25,8 @@ use crate::store::{
     state::{Kept, read_segments},
 };
 
-const HEAD: u64 = 1;
+pub const FORMAT: u32 = 10;
+pub const HEAD: u64 = 1;
 const FORMER_NAMES: u64 = 6;
 
 /// All that a store holds, but for the records and tables that format 11 has unchanged.
@@ -64,20 +66,31 @@ pub fn read(db: &Connection, file: &Path) -> Result<Contents> {
     }
     let is_member = is_trial || hubs.values().any(|hub| hub.record.is_member);
 
-    // The store that a backup was made from went on to decide its attempts, and to send its answers.
+    // The store that a backup was made from went on to send its answers.
     let is_backup = is_backup(db)?;
     let unsent = if is_backup { None } else { unsent_answers(file, owner) };
-    let mut state = read_state(db, owner, log_end, &unsent.unwrap_or_default())?;
-    if is_backup {
-        state.attempts.clear();
-    }
+    let (manifest, unsent) = (Manifest::load(db)?, unsent.unwrap_or_default());
+    let state = read_state::<Snapshot, Batch>(db, owner, manifest, log_end, &unsent)?;
     Ok(Contents { owner, names, is_member, is_backup, commits, log_end, hubs, state })
 }
 
-fn read_state(db: &Connection, owner: Owner, log_end: u64, unsent: &[SaleKey]) -> Result<Snapshot> {
-    let Manifest { log_start, snapshot, covered, days, .. } = Manifest::load(db)?;
-    let mut state =
-        if snapshot.is_empty() { Snapshot::default() } else { read_segments(db, snapshot)? };
+/// `S` and `B` are the store's forms of a snapshot, and of a record of the log.
+pub fn read_state<S, B>(
+    db: &Connection,
+    owner: Owner,
+    Manifest { log_start, snapshot, covered, days, .. }: Manifest,
+    log_end: u64,
+    unsent: &[SaleKey],
+) -> Result<Snapshot>
+where
+    S: BorshDeserialize + Into<Snapshot>,
+    B: BorshDeserialize + Into<Batch>,
+{
+    let mut state = if snapshot.is_empty() {
+        Snapshot::default()
+    } else {
+        read_segments::<S>(db, snapshot)?.into()
+    };
     if !covered.is_empty() {
         for kept in read_segments::<Vec<Kept>>(db, covered)? {
             kept.add_to(&mut state.receipts);
@@ -88,10 +101,15 @@ fn read_state(db: &Connection, owner: Owner, log_end: u64, unsent: &[SaleKey]) -
     }
     let mut replay = Replay::new(owner.ledger, state);
     for id in log_start..log_end {
-        replay.apply(db::get(db, Table::Log, id)?, id).ok_or_else(contradiction)?;
+        replay.apply(db::get::<B>(db, Table::Log, id)?.into(), id).ok_or_else(contradiction)?;
     }
     unsent.iter().for_each(|key| replay.cancel(key));
-    replay.finish().ok_or_else(contradiction)
+    let mut state = replay.finish().ok_or_else(contradiction)?;
+    // The store that a backup was made from went on to decide its attempts.
+    if is_backup(db)? {
+        state.attempts.clear();
+    }
+    Ok(state)
 }
 
 pub fn contradiction() -> Fault {
@@ -101,13 +119,16 @@ pub fn contradiction() -> Fault {
 /// Each process that has the store open holds a shared lock on its write-ahead log.
 fn check_stopped(file: &Path) -> Result<()> {
     match File::open(db::companion(file, "-wal")).map(|log| log.try_lock()) {
-        Ok(Err(TryLockError::WouldBlock)) => Err(Fault::Other(
-            "it must be converted from format 10, and a process of the earlier release has it open: \
-             stop that first"
-                .into(),
-        )),
+        Ok(Err(TryLockError::WouldBlock)) => Err(still_open(FORMAT)),
         _ => Ok(()),
     }
+}
+
+pub fn still_open(format: u32) -> Fault {
+    Fault::Other(format!(
+        "it must be converted from format {format}, and a process of the earlier release has it \
+         open: stop that first"
+    ))
 }
 
 /// The sales whose answers had not left when the gateway was killed, if the machine remembers them.

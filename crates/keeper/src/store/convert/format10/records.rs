@@ -24,7 +24,7 @@ pub struct Identity {
     pub owner: Owner,
     /// Whether it is a member's backup that has not taken a payment yet.
     pub is_trial: bool,
-    adopted_from: Option<u64>,
+    pub adopted_from: Option<u64>,
 }
 
 #[derive(BorshDeserialize)]
@@ -93,9 +93,9 @@ pub struct Takings {
     pub by_epoch: BTreeMap<Epoch, Amount>,
     pub began: Option<Epoch>,
     pub late: Amount,
-    set_aside: Amount,
+    pub set_aside: Amount,
     pub fence: Option<Epoch>,
-    attempt_fence: Option<Epoch>,
+    pub attempt_fence: Option<Epoch>,
 }
 
 #[derive(Default, BorshDeserialize)]
@@ -111,40 +111,40 @@ pub struct HubRecord {
 #[derive(Default, BorshDeserialize)]
 pub struct Count {
     pub newest: Option<Earnings>,
-    previous: Option<Earnings>,
+    pub previous: Option<Earnings>,
     pub base: Option<Amount>,
     pub began: Option<Epoch>,
     pub not_before: Epoch,
     pub explained: Option<Amount>,
-    explained_by_epoch: BTreeMap<Epoch, Amount>,
+    pub explained_by_epoch: BTreeMap<Epoch, Amount>,
     pub is_after_another: bool,
-    handover: Option<(Takings, Amount)>,
+    pub handover: Option<(Takings, Amount)>,
     pub undecided: Amount,
     pub assumed: Amount,
-    brought: Amount,
+    pub brought: Amount,
     pub samples: VecDeque<Sample>,
     pub members: BTreeMap<u64, Member>,
     pub former: BTreeMap<u64, Takings>,
     pub copies: BTreeMap<u64, u64>,
-    released: (BTreeMap<(u64, u64), Amount>, Amount, Height),
-    is_frozen: bool,
+    pub released: (BTreeMap<(u64, u64), Amount>, Amount, Height),
+    pub is_frozen: bool,
 }
 
 /// What a holder knew of one member.
-#[derive(BorshDeserialize)]
+#[derive(Default, BorshDeserialize)]
 pub struct Member {
     /// Its newest report, and the part of that which was in a root before it joined.
     pub takings: Takings,
     pub before: Amount,
-    limit: Amount,
-    has_left: bool,
-    left_attempts: bool,
+    pub limit: Amount,
+    pub has_left: bool,
+    pub left_attempts: bool,
     /// The generation that was in use, and the highest total that it reported.
     pub restored: u64,
     pub reported: Amount,
-    forfeited: Amount,
-    vouched: Amount,
-    attempt_fence: Option<Epoch>,
+    pub forfeited: Amount,
+    pub vouched: Amount,
+    pub attempt_fence: Option<Epoch>,
 }
 
 #[derive(Default, BorshDeserialize)]
@@ -157,9 +157,9 @@ pub struct Recoveries {
     pub inherited: BTreeMap<AccountIndex, PairTakings>,
 }
 
-#[derive(BorshDeserialize)]
+#[derive(Default, BorshDeserialize)]
 pub struct Tally {
-    takings: Takings,
-    checked_epoch: Epoch,
+    pub takings: Takings,
+    pub checked_epoch: Epoch,
     pub pairs: BTreeMap<AccountIndex, (PairTakings, Option<Amount>)>,
 }
