@@ -147,7 +147,7 @@ Each bug has an entry named `bug-*.md`. [bugs.md](bugs.md) lists the fixed ones,
 
 - [The baseline, and what others do on the same machine](baseline.md)
 - [Speed against 2e0b9e42](speed-against-2e0b9e42.md)
-- [Earlier figures](earlier-figures.md)
+- [Earlier figures](earlier-figures.md), and [the runs before those](earlier-runs.md)
 - [Where the slowest 1% went](tail.md)
 - [Bad half-minutes: the disk under the disk](cold-disk.md)
 - [Separate machines: packets, not signatures](separate-machines.md)

@@ -48,7 +48,7 @@ The machines' network is a tunnel in user space, and their hosts take cores away
 | control | 888055921 | 509,954 | 0 | 15 | 93 | 51 | 2.5 |
 
 The journal has [the profile and the attempts](relays.md#the-missed-aims) at the missed latencies, [four runs from before that fix](relays.md#a-link-shed-vouchers-after-a-rest), and [relays against direct connections](relays.md#relays-against-direct-tcp-with-shorter-timers).
-[results/earlier.md](../docs/results/earlier.md#through-relays-at-f3225d2) has older runs.
+[earlier-runs.md](earlier-runs.md#through-relays-at-f3225d2) has older runs.
 
 **On one machine,** `d860b15a` took turns with `2e0b9e42` at `meterline bench workloads/market.toml --scale X`, on a 32-core AMD EPYC without AVX-512 that ran nothing else.
 No run had a violation or an unserved voucher. CPU is that of the hubs, relays, validators and ledger. [The journal](speed-against-2e0b9e42.md) has every run.
@@ -156,7 +156,7 @@ holds 50 million pairs and providers claim. **The rate is met, unless the host t
 
 Every figure is measured by `meterline bench`, on a fresh seed, with TLS on, every signature checked, every receipt synced and
 verified, and every root recomputed. No run on this page had a violation. A wait runs from the planned send time to
-the verified receipt, so it includes the generator's own lateness. Runs of older commits are in [results/earlier.md](../docs/results/earlier.md), and those of experimental builds in the journal.
+the verified receipt, so it includes the generator's own lateness. Runs of older commits are in [earlier-runs.md](earlier-runs.md), and those of experimental builds in the journal.
 
 | Workload | Aim | Measured | | The profile, and what we tried |
 |---|---|---|---|---|
@@ -437,7 +437,7 @@ These hubs serve nobody else, so their groups of receipts are small. Full groups
 An outage lasts until 99% of new vouchers are served within a second, and is given in seconds. No run had a violation, and in each,
 receipted equalled paid.
 
-`failover` at its full rate, with the longest outage from each fault's start or end. None was unserved. [Before the fixes](../docs/results/earlier.md#recovery) it was 6.1 s on a calm host, and far more on a starved one.
+`failover` at its full rate, with the longest outage from each fault's start or end. None was unserved. [Before the fixes](earlier-runs.md#recovery) it was 6.1 s on a calm host, and far more on a starved one.
 
 | Machine, and cores stolen | Commit | Leader killed | Frozen | Cut off | Slow disk | Follower wiped | Leader rewound | Clients cut | The ledger's faults |
 |---|---|---|---|---|---|---|---|---|---|

@@ -85,7 +85,7 @@ We suspect that another process on that shared machine removed files under `/dev
 
 ## Measured
 
-[docs/results/earlier.md](../docs/results/earlier.md#through-relays-at-f3225d2) has ten runs of `f3225d2` on separate machines. These six came first, on a build from just before the shared listener.
+[earlier-runs.md](earlier-runs.md#through-relays-at-f3225d2) has ten runs of `f3225d2` on separate machines. These six came first, on a build from just before the shared listener.
 None had a violation or an unserved voucher. The last four ran two at a time, and the two fleets then took cores from each other.
 
 | Hubs | Way | p50 ms | p99 | Median second's p99 | A relay's packets a second, in and out | Most cores stolen from a replica |

@@ -13,7 +13,7 @@ from pages import files, page
 def manual() -> references.Manual:
     """Every page that describes the present product."""
     top = ["README.md", "ARCHITECTURE.md", "CONTRIBUTING.md", "SECURITY.md"]
-    return {name: page(name) for name in top + files(r"(?!journal/|docs/results/).*\.md")}
+    return {name: page(name) for name in top + files(r"(?!journal/).*\.md")}
 
 
 def problems() -> Iterator[str]:
@@ -22,9 +22,8 @@ def problems() -> Iterator[str]:
         yield from citations.broken_links(it)
         yield from citations.missing_tests(it)
         yield from commands.wrong_commands(it)
-    # The changelog, old results and the journal may name commands and tests that are gone.
-    for name in "CHANGELOG.md", *files(r"docs/results/.*\.md"):
-        yield from citations.broken_links(page(name))
+    # The changelog and the journal may name commands and tests that are gone.
+    yield from citations.broken_links(page("CHANGELOG.md"))
     for name in files(r"journal/.*\.md"):
         yield from citations.broken_links(page(name), into="docs/")
     yield from commands.stale_reference()
