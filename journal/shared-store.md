@@ -95,3 +95,19 @@ We ran the scenario of `test_failover.py` on for 13 minutes, once. Of 30,775 cal
 ## An instance that is cut off
 
 The check of the promises (seed 536846) found that an instance which could not reach the database held an order for 10 s: 2 until its probe, 4 for the probe, and 4 for a second try. It now makes no second try once the probe has reached no primary.
+
+## Speed
+
+`cargo run -p meterline-keeper --example postgres_speed -- URL INSTANCES CALLS_AT_ONCE PAYERS ANSWER_BYTES 5` measures the store alone, on an empty database, and checks the books.
+Each call has four commits, and payers are drawn by Zipf's law.
+
+| Instances | Calls at once | Payers | Answers | Calls a second | p50, ms | p99, ms |
+|---|---|---|---|---|---|---|
+| 1 | 1 | 200,000 | none | 140 to 260 | 4 to 5 | 6 to 32 |
+| 3 | 24 | 200,000 | none | 450 to 1,300 | 17 to 48 | 36 to 125 |
+| 3 | 1,536 | 200,000 | none | 2,800 to 5,600 | 220 to 470 | 610 to 1,100 |
+| 3 | 1,536 | 200,000 | 2 KiB | 2,200 to 4,000 | 320 to 560 | 830 to 1,400 |
+| 3 | 192 | 1 | none | 1,400 to 2,100 | 75 to 130 | 220 to 280 |
+| 3, with a synchronous standby | 1,536 | 200,000 | none | 1,900 to 3,300 | 390 to 660 | 950 to 1,700 |
+
+These are the ranges of three runs of 5 s. An unoptimised build and PostgreSQL 15, with 1 GB of `shared_buffers`, shared three cores of a busy machine. No rows were old enough to be deleted.

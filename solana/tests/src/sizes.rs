@@ -14,7 +14,7 @@ fn within_bounds(vm: &mut Vm, name: &'static str, call: &Call) -> Done {
     done
 }
 
-/// It prints the table in `docs/solana.md`.
+/// It prints the table in `solana/README.md`.
 #[test]
 fn costs() {
     let mut table = String::new();
