@@ -24,7 +24,7 @@ A first version let a look that failed wait for the next round. With 3,000 watch
 | One query at a time for the whole client | In the trial, 122 µs a second for a watcher where it had been 381. But a hub without proofs would hold up presenting at another |
 | Pipelining | Not built. Replies come in order, and a validator holds a request for 2 s if it lacks the root |
 | Only queries for one leaf take turns, each for at most the 250 ms after which it is hedged | Worked for 10,000, and collapsed for 40,000 |
-| **The same, but routine queries are not hedged, and keep their turn for 5 s** | Chosen |
+| **The same, but routine queries are not hedged, and keep their turn for 5 s** | Chosen, and later [given to a task](#the-storm-of-connections) |
 
 **The collapse.** We had reckoned that the validators' threads could absorb the hedges, and had not counted their cost at the clients. Once an answer took 250 ms, each look opened up to three more connections, and closed the slower ones.
 A thinned run with 40,000 watchers on 16 busy cores opened 14,000 a second. Its profile had 29% of the generators' time in Linux's search for a free port, and much of the rest in handshakes.
@@ -90,14 +90,62 @@ One run each, on 32 EPYC cores with AVX2. None had a violation, and receipted eq
 | All five | 130 | 89,471 | 0.10 s, 1.7 s | 122 s | 13% | 11.6, 9.6, 3.2, 2.2 |
 | All five, at `e78fc01d`, with up to 4 cores stolen | 300 | 89,147 | 0.72 s, 4.7 s | **335 s** | About 7% | 8.9, 10.8, 3.9, 2.7 |
 
-**So the whole run (seed 2066548763) still misses its aim.** In its first minute and a half the machine opened at most 2,000 connections a second. The host then took 4 cores for 100 s, and that rose to 14,000 to 18,000, where it stayed when the host took only 1 to 3.
+**So the whole run (seed 2066548763) still missed its aim.** In its first minute and a half the machine opened at most 2,000 connections a second. The host then took 4 cores for 100 s, and that rose to 14,000 to 18,000, where it stayed when the host took only 1 to 3.
 Senders reconnected 19,000 times in all, so nearly all of those were the watchers'. That is about one for each look, and 945 looks logged that no validator answered.
 Our guess is that a watcher whose own thread is late drops its connections at their timeouts, and that the handshakes keep the thread late. We have no profile of it, and do not know whether they led to the ledger or to validators. Nor do we know why the 18 were unserved.
-A link to a hub counts only the time that its own thread has lived through. These two connections should be tried that way next.
+A link to a hub counts only the time that its own thread has lived through. These two connections were tried that way [next](#the-storm-of-connections).
 
 In the same sitting `claim-flood` (seed 61988822) paid everyone in 16.0 s, with no violation and none unserved. Its slowest root took 9.4 s.
 
 The search for a port, our first guess, is not among the 45 costliest functions of either new profile. We have no profile of the first row. The watchers' threads still take 5.8 cores, and each watcher still walks its 40 hubs three times a second.
+
+## The storm of connections
+
+We reproduced it with a fifth of `watchers.toml` on 12 Xeon cores, by moving all its processes to fewer cores after 10 s. The guess was one cause of five.
+We found each by reading, and each has a test in simulated time that failed before. We did not measure their shares of the real storm.
+
+| Cause | Cure | Its test, before and after |
+|---|---|---|
+| A handshake needs three turns of its task, so a late thread ran out its own timeout | `host::patience` counts a timeout in ten steps, without the task's lateness | No welcome after 8 handshakes, and one after 1 |
+| When all peers were slow, a client left each for the next, for ever | The wait doubles after each round of timeouts, at most twice. The first round is as quick as before, and so is a failover | None after 14, and one after 4 |
+| In a long queue, each look got its turn just before its 20 s ended, and took the connection with it. A slow ledger also counted against the validator whose root it confirmed | A task sends routine queries, the newest first, and outlasts their callers. Confirming comes after it | 16 of 80 looks answered, and at least 60 on one connection |
+| A client that a full validator had evicted went back to it, and evicted the next. A validator has 14,000 places for its 10,000, so a storm that crowds one would last | A client whose connection was closed picks a validator at random | Always the same one, and several |
+| A payment that gave up after 1 s threw away its lookup of 16 hubs, and those at the other 15 made their own | The lookup outlasts the payment, and takes the other hubs' turns | No payment heard an answer, and all share one lookup |
+
+Our first cure for the queue kept its order, and failed a query that had waited 15 s. That broke the test in which forty patient callers are all served. Newest first needs no such limit.
+
+One run each. New connections are the watchers', in samples 5 s apart that miss the shortest ones.
+
+| 8,000 watchers | Before | After |
+|---|---|---|
+| At 40 hubs, on 2 cores where they had used about 10 | 50 to 100 a second to the ledger, and then validators too: 800 after 40 s, and rising | None to the ledger. To validators 400 a second at the most, and 160 after 40 s |
+| At 5 hubs, on 1 core where they had used about 7 | 830 a second after 50 s, and rising | 160 at the most, and none after 45 s |
+| The lag in that run | 58 s | 57 s |
+
+The wave that remains begins after 30 s, when validators close idle connections. **So on a seventh of the CPU the storm is gone, but the slowest watcher gains nothing.** We reckon that a look needs about ten turns, and that each then takes seconds.
+
+The whole `watchers.toml` (seed 25104979), on 32 EPYC cores, had no violation and nothing unserved, and receipted equalled paid:
+
+| Receipts/s, of 89,320 | p50, p99 | Lag | Slowest root | New connections a second | Idle | Cores: hubs, generators, validators, ledger |
+|---|---|---|---|---|---|---|
+| 89,330 | 0.035 s, 1.1 s | 123 s | 3.95 s | 96 to 144 | 12% | 12.0, 9.5, 3.1, 2.1 |
+
+Of that lag, 120 s are the round of forty hubs. **No core was stolen in this run,** so it does not show the cure at the full size, and the code before might have passed it too.
+
+We cut no CPU. In a profile of the fifth, no function has 5% of the watchers' threads or of the ledger's public ones, and validators spend twice as much on checking roots as on proofs.
+The three walks over the hubs are a fifth of the watchers' time, which is about one core of the 32.
+
+## A hot hub
+
+Eight hubs of one replica had a Xeon core each and their files in memory. Each took `watchers.toml`'s stream of 2,000 a second, with 200 payers and no watchers, for 12 s. In every second run hub 0 took seven times that, which is four times the mean.
+No run had a violation or anything unserved. This is a light load, and tries the shared validators and ledger only a little.
+
+| Turn | p99 of the other seven, ms: even | With the hot hub | The largest rise of one |
+|---|---|---|---|
+| 1 | 6.04 to 6.22 | 5.51 to 6.20 | 2% |
+| 2 | 5.50 to 5.88 | 5.92 to 6.33 | 13% |
+| 3 | 6.26 to 9.86 | 6.47 to 7.12 | 9% |
+| Each hub's median | 6.04 to 6.22 | 5.98 to 6.33 | 3% |
 
 ## Placing new accounts
 

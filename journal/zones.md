@@ -20,6 +20,7 @@ On a quiet 32-core EPYC without AVX-512, one run each, with no violation and not
 | | s | Receipts/s | Measured round trip, ms | p50 ms | p99 | Bytes a receipt |
 |---|---|---|---|---|---|---|
 | `zones.toml` | 10 | 1,014,749 | 2.2 | 20.0 | 41.4 | 222 |
+| The same, whole, at a later build (seed 1664214692) | 40 | 1,019,304 | 2.3 | 19.0 | 37.5 | 220 |
 | The same at 0.02, with 2,000 payers | 5 | 20,442 | 30.2 | 67.2 | 75.3 | 275 |
 
 The aim of 230 bytes is met under load. Those of a p99 of 25 ms, and of a median of 55 at 30 ms apart, are missed. That median was 100 before the entries in flight followed the distance.
