@@ -152,6 +152,14 @@ def test_the_files_that_a_migration_leaves_behind_take_no_payments(old):
         assert "old copy" in refusal(old, old.migration(), old.store("holder"))
 
 
+@pytest.mark.parametrize("old", ["2e0b9e42-stopped", "73de72d-stopped"], indirect=True)
+def test_the_books_can_be_the_first_to_open_an_old_store(old):
+    old.restore_records()
+    old.start("ledger-0", *VALIDATORS)
+    old.proofs()
+    assert str(owed(old, "lone")) in old.do(f"books --receipts {old.store('lone')} --json")
+
+
 @stopped
 def test_an_old_store_is_adopted_on_another_machine(old):
     old.start("ledger-0")

@@ -2,7 +2,8 @@
 
 use std::path::Path;
 
-use meterline_protocol::ProviderId;
+use borsh::BorshDeserialize;
+use meterline_protocol::{LedgerId, ProviderId};
 use rusqlite::Connection;
 
 use super::{
@@ -31,11 +32,13 @@ impl Singleton for Payouts {
 
 impl Store {
     pub(crate) fn provider_of(file: &Path) -> Result<ProviderId, Error> {
-        let read = || -> db::Result<Owner> {
+        // The store may not be converted yet, and every format's owner begins alike.
+        let read = || -> db::Result<(LedgerId, ProviderId)> {
             file.metadata()?;
-            Owner::load(&db::connect(file)?)
+            let owner = db::get_bytes(&db::connect(file)?, Table::Meta, Owner::ID)?;
+            Ok(BorshDeserialize::deserialize(&mut &owner[..])?)
         };
-        read().map(|owner| owner.provider).map_err(|fault| explain(file, fault))
+        read().map(|(_, provider)| provider).map_err(|fault| explain(file, fault))
     }
 
     pub(crate) async fn trading(&self) -> Result<Trading, Error> {
