@@ -94,7 +94,7 @@ pub struct Tuning {
     pub cache_bytes: u64,
     /// No checkpoint is due before the log has grown by this much.
     pub checkpoint_floor_bytes: u64,
-    /// How fast this replica's own checkpoints are written.
+    /// How fast this replica's own checkpoints are written, unless much memory waits for them.
     pub checkpoint_bytes_per_s: u64,
     /// The checkpoint and the log are reread once in this time, to find rot.
     pub scrub_interval_ms: u64,

@@ -161,11 +161,16 @@ async fn clear_away(
     disk.sync().await?;
     let layers = checkpoint.iter().flat_map(|checkpoint| checkpoint.layers.values());
     let listed = Vec::from_iter(layers.map(|layer| layer.name()));
-    for name in disk.list()? {
+    let names = disk.list()?;
+    // One spare makes room on a full disk. The log removes the others while it runs.
+    if let Some(spare) = names.iter().find(|name| name.starts_with(log::SPARE_PREFIX)) {
+        disk.remove(spare)?;
+    }
+    for name in names {
         let is_unlisted = name.starts_with(checkpoint::LAYER_PREFIX) && !listed.contains(&name);
         if is_unlisted && lost_data {
             quarantine.take(disk, &name)?;
-        } else if is_unlisted || is_litter(&name) {
+        } else if is_unlisted || name.starts_with(checkpoint::UNFINISHED_PREFIX) {
             disk.remove(&name)?;
         }
     }
@@ -201,8 +206,4 @@ fn is_state(name: &str) -> bool {
     name == checkpoint::NAME
         || name.starts_with(checkpoint::LAYER_PREFIX)
         || name.starts_with(log::PREFIX)
-}
-
-fn is_litter(name: &str) -> bool {
-    name.starts_with(log::SPARE_PREFIX) || name.starts_with(checkpoint::UNFINISHED_PREFIX)
 }

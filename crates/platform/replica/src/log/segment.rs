@@ -105,7 +105,9 @@ pub async fn supply(
     ready: mpsc::Sender<Segment>,
     mut purged: mpsc::UnboundedReceiver<Purged>,
 ) -> io::Result<()> {
-    let mut spares = Vec::new();
+    // The last run's spares are removed here, since a start should not wait for that.
+    let (mut spares, mut left_over) = (Vec::new(), host.disk.list()?);
+    left_over.retain(|name| name.starts_with(SPARE_PREFIX));
     loop {
         tokio::select! {
             biased;
@@ -113,6 +115,7 @@ pub async fn supply(
                 number += 1;
                 place.send(Segment::prepare(&host, number, spares.pop()).await?);
             }
+            Some(name) = async { left_over.pop() } => remove(&*host.disk, &name).await?,
             Some(old) = purged.recv() => retire(&*host.disk, old, &mut spares).await?,
             else => return Ok(()),
         }
@@ -130,15 +133,20 @@ async fn retire(
             spares.push(spare);
         }
     } else {
-        match disk.remove(&segment.name()) {
-            // Its absence is the damage for which it was given up.
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            removed => removed?,
-        }
-        tokio::time::sleep(REMOVAL_PAUSE).await;
+        remove(disk, &segment.name()).await?;
     }
     // One at a time, oldest first: a gap in the numbers would look like damage.
     disk.sync().await
+}
+
+async fn remove(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    match disk.remove(name) {
+        // Its absence may be the damage for which it was given up.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        removed => removed?,
+    }
+    tokio::time::sleep(REMOVAL_PAUSE).await;
+    Ok(())
 }
 
 /// Returns whether the file was there. It holds nothing that is still needed.

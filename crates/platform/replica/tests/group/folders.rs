@@ -253,6 +253,16 @@ async fn a_start_that_cannot_listen_adds_no_file() {
 }
 
 #[tokio::test]
+async fn the_spare_files_of_an_earlier_run_are_removed() {
+    let group = Group::created(1).await;
+    for number in 0..3 {
+        fs::write(group.nodes[0].folder.join(format!("spare-{number}")), [1]).unwrap();
+    }
+    let group = group.started().await;
+    until("their removal", async || group.files(0, "spare-").is_empty().then_some(())).await;
+}
+
+#[tokio::test]
 async fn a_running_replica_does_without_a_spare_file_that_was_removed() {
     let mut group = Group::serving(1).await;
     let mut written = 0;
