@@ -10,11 +10,15 @@ use meterline_protocol::{
 };
 use meterline_sumtree::Tree;
 
-use crate::{Sealed, checkpoint::row::Row, pairs::Snapshot};
+use crate::{Sealed, checkpoint::row::Row};
 
 /// About how many changes are sorted out to their providers at a time, which takes 32 MB. All at
 /// once would use up the memory that is kept ready, and then verdicts would wait for fresh pages.
 const WAVE: usize = 2_000_000;
+/// In a hub with more pairs than this, memory is scarcer than the time to hash.
+const COMPACT_FROM: usize = 100_000_000;
+/// Its trees turn compact over so many seals, since each is copied for that.
+const COMPACTING_SEALS: u32 = 4;
 
 /// The pair trees of every `of`-th provider, starting with provider `share`.
 #[derive(Clone)]
@@ -38,16 +42,16 @@ impl PairTrees {
         if sealed.idle.count() == 0 {
             return self.seal_in_waves(sealed, WAVE);
         }
-        let mut resealed = self.seal_idle(&sealed.idle);
+        let mut resealed = self.seal_idle(sealed);
         resealed.extend(self.seal_in_waves(sealed, WAVE));
         resealed.into_iter().collect()
     }
 
     /// There may be hundreds of waves of these, so they are sorted out in one pass, as varints.
-    fn seal_idle(&mut self, idle: &Snapshot) -> BTreeMap<ProviderId, ProviderLeaf> {
+    fn seal_idle(&mut self, sealed: &Sealed) -> BTreeMap<ProviderId, ProviderLeaf> {
         let (share, of) = (self.share, self.of);
         let mut lists = vec![Vec::new(); self.trees.len()];
-        idle.for_each(|pair| {
+        sealed.idle.for_each(|pair| {
             if pair.provider.0 % of == share {
                 let place = (pair.provider.0 / of) as usize;
                 lists.resize_with(lists.len().max(place + 1), Vec::new);
@@ -55,7 +59,7 @@ impl PairTrees {
                 pair.total.0.put(&mut lists[place]);
             }
         });
-        self.trees.resize_with(lists.len(), Tree::new);
+        self.make_room(lists.len(), sealed);
         let mut resealed = BTreeMap::new();
         for ((place, tree), list) in (0..).zip(&mut self.trees).zip(lists) {
             let (mut leaves, bytes) = (Vec::new(), &mut &list[..]);
@@ -80,8 +84,20 @@ impl PairTrees {
             counts.resize(counts.len().max(place + 1), 0);
             counts[place] += usize::from(provider.0 % self.of == self.share);
         }
-        self.trees.resize_with(counts.len(), Tree::new);
+        self.make_room(counts.len(), sealed);
         waves(&counts, wave).flat_map(|places| self.seal_wave(sealed, places, &counts)).collect()
+    }
+
+    fn make_room(&mut self, providers: usize, sealed: &Sealed) {
+        self.trees.resize_with(providers, Tree::new);
+        let ours: usize = self.trees.iter().map(Tree::len).sum();
+        if (ours * self.of as usize).max(sealed.pair_count() as usize) > COMPACT_FROM {
+            for (turn, tree) in (sealed.seal.epoch.0 % COMPACTING_SEALS..).zip(&mut self.trees) {
+                if tree.is_empty() || turn.is_multiple_of(COMPACTING_SEALS) {
+                    tree.keep_compact();
+                }
+            }
+        }
     }
 
     fn seal_wave(

@@ -1,6 +1,6 @@
 //! Measures a hub's pair trees on one thread: memory, and the time to seal, compare and prove.
 //!
-//! `cargo run --release -p meterline-sumtree --example epochs [PROVIDERS]`
+//! `cargo run --release -p meterline-sumtree --example epochs [PROVIDERS [compact]]`
 //!
 //! Each provider has 1,250 of 75,000 accounts, so 40,000 providers have 50 million pairs. About one pair
 //! in fifty changes in an epoch, while the previous root is kept.
@@ -42,6 +42,9 @@ fn main() {
     let providers = std::env::args().nth(1).map_or(40_000, |n| n.parse().expect("a number"));
     let rng = &mut ChaCha8Rng::seed_from_u64(0);
     let mut trees = vec![Tree::new(); providers];
+    if std::env::args().nth(2).is_some_and(|word| word == "compact") {
+        trees.iter_mut().for_each(Tree::keep_compact);
+    }
     let mut active = Vec::new();
     let build = time(providers * 1250, || {
         for tree in &mut trees {

@@ -56,8 +56,20 @@ impl<L: Leaf> Bucket<L> {
             let (keys, leaves) = (self.keys[half.clone()].into(), self.leaves[half].into());
             let mut bucket = Self { keys, leaves, groups: Box::default() };
             let node = bucket.hash(&self.groups);
+            if self.groups.is_empty() {
+                bucket.forget_groups();
+            }
             (bucket, node)
         })
+    }
+
+    pub fn forget_groups(&mut self) {
+        self.groups = Box::default();
+    }
+
+    #[cfg(test)]
+    pub fn group_count(&self) -> usize {
+        self.groups.len()
     }
 
     /// Appends the steps of `key`'s walk through the bucket, and returns the leaf at which it ends.

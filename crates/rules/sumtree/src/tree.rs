@@ -22,6 +22,7 @@ const WALKS: usize = 32;
 #[derive(Clone, Debug)]
 pub struct Tree<L> {
     top: Subtree<L>,
+    is_compact: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -44,7 +45,7 @@ enum Shape<L> {
 
 impl<L: Leaf> Tree<L> {
     pub fn new() -> Self {
-        Tree { top: Subtree::empty() }
+        Tree { top: Subtree::empty(), is_compact: false }
     }
 
     /// The tree of leaves from someone who is not trusted. `None` where [`Self::update`] would panic.
@@ -76,7 +77,15 @@ impl<L: Leaf> Tree<L> {
     /// `u64`. [`Self::of`] takes leaves that may not.
     pub fn update(&mut self, changes: &[(u32, L)]) {
         assert!(changes.is_sorted_by(|a, b| a.0 < b.0), "changes strictly ascend by key");
-        self.top.update(changes);
+        self.top.update(changes, self.is_compact);
+    }
+
+    /// From now on the tree keeps no hashes inside its buckets. That saves about 8 bytes a leaf, and
+    /// a scattered change takes about three times as much hashing.
+    pub fn keep_compact(&mut self) {
+        if !mem::replace(&mut self.is_compact, true) {
+            self.top.forget_groups();
+        }
     }
 
     pub fn get(&self, key: u32) -> Option<&L> {
@@ -224,8 +233,17 @@ impl<L: Leaf> Subtree<L> {
         }
     }
 
+    fn forget_groups(&mut self) {
+        match &mut self.shape {
+            Shape::Bucket(bucket) => bucket.forget_groups(),
+            Shape::Fork { children, .. } => {
+                children.iter_mut().for_each(|child| Arc::make_mut(child).forget_groups());
+            }
+        }
+    }
+
     /// Applies `changes`, and returns how many of their keys were new.
-    fn update(&mut self, changes: &[(u32, L)]) -> usize {
+    fn update(&mut self, changes: &[(u32, L)], is_compact: bool) -> usize {
         let (Some(&(first, _)), Some(&(last, _))) = (changes.first(), changes.last()) else {
             return 0;
         };
@@ -235,6 +253,9 @@ impl<L: Leaf> Subtree<L> {
                 let added;
                 (self.node, added) = bucket.update(changes);
                 self.split_if_large();
+                if is_compact {
+                    self.forget_groups();
+                }
                 added
             }
             // Halving a flood of changes until they are few keeps every copy bucket-sized.
@@ -242,14 +263,14 @@ impl<L: Leaf> Subtree<L> {
                 let low = keys.first().map_or(first, |&key| key.min(first));
                 let high = keys.last().map_or(last, |&key| key.max(last));
                 self.fork(low, crit_bit(low, high));
-                self.update(changes)
+                self.update(changes, is_compact)
             }
             Shape::Fork { bit, len, children, .. } => {
                 let at = changes.partition_point(|&(key, _)| side(key, *bit) == 0);
                 let mut added = 0;
                 for (child, changes) in children.iter_mut().zip([&changes[..at], &changes[at..]]) {
                     if !changes.is_empty() {
-                        added += Arc::make_mut(child).update(changes);
+                        added += Arc::make_mut(child).update(changes, is_compact);
                     }
                 }
                 self.node = Node::inner(*bit, &children[0].node, &children[1].node).expect(SOUND);
@@ -290,6 +311,44 @@ impl<L: Leaf> Subtree<L> {
             && let Some((bit, _)) = split(keys)
         {
             self.fork(keys[0], bit);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Clone, Debug, PartialEq, borsh::BorshSerialize)]
+    struct Total(u64);
+
+    impl Leaf for Total {
+        const TAG: u8 = 2;
+
+        fn sum(&self) -> Option<u64> {
+            Some(self.0)
+        }
+    }
+
+    fn group_count(subtree: &Subtree<Total>) -> usize {
+        match &subtree.shape {
+            Shape::Bucket(bucket) => bucket.group_count(),
+            Shape::Fork { children, .. } => children.iter().map(|it| group_count(it)).sum(),
+        }
+    }
+
+    #[test]
+    fn a_compact_tree_keeps_no_groups_and_has_the_same_roots_and_proofs() {
+        let (mut usual, mut compact) = (Tree::new(), Tree::new());
+        for step in [97, 13, 500, 7, 3000, 1] {
+            let keys = (0..6000 - 3000 / step).step_by(step as usize);
+            let changes = Vec::from_iter(keys.map(|key| (key, Total(step.into()))));
+            usual.update(&changes);
+            compact.update(&changes);
+            compact.keep_compact();
+            assert_eq!((compact.root(), group_count(&compact.top)), (usual.root(), 0));
+            assert!(group_count(&usual.top) > 0);
+            assert!((0..6000).step_by(91).all(|key| compact.prove(key) == usual.prove(key)));
         }
     }
 }
