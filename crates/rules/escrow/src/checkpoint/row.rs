@@ -54,29 +54,12 @@ impl Row for u64 {
         out.truncate(out.len() - unused_bytes as usize);
     }
 
-    /// The reverse of [`Self::put`], for the same reason.
     #[inline(always)]
     fn take(bytes: &mut &[u8]) -> io::Result<Self> {
-        let word = bytes.first_chunk().map_or(u64::MAX, |word| u64::from_le_bytes(*word));
-        let ends = !word & 0x8080_8080_8080_8080;
-        let last = ends.trailing_zeros() / 8;
-        let word = word & (ends ^ ends.wrapping_sub(1));
-        if ends == 0 || (word | 1) >> (8 * last) == 0 {
-            return take_unusual_varint(bytes);
-        }
-        *bytes = &bytes[last as usize + 1..];
-        let word = word & 0x007f_007f_007f_007f | (word & 0x7f00_7f00_7f00_7f00) >> 1;
-        let word = word & 0x0000_3fff_0000_3fff | (word & 0x3fff_0000_3fff_0000) >> 2;
-        Ok(word & 0x0fff_ffff | (word & 0x0fff_ffff_0000_0000) >> 4)
+        let (number, rest) = decode::u64(bytes).map_err(|_| malformed("a varint is malformed"))?;
+        *bytes = rest;
+        Ok(number)
     }
-}
-
-/// One that is long, malformed or near the end.
-#[cold]
-fn take_unusual_varint(bytes: &mut &[u8]) -> io::Result<u64> {
-    let (number, rest) = decode::u64(bytes).map_err(|_| malformed("a varint is malformed"))?;
-    *bytes = rest;
-    Ok(number)
 }
 
 impl Row for u32 {
@@ -172,17 +155,6 @@ mod tests {
             let mut bytes = vec![9];
             number.put(&mut bytes);
             assert_eq!(bytes, [&[9], encode::u64(number, &mut encode::u64_buffer())].concat());
-        }
-    }
-
-    #[test]
-    fn any_bytes_are_decoded_or_refused_as_the_library_does() {
-        let cases = (0..12).flat_map(|length| (0..=255).map(move |last| (length, last)));
-        for ((length, last), rest) in cases.flat_map(|it| [0, 3, 9].map(|rest| (it, rest))) {
-            let first = (0..length).map(|place: u8| place.wrapping_mul(last) | 0x80);
-            let bytes = Vec::from_iter(first.chain([last]).chain(1..=rest));
-            let unread = &mut &bytes[..];
-            assert_eq!(u64::take(unread).ok().map(|it| (it, *unread)), decode::u64(&bytes).ok());
         }
     }
 }
