@@ -36,6 +36,10 @@ A request is an inquiry with the highest `seq`, which inquiries did not use. It 
 An index by time would cost every call a write, in memory and in PostgreSQL. Instead a balance notes when it last changed, in four bytes of a row that is being written anyway, and all signers are scanned every ten minutes.
 The floor of call ids looked like a free clock, but it is 0 for a new signer and stale for one that has just woken.
 
+## Backups
+
+A restored store [refunded credit a second time](bug-new-backup-refunds-twice.md). Its credit is now pledged.
+
 ## What it costs the store
 
 These are calls a second in `store_speed DIRECTORY 1000000 3 8`, taking turns on 16 cores of a shared machine. Both are development builds, with the folder in memory.

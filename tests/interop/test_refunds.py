@@ -1,10 +1,11 @@
 """Unused credit goes back to its account's owner, once, from either store, and the books say so."""
 
 import json
+import sqlite3
 import subprocess
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, closing
 from pathlib import Path
 from typing import Any
 
@@ -164,6 +165,39 @@ def test_each_client_gets_its_credit_back_once_through_kills_and_an_outage(
     check_books(market, shop, calls=5)
     [paid] = market.run("statement", "--key", python.key)["providers"]
     assert (paid["account"], paid["provider"], paid["total"]) == (python.id, shop.id, 2 * (COST + CREDIT))
+
+
+def test_a_restored_backup_does_not_refund_its_credit_a_second_time(market: Market, tmp_path: Path) -> None:
+    shop = Shop(market, "restored")
+    (refunded, owed, *_), gains = shop.accounts, shop.watch_owners()
+    shop.fund(3 * CREDIT)
+    shop.restart()
+    for account in refunded, owed:
+        shop.call(account)
+    store, files = Path(shop.store), ["--key=restored.key", "--receipts", shop.store]
+    with closing(sqlite3.connect(store)) as database:
+        database.execute("VACUUM INTO ?", [str(tmp_path / "backup")])
+
+    def refund(account: Account) -> tuple[int, int]:
+        said = market.run("refund", "--to", shop.urls[0], "--key", account.key)
+        return said["refunded"], said["credit"]
+
+    assert refund(refunded) == (CREDIT, 0)
+    shop.kill()
+    for file in store.parent.glob(f"{store.name}*"):
+        file.unlink()
+    (tmp_path / "backup").rename(store)
+    market.run("forget-store", *files)
+    shop.restart()
+    assert refund(refunded) == refund(owed) == (0, CREDIT)
+
+    shop.kill()
+    signer = market.run("keys", "show", owed.key)["public"]
+    assert market.run("refunds", "--release", signer, *files) == {"released": CREDIT}
+    shop.restart()
+    assert refund(owed) == (CREDIT, 0)
+    assert gains()[:2] == [CREDIT - FEE] * 2
+    shop.kill()
 
 
 def check_books(market: Market, shop: Shop, calls: int) -> None:

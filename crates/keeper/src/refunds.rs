@@ -103,6 +103,11 @@ impl Keeper {
         self.end_transfer(signer, transfer, is_paid).await.map(|()| is_paid)
     }
 
+    /// Lets a signer's pledged credit be refunded, on the caller's word that it is owed.
+    pub async fn release_credit(&self, signer: PublicKey) -> Result {
+        self.step(signer, RefundStep::Release).await
+    }
+
     async fn request_for_idle(&self, idle: Duration, search_at: &mut Instant) -> Result {
         if Instant::now() < *search_at {
             return Ok(());

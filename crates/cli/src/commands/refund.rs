@@ -83,8 +83,8 @@ impl Request {
     }
 }
 
-/// Gateways pay refunds by themselves. They need your word only on a transfer that was under way when
-/// all instances stopped for over ten minutes, since a busy ledger has forgotten it by then.
+/// Gateways pay refunds by themselves. They need your word only on credit from a backup, and on a transfer
+/// that was under way when all instances stopped for over ten minutes, which a busy ledger forgets.
 #[derive(clap::Args)]
 pub struct List {
     #[command(flatten)]
@@ -95,18 +95,36 @@ pub struct List {
     /// This signer's transfer was not, and is to be made again
     #[arg(long, value_name = "SIGNER")]
     unpaid: Option<PublicKey>,
+    /// This signer's pledged credit, such as a backup brings back, is owed and may be refunded
+    #[arg(long, value_name = "SIGNER", conflicts_with_all = ["paid", "unpaid"])]
+    release: Option<PublicKey>,
 }
 
 impl List {
+    async fn open_to_sell(&self, client: &Client) -> Result<Keeper> {
+        let provider = Provider::resume(client, self.files.key.read()?).await?;
+        Ok(Keeper::open_to_sell(provider, &self.files.store()?, Policy::default()).await?)
+    }
+
+    async fn release(&self, client: &Client, signer: PublicKey) -> Result<Report> {
+        let keeper = self.open_to_sell(client).await?;
+        let rows = keeper.store().accounts().await?.signers.remove(&signer);
+        let pledged = rows.context("the store knows no such signer")?.balance.pledged;
+        keeper.release_credit(signer).await?;
+        let text = format!("Released {}. Its payer can now ask for a refund.", units(pledged));
+        Ok(Report::new(text, json!({ "released": pledged })))
+    }
+
     pub async fn run(self, client: &Client) -> Result<Report> {
         let open = self.files.inspect(client).await?.open_refunds().await?;
+        if let Some(signer) = self.release {
+            return self.release(client, signer).await;
+        }
         if let Some(signer) = self.paid.or(self.unpaid) {
             let transfer =
                 open.into_iter().find(|it| it.0 == signer).and_then(|it| it.1.row.transfer);
             let transfer = transfer.context("that signer has no transfer under way")?;
-            let provider = Provider::resume(client, self.files.key.read()?).await?;
-            let keeper =
-                Keeper::open_to_sell(provider, &self.files.store()?, Policy::default()).await?;
+            let keeper = self.open_to_sell(client).await?;
             let is_paid = keeper.resolve_refund(signer, &transfer, self.paid.is_some()).await?;
             let outcome = if is_paid { "paid" } else { "credit again" };
             let text = format!("The refund of {} is {outcome}.", units(transfer.amount));

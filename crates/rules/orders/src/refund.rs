@@ -54,6 +54,8 @@ pub enum RefundStep {
     End { transaction: TransactionId, is_paid: bool },
     /// Ends a request that cannot be paid.
     Dismiss { version: u64 },
+    /// The provider's word that the signer's pledged credit is owed, and may be refunded.
+    Release,
 }
 
 /// What a payer is told. Both amounts include the fees.
@@ -73,6 +75,11 @@ pub struct OpenRefund {
 }
 
 impl Refunds {
+    /// Whether its transfer is from a backup, since nothing else leaves one without its request.
+    pub(crate) fn has_restored_transfer(&self) -> bool {
+        self.transfer.is_some() && self.request.is_none()
+    }
+
     pub fn status(&self) -> RefundStatus {
         let requested = self.request.as_ref().map(|it| it.amount);
         let pending = requested.max(self.transfer.as_ref().map(|it| it.amount));

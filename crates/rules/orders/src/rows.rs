@@ -31,8 +31,9 @@ pub struct Balance {
     pub held: Amount,
     /// What its due calls were funded with. Once the deposit is spent, any may use all of it.
     pub due: Amount,
-    /// Credit that has funded work which was then withheld for want of payment. It buys any work
-    /// that is paid in full, but cannot make the provider work ahead of its money a second time.
+    /// Credit that has funded work which was then withheld for want of payment, or that a backup has
+    /// brought back. It buys any work that is paid in full, but it is not refunded, and cannot make
+    /// the provider work ahead of its money a second time.
     pub pledged: Amount,
     /// How far its running streams' reserves are above their funds.
     pub reserved: Amount,
@@ -138,12 +139,12 @@ impl Rows {
 
     /// What a restored backup keeps: the credit. The store that it was made from went on to decide
     /// its attempts, to raise its totals and to take orders, so every order from before now expires.
-    /// It may have paid the refunds that were requested, so those must be asked for again.
+    /// It may have sold or refunded any of the credit, so that is pledged, and cannot become cash again.
     pub fn restore(&mut self, now_ms: u64) {
-        let Balance { unspent, pledged, floor_ms, .. } = self.balance;
+        let Balance { unspent, floor_ms, .. } = self.balance;
         let refunds = self.refunds.take().map(|it| Refunds { request: None, ..*it }.into());
         *self = Self { refunds, ..Self::with_credit(unspent) };
-        (self.balance.pledged, self.balance.floor_ms) = (pledged, floor_ms.max(now_ms));
+        (self.balance.pledged, self.balance.floor_ms) = (unspent, floor_ms.max(now_ms));
     }
 
     /// The accounts that a sweep must look at, since they have open attempts or money over the cap.

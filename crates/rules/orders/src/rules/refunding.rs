@@ -47,11 +47,13 @@ impl Transaction<'_> {
                     self.refunds().request = None;
                 }
             }
+            RefundStep::Release => self.rows.balance.pledged = Amount::ZERO,
         }
     }
 
     fn request_refund(&mut self) {
-        if self.rows.refundable(Amount::MAX).is_some() {
+        let must_wait = self.rows.refunds.as_ref().is_some_and(|it| it.has_restored_transfer());
+        if !must_wait && self.rows.refundable(Amount::MAX).is_some() {
             let totals =
                 self.rows.pairs.iter().map(|(account, it)| (*account, it.newest)).collect();
             let (free, row) = (self.rows.free_credit(), self.refunds());
@@ -64,6 +66,7 @@ impl Transaction<'_> {
         let open = self.rows.refunds.as_ref().and_then(|it| it.transfer.clone());
         let Some(transfer) = open.filter(|it| it.transaction.id() == id) else { return };
         let (row, amount) = (self.refunds(), transfer.amount);
+        let is_restored = row.has_restored_transfer();
         row.transfer = None;
         if is_paid {
             *row.paid.entry(transfer.account).or_default() += amount;
@@ -75,6 +78,10 @@ impl Transaction<'_> {
         } else {
             self.rows.balance.unspent += amount;
             self.record_refund(&transfer, -signed(amount), 0);
+            // The store that went on would have paid it by another transaction.
+            if is_restored {
+                self.pledge(amount);
+            }
         }
     }
 

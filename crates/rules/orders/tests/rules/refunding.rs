@@ -4,7 +4,7 @@ use meterline_protocol::{
     ledger::{Action, Transaction},
 };
 
-use crate::store::{ACCOUNT, Store, receipt};
+use crate::store::{ACCOUNT, Store, receipt, wholly};
 
 /// `other_credit` has come from no pair that the store knows.
 fn paid(total: u64, other_credit: u64) -> Store {
@@ -112,4 +112,46 @@ fn only_an_idle_signer_is_refunded_unasked_and_none_of_a_restored_backup() {
     store.rows.restore(store.now_ms);
     store.run(if_idle(u32::MAX));
     assert!(!store.rows.has_open_refund());
+}
+
+/// The store learns the pair's total again, as it does before any order.
+fn restore(store: &mut Store, total: u64) {
+    store.rows.restore(store.now_ms);
+    store.wait(1);
+    store.learn([receipt(0, AttemptKey { account: ACCOUNT, total: Amount(total), id: [9; 8] })]);
+}
+
+#[test]
+fn a_backups_credit_buys_work_and_is_cash_only_on_the_providers_word() {
+    let mut store = paid(500_000, 0);
+    restore(&mut store, 500_000);
+    ask(&mut store);
+    assert_eq!((store.credit(), next(&store)), (500_000, None));
+
+    let call = store.new_call();
+    assert!(matches!(store.buy(call, 1, 200_000, wholly(200_000)), Verdict::Started(_)));
+    store.finish(call, 200_000, false);
+    let attempt = store.attempt(650_000);
+    store.learn([receipt(500_000, attempt)]);
+    ask(&mut store);
+    assert_eq!(next(&store), Some(150_000), "what it has paid since goes back as ever");
+
+    store.run(Command::Refund(RefundStep::Release));
+    ask(&mut store);
+    assert_eq!(next(&store), Some(450_000));
+}
+
+#[test]
+fn a_backups_transfer_that_has_expired_is_not_made_again() {
+    let mut store = paid(500_000, 0);
+    ask(&mut store);
+    let (begin, end) = transfer(&store, 1);
+    store.run(begin);
+    restore(&mut store, 500_000);
+    let attempt = store.attempt(650_000);
+    store.learn([receipt(500_000, attempt)]);
+    ask(&mut store);
+    store.run(end(false));
+    ask(&mut store);
+    assert_eq!((store.credit(), next(&store)), (650_000, Some(150_000)));
 }
