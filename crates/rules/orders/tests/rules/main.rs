@@ -3,6 +3,7 @@
 mod buying;
 mod delivery;
 mod paying;
+mod racing;
 mod refunding;
 mod reserving;
 mod store;

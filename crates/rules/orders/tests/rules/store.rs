@@ -9,6 +9,7 @@ use meterline_protocol::{
 pub const ACCOUNT: AccountId = AccountId { hub: HubId(0), index: AccountIndex(0) };
 const START_MS: u64 = 1_800_000_000_000;
 
+#[derive(Clone)]
 pub struct Store {
     pub rows: Rows,
     pub now_ms: u64,
