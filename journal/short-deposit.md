@@ -35,8 +35,21 @@ The wallet states the reserve, since only it knows its ceiling. It leaves the fi
 
 The wallets' rule for budgets had two holes of the same kind. It counted only the streams at one provider, and a stream that had waited a minute started regardless. Both are closed.
 
+## Several providers
+
+Each provider saw only its own streams, so 20 streams of one wallet at two of them, on a deposit for ten, were cut short again. Only the wallet sees them all.
+
+| Option | Outcome |
+|---|---|
+| A stream prepays its whole limit while another runs elsewhere | It is the only cure for several wallets too. But a limit is often a hundred times the cost, and not every provider gives refunds. |
+| The payload says what the wallet needs elsewhere | It needs no more requests, but changes the order's format. |
+| **The wallet asks for the balance, and uses it as one more budget** | Chosen. It costs one inquiry a minute at each provider, and only for a wallet whose streams overlap its payments elsewhere. |
+
+The balance lags by a root, so the wallet takes off what it has signed elsewhere in this minute and the last. Some of that is counted twice, which only makes the last streams of a deposit run one at a time.
+`test_streams_at_two_providers_on_a_deposit_for_10_are_whole_or_not_started` now gets ten whole streams and ten uncharged refusals.
+
 ## What is left
 
 - A stream with none beside it starts even if the deposit could not pay its whole limit, as under a ceiling or a budget. To refuse it would refuse nearly every framework's default call on a small deposit. So one stream can be cut short.
-- Two providers cannot see each other's streams, and each learns of the other's takings only from roots. Only a reservation at the hub could cure that, at a cost to every voucher.
+- Two wallets at two providers share nothing but the hub, so their streams can still cut each other short. So can a withdrawal, or a call elsewhere that is no stream. Only prepaying, or a reservation at the hub, could cure the first two. Such a stream pays only for its text, which a test holds.
 - Streams queue by the most that they can cost, so a small deposit runs fewer at once than it could, and one that has waited a minute is refused.

@@ -55,6 +55,21 @@ The second rule took amounts from receipts and said nothing of overtaken voucher
 Five tries, in 2.5 s, were too few. With a proxy away for 3 s the wallet gave up, the `openai` client made a new call, and one answer worth 6,009 cost 12,018. Cloudflare's 524 was not known as a lost reply, and cost 18,027 for no answer. A rolling deploy failed 6 of 1,108 calls.
 A request that may have arrived is now repeated for a minute. So a site that is down behind a live proxy takes that long to report.
 
+## Following a move
+
+A wallet speaks only HTTP, so it cannot read the ledger. A provider that refuses a moved account now names the account that has the money.
+
+| Question | Choice, and why |
+|---|---|
+| Which account? | The ledger says only that one was moved. So it is the richest at a live hub with the same owner and signer, which also finds the way back. Anyone can open an account for any signer, so the owner must match. |
+| After a freeze or a withdrawal too? | No. An owner withdraws to cut an agent off, and only a move says that the agent should go on. |
+| Who is believed? | Each origin, for itself only. If one site's word moved the whole wallet, it could stop the payments to all others. |
+| A new call, or the same? | The same id and the next `seq`. A store keeps calls by signer, so a call in doubt still runs once, and a stream goes on. |
+| Is the refused voucher given back to the budget? | No. A site could claim a move and then spend both. So under a ceiling with no room, the one call that finds the move fails uncharged. |
+| Is the new account saved? | No. The SDKs keep nothing, and a restart costs one more refused voucher. |
+
+A site can now steer its payments to any account that the key signs for, within the same budgets. To rule that out would need the owner's signature on the move, which the ledger does not keep.
+
 ## What is left
 
 - The wallet does not know the deposit, so parallel streams that used it up were all cut short. The server [now queues them](short-deposit.md).

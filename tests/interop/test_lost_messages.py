@@ -1,12 +1,14 @@
 """A payment, or its answer, is lost between the agent and the provider, or within the provider."""
 
+import itertools
 import sys
 import threading
 from http.server import BaseHTTPRequestHandler
 
 import pytest
 
-from processes import PATIENCE_S, reserve_port
+from meterline.voucher import new_call_id
+from processes import PATIENCE_S, reserve_port, until
 from receipts import decode, encode
 from web import serve
 from world import HERE, PRICE, Result, numbered
@@ -16,6 +18,22 @@ from world import HERE, PRICE, Result, numbered
 def test_a_retry_gets_the_same_answer_and_no_second_charge(world, agent, account, tag, loss):
     assert agent.get(f"{world.gate}/work?tag={tag}", lose=[loss])[0].served
     assert (world.charged(account), agent.spent, world.work(tag)["calls"]) == (PRICE, PRICE, 1)
+
+
+def test_a_retry_at_any_instance_gets_the_lost_receipt_and_no_other_call_does(world, account, tag):
+    first, second = world.servers["gate"]
+    terms, paying, other = world.terms(f"{first}/work"), new_call_id()[:-1] + "0", new_call_id()[:-1] + "1"
+
+    def receipt(gate, call, seq):
+        payment = world.payment(account, gate, terms, total=2 * PRICE, call=call, seq=seq)
+        response = world.get(f"{gate}/work?tag={tag}", encode(payment))
+        assert response.text == "work"
+        return decode(response.headers["payment-response"])["extra"].get("receipt")
+
+    lost, retries = receipt(first, paying, 1), itertools.count(2)
+    # A gateway leaves it out if the hub is slow to answer.
+    assert until(lambda: receipt(second, paying, next(retries)), "the receipt") == lost
+    assert receipt(second, other, 2) is None
 
 
 def test_a_payment_that_never_arrived_costs_nothing(world, agent, account, tag):

@@ -60,6 +60,7 @@ class Caller:
                 if isinstance(step := self.flow.send(reply), Send):
                     payload = decode_header(step.payment)["payload"]
                     self.reserve = payload.get("reserve", "none")
+                    self.account = payload["voucher"]["account"]
                     self.orders.append(order := payload["order"])
                     return "declines" if step.method == "DELETE" else f"{payload['voucher']['total']}/{order['limit']}"
         except StopIteration:
@@ -108,6 +109,8 @@ def test_rules(case, monkeypatch):
                 assert (len({it["call"] for it in orders}), orders[-1]["seq"]) == (int(ids), int(seq))
             case [name, "reserves", amount]:
                 assert calls[name].reserve == amount, line
+            case [name, "from", account]:
+                assert calls[name].account == account, line
             case [name, "dated", seconds]:
                 assert int(calls[name].orders[-1]["call"][:12], 16) == 1000 * int(seconds)
             case [name, "needs", limit]:

@@ -222,9 +222,8 @@ export class Call {
     if (terms.price > purchase.limit) await payer.approve(terms.price);
     if (purchase.limit || terms.price === purchase.most || !this.#asksForStream()) {
       purchase.setLimit(terms.price);
-    } else if (!purchase.startStream() && !(yield* payer.waitUntil(() => purchase.startStream(), undefined, true))) {
-      // Streams that shared too little money would all be cut short.
-      throw new PaymentError("budget_spent", "the streams under way may need the rest of the budget");
+    } else {
+      yield* payer.startStream(this.path);
     }
     return payer;
   }

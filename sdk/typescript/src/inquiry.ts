@@ -12,13 +12,15 @@ import {
   parseTerms,
   PaymentError,
   type Terms,
+  text,
   whole,
 } from "./messages.js";
 import type { Site } from "./pair.js";
-import { newCallId, type Signer } from "./voucher.js";
+import { isAccount, newCallId, type Signer } from "./voucher.js";
 
 const REFUND_SEQ = 2 ** 32 - 1;
-const BALANCE_SEQ = 2 ** 32 - 2;
+export const BALANCE_SEQ = 2 ** 32 - 2;
+export const QUERY = "?meterline-refund";
 const TIMEOUT_MS = 10_000;
 /** The pause before each try. */
 const PAUSES_MS = [0, 250, 500];
@@ -63,7 +65,10 @@ export async function requestRefund(inquiry: Omit<Inquiry, "fits"> & { pair: str
 }
 
 export async function readBalance(inquiry: Inquiry): Promise<Balance> {
-  const extra = await inquire(inquiry, BALANCE_SEQ);
+  let extra = await inquire(inquiry, BALANCE_SEQ);
+  if (isAccount(text(extra.movedTo))) {
+    extra = await inquire({ ...inquiry, signer: inquiry.signer.forAccount(text(extra.movedTo)) }, BALANCE_SEQ);
+  }
   const available = whole(extra.available);
   if (available !== undefined) return { available, credit: whole(extra.credit) ?? 0n };
   throw new PaymentError("meterline_busy", `${inquiry.origin} cannot tell what is left of the deposit just now`);
@@ -88,7 +93,7 @@ async function ask({ send, signer, fits, origin, site }: Inquiry, seq: number): 
   async function exchange(wanted: string, headers: Record<string, string>): Promise<Json> {
     // A service would run the request if the route had become free, so it is never a DELETE or a PUT.
     const [method, signal] = [site.method === "POST" ? "POST" : "GET", AbortSignal.timeout(TIMEOUT_MS)];
-    const response = await send(`${origin}${site.path}?meterline-refund`, {
+    const response = await send(`${origin}${site.path}${QUERY}`, {
       method,
       headers,
       signal,

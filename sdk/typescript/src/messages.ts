@@ -85,8 +85,8 @@ export interface Report {
   readonly need?: bigint;
   /** How much of `need` is for the calls that are ahead of this one. */
   readonly ahead: bigint;
-  /** What is left of the deposit, after `insufficient_funds`. */
-  readonly available: bigint;
+  /** What is left of the deposit, after `insufficient_funds` or an inquiry about that. */
+  readonly available?: bigint;
   readonly ended: string[];
 }
 
@@ -99,7 +99,7 @@ function parseReport(extra: Json, code: string): Report | undefined {
     credit: whole(extra.credit) ?? 0n,
     need: code === "meterline_short" || code === "insufficient_funds" ? whole(extra.need) : undefined,
     ahead: whole(extra.ahead) ?? 0n,
-    available: whole(extra.available) ?? 0n,
+    available: whole(extra.available),
     ended: Array.isArray(extra.ended) ? extra.ended.map(text) : [],
   };
 }
@@ -115,6 +115,8 @@ export interface Settlement {
   readonly nowMs: number;
   /** Whether the refusal is for a fault, which a failover or another instance may soon end. */
   readonly isOutage: boolean;
+  /** The account to which the server says that the order's has moved, or nothing. */
+  readonly movedTo: string;
   /** The hub's receipt for the order's voucher, in hex. */
   readonly receipt?: string;
   /** What must still be paid before the gateway hands over the answer. */
@@ -136,6 +138,7 @@ export function parseSettlement(body: Json): Settlement | undefined {
     report: parseReport(extra, code),
     nowMs: Number(whole(extra.now) ?? 0n),
     isOutage: Boolean(extra.outage),
+    movedTo: text(extra.movedTo),
     receipt: /^([0-9a-f]{2}){34,}$/.exec(text(extra.receipt))?.[0],
     due: extra.due ? fields(extra.due) : undefined,
     bill: extra.bill ? fields(extra.bill) : undefined,

@@ -1,24 +1,18 @@
 // What a wallet knows of its dealings with one provider. This is "Choosing the total" in docs/x402.md.
 
 import { max, min, type Report } from "./messages.js";
+import type { Signer } from "./voucher.js";
 
 /** The most unanswered calls that one order may list, and that are remembered for one origin. */
 export const MAX_LISTED = 64;
 const MAX_UNANSWERED = 16_384;
 
-/** The pair as one origin reports it. Nothing that an origin says changes another's. */
-export class Site {
+/** A pair as one origin reports it. Nothing that an origin says changes another's. */
+export class Standing {
   /** Its standing, less the pair's `billed`. For a lone wallet that is constant. It is undefined while unknown. */
   base?: bigint;
   /** How often `base` has been replaced. The reply to an order from before that is out of date. */
   version = 0;
-  /** How far its clock is ahead of ours. */
-  skewMs = 0;
-  /** The route that was last paid for, where a refund can be asked for. */
-  method = "GET";
-  path = "/";
-  /** The calls that we have given up, until it says that they have ended. */
-  readonly unanswered = new Set<string>();
 
   replaceBase(base?: bigint): void {
     this.base = base;
@@ -36,6 +30,22 @@ export class Site {
     if (this.base === undefined || report.need !== undefined) this.replaceBase(base);
     else this.base = min(this.base, base);
   }
+}
+
+/** A provider at one origin, whichever account pays it. */
+export class Site {
+  /** For the account to which it says that the wallet's has moved. */
+  signer?: Signer;
+  /** How far the wallet's `spent` can rise before the deposit is gone, if it said so at `askedAt`. */
+  mostSpent?: bigint;
+  askedAt = -Infinity;
+  /** How far its clock is ahead of ours. */
+  skewMs = 0;
+  /** The route that was last paid for, where a refund can be asked for. */
+  method = "GET";
+  path = "/";
+  /** The calls that we have given up, until it says that they have ended. */
+  readonly unanswered = new Set<string>();
 
   /** A full list keeps its oldest, since the first calls to fail in an outage are those at stake. */
   giveUp(call: string): void {
@@ -56,11 +66,36 @@ export class Site {
   }
 }
 
+/** How far a wallet has raised its totals at one provider, over all its accounts. Budgets count this. */
+export class Spending {
+  total = 0n;
+  #minute = 0;
+  /** The total at the start of `#minute`, and of the minute before. */
+  #atStart = 0n;
+  #before = 0n;
+
+  add(rise: bigint): void {
+    this.#advance();
+    this.total += rise;
+  }
+
+  /** The part from this minute and the last, which may be in no root yet. */
+  recent(): bigint {
+    this.#advance();
+    return this.total - this.#before;
+  }
+
+  #advance(): void {
+    const minute = Math.floor(performance.now() / 60_000);
+    if (minute === this.#minute) return;
+    this.#before = minute === this.#minute + 1 ? this.#atStart : this.total;
+    [this.#minute, this.#atStart] = [minute, this.total];
+  }
+}
+
 export class Pair {
   /** The highest total that is signed, or may be. To sign a lower one costs nothing. */
   allowed = 0n;
-  /** How far this wallet has raised `allowed`. Budgets count this. */
-  spent = 0n;
   /** The sum of the open calls' limits. */
   limits = 0n;
   /** How much of `limits` has not yet gone to raise `allowed`. */
@@ -75,10 +110,19 @@ export class Pair {
   sharedFor = 0;
   /** How often a call has stopped holding funds, which may let a short one go on. */
   releases = 0;
-  readonly sites = new Map<string, Site>();
+  /** By origin. */
+  readonly standings = new Map<string, Standing>();
 
   /** The total that should fund all the open calls there. */
-  wanted(site: Site): bigint | undefined {
-    return site.base === undefined ? undefined : max(0n, site.base + this.billed + this.limits);
+  wanted({ base }: Standing): bigint | undefined {
+    return base === undefined ? undefined : max(0n, base + this.billed + this.limits);
+  }
+
+  /** Returns the room that goes with it. */
+  removeLimit(limit: bigint): bigint {
+    const { room } = this;
+    this.limits -= limit;
+    this.room = this.limits ? min(room, this.limits) : 0n;
+    return max(0n, room - this.room);
   }
 }

@@ -3,9 +3,11 @@
 // It does no I/O. Each flow is a generator that yields a `Send` for every HTTP request, and is resumed with the
 // `Reply`. It yields a number to pause for that many milliseconds.
 
+import { QUERY } from "./inquiry.js";
 import {
   decodeHeader,
   encodeHeader,
+  type Json,
   max,
   paidBy,
   parseSettlement,
@@ -127,6 +129,23 @@ export class Payer {
     }
   }
 
+  /** Streams that shared too little money would all be cut short, so this one may have to wait. */
+  async *startStream(path: string): Flow<void> {
+    const [{ purchase }, since] = [this, performance.now()];
+    let state = purchase.startStream();
+    const isReady = () => ["started", "ask"].includes((state = purchase.startStream()));
+    while (state !== "started") {
+      if (state === "ask") {
+        const reply = yield { path: path + QUERY, method: "POST", payment: this.#header(purchase.signInquiry()) };
+        purchase.hearDeposit(reply.settlement?.report);
+        state = purchase.startStream();
+      } else if (!(yield* this.waitUntil(isReady, since, true))) {
+        const code = state === "budget" ? "budget_spent" : "insufficient_funds";
+        throw new PaymentError(code, `the streams under way may need the rest of the ${state}`);
+      }
+    }
+  }
+
   end(charge: bigint | undefined, hadFunds = true): void {
     this.isClosed = true;
     this.purchase.end(charge, hadFunds);
@@ -135,7 +154,7 @@ export class Payer {
 
   /** If this is lost, the gateway ends the call at its timeout. */
   async *decline(path: string): Flow<void> {
-    yield { path, method: "DELETE", payment: this.#header(this.purchase.sign(false)) };
+    yield { path, method: "DELETE", payment: this.#header(this.purchase.sign(false).payload) };
   }
 
   /** Asks for the stored answer of a call that has ended. The last response has it, unless this throws. */
@@ -148,7 +167,7 @@ export class Payer {
     }
     let runningAt = since;
     while (this.#isRemembered() && performance.now() < runningAt + TIME_TO_PAY_MS) {
-      const reply = yield { payment: this.#header(this.purchase.sign()) };
+      const reply = yield { payment: this.#header(this.purchase.sign().payload) };
       if (reply.settlement && !reply.code) return;
       const isUndecided = SEND_AGAIN.has(reply.code) || reply.code === "meterline_running" || isLost({}, reply);
       if (reply.failure?.isTimeout || !isUndecided) break;
@@ -175,7 +194,10 @@ export class Payer {
       const reply = yield* this.#sendOrder(send);
       const { code, settlement } = reply;
       if (this.isClosed || this.hasNextNeed || (settlement && !code)) return reply;
-      if (settlement?.error && settlement.report?.need !== undefined) {
+      if (settlement && this.purchase.mayFollow(settlement.movedTo)) {
+        this.#tellUnknown();
+        this.#tell(this.purchase.follow(settlement.movedTo), "unknown");
+      } else if (settlement?.error && settlement.report?.need !== undefined) {
         yield* this.#makeUp(settlement.error, settlement.report, since, shorts++);
       } else if (settlement?.error && code === "meterline_queued") {
         yield* this.#waitForStreams(settlement.error, since);
@@ -204,7 +226,7 @@ export class Payer {
     const [wasInDoubt, earlier] = [this.isInDoubt, this.#untold];
     this.isInDoubt = true;
     this.#untold ??= order;
-    const reply = yield { ...send, payment: this.#header(order) };
+    const reply = yield { ...send, payment: this.#header(order.payload) };
     const { code, settlement } = reply;
     const mayHaveActed = code === "settlement_pending" || code === "meterline_replay" || isLost(send, reply);
     if (reply.failure?.isUnsent || !mayHaveActed) {
@@ -244,7 +266,8 @@ export class Payer {
     this.mayBeRecorded = true;
 
     // `available` may be from after a payment that `total` lacks. So a stream stops only at a total that is refused.
-    const highest = max(report.total + report.available, this.hasBegun && purchase.reserve ? purchase.total - 1n : 0n);
+    const unrefused = this.hasBegun && purchase.reserve ? purchase.total - 1n : 0n;
+    const highest = max(report.total + (report.available ?? 0n), unrefused);
 
     function obstacleTo(total: bigint): PaymentError | undefined {
       const isOverDeposit = refusal.code === "insufficient_funds" && total > highest;
@@ -299,13 +322,14 @@ export class Payer {
     throw new PaymentError("settlement_pending", message);
   }
 
-  #header({ payload }: Order): string {
+  #header(payload: Json): string {
     return encodeHeader({ x402Version: 2, accepted: this.purchase.terms.accepted, payload });
   }
 
   /** It tells nothing yet of a voucher that the total has reached, since another's receipt may cover that. */
   #tellOutcome(order: Order, { receipt }: Settlement, code?: string): void {
-    if (receipt) {
+    // A server repeats a receipt to its call's later orders, in case the reply was lost.
+    if (receipt && (this.#untold ?? order).amount) {
       this.#untold = undefined;
       this.#tell(paidBy(receipt), "paid", code, receipt);
     } else if (!this.#untold && this.purchase.settled < order.total) {

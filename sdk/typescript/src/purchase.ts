@@ -2,9 +2,20 @@
 //
 // This is "Choosing the total" in docs/x402.md, and sdk/wallet-cases.txt has examples. It does no I/O.
 
-import { billsByUsage, type Json, max, min, PaymentError, type Settlement, type Terms, whole } from "./messages.js";
-import { Pair, Site } from "./pair.js";
-import { newCallId, type Signer } from "./voucher.js";
+import { BALANCE_SEQ } from "./inquiry.js";
+import {
+  billsByUsage,
+  type Json,
+  max,
+  min,
+  PaymentError,
+  type Report,
+  type Settlement,
+  type Terms,
+  whole,
+} from "./messages.js";
+import { Pair, Site, Spending, Standing } from "./pair.js";
+import { isAccount, newCallId, type Signer } from "./voucher.js";
 
 /**
  * A site could keep each voucher and call the order short. So beyond its limit, a call signs only this many times
@@ -15,6 +26,9 @@ const MAX_EXTRA_COSTS = 4n;
 const SHARED_FOR_CALLS = 16;
 /** No call waits for a stream that its program has not read for this long. */
 const UNREAD_MS = 1000;
+/** How long a provider's word on the deposit lets streams start, and how long it holds one back. */
+const AMPLE_FOR_MS = 60_000;
+const SCARCE_FOR_MS = 2000;
 
 /** What all of a wallet's calls share. */
 export interface Limits {
@@ -25,6 +39,8 @@ export interface Limits {
   spent: bigint;
   /** The streams that have a limit and have not ended, at all providers. */
   readonly streams: Set<Purchase>;
+  /** By network and id. */
+  readonly providers: Map<string, Provider>;
 }
 
 /** A pair, and its calls that have not ended. */
@@ -33,6 +49,19 @@ export class Purchases extends Pair {
   readonly active = new Set<Purchase>();
   /** Those that wait for the others, in the order of their turns. */
   readonly waiting: Purchase[] = [];
+}
+
+export class Provider {
+  readonly spending = new Spending();
+  /** By account. There are several only after a move. */
+  readonly pairs = new Map<string, Purchases>();
+  /** By origin. */
+  readonly sites = new Map<string, Site>();
+}
+
+function getOrAdd<T>(map: Map<string, T>, key: string, Kind: new () => T): T {
+  if (!map.has(key)) map.set(key, new Kind());
+  return map.get(key)!;
 }
 
 /** A signed payload, and what the wallet knew when it signed. */
@@ -60,8 +89,11 @@ export class Purchase {
   /** Since when its program has left its stream unread. */
   unreadSince = Infinity;
   readonly #limits: Limits;
-  readonly #signer: Signer;
-  readonly #pair: Purchases;
+  #signer!: Signer;
+  #pair!: Purchases;
+  #standing!: Standing;
+  #hasFollowed = false;
+  readonly #provider: Provider;
   readonly #origin: string;
   readonly #site: Site;
   readonly #usedElsewhere: bigint;
@@ -81,19 +113,47 @@ export class Purchase {
   #hasEnded = false;
 
   /** `used` is how much of the ceiling the call has used at another provider. */
-  constructor(limits: Limits, signer: Signer, pair: Purchases, terms: Terms, origin: string, used: bigint) {
+  constructor(limits: Limits, signer: Signer, terms: Terms, origin: string, used: bigint) {
     this.terms = terms;
     this.most = terms.price;
     this.#limits = limits;
-    this.#signer = signer;
-    this.#pair = pair;
     this.#origin = origin;
-    this.#site = pair.sites.get(origin) ?? new Site();
-    pair.sites.set(origin, this.#site);
+    this.#provider = getOrAdd(limits.providers, terms.pair, Provider);
+    this.#site = getOrAdd(this.#provider.sites, origin, Site);
+    this.#payFrom(this.#site.signer ?? signer);
     this.#usedElsewhere = used;
-    this.#spentAtStart = pair.spent;
-    this.#releasesSeen = pair.releases;
+    this.#spentAtStart = this.#provider.spending.total;
+    this.#releasesSeen = this.#pair.releases;
     this.renewId();
+  }
+
+  #payFrom(signer: Signer): void {
+    this.#signer = signer;
+    this.#pair = getOrAdd(this.#provider.pairs, signer.account, Purchases);
+    this.#standing = getOrAdd(this.#pair.standings, this.#origin, Standing);
+  }
+
+  mayFollow(account: string): boolean {
+    return isAccount(account) && account !== this.#signer.account && !this.#hasFollowed;
+  }
+
+  /**
+   * Pays this origin from that account from now on. Returns what `takeUntold` would of the old one.
+   *
+   * What the call has signed stays spendable, so only the unused part of its limit gives room in the new pair.
+   */
+  follow(account: string): bigint {
+    if (this.#hasEnded) return 0n;
+    this.#pair.active.delete(this);
+    this.#pair.releases++;
+    const [room, untold] = [this.#pair.removeLimit(this.limit), this.takeUntold()];
+    this.#payFrom(this.#signer.forAccount(account));
+    [this.#site.signer, this.#site.askedAt, this.#hasFollowed] = [this.#signer, -Infinity, true];
+    this.#pair.limits += this.limit;
+    this.#pair.room += room;
+    this.#need = this.#highestNeed = 0n;
+    this.setLimit(this.limit);
+    return untold;
   }
 
   noteRoute(method: string, path: string): void {
@@ -106,7 +166,8 @@ export class Purchase {
 
   /** The most that it can have used of its ceiling. */
   get used(): bigint {
-    return this.#usedElsewhere + min(this.#highestLimit + this.#extra, this.#pair.spent - this.#spentAtStart);
+    const signed = this.#provider.spending.total - this.#spentAtStart;
+    return this.#usedElsewhere + min(this.#highestLimit + this.#extra, signed);
   }
 
   /** The highest limit that a stream can reach. Any other call is free if its money runs out, and has none. */
@@ -126,7 +187,7 @@ export class Purchase {
     pair.limits += rise;
     pair.room += rise;
     pair.active.add(this);
-    const wanted = pair.wanted(this.#site) ?? 0n;
+    const wanted = pair.wanted(this.#standing) ?? 0n;
     const guess = min(wanted - pair.allowed, pair.room);
     if (rise > 0n && guess > 0n && this.mayGuess(rise) && !this.#overBudget(guess)) this.#count(guess);
     this.total = min(wanted, pair.allowed);
@@ -189,27 +250,34 @@ export class Purchase {
     const call = { call: this.id, seq: ++this.#seq, unanswered: this.#site.listUnanswered() };
     const signed = this.#signer.order(this.terms.ledger, this.terms.provider, total, this.#origin, this.limit, call);
     const payload = this.mayBeQueued ? { ...signed, reserve: String(this.reserve) } : signed;
-    return { payload, total, amount: max(0n, total - pair.settled), billed: pair.billed, version: this.#site.version };
+    return {
+      payload,
+      total,
+      amount: max(0n, total - pair.settled),
+      billed: pair.billed,
+      version: this.#standing.version,
+    };
   }
 
   /** Takes in the reply to an order. It adopts a higher total only under the wallet's own signature. */
   hear(order: Order, { report, bill, error, nowMs }: Settlement): void {
     if (nowMs) this.#site.skewMs = nowMs - Date.now();
     if (!report) return;
-    const [pair, site, { ledger, provider }] = [this.#pair, this.#site, this.terms];
+    const [pair, standing, { ledger, provider }] = [this.#pair, this.#standing, this.terms];
     const { total, signature } = report;
     if (total > pair.settled && (total === order.total || this.#signer.signed(ledger, provider, total, signature))) {
       // The first that a wallet hears may be of its own earlier run.
-      if (total > pair.allowed && [...pair.sites.values()].some((it) => it.version)) pair.sharedFor = SHARED_FOR_CALLS;
+      const hasHistory = [...pair.standings.values()].some((it) => it.version);
+      if (total > pair.allowed && hasHistory) pair.sharedFor = SHARED_FOR_CALLS;
       pair.settled = total;
       pair.allowed = max(total, pair.allowed);
     }
     // A fixed price has no bill, and may be in the standing. Only a base that is too low corrects itself.
-    const mayBeCharged = site.base === undefined && !error && !billsByUsage(this.terms);
+    const mayBeCharged = standing.base === undefined && !error && !billsByUsage(this.terms);
     const billed = mayBeCharged && !bill ? this.limit : (whole(bill?.charged) ?? 0n);
-    site.hear(report, order.billed + min(billed, this.#highestLimit), order.version);
+    standing.hear(report, order.billed + min(billed, this.#highestLimit), order.version);
     this.#need = report.need ?? 0n;
-    for (const call of report.ended) site.unanswered.delete(call);
+    for (const call of report.ended) this.#site.unanswered.delete(call);
   }
 
   get settled(): bigint {
@@ -245,31 +313,61 @@ export class Purchase {
     this.#hasEnded = true;
     this.#limits.streams.delete(this);
     pair.active.delete(this);
-    pair.limits -= this.limit;
-    pair.room = pair.limits ? min(pair.room, pair.limits) : 0n;
+    pair.removeLimit(this.limit);
     pair.billed += min(charge ?? this.#highestLimit, this.#highestLimit);
     if (hadFunds) pair.releases++;
     pair.sharedFor = Math.max(0, pair.sharedFor - 1);
-    if (charge === undefined) this.#site.replaceBase();
+    if (charge === undefined) this.#standing.replaceBase();
   }
 
-  /** Sets its first limit, unless it shares a budget with streams under way that could not finish them all. */
-  startStream(): boolean {
-    const [limits, pair] = [this.#limits, this.#pair];
-    const wanted = pair.wanted(this.#site);
-    const unpaid = wanted === undefined ? pair.room : wanted - pair.allowed;
-    for (const [streams, left] of [
-      [Array.from(limits.streams), limits.budget - limits.spent],
-      [[...limits.streams].filter((it) => it.#pair === pair), limits.perProvider - pair.spent],
-    ] as const) {
-      let rest = streams.reduce((sum, it) => sum + it.reserve - it.limit, min(this.most, limits.perCall));
-      for (const other of new Set(streams.map((it) => it.#pair))) if (other !== pair) rest += other.room;
-      if (unpaid + rest > max(0n, left) && !streams.every((it) => it.#isUnread())) return false;
+  /**
+   * Sets its first limit, unless it shares money with streams under way that could not finish them all.
+   *
+   * Otherwise it returns what is short, or that the provider must be asked about the deposit.
+   */
+  startStream(): "started" | "ask" | "budget" | "deposit" {
+    const [limits, provider, { mostSpent, askedAt }] = [this.#limits, this.#provider, this.#site];
+    const all = [...limits.streams];
+    const here = all.filter((it) => it.#provider === provider);
+    const leftHere = limits.perProvider - provider.spending.total;
+    if (this.#starves(all, limits.budget - limits.spent) || this.#starves(here, leftHere)) return "budget";
+    // A provider keeps enough for its own streams, but cannot see what the wallet does elsewhere.
+    if (this.#starves(all, 0n) && (here.length < all.length || this.#recentElsewhere())) {
+      const isScarce = mostSpent !== undefined && this.#starves(all, mostSpent - limits.spent);
+      if (performance.now() - askedAt > (isScarce ? SCARCE_FOR_MS : AMPLE_FOR_MS)) return "ask";
+      if (isScarce) return "deposit";
     }
     limits.streams.add(this);
     this.#isStream = true;
     this.setLimit(this.terms.price);
-    return true;
+    return "started";
+  }
+
+  /** The payload that asks what is left of the deposit. */
+  signInquiry(): Json {
+    const call = { call: this.id, seq: BALANCE_SEQ, unanswered: this.#site.listUnanswered() };
+    return this.#signer.order(this.terms.ledger, this.terms.provider, 0n, this.#origin, 0n, call);
+  }
+
+  /** What cannot be learnt holds no stream back. */
+  hearDeposit(report?: Report): void {
+    [this.#site.mostSpent, this.#site.askedAt] = [undefined, performance.now()];
+    if (report?.available === undefined) return;
+    const unseen = max(0n, this.#pair.allowed - report.total) + this.#recentElsewhere();
+    this.#site.mostSpent = this.#limits.spent + report.available - unseen;
+  }
+
+  #starves(streams: Purchase[], left: bigint): boolean {
+    const [pair, wanted] = [this.#pair, this.#pair.wanted(this.#standing)];
+    const unpaid = wanted === undefined ? pair.room : wanted - pair.allowed;
+    let rest = streams.reduce((sum, it) => sum + it.reserve - it.limit, min(this.most, this.#limits.perCall));
+    for (const other of new Set(streams.map((it) => it.#pair))) if (other !== pair) rest += other.room;
+    return unpaid + rest > max(0n, left) && !streams.every((it) => it.#isUnread());
+  }
+
+  #recentElsewhere(): bigint {
+    const others = [...this.#limits.providers.values()].filter((it) => it !== this.#provider);
+    return others.reduce((sum, it) => sum + it.spending.recent(), 0n);
   }
 
   joinQueue(hasBegun: boolean): void {
@@ -317,7 +415,7 @@ export class Purchase {
   #count(rise: bigint): void {
     this.#pair.allowed += rise;
     this.#pair.room -= rise;
-    this.#pair.spent += rise;
+    this.#provider.spending.add(rise);
     this.#pair.untold += rise;
     this.#limits.spent += rise;
   }
@@ -325,7 +423,7 @@ export class Purchase {
   #overBudget(rise: bigint): PaymentError | undefined {
     for (const [name, limit, spent] of [
       ["total budget", this.#limits.budget, this.#limits.spent],
-      [`budget for provider ${this.terms.provider}`, this.#limits.perProvider, this.#pair.spent],
+      [`budget for provider ${this.terms.provider}`, this.#limits.perProvider, this.#provider.spending.total],
     ] as const) {
       if (rise > 0n && spent + rise > limit) {
         const message = `paying ${rise} more would pass the ${name}, with ${spent} of ${limit} spent`;

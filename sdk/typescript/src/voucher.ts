@@ -18,6 +18,11 @@ export interface Voucher {
   readonly signature: string;
 }
 
+export function isAccount(text: string): boolean {
+  const match = /^(\d{1,5})\/(\d{1,10})$/.exec(text);
+  return Number(match?.[1]) < 2 ** 16 && Number(match?.[2]) < 2 ** 32;
+}
+
 /** Six bytes of Unix milliseconds and ten random ones, in hex. */
 export function newCallId(nowMs = Date.now()): string {
   return BigInt.asUintN(48, BigInt(nowMs)).toString(16).padStart(12, "0") + randomBytes(10).toString("hex");
@@ -32,15 +37,19 @@ export class Signer {
   readonly #publicKey: string;
 
   constructor(seed: Uint8Array, account: string) {
-    const match = /^(\d{1,5})\/(\d{1,10})$/.exec(account);
-    [this.#hub, this.#index] = [Number(match?.[1]), Number(match?.[2])];
-    if (!(this.#hub < 2 ** 16 && this.#index < 2 ** 32)) {
+    if (!isAccount(account)) {
       throw new RangeError(`an account looks like "0/17", as \`meterline deposit\` prints it, not "${account}"`);
     }
     if (seed.length !== 32) throw new RangeError("a key's seed is 32 bytes long");
-    this.account = account;
+    [this.#hub = 0, this.#index = 0] = account.split("/").map(Number);
+    this.account = `${this.#hub}/${this.#index}`;
     this.#key = createPrivateKey({ key: Buffer.concat([PKCS8_PREFIX, seed]), format: "der", type: "pkcs8" });
     this.#publicKey = createPublicKey(this.#key).export({ format: "der", type: "spki" }).subarray(-32).toString("hex");
+  }
+
+  /** The same key, for another account. */
+  forAccount(account: string): Signer {
+    return new Signer(this.#key.export({ format: "der", type: "pkcs8" }).subarray(PKCS8_PREFIX.length), account);
   }
 
   /** Reads a key that `meterline keys new` wrote. */

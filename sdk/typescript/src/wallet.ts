@@ -3,7 +3,7 @@
 import { type Balance, readBalance, type Refund, requestRefund } from "./inquiry.js";
 import { isNetwork, NETWORK_PREFIX, PaymentError, type Terms } from "./messages.js";
 import { Site } from "./pair.js";
-import { type Limits, Purchase, Purchases } from "./purchase.js";
+import { type Limits, type Provider, Purchase } from "./purchase.js";
 import { Signer } from "./voucher.js";
 
 /** 1.00 of the currency. */
@@ -55,13 +55,13 @@ export class Wallet implements Limits {
   /** The most that this wallet can have cost so far. A refused voucher counts: it stays spendable. */
   spent = 0n;
   readonly streams = new Set<Purchase>();
+  readonly providers = new Map<string, Provider>();
   readonly origins?: ReadonlySet<string>;
   readonly network?: string;
   readonly exclusive: boolean;
   readonly approve: WalletOptions["approve"];
   readonly onPayment: WalletOptions["onPayment"];
   readonly #signer: Signer;
-  readonly #pairs = new Map<string, Purchases>();
   /** The origins that have sent a false bill, and what was wrong with it. */
   readonly #blocked = new Map<string, string>();
 
@@ -101,7 +101,7 @@ export class Wallet implements Limits {
    * It does not wait for the money. `send` is a plain `fetch`, for providers that need your headers or certificates.
    */
   close(send: typeof fetch = fetch): Promise<Refund[]> {
-    const used = [...this.#pairs].filter(([, { allowed }]) => allowed);
+    const used = [...this.providers].filter(([, { pairs }]) => [...pairs.values()].some((it) => it.allowed));
     const sites = used.flatMap(([pair, { sites }]) => [...sites].map(([origin, site]) => ({ pair, origin, site })));
     return Promise.all(sites.map((it) => requestRefund({ send, signer: this.#signer, ...it })));
   }
@@ -132,9 +132,7 @@ export class Wallet implements Limits {
       throw new PaymentError("unsupported_terms", `the provider is on ${terms.network}, not ${this.network}`);
     }
     this.checkOrigin(origin);
-    const pair = this.#pairs.get(terms.pair) ?? new Purchases();
-    this.#pairs.set(terms.pair, pair);
-    return new Purchase(this, this.#signer, pair, terms, origin, used);
+    return new Purchase(this, this.#signer, terms, origin, used);
   }
 
   /** Throws unless `approve` agrees. */

@@ -31,6 +31,7 @@ class Caller {
   readonly orders: Json[] = [];
   flow: Flow<unknown>;
   reserve: unknown;
+  account: unknown;
 
   constructor(
     wallet: Wallet,
@@ -75,6 +76,7 @@ class Caller {
         const [voucher, order] = [fields(payload.voucher), fields(payload.order)];
         this.orders.push(order);
         this.reserve = payload.reserve ?? "none";
+        this.account = voucher.account;
         return step.value.method === "DELETE" ? "declines" : `${text(voucher.total)}/${text(order.limit)}`;
       }
       return "waits";
@@ -125,6 +127,7 @@ for (const rules of CASES.trim().split("\n\n").slice(1)) {
       } else if (verb === "terms") result = await caller.nameTerms(options);
       else if (verb === "lists") assert.deepEqual(caller.orders.at(-1)!.unanswered, rest.map(idOf), line);
       else if (verb === "reserves") assert.equal(caller.reserve, rest[0], line);
+      else if (verb === "from") assert.equal(caller.account, rest[0], line);
       else if (verb === "dated") assert.equal(parseInt(text(idOf(name)).slice(0, 12), 16), 1000 * Number(rest[0]));
       else if (verb === "has") {
         const ids = new Set(caller.orders.map((it) => it.call));

@@ -393,7 +393,7 @@ fn report_move(old: AccountId, moved: Moved) -> Report {
         Amount::ZERO => format!("Nothing went from account {old} into account {account}."),
         _ => format!(
             "Took {} out of account {old}, and deposited {} in account {account}. It has the \
-             same signer, so give your agents the new account's id.",
+             same signer, and running wallets follow it there.",
             units(recovered),
             units(deposited)
         ),

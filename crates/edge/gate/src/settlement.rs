@@ -4,7 +4,7 @@ use hyper::header::HeaderValue;
 use meterline_client::Reason;
 use meterline_orders::{CallId, Standing};
 use meterline_payments::Refused;
-use meterline_protocol::{Amount, LedgerId, PublicKey, Receipt, Refusal, encode};
+use meterline_protocol::{AccountId, Amount, LedgerId, PublicKey, Receipt, Refusal, encode};
 use tokio::time::Instant;
 
 use crate::{
@@ -26,6 +26,7 @@ pub struct OrderReport {
     pub ended: Vec<CallId>,
     /// What is left of the deposit, if the order asked.
     pub available: Option<Amount>,
+    pub moved_to: Option<AccountId>,
     pub receipt: Option<Receipt>,
     /// The value of `Server-Timing`, if the order was slow.
     pub timing: Option<HeaderValue>,
@@ -46,6 +47,7 @@ impl OrderReport {
             refund: (self.standing.and_then(|it| it.refund))
                 .map(|it| x402::Refund { pending: Text(it.pending), paid: Text(it.paid) }),
             available: self.available.map(Text),
+            moved_to: self.moved_to,
             now: self.clock.map(|(now_ms, heard)| now_ms + heard.elapsed().as_millis() as u64),
             ended: self.ended.iter().take(MAX_ENDED).copied().collect(),
             receipt: self.receipt.as_ref().map(|receipt| hex::encode(encode(receipt))),

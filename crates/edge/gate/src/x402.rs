@@ -227,6 +227,9 @@ pub struct Standing {
     /// What is left of the deposit.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub available: Option<Text<Amount>>,
+    /// The account to pay from in place of this one, whose owner has moved its deposit.
+    #[serde(rename = "movedTo", skip_serializing_if = "Option::is_none")]
+    pub moved_to: Option<AccountId>,
     /// The pair's newest, by which an agent can check `total`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub voucher: Option<JsonVoucher>,

@@ -1,27 +1,14 @@
 //! How far a payer's deposit reaches, by public data: the ledger, and its hub's newest root.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
-
 use meterline_client::{Error, Provider};
 use meterline_protocol::{AccountId, Amount};
-use parking_lot::Mutex;
-use tokio::{
-    sync::OnceCell,
-    time::{Instant, timeout_at},
-};
+use tokio::time::timeout_at;
 
-const TIMEOUT: Duration = Duration::from_secs(3);
-/// How long an answer is used. A top-up is noticed within this time.
-const KEEP: Duration = Duration::from_secs(2);
-/// The same after a timeout, so that an outage of the ledger or the validators delays few calls.
-const KEEP_AFTER_TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_ACCOUNTS: usize = 16_384;
+use crate::cache::Cache;
 
-/// A total, whether it is more than a guess, and until when it is used.
-type Entry = Arc<OnceCell<((Amount, bool), Instant)>>;
-
+/// Each account's highest total, and whether that is more than a guess.
 #[derive(Default)]
-pub struct Deposits(Mutex<BTreeMap<AccountId, Entry>>);
+pub struct Deposits(Cache<AccountId, (Amount, bool), 16_384>);
 
 impl Deposits {
     /// The highest total that the account's pair can reach. What cannot be learnt counts in the
@@ -41,8 +28,7 @@ impl Deposits {
     }
 
     async fn read(&self, provider: &Provider, account: AccountId) -> (Amount, bool) {
-        let look_up = async || {
-            let deadline = Instant::now() + TIMEOUT;
+        let look_up = |deadline| async move {
             let (info, elsewhere) = tokio::join!(
                 timeout_at(deadline, provider.client().ledger().account(account)),
                 timeout_at(deadline, gone_elsewhere(provider, account)),
@@ -52,22 +38,9 @@ impl Deposits {
             let is_known = info.is_some() && elsewhere.is_some();
             let elsewhere = elsewhere.unwrap_or_default();
             let total = info.map_or(Amount::MAX, |it| it.deposited.saturating_sub(elsewhere));
-            let now = Instant::now();
-            ((total, is_known), now + if now < deadline { KEEP } else { KEEP_AFTER_TIMEOUT })
+            (total, is_known)
         };
-        self.entry(account).get_or_init(look_up).await.0
-    }
-
-    fn entry(&self, account: AccountId) -> Entry {
-        let mut entries = self.0.lock();
-        if entries.len() >= MAX_ACCOUNTS {
-            entries.clear();
-        }
-        let entry = entries.entry(account).or_default();
-        if entry.get().is_some_and(|(_, until)| *until <= Instant::now()) {
-            *entry = Entry::default();
-        }
-        entry.clone()
+        self.0.get(account, look_up).await
     }
 }
 

@@ -9,12 +9,15 @@
 //! finish what a dead one left. It reaches the world only through its client, a [`Store`] and an
 //! [`Exposure`], so the simulation runs it as it is.
 
+mod cache;
 mod deposits;
 mod handles;
 mod hubs;
 mod lookup;
+mod moves;
 mod outcome;
 mod processor;
+mod receipts;
 mod store;
 mod sweep;
 mod take;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meterline_client::Reason;
 use meterline_orders::{CallId, Closed, Progress, Standing};
-use meterline_protocol::{Amount, Receipt};
+use meterline_protocol::{Amount, Receipt, Refusal};
 
 use crate::{RunningCall, Unavailable, Unconfirmed};
 
@@ -72,6 +72,15 @@ pub enum Refused {
     /// The voucher was sent, and its outcome is not known. The text says why, for the payer.
     Pending(String),
     Store(Unavailable),
+}
+
+impl Refused {
+    /// Whether the hub would say this of an account that has been moved.
+    pub fn may_follow_a_move(&self) -> bool {
+        use Refusal::{Frozen, OverLimit, Retired};
+        let Self::Voucher { reason, .. } = self else { return false };
+        matches!(**reason, Reason::Hub(OverLimit { .. } | Retired { .. } | Frozen))
+    }
 }
 
 impl From<Unavailable> for Refused {

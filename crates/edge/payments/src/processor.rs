@@ -17,7 +17,7 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{Exposure, Store, Unavailable, deposits::Deposits, lookup::Lookup};
+use crate::{Exposure, Store, Unavailable, deposits::Deposits, lookup::Lookup, moves::Moves};
 
 /// How long a hub is waited for. It outlasts a failover.
 pub const HUB_TIMEOUT: Duration = Duration::from_secs(25);
@@ -40,6 +40,7 @@ pub struct Shared {
     pub exposure: Arc<dyn Exposure>,
     pub lookup: Lookup,
     pub deposits: Deposits,
+    moves: Moves,
     /// The attempts whose answers this instance is waiting for.
     pub in_flight: Mutex<BTreeSet<AttemptKey>>,
     /// The places of the requests that wait for each hub while it is not answering.
@@ -86,6 +87,7 @@ impl Processor {
             store,
             exposure,
             deposits: Deposits::default(),
+            moves: Moves::default(),
             in_flight: Mutex::default(),
             waiting: Mutex::default(),
             running: Mutex::default(),
@@ -113,6 +115,11 @@ impl Processor {
             return Some(Amount::ZERO);
         }
         Some(deposits.known_highest_total(provider, account).await?.saturating_sub(total))
+    }
+
+    /// The account that has this one's money, if its owner has moved that and the ledger says so.
+    pub async fn moved_to(&self, account: AccountId) -> Option<AccountId> {
+        self.0.moves.destination(self.0.provider.client(), account).await
     }
 
     /// A token that nobody can guess.

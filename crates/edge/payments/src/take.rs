@@ -60,7 +60,7 @@ impl Processor {
     /// It goes on if the future is dropped, so that a payer who hangs up leaves nothing undecided.
     /// The call is then left unfunded, but a settlement stands until it is cancelled.
     pub async fn take(&self, order: Order, purpose: Purpose, token: Token) -> Outcome {
-        let payment = Payment::Unsent(self.0.system.random().to_le_bytes());
+        let payment = Payment::Unsent(self.0.new_attempt_id(order.call));
         let (findings, allowance) = Default::default();
         let request = Request {
             shared: self.0.clone(),
@@ -200,7 +200,9 @@ impl Request {
                 (Payment::Reached, None)
             }
             Sent::Reached => (Payment::Reached, None),
-            Sent::Voided => (Payment::Unsent(self.shared.system.random().to_le_bytes()), None),
+            Sent::Voided => {
+                (Payment::Unsent(self.shared.new_attempt_id(self.take.order.call)), None)
+            }
             Sent::Refused(reason) if *reason == Reason::Hub(Refusal::Frozen) => {
                 (Payment::Frozen, Some((*reason).into()))
             }

@@ -14,7 +14,7 @@ use hyper::{
 use meterline_gate::{
     Origin,
     shared::{Answer, Lines, Reuse, connector, remove_if, strip_hop},
-    x402::{self, CALL_QUERY},
+    x402::{self, CALL_QUERY, REFUND_QUERY},
 };
 use meterline_http::{Body, Protection, full};
 use meterline_wallet::{Content, Lost, Response, Target, Transport, names_terms};
@@ -102,19 +102,19 @@ impl Forwarder {
     fn request(&self, target: Target) -> Result<hyper::Request<Body>, hyper::http::Error> {
         let Parts { method, uri, headers, .. } = &self.head;
         let (request, mut headers) = (hyper::Request::builder(), headers.clone());
-        let mut request = match target {
-            Target::Call => {
-                let path = uri.path_and_query().map_or("/", |it| it.as_str());
-                request.method(method).uri(path).body(full(self.body.clone()))?
-            }
-            Target::Pay(call) | Target::Decline(call) => {
-                remove_if(&mut headers, |name| name.starts_with("content-"));
-                headers.insert(header::CONTENT_LENGTH, 0.into());
-                let method =
-                    if target == Target::Pay(call) { Method::POST } else { Method::DELETE };
-                let path = format!("{}?{CALL_QUERY}{call}", uri.path());
-                request.method(method).uri(path).body(full(""))?
-            }
+        let follow_up = match target {
+            Target::Call => None,
+            Target::Pay(call) => Some((Method::POST, format!("{CALL_QUERY}{call}"))),
+            Target::Decline(call) => Some((Method::DELETE, format!("{CALL_QUERY}{call}"))),
+            Target::Inquire => Some((Method::POST, REFUND_QUERY.into())),
+        };
+        let mut request = if let Some((method, query)) = follow_up {
+            remove_if(&mut headers, |name| name.starts_with("content-"));
+            headers.insert(header::CONTENT_LENGTH, 0.into());
+            request.method(method).uri(format!("{}?{query}", uri.path())).body(full(""))?
+        } else {
+            let path = uri.path_and_query().map_or("/", |it| it.as_str());
+            request.method(method).uri(path).body(full(self.body.clone()))?
         };
         *request.headers_mut() = headers;
         Ok(request)

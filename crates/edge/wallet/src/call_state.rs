@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use meterline_orders::CallId;
+use meterline_protocol::AccountId;
 
 use crate::{Day, Units, books::Spender, messages::Terms};
 
@@ -38,6 +39,9 @@ pub struct CallState {
     pub has_next_need: bool,
     pub has_ended: bool,
     pub id: CallId,
+    /// The account that pays, and whether the call has followed a move to it.
+    pub account: AccountId,
+    pub has_followed: bool,
     pub pair: usize,
     pub site: usize,
     pub spender: Arc<Spender>,

@@ -9,10 +9,10 @@ use meterline_gate::{
     x402::{self, Bill, Requirements, Text},
 };
 use meterline_orders::CallId;
-use meterline_protocol::{Amount, LedgerId, ProviderId, Signature, Statement};
+use meterline_protocol::{AccountId, Amount, LedgerId, ProviderId, Signature, Statement};
 use serde_json::Value;
 
-use crate::{Lost, Units, units};
+use crate::{Lost, PairId, Units, units, wallet::Payee};
 
 /// Why a call failed. `code` is an `errorReason` of the binding, or one of `docs/agents.md`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -64,6 +64,14 @@ impl Terms {
         is_ours.then_some(terms)
     }
 
+    pub fn payee(&self) -> Payee {
+        (self.ledger.0, self.provider)
+    }
+
+    pub fn pair(&self, account: AccountId) -> PairId {
+        PairId { ledger: self.ledger.0, account, provider: self.provider }
+    }
+
     pub fn with_price(mut self, price: Amount) -> Self {
         Arc::make_mut(&mut self.accepted)["amount"] = price.to_string().into();
         Self { price, ..self }
@@ -105,7 +113,7 @@ pub(crate) struct Report {
     pub credit: Units,
     pub need: Option<Units>,
     pub ahead: Units,
-    pub available: Units,
+    pub available: Option<Units>,
     pub ended: Vec<CallId>,
 }
 
@@ -118,6 +126,7 @@ pub(crate) struct Settlement {
     pub report: Option<Report>,
     pub now_ms: Option<u64>,
     pub is_outage: bool,
+    pub moved_to: Option<AccountId>,
     /// What the hub's receipt for the order's voucher is for, if there is one.
     pub paid: Option<Units>,
     pub due: Option<x402::Need>,
@@ -142,11 +151,12 @@ impl Settlement {
                 credit: number(extra.credit).unwrap_or(0),
                 need: number(extra.need).filter(|_| lacks_funds),
                 ahead: number(extra.ahead).unwrap_or(0),
-                available: number(extra.available).unwrap_or(0),
+                available: number(extra.available),
                 ended: extra.ended,
             }),
             now_ms: extra.now,
             is_outage: extra.outage.is_some(),
+            moved_to: extra.moved_to,
             paid: extra.receipt.as_deref().and_then(amount_of_receipt),
             due: extra.due,
             bill: extra.bill,

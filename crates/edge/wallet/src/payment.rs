@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use hyper::header::HeaderValue;
 use meterline_gate::x402::{self, Payload};
+use meterline_orders::Order;
 use meterline_protocol::Voucher;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -15,7 +16,7 @@ use crate::{
     call_state::Sent,
     messages::{Report, Settlement, Terms},
     pair::Turn,
-    purchase::Purchase,
+    purchase::{Purchase, Start},
     transport::Reply,
 };
 
@@ -118,12 +119,34 @@ impl Payer {
 
     /// Streams that shared too little money would all be cut short, so this one may have to wait.
     pub async fn start_stream(&self, via: &impl Transport) -> Result<(), PaymentError> {
-        let has_started = self.purchase().start_stream()?;
-        if has_started || self.wait_until(via, self.now(), true, |it| it.start_stream()).await? {
-            return Ok(());
+        let (since, mut start) = (self.now(), self.purchase().start_stream()?);
+        loop {
+            let (code, money) = match start {
+                Start::Done => return Ok(()),
+                Start::Ask => {
+                    self.ask_about_deposit(via).await;
+                    start = self.purchase().start_stream()?;
+                    continue;
+                }
+                Start::LacksBudget => ("budget_spent", "budget"),
+                Start::LacksDeposit => ("insufficient_funds", "deposit"),
+            };
+            let waited = self.wait_until(via, since, true, |it| {
+                start = it.start_stream()?;
+                Ok(matches!(start, Start::Done | Start::Ask))
+            });
+            if !waited.await? {
+                let message = format!("the streams under way may need the rest of the {money}");
+                return Err(PaymentError::new(code, message));
+            }
         }
-        let message = "the streams under way may need the rest of the budget";
-        Err(PaymentError::new("budget_spent", message))
+    }
+
+    async fn ask_about_deposit(&self, via: &impl Transport) {
+        let inquiry = self.purchase().draft_inquiry();
+        let terms = self.purchase().terms.clone();
+        let reply = Reply::new(via.send(Target::Inquire, Some(self.header(inquiry, terms))).await);
+        self.purchase().hear_deposit(reply.settlement.and_then(|it| it.report).as_ref());
     }
 
     /// If this is lost, the gateway ends the call at its timeout.
@@ -187,6 +210,9 @@ impl Payer {
                 return Ok(reply);
             }
             let settlement = reply.settlement.as_ref();
+            if self.purchase().follow(settlement.and_then(|it| it.moved_to))? {
+                continue;
+            }
             let code = settlement.and_then(Settlement::code);
             let error = settlement.and_then(|it| it.error.as_ref());
             let report = settlement.and_then(|it| it.report.as_ref());
@@ -245,17 +271,17 @@ impl Payer {
 
     fn sign(&self, pays: bool) -> (HeaderValue, Sent) {
         let mut purchase = self.purchase();
-        let (mut order, sent) = purchase.draft(pays);
-        let Terms { ledger, accepted, .. } = purchase.terms.clone();
+        let ((order, sent), terms) = (purchase.draft(pays), purchase.terms.clone());
         drop(purchase);
+        (self.header(order, terms), sent)
+    }
+
+    fn header(&self, mut order: Order, Terms { ledger, accepted, .. }: Terms) -> HeaderValue {
         let (signer, Voucher { account, provider, total, .. }) =
             (&self.wallet.signer, order.voucher);
         order.voucher = Voucher::sign(signer, ledger, account, provider, total);
         let payload = Payload::sign(signer, ledger, order, &self.origin);
-        (
-            x402::to_header(&Header { x402_version: x402::VERSION, accepted: &accepted, payload }),
-            sent,
-        )
+        x402::to_header(&Header { x402_version: x402::VERSION, accepted: &accepted, payload })
     }
 
     /// Queues behind the wallet's other calls: while they make progress, or `even_alone`.
@@ -264,7 +290,7 @@ impl Payer {
         via: &impl Transport,
         since: Duration,
         even_alone: bool,
-        is_ready: impl Fn(&mut Purchase) -> Result<bool, PaymentError>,
+        mut is_ready: impl FnMut(&mut Purchase) -> Result<bool, PaymentError>,
     ) -> Result<bool, PaymentError> {
         let turn = self.purchase().join_queue();
         let _queued = Queued(self, turn);
@@ -324,7 +350,7 @@ impl Payer {
         // that is refused.
         let is_streaming = purchase.has_begun && purchase.reserve() > 0;
         let unrefused = if is_streaming { purchase.total - 1 } else { 0 };
-        let highest = unrefused.max(report.total + report.available);
+        let highest = unrefused.max(report.total + report.available.unwrap_or(0));
         let check = |total| match &*refusal.code {
             "insufficient_funds" if total > highest => Err(refusal.clone()),
             _ => purchase.check_total(total),

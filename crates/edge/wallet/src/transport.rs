@@ -32,6 +32,8 @@ pub enum Target {
     Pay(CallId),
     /// The same, as a `DELETE`.
     Decline(CallId),
+    /// As [`Self::Pay`], with the query of an inquiry.
+    Inquire,
 }
 
 pub type Response<B> = hyper::Response<Content<B>>;

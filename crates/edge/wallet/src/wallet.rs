@@ -1,6 +1,6 @@
 //! An agent's key and limits, and all that its calls share.
 
-use std::{sync::Arc, time::Duration};
+use std::{hash::Hash, sync::Arc, time::Duration};
 
 use foldhash::{HashMap, HashSet};
 use meterline_gate::Origin;
@@ -11,7 +11,7 @@ use crate::{
     Books, Budget, Entry, PairId, PaymentError, Units,
     call_state::CallState,
     messages::Offer,
-    pair::{Pair, Site},
+    pair::{Pair, Site, Spending},
     units,
 };
 
@@ -85,18 +85,22 @@ pub struct Wallet {
     blocked: RwLock<Vec<(Origin, String)>>,
 }
 
+/// A ledger, and a provider on it.
+pub(crate) type Payee = ([u8; 8], ProviderId);
+
 #[derive(Default)]
 pub(crate) struct Shared {
     pub books: Books,
     pub pairs: Vec<Pair>,
     pub sites: Vec<Site>,
+    pub spending: HashMap<Payee, Spending>,
     pub calls: HashMap<u64, Box<CallState>>,
     /// The streams that have a limit and have not ended, at all providers.
     pub streams: HashSet<u64>,
     /// By a spender's name.
     pub holds: HashMap<String, Holds>,
     pair_places: HashMap<PairId, usize>,
-    site_places: HashMap<(usize, String), usize>,
+    site_places: HashMap<(Payee, String), usize>,
 }
 
 /// The limits of one spender's open calls.
@@ -108,25 +112,29 @@ pub(crate) struct Holds {
 }
 
 impl Shared {
-    /// The places of a pair in `pairs`, and of its site at that origin in `sites`.
-    pub fn place(&mut self, id: PairId, origin: &Origin) -> Result<(usize, usize), PaymentError> {
-        let pair = self.pair_places.get(&id).copied().unwrap_or(self.pairs.len());
-        let key = (pair, origin.to_string());
-        if let Some(&site) = self.site_places.get(&key) {
-            return Ok((pair, site));
-        }
-        let site = self.sites.len();
-        if pair.max(site) >= MAX_SITES {
-            let message = format!("the wallet deals with {MAX_SITES} providers already");
-            return Err(PaymentError::new("unsupported_terms", message));
-        }
-        if self.pair_places.insert(id, pair).is_none() {
-            self.pairs.push(Pair::default());
-        }
-        self.site_places.insert(key, site);
-        self.sites.push(Site::default());
-        Ok((pair, site))
+    pub fn place_of_pair(&mut self, id: PairId) -> Result<usize, PaymentError> {
+        place(&mut self.pair_places, &mut self.pairs, id)
     }
+
+    pub fn place_of_site(&mut self, payee: Payee, origin: &Origin) -> Result<usize, PaymentError> {
+        place(&mut self.site_places, &mut self.sites, (payee, origin.to_string()))
+    }
+}
+
+/// The place of a key's item, which is added if it is new.
+fn place<K: Eq + Hash, T: Default>(
+    places: &mut HashMap<K, usize>,
+    items: &mut Vec<T>,
+    key: K,
+) -> Result<usize, PaymentError> {
+    if items.len() >= MAX_SITES && !places.contains_key(&key) {
+        let message = format!("the wallet deals with {MAX_SITES} providers already");
+        return Err(PaymentError::new("unsupported_terms", message));
+    }
+    Ok(*places.entry(key).or_insert_with(|| {
+        items.push(T::default());
+        items.len() - 1
+    }))
 }
 
 impl Wallet {
@@ -140,9 +148,10 @@ impl Wallet {
     ) -> Self {
         let mut shared = Shared::default();
         for (id, signed) in &books.pairs {
-            let (allowed, spent) = (units(signed.total), units(signed.amount));
             shared.pair_places.insert(*id, shared.pairs.len());
-            shared.pairs.push(Pair { allowed, spent, ..Pair::default() });
+            shared.pairs.push(Pair { allowed: units(signed.total), ..Pair::default() });
+            shared.spending.entry((id.ledger, id.provider)).or_default().total +=
+                units(signed.amount);
         }
         let shared = Mutex::new(Shared { books, ..shared });
         let (offers, blocked) = Default::default();

@@ -292,6 +292,9 @@ impl<'a> Case<'a> {
             [name, "reserves", amount] => {
                 assert_eq!(self.calls[name].payload().reserve.map(|it| it.0), amount.parse().ok());
             }
+            [name, "from", account] => {
+                assert_eq!(self.calls[name].payload().voucher.account, parse(account));
+            }
             [name, "dated", seconds] => {
                 assert_eq!(self.calls[name].order().call.unix_ms(), 1000 * parse::<u64>(seconds));
             }

@@ -12,7 +12,7 @@ pub const MAX_UNANSWERED: usize = 64;
 /// An inquiry with this `seq` asks for a refund.
 pub const REFUND_SEQ: u32 = u32::MAX;
 /// An inquiry with this `seq` also asks what is left of the deposit.
-const BALANCE_SEQ: u32 = u32::MAX - 1;
+pub const BALANCE_SEQ: u32 = u32::MAX - 1;
 
 /// Six bytes of Unix milliseconds, big-endian, and ten random ones. Its payer chooses it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

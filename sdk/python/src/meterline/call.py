@@ -208,9 +208,8 @@ class Call:
         payer.approve(terms.price if terms.price > purchase.limit else 0)
         if purchase.limit or terms.price == purchase.most or parse_json(self._body).get("stream") is not True:
             purchase.set_limit(terms.price)
-        elif not (purchase.start_stream() or (yield from payer.wait_until(purchase.start_stream, even_alone=True))):
-            # Streams that shared too little money would all be cut short.
-            raise PaymentError("budget_spent", "the streams under way may need the rest of the budget")
+        else:
+            yield from payer.start_stream(self.path)
         return payer
 
     def _read_offer(self, reply: Reply) -> Terms:

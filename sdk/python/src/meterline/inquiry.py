@@ -6,12 +6,13 @@ from dataclasses import dataclass
 
 import httpx2
 
-from .messages import Json, PaymentError, Settlement, Terms, decode_header, encode_header, fields, items, whole
+from .messages import Json, PaymentError, Settlement, Terms, decode_header, encode_header, fields, items, text, whole
 from .pair import Site
-from .voucher import Signer, new_call_id, unix_ms
+from .voucher import Signer, is_account, new_call_id, unix_ms
 
 REFUND_SEQ = 2**32 - 1
 BALANCE_SEQ = 2**32 - 2
+QUERY = "?meterline-refund"
 TIMEOUT_S = 10.0
 #: The pauses between tries.
 _PAUSES_S = (0.25, 0.5)
@@ -54,6 +55,8 @@ def read_balance(
     http: httpx2.Client, signer: Signer, fits: Callable[[Terms], bool], origin: str, site: Site
 ) -> Balance:
     extra = _retry(lambda: _ask(http, signer, fits, origin, site, BALANCE_SEQ))
+    if is_account(moved_to := text(extra.get("movedTo"))):
+        extra = _retry(lambda: _ask(http, signer.for_account(moved_to), fits, origin, site, BALANCE_SEQ))
     if (available := whole(extra.get("available"))) is None:
         raise PaymentError("meterline_busy", f"{origin} cannot tell what is left of the deposit just now")
     return Balance(available, whole(extra.get("credit")) or 0)
@@ -73,7 +76,7 @@ def _retry(ask: Callable[[], Json]) -> Json:
 def _ask(http: httpx2.Client, signer: Signer, fits: Callable[[Terms], bool], origin: str, site: Site, seq: int) -> Json:
     def send(wanted: str, headers: dict[str, str]) -> Json:
         # A service would run the request if the route had become free, so it is never a DELETE or a PUT.
-        method, url = "POST" if site.method == "POST" else "GET", f"{origin}{site.path}?meterline-refund"
+        method, url = "POST" if site.method == "POST" else "GET", f"{origin}{site.path}{QUERY}"
         try:
             with http.stream(method, url, headers=headers, follow_redirects=False) as response:
                 if wanted in response.headers:

@@ -105,8 +105,8 @@ class Report:
     need: int | None
     #: How much of `need` is for the calls that are ahead of this one.
     ahead: int
-    #: What is left of the deposit, after `insufficient_funds`.
-    available: int
+    #: What is left of the deposit, after `insufficient_funds` or an inquiry about that.
+    available: int | None
     ended: list[str]
 
     @classmethod
@@ -121,7 +121,7 @@ class Report:
             credit=whole(extra.get("credit")) or 0,
             need=whole(extra.get("need")) if code in ("meterline_short", "insufficient_funds") else None,
             ahead=whole(extra.get("ahead")) or 0,
-            available=whole(extra.get("available")) or 0,
+            available=whole(extra.get("available")),
             ended=list(map(text, ended)) if isinstance(ended, list) else [],
         )
 
@@ -139,6 +139,8 @@ class Settlement:
     now_ms: int
     #: Whether the refusal is for a fault, which a failover or another instance may soon end.
     is_outage: bool
+    #: The account to which the server says that the order's has moved, or nothing.
+    moved_to: str
     #: The hub's receipt for the order's voucher, in hex.
     receipt: str | None
     #: What must still be paid before the gateway hands over the answer. It is empty if nothing is due.
@@ -171,6 +173,7 @@ class Settlement:
             report=Report.parse(extra, code),
             now_ms=whole(extra.get("now")) or 0,
             is_outage=bool(extra.get("outage")),
+            moved_to=text(extra.get("movedTo")),
             receipt=receipt if re.fullmatch("([0-9a-f]{2}){34,}", receipt) else None,
             due=fields(extra.get("due")),
             bill=fields(extra.get("bill")),

@@ -1,9 +1,12 @@
 """What a wallet knows of its dealings with one provider. This is "Choosing the total" in docs/x402.md."""
 
-from dataclasses import dataclass, field
+import math
+import time
+from dataclasses import dataclass, field, replace
 from itertools import islice
 
 from .messages import Report
+from .voucher import Signer
 
 #: The most unanswered calls that one order may list, and that are remembered for one origin.
 MAX_LISTED = 64
@@ -11,20 +14,13 @@ MAX_UNANSWERED = 16_384
 
 
 @dataclass
-class Site:
-    """The pair as one origin reports it. Nothing that an origin says changes another's."""
+class Standing:
+    """A pair as one origin reports it. Nothing that an origin says changes another's."""
 
     #: Its standing, less the pair's `billed`. For a lone wallet that is constant. It is None while unknown.
     base: int | None = None
     #: How often `base` has been replaced. The reply to an order from before that is out of date.
     version: int = 0
-    #: How far its clock is ahead of ours.
-    skew_ms: int = 0
-    #: The route that was last paid for, where a refund can be asked for.
-    method: str = "GET"
-    path: str = "/"
-    #: The calls that we have given up, until it says that they have ended. This is an ordered set.
-    unanswered: dict[str, None] = field(default_factory=dict)
 
     def replace_base(self, base: int | None) -> None:
         self.base = base
@@ -43,6 +39,27 @@ class Site:
         else:
             self.base = min(self.base, base)
 
+
+@dataclass
+class Site:
+    """A provider at one origin, whichever account pays it."""
+
+    #: For the account to which it says that the wallet's has moved.
+    signer: Signer | None = None
+    #: How far the wallet's `spent` can rise before the deposit is gone, by what it said at `asked_at`.
+    most_spent: float = math.inf
+    asked_at: float = -math.inf
+    #: How far its clock is ahead of ours.
+    skew_ms: int = 0
+    #: The route that was last paid for, where a refund can be asked for.
+    method: str = "GET"
+    path: str = "/"
+    #: The calls that we have given up, until it says that they have ended. This is an ordered set.
+    unanswered: dict[str, None] = field(default_factory=dict)
+
+    def copy(self) -> "Site":
+        return replace(self, unanswered=self.unanswered.copy())
+
     def give_up(self, call: str) -> None:
         """A full list keeps its oldest, since the first calls to fail in an outage are those at stake."""
         if len(self.unanswered) < MAX_UNANSWERED:
@@ -57,11 +74,34 @@ class Site:
 
 
 @dataclass
+class Spending:
+    """How far a wallet has raised its totals at one provider, over all its accounts. Budgets count this."""
+
+    total: int = 0
+    _minute: int = 0
+    #: The total at the start of `_minute`, and of the minute before.
+    _at_start: int = 0
+    _before: int = 0
+
+    def add(self, rise: int) -> None:
+        self._advance()
+        self.total += rise
+
+    def recent(self) -> int:
+        """The part from this minute and the last, which may be in no root yet."""
+        self._advance()
+        return self.total - self._before
+
+    def _advance(self) -> None:
+        if (minute := int(time.monotonic() // 60)) != self._minute:
+            self._before = self._at_start if minute == self._minute + 1 else self.total
+            self._minute, self._at_start = minute, self.total
+
+
+@dataclass
 class Pair:
     #: The highest total that is signed, or may be. To sign a lower one costs nothing.
     allowed: int = 0
-    #: How far this wallet has raised `allowed`. Budgets count this.
-    spent: int = 0
     #: The sum of the open calls' limits.
     limits: int = 0
     #: How much of `limits` has not yet gone to raise `allowed`.
@@ -76,8 +116,15 @@ class Pair:
     shared_for: int = 0
     #: How often a call has stopped holding funds, which may let a short one go on.
     releases: int = 0
-    sites: dict[str, Site] = field(default_factory=dict)
+    #: By origin.
+    standings: dict[str, Standing] = field(default_factory=dict)
 
-    def wanted(self, site: Site) -> int | None:
+    def wanted(self, standing: Standing) -> int | None:
         """The total that should fund all the open calls there."""
-        return None if site.base is None else max(0, site.base + self.billed + self.limits)
+        return None if standing.base is None else max(0, standing.base + self.billed + self.limits)
+
+    def remove_limit(self, limit: int) -> int:
+        """Returns the room that goes with it."""
+        room, self.limits = self.room, self.limits - limit
+        self.room = min(room, self.limits) if self.limits else 0
+        return max(0, room - self.room)

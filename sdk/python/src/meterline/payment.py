@@ -10,7 +10,8 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import TypeVar
 
-from .messages import PaymentError, Report, Settlement, decode_header, encode_header
+from .inquiry import QUERY
+from .messages import Json, PaymentError, Report, Settlement, decode_header, encode_header
 from .purchase import Order, Purchase
 from .wallet import Payment, Wallet
 
@@ -121,6 +122,25 @@ class Payer:
         finally:
             purchase.leave_queue()
 
+    def start_stream(self, path: str) -> Flow[None]:
+        """Streams that shared too little money would all be cut short, so this one may have to wait."""
+        purchase, deadline = self.purchase, time.monotonic() + self._patience_s
+        state = purchase.start_stream()
+
+        def is_ready() -> bool:
+            nonlocal state
+            state = purchase.start_stream()
+            return state in ("started", "ask")
+
+        while state != "started":
+            if state == "ask":
+                reply = yield Send(path + QUERY, "POST", self._header(purchase.sign_inquiry()))
+                purchase.hear_deposit(reply.settlement.report if reply.settlement else None)
+                state = purchase.start_stream()
+            elif not (yield from self.wait_until(is_ready, deadline, even_alone=True)):
+                code = "budget_spent" if state == "budget" else "insufficient_funds"
+                raise PaymentError(code, f"the streams under way may need the rest of the {state}")
+
     def end(self, charge: int | None, had_funds: bool = True) -> None:
         self.is_closed = True
         self.purchase.end(charge, had_funds)
@@ -128,7 +148,7 @@ class Payer:
 
     def decline(self, path: str) -> Flow[None]:
         """If this is lost, the gateway ends the call at its timeout."""
-        yield Send(path, "DELETE", self._header(self.purchase.sign(pays=False)))
+        yield Send(path, "DELETE", self._header(self.purchase.sign(pays=False).payload))
 
     def fetch_again(self) -> Flow[None]:
         """Asks for the stored answer of a call that has ended. The last response has it, unless this raises."""
@@ -139,7 +159,7 @@ class Payer:
                 raise PaymentError("meterline_closed", "every copy of the answer broke off")
             yield _poll_pause(self._breaks[0])
         while self._is_remembered() and time.monotonic() < running_at + self._patience_s:
-            reply = yield Send(payment=self._header(self.purchase.sign()))
+            reply = yield Send(payment=self._header(self.purchase.sign().payload))
             if reply.settlement and not reply.code:
                 return
             is_undecided = reply.code in (*SEND_AGAIN, "meterline_running") or _is_lost(Send(), reply)
@@ -165,7 +185,10 @@ class Payer:
             code, settlement = reply.code, reply.settlement
             if self.is_closed or self.has_next_need or (settlement and not code):
                 return reply
-            if settlement and settlement.error and settlement.report and settlement.report.need is not None:
+            if settlement and self.purchase.may_follow(settlement.moved_to):
+                self._tell_unknown()
+                self._tell(self.purchase.follow(settlement.moved_to), "unknown")
+            elif settlement and settlement.error and settlement.report and settlement.report.need is not None:
                 yield from self._make_up(settlement.error, settlement.report, since, shorts)
                 shorts += 1
             elif settlement and settlement.error and code == "meterline_queued":
@@ -195,7 +218,7 @@ class Payer:
         # These are set first, since the caller may give up while we wait.
         was_in_doubt, self.is_in_doubt = self.is_in_doubt, True
         earlier, self._untold = self._untold, self._untold or order
-        reply = yield replace(send, payment=self._header(order))
+        reply = yield replace(send, payment=self._header(order.payload))
         code, settlement = reply.code, reply.settlement
         may_have_acted = code in ("settlement_pending", "meterline_replay") or _is_lost(send, reply)
         if reply.is_unsent or not may_have_acted:
@@ -231,7 +254,8 @@ class Payer:
         self.may_be_recorded = True
 
         # `available` may be from after a payment that `total` lacks. So a stream stops only at a total that is refused.
-        highest = max(report.total + report.available, purchase.total - 1 if self.has_begun and purchase.reserve else 0)
+        unrefused = purchase.total - 1 if self.has_begun and purchase.reserve else 0
+        highest = max(report.total + (report.available or 0), unrefused)
 
         def obstacle_to(total: int) -> PaymentError | None:
             is_over_deposit = refusal.code == "insufficient_funds" and total > highest
@@ -283,12 +307,13 @@ class Payer:
             raise PaymentError("settlement_pending", f"an order may have been taken before one was refused ({error})")
         raise error
 
-    def _header(self, order: Order) -> str:
-        return encode_header({"x402Version": 2, "accepted": self.purchase.terms.accepted, "payload": order.payload})
+    def _header(self, payload: Json) -> str:
+        return encode_header({"x402Version": 2, "accepted": self.purchase.terms.accepted, "payload": payload})
 
     def _tell_outcome(self, order: Order, settlement: Settlement, code: str | None) -> None:
         """It tells nothing yet of a voucher that the total has reached, since another's receipt may cover that."""
-        if settlement.receipt:
+        # A server repeats a receipt to its call's later orders, in case the reply was lost.
+        if settlement.receipt and (self._untold or order).amount:
             self._untold = None
             self._tell(settlement.paid, "paid", code, settlement.receipt)
         elif not self._untold and self.purchase.settled < order.total:

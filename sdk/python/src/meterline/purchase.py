@@ -8,10 +8,12 @@ import threading
 import time
 from bisect import insort
 from dataclasses import dataclass, field
+from typing import Literal
 
-from .messages import Json, PaymentError, Settlement, Terms
-from .pair import Pair, Site
-from .voucher import Signer, new_call_id, unix_ms
+from .inquiry import BALANCE_SEQ
+from .messages import Json, PaymentError, Report, Settlement, Terms
+from .pair import Pair, Site, Spending, Standing
+from .voucher import Signer, is_account, new_call_id, unix_ms
 
 #: A site could keep each voucher and call the order short. So beyond its limit, a call signs only this many times
 #: the most that it can cost.
@@ -20,6 +22,9 @@ MAX_EXTRA_COSTS = 4
 SHARED_FOR_CALLS = 16
 #: No call waits for a stream that its program has not read for this long.
 UNREAD_S = 1.0
+#: How long a provider's word on the deposit lets streams start, and how long it holds one back.
+AMPLE_FOR_S = 60.0
+SCARCE_FOR_S = 2.0
 
 
 @dataclass(eq=False)
@@ -34,6 +39,8 @@ class Limits:
     spent: int = 0
     #: The streams that have a limit and have not ended, at all providers.
     streams: set["Purchase"] = field(default_factory=set, repr=False)
+    #: By network and id.
+    providers: dict[tuple[str, int], "Provider"] = field(default_factory=dict, repr=False)
     lock: threading.RLock = field(default_factory=threading.RLock, repr=False)
 
 
@@ -45,6 +52,15 @@ class Purchases(Pair):
     active: set["Purchase"] = field(default_factory=set)
     #: Those that wait for the others, in the order of their turns.
     waiting: list["Purchase"] = field(default_factory=list)
+
+
+@dataclass
+class Provider:
+    spending: Spending = field(default_factory=Spending)
+    #: By account. There are several only after a move.
+    pairs: dict[str, Purchases] = field(default_factory=dict)
+    #: By origin.
+    sites: dict[str, Site] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -65,7 +81,7 @@ class Purchase:
     `used` is how much of the ceiling the call has used elsewhere: before a redirect, or at another provider.
     """
 
-    def __init__(self, limits: Limits, signer: Signer, pair: Purchases, terms: Terms, origin: str, used: int) -> None:
+    def __init__(self, limits: Limits, signer: Signer, terms: Terms, origin: str, used: int) -> None:
         self.terms = terms
         #: The highest cost that the call can have.
         self.most = terms.price
@@ -76,13 +92,14 @@ class Purchase:
         #: Since when its program has left its stream unread.
         self.unread_since = math.inf
         self._limits = limits
-        self._signer = signer
-        self._pair = pair
         self._origin = origin
-        self._site = pair.sites.setdefault(origin, Site())
+        self._provider = limits.providers.setdefault(terms.pair, Provider())
+        self._site = self._provider.sites.setdefault(origin, Site())
+        self._pay_from(self._site.signer or signer)
+        self._has_followed = False
         self._used_elsewhere = used
         self._opened_at = time.monotonic()
-        self._spent_at_start = pair.spent
+        self._spent_at_start = self._provider.spending.total
         self._highest_limit = 0
         #: While it is short, its part of the total ends at `_need`, and is as large as its limit's last rise.
         self._need = 0
@@ -91,12 +108,39 @@ class Purchase:
         self._extra = 0
         self._highest_need = 0
         self._seq = 0
-        self._releases_seen = pair.releases
+        self._releases_seen = self._pair.releases
         self._is_stream = False
         #: Whether the server may queue it behind the streams under way.
         self.may_be_queued = True
         self._has_ended = False
         self.renew_id()
+
+    def _pay_from(self, signer: Signer) -> None:
+        self._signer: Signer = signer
+        self._pair: Purchases = self._provider.pairs.setdefault(signer.account, Purchases())
+        self._standing: Standing = self._pair.standings.setdefault(self._origin, Standing())
+
+    def may_follow(self, account: str) -> bool:
+        return is_account(account) and account != self._signer.account and not self._has_followed
+
+    def follow(self, account: str) -> int:
+        """Pays this origin from that account from now on. Returns what `take_untold` would of the old one.
+
+        What the call has signed stays spendable, so only the unused part of its limit gives room in the new pair.
+        """
+        with self._limits.lock:
+            if self._has_ended:
+                return 0
+            self._pair.active.discard(self)
+            self._pair.releases += 1
+            room, untold = self._pair.remove_limit(self.limit), self.take_untold()
+            self._pay_from(self._signer.for_account(account))
+            self._site.signer, self._site.asked_at, self._has_followed = self._signer, -math.inf, True
+            self._pair.limits += self.limit
+            self._pair.room += room
+            self._need = self._highest_need = 0
+            self.set_limit(self.limit)
+            return untold
 
     def note_route(self, method: str, path: str) -> None:
         with self._limits.lock:
@@ -108,7 +152,8 @@ class Purchase:
     @property
     def used(self) -> int:
         """The most that it can have used of its ceiling."""
-        return self._used_elsewhere + min(self._highest_limit + self._extra, self._pair.spent - self._spent_at_start)
+        signed = self._provider.spending.total - self._spent_at_start
+        return self._used_elsewhere + min(self._highest_limit + self._extra, signed)
 
     @property
     def reserve(self) -> int:
@@ -128,7 +173,7 @@ class Purchase:
             pair.limits += rise
             pair.room += rise
             pair.active.add(self)
-            wanted = pair.wanted(self._site) or 0
+            wanted = pair.wanted(self._standing) or 0
             guess = min(wanted - pair.allowed, pair.room)
             if rise > 0 and guess > 0 and self.may_guess(rise) and not self._over_budget(guess):
                 self._count(guess)
@@ -192,7 +237,7 @@ class Purchase:
             payload = self._signer.order(self.terms.ledger, self.terms.provider, total, *order)
             if self.may_be_queued:
                 payload["reserve"] = str(self.reserve)
-            return Order(payload, total, max(0, total - pair.settled), pair.billed, self._site.version)
+            return Order(payload, total, max(0, total - pair.settled), pair.billed, self._standing.version)
 
     def hear(self, order: Order, settlement: Settlement) -> None:
         """Takes in the reply to an order. It adopts a higher total only under the wallet's own signature."""
@@ -201,20 +246,20 @@ class Purchase:
         if not (report := settlement.report):
             return
         with self._limits.lock:
-            pair, site, terms = self._pair, self._site, self.terms
+            pair, standing, terms = self._pair, self._standing, self.terms
             voucher = (terms.ledger, terms.provider, report.total, report.signature)
             if report.total > pair.settled and (report.total == order.total or self._signer.signed(*voucher)):
                 # The first that a wallet hears may be of its own earlier run.
-                if report.total > pair.allowed and any(it.version for it in pair.sites.values()):
+                if report.total > pair.allowed and any(it.version for it in pair.standings.values()):
                     pair.shared_for = SHARED_FOR_CALLS
                 pair.settled, pair.allowed = report.total, max(report.total, pair.allowed)
             # A fixed price has no bill, and may be in the standing. Only a base that is too low corrects itself.
-            may_be_charged = site.base is None and not settlement.error and not terms.bills_by_usage
+            may_be_charged = standing.base is None and not settlement.error and not terms.bills_by_usage
             billed = self.limit if may_be_charged and not settlement.bill else settlement.billed
-            site.hear(report, order.billed + min(billed, self._highest_limit), order.version)
+            standing.hear(report, order.billed + min(billed, self._highest_limit), order.version)
             self._need = report.need or 0
             for call in report.ended:
-                site.unanswered.pop(call, None)
+                self._site.unanswered.pop(call, None)
 
     @property
     def settled(self) -> int:
@@ -252,32 +297,59 @@ class Purchase:
             self._has_ended = True
             self._limits.streams.discard(self)
             pair.active.discard(self)
-            pair.limits -= self.limit
-            pair.room = min(pair.room, pair.limits) if pair.limits else 0
+            pair.remove_limit(self.limit)
             pair.billed += self._highest_limit if charge is None else min(charge, self._highest_limit)
             pair.releases += had_funds
             pair.shared_for = max(0, pair.shared_for - 1)
             if charge is None:
-                self._site.replace_base(None)
+                self._standing.replace_base(None)
 
-    def start_stream(self) -> bool:
-        """Sets its first limit, unless it shares a budget with streams under way that could not finish them all."""
+    def start_stream(self) -> Literal["started", "ask", "budget", "deposit"]:
+        """Sets its first limit, unless it shares money with streams under way that could not finish them all.
+
+        Otherwise it returns what is short, or that the provider must be asked about the deposit.
+        """
         with self._limits.lock:
-            limits, pair = self._limits, self._pair
-            wanted = pair.wanted(self._site)
-            unpaid = pair.room if wanted is None else wanted - pair.allowed
-            for streams, left in (
-                (limits.streams, limits.budget - limits.spent),
-                ({it for it in limits.streams if it._pair is pair}, limits.per_provider - pair.spent),
-            ):
-                rest = min(self.most, limits.per_call) + sum(it.reserve - it.limit for it in streams)
-                rest += sum({id(it._pair): it._pair.room for it in streams if it._pair is not pair}.values())
-                if unpaid + rest > max(0, left) and not all(it._is_unread() for it in streams):
-                    return False
+            limits, provider = self._limits, self._provider
+            here = {it for it in limits.streams if it._provider is provider}
+            left_here = limits.per_provider - provider.spending.total
+            if self._starves(limits.streams, limits.budget - limits.spent) or self._starves(here, left_here):
+                return "budget"
+            # A provider keeps enough for its own streams, but cannot see what the wallet does elsewhere.
+            if self._starves(limits.streams, 0) and (here != limits.streams or self._recent_elsewhere()):
+                is_scarce = self._starves(limits.streams, self._site.most_spent - limits.spent)
+                if time.monotonic() - self._site.asked_at > (SCARCE_FOR_S if is_scarce else AMPLE_FOR_S):
+                    return "ask"
+                if is_scarce:
+                    return "deposit"
             limits.streams.add(self)
             self._is_stream = True
             self.set_limit(self.terms.price)
-            return True
+            return "started"
+
+    def sign_inquiry(self) -> Json:
+        """The payload that asks what is left of the deposit."""
+        with self._limits.lock:
+            order = (self._origin, 0, self.id, BALANCE_SEQ, self._site.list_unanswered())
+            return self._signer.order(self.terms.ledger, self.terms.provider, 0, *order)
+
+    def hear_deposit(self, report: Report | None) -> None:
+        """What cannot be learnt holds no stream back."""
+        with self._limits.lock:
+            self._site.most_spent, self._site.asked_at = math.inf, time.monotonic()
+            if report and report.available is not None:
+                unseen = max(0, self._pair.allowed - report.total) + self._recent_elsewhere()
+                self._site.most_spent = self._limits.spent + report.available - unseen
+
+    def _starves(self, streams: set["Purchase"], left: float) -> bool:
+        pair, wanted = self._pair, self._pair.wanted(self._standing)
+        unpaid = pair.room if wanted is None else wanted - pair.allowed
+        rest = min(self.most, self._limits.per_call) + sum(it.reserve - it.limit for it in streams)
+        rest += sum({id(it._pair): it._pair.room for it in streams if it._pair is not pair}.values())
+        return unpaid + rest > max(0, left) and not all(it._is_unread() for it in streams)
+
+    def _recent_elsewhere(self) -> int:
+        return sum(it.spending.recent() for it in self._limits.providers.values() if it is not self._provider)
 
     def join_queue(self, has_begun: bool) -> None:
         with self._limits.lock:
@@ -318,14 +390,14 @@ class Purchase:
     def _count(self, rise: int) -> None:
         self._pair.allowed += rise
         self._pair.room -= rise
-        self._pair.spent += rise
+        self._provider.spending.add(rise)
         self._pair.untold += rise
         self._limits.spent += rise
 
     def _over_budget(self, rise: int) -> PaymentError | None:
         for name, limit, spent in (
             ("total budget", self._limits.budget, self._limits.spent),
-            (f"budget for provider {self.terms.provider}", self._limits.per_provider, self._pair.spent),
+            (f"budget for provider {self.terms.provider}", self._limits.per_provider, self._provider.spending.total),
         ):
             if rise > 0 and spent + rise > limit:
                 message = f"paying {rise} more would pass the {name}, with {spent} of {limit} spent"

@@ -6,6 +6,7 @@ import secrets
 import struct
 import time
 from collections.abc import Sequence
+from copy import copy
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Self
@@ -19,6 +20,11 @@ _ORDER_TAG = b"\x04MLo2"
 
 def unix_ms() -> int:
     return time.time_ns() // 1_000_000
+
+
+def is_account(text: str) -> bool:
+    match = re.fullmatch(r"([0-9]{1,5})/([0-9]{1,10})", text)
+    return bool(match and int(match[1]) < 2**16 and int(match[2]) < 2**32)
 
 
 def new_call_id(now_ms: int | None = None) -> str:
@@ -43,13 +49,22 @@ class Signer:
     """An account, such as "0/17", and the key that signs its vouchers."""
 
     def __init__(self, seed: bytes, account: str) -> None:
-        match = re.fullmatch(r"([0-9]{1,5})/([0-9]{1,10})", account)
-        if not match or int(match[1]) >= 2**16 or int(match[2]) >= 2**32:
-            raise ValueError(f'an account looks like "0/17", as `meterline deposit` prints it, not {account!r}')
-        self.account = account
-        self._account_bytes = struct.pack("<HI", int(match[1]), int(match[2]))
+        self._set_account(account)
         self._key = Ed25519PrivateKey.from_private_bytes(seed)
         self._public_key = self._key.public_key()
+
+    def _set_account(self, account: str) -> None:
+        if not is_account(account):
+            raise ValueError(f'an account looks like "0/17", as `meterline deposit` prints it, not {account!r}')
+        hub, index = map(int, account.split("/"))
+        self.account = f"{hub}/{index}"
+        self._account_bytes = struct.pack("<HI", hub, index)
+
+    def for_account(self, account: str) -> Self:
+        """The same key, for another account."""
+        other = copy(self)
+        other._set_account(account)
+        return other
 
     @classmethod
     def from_file(cls, path: str | os.PathLike[str], account: str) -> Self:

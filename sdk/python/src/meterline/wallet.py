@@ -5,7 +5,6 @@ import logging
 import os
 from collections.abc import Callable, Iterable
 from contextlib import nullcontext
-from copy import deepcopy
 from dataclasses import dataclass
 from typing import NotRequired, Self, TypedDict, Unpack
 from urllib.parse import urlsplit
@@ -15,7 +14,7 @@ import httpx2
 from .inquiry import TIMEOUT_S, Balance, Refund, read_balance, request_refund
 from .messages import NETWORK_PREFIX, PaymentError, Terms, is_network
 from .pair import Site
-from .purchase import Limits, Purchase, Purchases
+from .purchase import Limits, Purchase
 from .voucher import Signer
 
 #: 1.00 of the currency.
@@ -82,7 +81,6 @@ class Wallet(Limits):
         self.approve = options.get("approve")
         self.on_payment = options.get("on_payment")
         self._signer = signer
-        self._pairs: dict[tuple[str, int], Purchases] = {}
         #: The origins that have sent a false bill, and what was wrong with it.
         self._blocked: dict[str, str] = {}
 
@@ -104,8 +102,8 @@ class Wallet(Limits):
         It does not wait for the money. `http` is a plain client, for providers that need your headers or certificates.
         """
         with self.lock:
-            used = [(key, pair) for key, pair in self._pairs.items() if pair.allowed]
-            sites = [(key, origin, deepcopy(site)) for key, pair in used for origin, site in pair.sites.items()]
+            used = [(key, it) for key, it in self.providers.items() if any(pair.allowed for pair in it.pairs.values())]
+            sites = [(key, origin, site.copy()) for key, it in used for origin, site in it.sites.items()]
         with nullcontext(http) if http else httpx2.Client(timeout=TIMEOUT_S) as client:
             return [request_refund(client, self._signer, *site) for site in sites]
 
@@ -132,7 +130,7 @@ class Wallet(Limits):
             raise PaymentError("unsupported_terms", f"the provider is on {terms.network}, not {self.network}")
         self.check_origin(origin)
         with self.lock:
-            return Purchase(self, self._signer, self._pairs.setdefault(terms.pair, Purchases()), terms, origin, used)
+            return Purchase(self, self._signer, terms, origin, used)
 
     def ask_approval(self, proposal: Payment) -> None:
         """Raises unless `approve` agrees."""

@@ -21,7 +21,10 @@ use meterline_orders::{Order, Purpose, Token};
 use meterline_payments::{Accepted, Outcome, Processor, Refused};
 use meterline_protocol::{Amount, HubId, LedgerId, SecretKey};
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::Instant};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
 
 use self::{closed_hubs::ClosedHubs, slow_payments::SlowPayments, unsent::Unsent};
 pub use self::{serve::CutOff, slow_payments::SLOW_PAYMENT_MS, unsent::Delivery};
@@ -35,6 +38,8 @@ use crate::{
 };
 
 const CAP_WARNING_INTERVAL: Duration = Duration::from_secs(60);
+/// A retry is answered without its lost receipt after this long, since credit needs no hub.
+const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What to do about `count_listen` and `count_address`.
 pub const SHARED_COUNT_UPGRADE: &str = "instances now share one store, and no longer a count: stop \
@@ -163,12 +168,19 @@ impl Instance {
         let (Order { signer, voucher, .. }, began) = (&order, Instant::now());
         let (signer, voucher, call) = (*signer, *voucher, order.call);
         let asks_for_balance = order.asks_for_balance();
-        let Outcome { result, standing, now_ms, ended, receipt, store_time } =
+        let is_later_order = order.seq > 1 && !order.is_inquiry();
+        let Outcome { result, standing, now_ms, ended, mut receipt, store_time } =
             self.processor.take(order, purpose, token).await;
         self.metrics.latency.observe(began.elapsed().as_secs_f64());
         if receipt.is_some() {
             self.metrics.payments.count("paid");
             self.verifier.remember(signer);
+        } else if is_later_order
+            && result.is_ok()
+            && standing.is_some_and(|it| it.newest == Some(voucher))
+        {
+            let earlier = Box::pin(self.processor.earlier_receipt(signer, voucher, call));
+            receipt = timeout_at(began + RECEIPT_TIMEOUT, earlier).await.ok().flatten();
         }
         let hub = voucher.account.hub;
         match &result {
@@ -182,10 +194,16 @@ impl Instance {
             let total = standing.newest.map_or(Amount::ZERO, |it| it.total);
             available = Box::pin(self.processor.available(voucher.account, total)).await;
         }
+        let mut moved_to = None;
+        if available == Some(Amount::ZERO) || result.as_ref().is_err_and(Refused::may_follow_a_move)
+        {
+            moved_to = Box::pin(self.processor.moved_to(voucher.account)).await;
+        }
         let clock = now_ms.map(|now_ms| (now_ms, Instant::now()));
         let report = OrderReport {
             signer,
             available,
+            moved_to,
             voucher: voucher.into(),
             standing,
             clock,

@@ -1,6 +1,6 @@
 //! The owner's limits: the wallet's budgets, each spender's, and the ceiling on a call.
 
-use super::{CallState, Purchase};
+use super::Purchase;
 use crate::{Entry, PaymentError, Tally, Units, amount, units, wallet::Holds};
 
 impl Purchase<'_> {
@@ -35,37 +35,6 @@ impl Purchase<'_> {
         if rise != 0 {
             self.holds().waiting += rise;
         }
-    }
-
-    /// Sets its first limit, unless it shares a budget with streams that could not all be finished.
-    pub fn start_stream(&mut self) -> Result<bool, PaymentError> {
-        let price = units(self.terms.price);
-        if self.would_starve_streams() || self.awaits_spender(price) {
-            return Ok(false);
-        }
-        self.shared.streams.insert(self.number);
-        self.is_stream = true;
-        self.set_limit(price).map(|()| true)
-    }
-
-    fn would_starve_streams(&self) -> bool {
-        let (pair, ceiling) = (self.pair(), self.ceiling());
-        let streams = || self.shared.streams.iter().map(|it| &*self.shared.calls[it]);
-        let lacks = |shares: &dyn Fn(&CallState) -> bool, unpaid: Units, left: Units| {
-            let sharing = || streams().filter(|it| shares(it));
-            let rest: Units = sharing().map(|it| it.most.min(ceiling) - it.limit).sum();
-            unpaid + rest + self.most.min(ceiling) > left.max(0)
-                && !sharing().all(|it| self.is_unread(it))
-        };
-        let mut others = Vec::from_iter(streams().map(|it| it.pair).filter(|it| *it != self.pair));
-        others.sort_unstable();
-        others.dedup();
-        let elsewhere: Units = others.iter().map(|it| self.shared.pairs[*it].room).sum();
-        let unpaid = self.wanted().map_or(pair.room, |wanted| wanted - pair.allowed);
-        let [wallet, provider] = self.budgets().map(|(_, budget, spent)| budget - spent);
-        lacks(&|_| true, unpaid + elsewhere, wallet)
-            || lacks(&|it| it.pair == self.pair, unpaid, provider)
-            || lacks(&|it| it.spender.name == self.spender.name, 0, self.spender_left())
     }
 
     /// Whether the pair's total may rise by this much.
@@ -121,16 +90,16 @@ impl Purchase<'_> {
         self.record(Entry::Ended { call: self.number, spender, day: self.day, released, is_known });
     }
 
-    fn ceiling(&self) -> Units {
+    pub(super) fn ceiling(&self) -> Units {
         units(self.wallet.options.per_call)
     }
 
     /// The name, the size and the used part of the wallet's budget, and of that for this provider.
-    fn budgets(&self) -> [(&'static str, Units, Units); 2] {
+    pub(super) fn budgets(&self) -> [(&'static str, Units, Units); 2] {
         let options = &self.wallet.options;
         [
             options.budget.tightest(&self.shared.books.signed, self.today()),
-            ("budget for this provider", units(options.per_provider), self.pair().spent),
+            ("budget for this provider", units(options.per_provider), self.spent_here()),
         ]
     }
 
@@ -139,7 +108,7 @@ impl Purchase<'_> {
         self.spender.budget.tightest(used.unwrap_or(&Tally::default()), self.day)
     }
 
-    fn spender_left(&self) -> Units {
+    pub(super) fn spender_left(&self) -> Units {
         let (_, budget, spent) = self.spender_budget();
         budget - spent
     }

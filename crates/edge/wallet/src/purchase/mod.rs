@@ -2,6 +2,7 @@
 
 mod budgets;
 mod outcomes;
+mod streams;
 mod turns;
 
 use std::{
@@ -9,15 +10,16 @@ use std::{
     ops::{Deref, DerefMut},
 };
 
-use meterline_orders::{CallId, Order};
-use meterline_protocol::{Signature, Voucher};
+use meterline_orders::{BALANCE_SEQ, CallId, Order};
+use meterline_protocol::{AccountId, Signature, Voucher};
 use parking_lot::MutexGuard;
 
+pub use self::streams::Start;
 use crate::{
-    Day, Entry, PairId, PaymentError, Request, Units, Wallet, amount,
+    Day, Entry, PaymentError, Request, Units, Wallet, amount,
     call_state::{CallState, Sent},
     messages::Terms,
-    pair::{Pair, Site},
+    pair::{Pair, Site, Standing},
     units,
     wallet::Shared,
 };
@@ -50,10 +52,6 @@ impl DerefMut for Purchase<'_> {
     }
 }
 
-fn pair_id(wallet: &Wallet, terms: &Terms) -> PairId {
-    PairId { ledger: terms.ledger.0, account: wallet.account, provider: terms.provider }
-}
-
 impl<'a> Purchase<'a> {
     pub fn open(
         wallet: &'a Wallet,
@@ -64,7 +62,10 @@ impl<'a> Purchase<'a> {
         let (unix_ms, provider) = (wallet.environment.unix_ms(), terms.provider);
         let (spender, route) = (request.spender.name.clone(), format!("{:.200}", request.route()));
         let mut shared = wallet.shared.lock();
-        let (pair, site) = shared.place(pair_id(wallet, &terms), &request.origin)?;
+        let site = shared.place_of_site(terms.payee(), &request.origin)?;
+        let account = shared.sites[site].account.unwrap_or(wallet.account);
+        let pair = shared.place_of_pair(terms.pair(account))?;
+        let spent_at_start = shared.spending.entry(terms.payee()).or_default().total;
         let state = CallState {
             most: units(terms.price),
             terms,
@@ -78,12 +79,14 @@ impl<'a> Purchase<'a> {
             has_next_need: false,
             has_ended: false,
             id: CallId([0; 16]),
+            account,
+            has_followed: false,
             pair,
             site,
             spender: request.spender.clone(),
             day: Day::at(unix_ms),
             used_elsewhere,
-            spent_at_start: shared.pairs[pair].spent,
+            spent_at_start,
             highest_limit: 0,
             need: 0,
             last_rise: 0,
@@ -115,6 +118,27 @@ impl<'a> Purchase<'a> {
         self.shared.calls.remove(&self.number);
     }
 
+    /// Pays this origin from that account from now on, and returns whether it does. What the call has
+    /// signed stays spendable, so only the unused part of its limit gives room in the new pair.
+    pub fn follow(&mut self, account: Option<AccountId>) -> Result<bool, PaymentError> {
+        let may_follow = !self.has_followed && !self.has_ended;
+        let Some(account) = account.filter(|it| may_follow && *it != self.account) else {
+            return Ok(false);
+        };
+        let (id, number, limit) = (self.terms.pair(account), self.number, self.limit);
+        let new = self.shared.place_of_pair(id)?;
+        self.tell_unknown();
+        let room = self.pair_mut().remove_call(number, limit);
+        self.pair_mut().releases += 1;
+        self.tell_uncovered();
+        (self.site_mut().account, self.site_mut().asked_at) = (Some(account), None);
+        (self.account, self.pair, self.has_followed) = (account, new, true);
+        self.pair_mut().limits += limit;
+        self.pair_mut().room += room;
+        (self.need, self.highest_need) = (0, 0);
+        self.set_limit(limit).map(|()| true)
+    }
+
     pub fn renew_id(&mut self) {
         let environment = &self.wallet.environment;
         let now_ms = environment.unix_ms().wrapping_add(self.site().skew_ms);
@@ -123,7 +147,7 @@ impl<'a> Purchase<'a> {
 
     /// The most that it can have used of its ceiling.
     pub fn used(&self) -> Units {
-        let signed = self.pair().spent - self.spent_at_start;
+        let signed = self.spent_here() - self.spent_at_start;
         self.used_elsewhere + signed.min(self.highest_limit + self.extra)
     }
 
@@ -219,42 +243,58 @@ impl<'a> Purchase<'a> {
         let total = if pays { self.total } else { 0 };
         self.seq += 1;
         self.releases_seen = self.pair().releases;
-        let (account, provider) = (self.wallet.account, self.terms.provider);
         let order = Order {
-            signer: self.wallet.signer.public(),
-            voucher: Voucher {
-                account,
-                provider,
-                total: amount(total),
-                signature: Signature::default(),
-            },
-            call: self.id,
             seq: self.seq,
             limit: amount(self.limit),
-            unanswered: self.site_mut().list_unanswered(),
             reserve: self.may_be_queued.then(|| amount(self.reserve())),
+            voucher: self.voucher(total, Signature::default()),
+            ..self.draft_inquiry()
         };
         let Pair { settled, billed, .. } = *self.pair();
         let amount = (total - settled).max(0);
-        (order, Sent { total, amount, billed, version: self.site().version })
+        (order, Sent { total, amount, billed, version: self.standing().version })
+    }
+
+    /// The order that asks what is left of the deposit.
+    pub fn draft_inquiry(&mut self) -> Order {
+        Order {
+            signer: self.wallet.signer.public(),
+            voucher: self.voucher(0, Signature::default()),
+            call: self.id,
+            seq: BALANCE_SEQ,
+            limit: amount(0),
+            unanswered: self.site_mut().list_unanswered(),
+            reserve: None,
+        }
+    }
+
+    fn voucher(&self, total: Units, signature: Signature) -> Voucher {
+        let (account, provider) = (self.account, self.terms.provider);
+        Voucher { account, provider, total: amount(total), signature }
     }
 
     /// The total that should fund all the open calls at this origin.
     fn wanted(&self) -> Option<Units> {
-        self.site().base.map(|base| (base + self.pair().billed + self.pair().limits).max(0))
+        self.standing().base.map(|base| (base + self.pair().billed + self.pair().limits).max(0))
+    }
+
+    /// What the budget for this provider has counted.
+    fn spent_here(&self) -> Units {
+        self.shared.spending[&self.terms.payee()].total
     }
 
     fn count(&mut self, rise: Units) {
         if rise <= 0 {
             return;
         }
+        let (payee, now) = (self.terms.payee(), self.wallet.environment.now());
+        self.shared.spending.entry(payee).or_default().add(rise, now);
         let pair = self.pair_mut();
         pair.allowed += rise;
         pair.room -= rise;
-        pair.spent += rise;
         pair.untold += rise;
         let (total, amount) = (amount(pair.allowed), amount(rise));
-        let (pair, day) = (pair_id(self.wallet, &self.terms), self.today());
+        let (pair, day) = (self.terms.pair(self.account), self.today());
         self.record(Entry::Signed { call: self.number, pair, day, amount, total });
     }
 
@@ -275,6 +315,15 @@ impl<'a> Purchase<'a> {
     fn pair_mut(&mut self) -> &mut Pair {
         let place = self.pair;
         &mut self.shared.pairs[place]
+    }
+
+    fn standing(&self) -> Standing {
+        self.pair().standings.get(&self.site).copied().unwrap_or_default()
+    }
+
+    fn standing_mut(&mut self) -> &mut Standing {
+        let place = self.site;
+        self.pair_mut().standings.entry(place).or_default()
     }
 
     fn site(&self) -> &Site {

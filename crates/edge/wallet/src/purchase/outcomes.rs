@@ -31,10 +31,8 @@ impl Purchase<'_> {
 
     /// The voucher that would prove a reported total, if that total is news and is not the order's.
     pub fn unproven(&self, order: Sent, report: &Report) -> Option<(Voucher, LedgerId)> {
-        let (account, provider) = (self.wallet.account, self.terms.provider);
-        let (total, signature) = (amount(report.total), report.signature?);
         let is_news = report.total > self.pair().settled && report.total != order.total;
-        is_news.then_some((Voucher { account, provider, total, signature }, self.terms.ledger))
+        is_news.then_some((self.voucher(report.total, report.signature?), self.terms.ledger))
     }
 
     /// `is_proven` says whether the reported total bears the wallet's own signature.
@@ -60,8 +58,10 @@ impl Purchase<'_> {
         self.has_begun |= matches!(code, None | Some("meterline_running"));
         self.is_in_doubt &= code.is_some();
         self.may_be_recorded |= is_busy;
+        // A server repeats a receipt to its call's later orders, in case the reply was lost.
+        let is_news = self.untold.unwrap_or(order).amount > 0;
         // It tells nothing yet of a voucher that the total has reached: another's receipt may cover that.
-        if let Some(paid) = settlement.paid {
+        if let Some(paid) = settlement.paid.filter(|_| is_news) {
             self.untold = None;
             self.tell(paid, Status::Paid);
         } else if self.untold.is_none() && self.pair().settled < order.total {
@@ -87,14 +87,16 @@ impl Purchase<'_> {
         }
         pair.has_history = true;
         // A fixed price has no bill, and may be in the standing. Only a base that is too low corrects itself.
-        let may_be_charged =
-            self.site().base.is_none() && settlement.error.is_none() && !self.terms.bills_by_usage;
+        let may_be_charged = self.standing().base.is_none()
+            && settlement.error.is_none()
+            && !self.terms.bills_by_usage;
         let billed = match &settlement.bill {
             Some(bill) => units(bill.charged.0).min(self.highest_limit),
             None if may_be_charged => self.limit,
             None => 0,
         };
-        self.site_mut().hear(report, order.billed + billed, order.version);
+        self.standing_mut().hear(report, order.billed + billed, order.version);
+        self.site_mut().note_ended(&report.ended);
         self.need = report.need.unwrap_or(0);
     }
 
@@ -128,18 +130,21 @@ impl Purchase<'_> {
         self.release(billed, charge.is_some());
         self.shared.streams.remove(&number);
         if charge.is_none() {
-            self.site_mut().replace_base(None);
+            self.standing_mut().replace_base(None);
         }
         let pair = self.pair_mut();
         pair.has_history |= charge.is_none();
-        pair.active.remove(&number);
-        pair.limits -= limit;
-        pair.room = if pair.limits == 0 { 0 } else { pair.room.min(pair.limits) };
+        pair.remove_call(number, limit);
         pair.billed += billed;
         pair.releases += u64::from(had_funds);
         pair.shared_for = pair.shared_for.saturating_sub(1);
+        self.tell_uncovered();
+    }
+
+    /// Once no call is open, tells what the wallet may have paid, although no receipt has covered it.
+    pub(super) fn tell_uncovered(&mut self) {
+        let pair = self.pair_mut();
         if pair.limits == 0 {
-            // The wallet may have paid this, although no receipt has covered it.
             let uncovered = (pair.untold - (pair.allowed - pair.settled)).max(0);
             pair.untold = pair.untold.max(uncovered);
             self.tell(uncovered, Status::Unknown);
