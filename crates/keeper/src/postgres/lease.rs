@@ -7,6 +7,8 @@ use tokio::time::Instant;
 /// An instance that has not renewed its lease for this long is dead, and its calls are closed.
 pub const LEASE: Duration = Duration::from_secs(6);
 pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// An instance that starts may be the first to reach the store after an outage, of any length.
+const UNSEEN_OUTAGE: Duration = Duration::from_secs(365 * 24 * 3600);
 
 #[derive(Default)]
 pub struct Lease {
@@ -35,7 +37,7 @@ impl Lease {
     }
 
     fn lateness(&self, now: Instant) -> Duration {
-        self.renewed.map_or(Duration::ZERO, |it| (now - it).saturating_sub(RENEWAL_INTERVAL))
+        self.renewed.map_or(UNSEEN_OUTAGE, |it| (now - it).saturating_sub(RENEWAL_INTERVAL))
     }
 }
 
@@ -52,7 +54,8 @@ mod tests {
             lease.note_renewal(now);
             grace
         };
-        let graces = [0, 1, 32, 33, 34, 35, 36, 37, 38].map(&mut renew_at);
+        assert!((0..6).all(|second| renew_at(second) > 3600), "it may have begun in one");
+        let graces = [6, 7, 38, 39, 40, 41, 42, 43, 44].map(&mut renew_at);
         assert_eq!(graces, [0, 0, 30, 30, 30, 30, 30, 30, 0]);
     }
 }
