@@ -29,7 +29,7 @@ pub struct Balance {
     pub unspent: Amount,
     /// The funds of its running calls.
     pub held: Amount,
-    /// What its due calls were funded with. Once the deposit is spent, any may use all of it.
+    /// What is left of its due calls' funds. Once the deposit is spent, any call may use all of it.
     pub due: Amount,
     /// Credit that has funded work which was then withheld for want of payment, or that a backup has
     /// brought back. It buys any work that is paid in full, but it is not refunded, and cannot make

@@ -171,7 +171,7 @@ impl Transaction<'_> {
             State::Due { job, cost, .. } if limit >= cost => {
                 let kept = self.kept_for_due(payment);
                 self.require(take, payment, cost - job.funded.min(kept), kept)?;
-                self.rows.balance.due -= job.funded;
+                self.release_due(&job);
                 self.charge(id, job, cost, true, take.token);
             }
             State::Closed { .. } => self.redeliver(id, take.token),

@@ -85,10 +85,15 @@ impl Transaction<'_> {
         self.withhold(id);
     }
 
+    /// Other calls may have used its funds already.
+    pub(super) fn release_due(&mut self, job: &Job) {
+        self.rows.balance.due = self.rows.balance.due.saturating_sub(job.funded);
+    }
+
     /// Closes a due call. Its answer is dropped, so it costs nothing.
     fn withhold(&mut self, id: CallId) {
         if let State::Due { job, cost, .. } = self.state(id) {
-            self.rows.balance.due -= job.funded;
+            self.release_due(&job);
             self.pledge(job.funded);
             self.record_sale(&job, self.context.now_ms, 0, cost);
             let closed = Closed { charge: Amount::ZERO, ending: Ending::Unpaid, has_answer: false };

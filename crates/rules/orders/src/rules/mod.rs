@@ -58,6 +58,9 @@ impl Rows {
             ended: Vec::new(),
         };
         let verdict = transaction.decide(command);
+        // No later call has to make up for the due calls' funds that this one has used.
+        let balance = &mut transaction.rows.balance;
+        balance.due = balance.due.min(balance.unspent - balance.held);
         let reply = Reply {
             verdict,
             standing: transaction.standing(provider, command),

@@ -207,3 +207,22 @@ fn the_largest_amounts_are_refused_and_overflow_nothing() {
     }
     assert!(matches!(store.offer(u64::MAX), Verdict::AtCap { .. }));
 }
+
+#[test]
+fn a_new_call_does_not_pay_for_a_due_one_whose_funds_were_pooled() {
+    let mut store = Store::with_credit(200);
+    let [answered, left] = [(); 2].map(|()| store.start(100).unwrap());
+    for call in [answered, left] {
+        store.finish(call, 200, true);
+    }
+    let mut last = store.order(answered, 1, 200, Purpose::Resume);
+    last.payment = Payment::Refused;
+    assert!(matches!(store.take(&last), Verdict::Closed { .. }));
+
+    let new = store.new_call();
+    let short = |need| Verdict::Short { need: Amount(need), ahead: Amount::ZERO };
+    assert_eq!(store.buy(new, 0, 1, wholly(1)), short(1));
+    assert_eq!(store.buy(left, 1, 200, Purpose::Resume), short(200));
+    assert!(store.give_up(left));
+    assert_eq!(store.rows.balance.due, Amount::ZERO);
+}
