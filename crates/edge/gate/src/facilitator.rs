@@ -125,8 +125,9 @@ impl Facilitator {
     }
 
     /// The order and its price. The middleware sets the price; all other terms are ours.
-    fn order(&self, call: Call) -> Result<(Order, Amount), Failure> {
-        let (order, accepted) = self.instance.verifier.read(call.payment)?;
+    async fn order(&self, call: Result<Call, Failure>) -> Result<(Order, Amount), Failure> {
+        let call = call?;
+        let (order, accepted) = self.instance.verifier.read(call.payment).await?;
         let price = call.requirements.amount.0;
         let terms = self.instance.requirements(price, None);
         terms.check(&call.requirements).and(terms.check(&accepted)).map_err(Failure::Terms)?;
@@ -145,7 +146,7 @@ impl Facilitator {
     ) {
         let instance @ Instance { processor, .. } = &*self.instance;
         let key = call.as_ref().ok().and_then(|call| call.key);
-        let (order, price) = match call.and_then(|call| self.order(call)) {
+        let (order, price) = match self.order(call).await {
             Ok(order) => order,
             Err(failure) => return drop(middleware.send(instance.refusal(None, &failure))),
         };
@@ -171,7 +172,7 @@ impl Facilitator {
 
     async fn cancel(&self, call: Call) -> Settlement {
         // A payment that is not well signed has charged nothing.
-        let cancelled = match (self.instance.verifier.read(call.payment), call.key) {
+        let cancelled = match (self.instance.verifier.read(call.payment).await, call.key) {
             (Ok((order, _)), Some(key)) => self.instance.processor.cancel(&order, key).await,
             _ => Ok(()),
         };
@@ -190,7 +191,7 @@ impl Facilitator {
                 "extra": settlement::refusal(self.instance.ledger(), report, &failure).extra,
             })
         };
-        let (order, price) = match call.and_then(|call| self.order(call)) {
+        let (order, price) = match self.order(call).await {
             Ok(order) => order,
             Err(failure) => return invalid(None, failure),
         };

@@ -22,6 +22,7 @@ mod instance;
 mod metrics;
 mod origin;
 mod settlement;
+mod signatures;
 mod text;
 mod verifier;
 mod vitals;

@@ -3,49 +3,47 @@
 //! A voucher names a provider but not a site. If the order did not name one, any site could name a
 //! real provider in its 402, relay the agent's payment there, and be served as that agent.
 
-use std::{
-    collections::HashMap,
-    sync::Arc,
-    time::{Duration, Instant},
-};
-
+use hyper::header::HeaderValue;
 use meterline_client::Reason;
 use meterline_orders::{MAX_UNANSWERED, Order};
-use meterline_protocol::{LedgerId, ProviderId, PublicKey, Refusal, Signature, Voucher};
-use meterline_verify::{Check, Key, Verifier};
-use parking_lot::Mutex;
+use meterline_protocol::{LedgerId, ProviderId, PublicKey, Refusal, Voucher};
 
 use crate::{
     failure::Failure,
     origin::Origin,
+    signatures::Signatures,
     x402::{self, JsonOrder, Payload, Payment, Requirements},
 };
-
-/// Each signer's table takes 6 KiB.
-const MAX_KNOWN_SIGNERS: usize = 8192;
-const KNOWN_SIGNERS_LIFETIME: Duration = Duration::from_secs(60);
 
 pub struct OrderVerifier {
     ledger: LedgerId,
     provider: ProviderId,
     origins: Vec<Origin>,
-    known: Mutex<KnownSigners>,
-}
-
-/// Signers that have paid, each with the table that makes checking its signatures fast.
-struct KnownSigners {
-    keys: HashMap<PublicKey, Arc<Key>>,
-    since: Instant,
+    signatures: Signatures,
 }
 
 impl OrderVerifier {
     pub fn new(ledger: LedgerId, provider: ProviderId, origins: Vec<Origin>) -> Self {
-        let known = KnownSigners { keys: HashMap::new(), since: Instant::now() };
-        Self { ledger, provider, origins, known: Mutex::new(known) }
+        Self { ledger, provider, origins, signatures: Signatures::new() }
+    }
+
+    /// As [`Self::read`], which it leaves to say what is wrong with a payment.
+    pub async fn read_header(
+        &self,
+        header: &HeaderValue,
+    ) -> Result<(Order, Requirements), Failure> {
+        match x402::from_header(header) {
+            Ok(Payment { x402_version: x402::VERSION, accepted, payload })
+                if payload.order.is_some() =>
+            {
+                Ok((self.verify(payload).await?, accepted))
+            }
+            _ => Box::pin(self.read(x402::from_header(header).map_err(Failure::Malformed)?)).await,
+        }
     }
 
     /// Gives a payment's order, and the terms that it says it accepts.
-    pub fn read(&self, payment: serde_json::Value) -> Result<(Order, Requirements), Failure> {
+    pub async fn read(&self, payment: serde_json::Value) -> Result<(Order, Requirements), Failure> {
         // Another version has other fields.
         if payment["x402Version"].as_u64().is_some_and(|version| version != x402::VERSION) {
             return Err(Failure::Version);
@@ -56,12 +54,12 @@ impl OrderVerifier {
         }
         let Payment { accepted, payload, .. } =
             serde_json::from_value(payment).map_err(|it| Failure::Malformed(it.to_string()))?;
-        Ok((self.verify(payload)?, accepted))
+        Ok((self.verify(payload).await?, accepted))
     }
 
     /// Checks that one key signed both the voucher and an order for one of our origins. Whether that
     /// key is the account's is for the ledger or the hub to say.
-    fn verify(&self, payload: Payload) -> Result<Order, Failure> {
+    async fn verify(&self, payload: Payload) -> Result<Order, Failure> {
         let JsonOrder { key, origin, call, seq, limit, unanswered, signature } =
             payload.order.ok_or(Failure::NoOrder)?;
         if !self.origins.iter().any(|ours| ours.0 == origin) {
@@ -77,10 +75,10 @@ impl OrderVerifier {
         let reserve = payload.reserve.map(|it| it.0);
         let order = Order { signer: key, voucher, call, seq, limit: limit.0, unanswered, reserve };
         let signed = [
-            (&Voucher::message(self.ledger, account, provider, total)[..], &voucher.signature),
-            (&order.message(self.ledger, &origin), &signature),
+            (Voucher::message(self.ledger, account, provider, total).into(), voucher.signature),
+            (order.message(self.ledger, &origin), signature),
         ];
-        match self.check(key, signed)[..] {
+        match self.signatures.check(key, signed).await {
             [true, true] if provider == self.provider => Ok(order),
             [true, true] => Err(Reason::NotOurs { ours: self.provider }.into()),
             [true, false] => Err(Failure::BadOrder),
@@ -88,29 +86,9 @@ impl OrderVerifier {
         }
     }
 
-    fn check(&self, signer: PublicKey, signed: [(&[u8], &Signature); 2]) -> Vec<bool> {
-        let known = self.known.lock().keys.get(&signer).cloned();
-        let Some(key) = &known else {
-            return signed.map(|(message, signature)| signer.verifies(message, signature)).into();
-        };
-        let checks =
-            signed.map(|(message, signature)| Check { key, message, signature: &signature.0 });
-        let mut is_valid = Vec::new();
-        Verifier::new().verify(&checks, &mut is_valid);
-        is_valid
-    }
-
-    /// Notes a signer that has paid. A table is dear to build, so strangers get none, and a full cache
-    /// is emptied now and then instead of replacing an entry for each payment.
+    /// Makes the later checks of a signer that has paid faster.
     pub fn remember(&self, signer: PublicKey) {
-        let mut known = self.known.lock();
-        if known.keys.len() >= MAX_KNOWN_SIGNERS {
-            if known.since.elapsed() < KNOWN_SIGNERS_LIFETIME {
-                return;
-            }
-            *known = KnownSigners { keys: HashMap::new(), since: Instant::now() };
-        }
-        known.keys.entry(signer).or_insert_with(|| Key::registered(&signer.0).into());
+        self.signatures.remember(signer);
     }
 }
 
@@ -121,8 +99,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn the_wallets_example_is_an_order_and_no_part_of_it_can_be_changed() {
+    #[tokio::test]
+    async fn the_wallets_example_is_an_order_and_no_part_of_it_can_be_changed() {
         let vector: Value =
             serde_json::from_str(include_str!("../../../../docs/order-vector.json")).unwrap();
         let ledger = from_value(vector["ledger"].clone()).unwrap();
@@ -151,12 +129,13 @@ mod tests {
             ("/payload/voucher/total", json!("999999"), "meterline_bad_signature"),
         ];
         for verifier in [fresh, familiar] {
-            let (order, _) = verifier.read(payment.clone()).unwrap();
+            let (order, _) = verifier.read_header(&x402::to_header(&payment)).await.unwrap();
             assert_eq!(hex::encode(order.message(ledger, &origin)), vector["orderSigns"]);
             for (pointer, value, code) in changes.clone() {
                 let mut changed = payment.clone();
                 *changed.pointer_mut(pointer).unwrap() = value;
-                assert_eq!(verifier.read(changed).unwrap_err().code(), code, "{pointer}");
+                let refusal = verifier.read_header(&x402::to_header(&changed)).await.unwrap_err();
+                assert_eq!(refusal.code(), code, "{pointer}");
             }
         }
     }

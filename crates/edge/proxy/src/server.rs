@@ -82,7 +82,7 @@ impl Proxy {
             }
         };
         let most = fit_connections(MAX_CONNECTIONS, 1 + UPSTREAM_PER_CALL);
-        let answer = move |request| handler.clone().answer(request);
+        let answer = move |request| Box::pin(handler.clone().answer(request));
         meterline_http::serve(on, most, answer, stop).await.shutdown().await;
         writer.finish()
     }

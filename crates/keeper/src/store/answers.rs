@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use foldhash::HashMap;
 use meterline_orders::CallId;
 use meterline_protocol::PublicKey;
@@ -45,9 +46,23 @@ impl Answers {
         self.ids.get(&key).copied()
     }
 
-    pub fn save(&mut self, db: &Connection, key: Key, body: &[u8], until_ms: u64) -> Result<()> {
-        let (length, until_ms) = (body.len() as u64, until_ms.try_into().unwrap_or(i64::MAX));
+    /// Saves one commit's answers, each until its time.
+    pub fn save(&mut self, db: &Connection, answers: &[(Key, Bytes, u64)]) -> Result<()> {
         let most = self.max_bytes.min(free_bytes(db).saturating_add(self.bytes) / DISK_PARTS);
+        answers
+            .iter()
+            .try_for_each(|(key, body, until_ms)| self.insert(db, *key, body, *until_ms, most))
+    }
+
+    fn insert(
+        &mut self,
+        db: &Connection,
+        key: Key,
+        body: &[u8],
+        until_ms: u64,
+        most: u64,
+    ) -> Result<()> {
+        let (length, until_ms) = (body.len() as u64, until_ms.try_into().unwrap_or(i64::MAX));
         if length + ROW_BYTES > most {
             return Ok(());
         }
@@ -121,7 +136,8 @@ mod tests {
             Vec::from_iter((0..5).filter_map(body).map(|body| body[0]))
         };
         for number in 0..5 {
-            load().save(&db, key(number), &[number as u8; 100], 10 * number).unwrap();
+            let body = vec![number as u8; 100].into();
+            load().save(&db, &[(key(number), body, 10 * number)]).unwrap();
         }
         assert_eq!(kept(), [2, 3, 4]);
         load().expire(&db, 20).unwrap();

@@ -49,6 +49,7 @@ impl Seller {
     /// Moves what commands have done into the commit. The outputs keep their memory.
     pub fn save(&self, commit: &mut Commit, outputs: &mut [Output]) -> Result<()> {
         let (mut rows, mut callers, mut replies) = (RowEncoder::default(), Vec::new(), Vec::new());
+        let mut answers = Vec::new();
         for output in outputs.iter_mut().filter(|output| !output.is_empty()) {
             count(commit, output)?;
             rows.append(&mut output.rows);
@@ -57,14 +58,15 @@ impl Seller {
             for (key, sold) in &mut output.sales {
                 commit.batch.sales.entry(key.clone()).or_default().append(sold);
             }
-            for (key, answer, until_ms) in output.answers.drain(..) {
-                self.answers.lock().save(commit.db, key, &answer, until_ms)?;
-            }
+            answers.append(&mut output.answers);
             commit.receipts.append(&mut output.receipts);
             callers.append(&mut output.callers);
             replies.append(&mut output.replies);
             commit.has_changes |= std::mem::take(&mut output.has_changes);
             commit.is_urgent |= std::mem::take(&mut output.is_urgent);
+        }
+        if !answers.is_empty() {
+            self.answers.lock().save(commit.db, &answers)?;
         }
         commit.replies.extend([Done::Saved(callers), Done::Commands(replies)]);
         commit.batch.rows = rows.finish();

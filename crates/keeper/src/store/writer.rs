@@ -33,6 +33,10 @@ use crate::{exposure::Takings, sales::Day};
 /// The least time from one commit to the next. A commit writes a few pages besides its changes,
 /// so under load it pays to let changes gather. A change that finds the writer idle never waits.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(1);
+/// A commit and its syncs cost as much CPU as about 50 commands, so one that had many is followed by
+/// this much time for each, up to the bound. See `journal/store-speed.md`.
+const INTERVAL_PER_COMMAND: Duration = Duration::from_micros(200);
+const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(4);
 /// A commit that nobody waits for is synced within about this long.
 const SYNC_INTERVAL: Duration = Duration::from_millis(50);
 /// After a sync that took this long, the next one waits for [`SYNC_INTERVAL`] in any case. The callers
@@ -114,6 +118,14 @@ pub enum Done {
 }
 
 impl Done {
+    fn commands(&self) -> u32 {
+        match self {
+            Self::Commands(all) => all.len() as u32,
+            Self::Saved(all) => all.len() as u32,
+            Self::Deposits(_) | Self::Sync(_) => 0,
+        }
+    }
+
     fn send(self) {
         match self {
             Self::Deposits(all) => all.into_iter().for_each(|(caller, it)| _ = caller.send(it)),
@@ -168,9 +180,12 @@ pub fn write(shared: &Shared, syncer: &mpsc::Sender<Unsynced>) -> Result<()> {
             }
         };
         *shared.committing_since.lock() = None;
+        let interval =
+            INTERVAL_PER_COMMAND * unsynced.replies.iter().map(Done::commands).sum::<u32>();
+        let interval = interval.clamp(COMMIT_INTERVAL, MAX_COMMIT_INTERVAL);
         let _ = syncer.send(unsynced);
         if has_changes {
-            thread::sleep(COMMIT_INTERVAL.saturating_sub(began.elapsed()));
+            thread::sleep(interval.saturating_sub(began.elapsed()));
         }
     }
     Ok(())

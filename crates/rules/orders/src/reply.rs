@@ -94,7 +94,8 @@ pub struct Effects {
 
 impl Effects {
     pub fn is_empty(&self) -> bool {
-        *self == Self::default()
+        let Self { changes, receipts, revenue, sales } = self;
+        changes.is_empty() && receipts.is_empty() && revenue.is_empty() && sales.is_empty()
     }
 }
 

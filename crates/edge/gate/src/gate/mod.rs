@@ -200,7 +200,7 @@ impl Gate {
         shutdown: impl Future<Output = ()>,
     ) -> Result<()> {
         let gate = self.clone();
-        let answer = move |request| gate.clone().answer(request);
+        let answer = move |request| Box::pin(gate.clone().answer(request));
         let calls_ended = async {
             while self.expects_payments() {
                 sleep(TICK).await;
@@ -245,11 +245,14 @@ impl Gate {
             let request = Request::from_parts(head, body);
             return Box::pin(self.serve_customer(request, &route.price, catalog)).await;
         }
-        let payment = if is_free { None } else { self.read_payment(&head) };
+        let arriving = self.arriving_calls.clone();
+        let payment = if is_free { None } else { self.read_payment(&head).await };
+        drop(arriving);
         let path = &route.path;
         match (&route.price, payment) {
             (Price::Free(kind), _) => {
-                self.serve_free(Request::from_parts(head, body), path, kind, catalog).await
+                Box::pin(self.serve_free(Request::from_parts(head, body), path, kind, catalog))
+                    .await
             }
             (_, Some(Ok((order, _)))) if order.is_inquiry() => {
                 self.answer_order(&head, order, Purpose::Resume).await
@@ -262,8 +265,8 @@ impl Gate {
                 let id = accepted.and_then(|(_, terms)| terms.extra.prices_id.as_deref());
                 let stale = id.filter(|id| *id != endpoint.prices_id());
                 let earlier = stale.and_then(|id| catalogs.earlier_endpoint(&head, id));
-                self.sell_call((head, body), payment, path, earlier.unwrap_or((catalog, endpoint)))
-                    .await
+                let prices = earlier.unwrap_or((catalog, endpoint));
+                Box::pin(self.sell_call((head, body), payment, path, prices)).await
             }
             (Price::PerTool(prices), payment) => {
                 Box::pin(self.serve_mcp((head, body), payment, path, prices, &catalogs)).await

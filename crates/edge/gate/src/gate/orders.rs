@@ -55,9 +55,8 @@ pub fn call_in_query(uri: &Uri) -> Option<&str> {
 }
 
 impl Gate {
-    pub(super) fn read_payment(&self, head: &Parts) -> Payment {
-        let json = x402::from_header(head.headers.get(x402::SIGNATURE)?);
-        Some(json.map_err(Failure::Malformed).and_then(|json| self.instance.verifier.read(json)))
+    pub(super) async fn read_payment(&self, head: &Parts) -> Payment {
+        Some(self.instance.verifier.read_header(head.headers.get(x402::SIGNATURE)?).await)
     }
 
     /// Starts the call that a request orders. The error is the response to give instead, which for
@@ -109,9 +108,9 @@ impl Gate {
     /// Handles a payer's reply to a call that asked for money.
     pub(super) async fn follow_up(self: &Arc<Self>, head: &Parts, call: &str) -> Response {
         let malformed = |why: &str| Failure::Malformed(why.into());
-        let read = || {
+        let read = async {
             let call: CallId = call.parse().map_err(|_| malformed("the URL names no call"))?;
-            let payment = self.read_payment(head);
+            let payment = self.read_payment(head).await;
             let (order, _) =
                 payment.ok_or_else(|| malformed("there is no PAYMENT-SIGNATURE header"))??;
             match (head.method == Method::DELETE, order.call == call) {
@@ -121,7 +120,7 @@ impl Gate {
                 (true, false) => Err(malformed("only an order of the call itself can decline")),
             }
         };
-        match read() {
+        match read.await {
             Ok((order, purpose)) => self.answer_order(head, order, purpose).await,
             Err(failure) => {
                 with_header(error_response(&failure), &self.instance.refusal(None, &failure), None)

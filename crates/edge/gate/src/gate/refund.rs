@@ -21,7 +21,7 @@ impl Gate {
     /// With no payment it names the provider and its ledger, as a paid route does.
     pub(super) async fn answer_refund(self: &Arc<Self>, head: &Parts) -> Response {
         let offer = Offer::Fixed { price: Amount::ZERO, earlier: Vec::new() };
-        let failure = match self.read_payment(head) {
+        let failure = match self.read_payment(head).await {
             None => return offer.payment_required(&self.instance, head),
             Some(Ok((order, _))) if order.is_inquiry() => {
                 return self.answer_order(head, order, Purpose::Resume).await;

@@ -110,7 +110,8 @@ impl Instance {
         &self,
         work: W,
     ) -> impl Future<Output = T> + use<T, W> {
-        let mut cut_off = self.cut_off();
+        // Unboxed, its kilobytes would be held three times over, and copied at each step.
+        let (mut cut_off, work) = (self.cut_off(), Box::pin(work));
         let task = tokio::spawn(async move { cut_off.unless(work).await });
         async {
             match task.await {

@@ -23,7 +23,8 @@ struct Transaction<'a> {
     rows: &'a mut Rows,
     context: &'a Context<'a>,
     allowance: Allowance,
-    effects: Effects,
+    /// It has over a kilobyte, so it is not moved.
+    effects: &'a mut Effects,
     changed: Changed,
     ended: Vec<CallId>,
 }
@@ -48,12 +49,12 @@ impl Rows {
         command: &Command,
         context: &Context,
     ) -> (Reply, Effects) {
-        let before = self.balance;
+        let (before, mut effects) = (self.balance, Effects::default());
         let mut transaction = Transaction {
             rows: self,
             context,
             allowance: command.hub().unwrap_or_default().1,
-            effects: Effects::default(),
+            effects: &mut effects,
             changed: Changed::default(),
             ended: Vec::new(),
         };
@@ -69,7 +70,8 @@ impl Rows {
             received: transaction.received(),
             written_off: transaction.written_off(),
         };
-        (reply, transaction.into_effects(before))
+        transaction.list_changes(before);
+        (reply, effects)
     }
 }
 
@@ -135,8 +137,8 @@ impl Transaction<'_> {
         amounts.fold(Amount::ZERO, Amount::saturating_add)
     }
 
-    fn into_effects(self, before: Balance) -> Effects {
-        let Self { rows, mut effects, changed, context, .. } = self;
+    fn list_changes(self, before: Balance) {
+        let Self { rows, effects, changed, context, .. } = self;
         if rows.balance.unspent != before.unspent {
             rows.balance.changed_s = (context.now_ms / 1000) as u32;
         }
@@ -160,7 +162,6 @@ impl Transaction<'_> {
         changes.extend(attempts.into_iter().map(attempt));
         let call = |id| Change::Call(id, rows.calls.get(&id).map(|it| Call::clone(it)));
         changes.extend(calls.into_iter().map(call));
-        effects
     }
 
     fn pair(&self, account: AccountId) -> Pair {
