@@ -10,8 +10,8 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use meterline_orders::{
-    AttemptKey, CallId, Command, Context, Effects, Finding, InstanceId, Reply, Rows, State, Survey,
-    Table,
+    AttemptKey, CallId, Command, Context, Effects, Finding, InstanceId, Payment, Reply, Rows,
+    State, Survey, Table,
 };
 use meterline_payments::{Store, Unavailable};
 use meterline_protocol::{Amount, PublicKey};
@@ -81,6 +81,7 @@ impl Database {
             return Err(format!("wrong books: {command:?} needs more room than it says"));
         }
         let waiting = self.over_cap(signer);
+        let pooled = self.table.get(signer).map_or(Amount::ZERO, |it| funds(it).1 - it.balance.due);
         let whole = self.table.run(PROVIDER, signer, command, &context);
         if in_part != whole {
             return Err(format!("wrong books: {command:?} uses a row that it does not name"));
@@ -91,7 +92,7 @@ impl Database {
         }
         let new = reply.received + self.over_cap(signer) - waiting;
         self.record(signer, command, new, effects);
-        self.audit(signer).map(|()| reply)
+        self.audit(signer, command, pooled).map(|()| reply)
     }
 
     fn over_cap(&self, signer: PublicKey) -> Amount {
@@ -126,15 +127,14 @@ impl Database {
         effects.changes.into_iter().for_each(|change| self.replayed.apply(signer, change));
     }
 
-    fn audit(&self, signer: PublicKey) -> Result<(), String> {
-        let Some(Rows { balance, calls, .. }) = self.table.get(signer) else { return Ok(()) };
-        let (books, mut held, mut due) = (self.books[&signer], Amount::ZERO, Amount::ZERO);
-        for call in calls.values() {
-            match &call.state {
-                State::Running { job, .. } => held += job.funded,
-                State::Due { job, .. } => due += job.funded,
-                _ => {}
-            }
+    /// `pooled` is how much of the due calls' funds other calls had used before this command.
+    fn audit(&self, signer: PublicKey, command: &Command, pooled: Amount) -> Result<(), String> {
+        let Some(rows @ Rows { balance, .. }) = self.table.get(signer) else { return Ok(()) };
+        let (books, (held, due)) = (self.books[&signer], funds(rows));
+        let (mut due, left) = (due.saturating_sub(pooled), balance.unspent.saturating_sub(held));
+        if matches!(command, Command::Take(it) if matches!(it.payment, Payment::Refused | Payment::Frozen))
+        {
+            due = due.min(left);
         }
         let unspent = books.received.0.checked_add_signed(-books.charged).map(Amount);
         if (unspent, held, due) != (Some(balance.unspent), balance.held, balance.due) {
@@ -142,6 +142,19 @@ impl Database {
         }
         Ok(())
     }
+}
+
+/// The funds of the running calls, and of the due ones.
+fn funds(rows: &Rows) -> (Amount, Amount) {
+    let (mut held, mut due) = (Amount::ZERO, Amount::ZERO);
+    for call in rows.calls.values() {
+        match &call.state {
+            State::Running { job, .. } => held += job.funded,
+            State::Due { job, .. } => due += job.funded,
+            _ => {}
+        }
+    }
+    (held, due)
 }
 
 /// What a store that keeps no rows in memory would read for a command.
