@@ -15,6 +15,7 @@ A backup holds each signer's credit at one moment. The store went on to refund o
 | **Pledge the restored credit** | Chosen. Pledged credit already buys work and is never refunded. Charges use it up first, so a payer that goes on buying has refundable credit again. |
 
 A transfer that was under way in the backup is sent again unchanged. If it has expired, the lost store may have replaced it, so its amount is pledged too.
+A second reader found that a cancelled settlement, or a charge that was taken back, returned the credit unpledged. Both now pledge it again.
 `refunds --release` is for a payer that is leaving, and that the provider knows to be owed.
 
 The credit can still buy work twice, as with any backup: to drop it would take honest payers' money. A copy that is [never noticed](bug-new-machine-restored-with-its-store.md) can still refund twice, up to what the refund key holds.

@@ -85,7 +85,7 @@ pub struct Job {
     pub reserve: Amount,
     /// What it is charged if its instance dies.
     pub checkpoint: Amount,
-    /// How much of its charge was pledged credit. A refund that its payer can cause pledges that again.
+    /// How much of its charge was pledged credit. If the charge is undone, that is pledged again.
     pub spent_pledge: Amount,
 }
 

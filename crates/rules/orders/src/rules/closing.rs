@@ -167,6 +167,8 @@ impl Transaction<'_> {
             // A payer can crowd its own due answers out of the store, so that they cannot be sent.
             if closed.charge > job.funded {
                 self.pledge(closed.charge + job.funded);
+            } else {
+                self.pledge(job.spent_pledge.saturating_sub(job.checkpoint));
             }
             *closed =
                 Closed { charge: job.checkpoint, ending: Ending::TakenBack, has_answer: false };
@@ -194,6 +196,7 @@ impl Transaction<'_> {
             State::Closed { job, closed, at_ms, .. } if closed.ending == Ending::Settled => {
                 if job.owner == token {
                     self.refund(&job, at_ms, closed.charge);
+                    self.pledge(job.spent_pledge);
                     self.set_state(id, State::Unfunded { until_ms: self.retention_end() });
                 }
             }

@@ -155,3 +155,22 @@ fn a_backups_transfer_that_has_expired_is_not_made_again() {
     ask(&mut store);
     assert_eq!((store.credit(), next(&store)), (650_000, Some(150_000)));
 }
+
+#[test]
+fn a_charge_that_is_undone_does_not_turn_a_backups_credit_into_cash() {
+    let mut store = paid(500_000, 0);
+    restore(&mut store, 500_000);
+    let (call, item) = (store.new_call(), Item::new("/", None));
+    let settle = Purpose::Settle { item, price: Amount(200_000), keep_ms: RETENTION_MS };
+    let take = store.order(call, 1, 200_000, settle);
+    assert!(matches!(store.take(&take), Verdict::Settled { .. }));
+    store.run(Command::Cancel { call, token: take.token });
+
+    let call = store.new_call();
+    store.buy(call, 1, 200_000, wholly(200_000));
+    store.finish(call, 200_000, false);
+    assert_eq!(store.credit(), 300_000);
+    store.run(Command::TakeBack { call });
+    ask(&mut store);
+    assert_eq!((store.credit(), next(&store)), (500_000, None));
+}
