@@ -33,9 +33,9 @@ use crate::{exposure::Takings, sales::Day};
 /// The least time from one commit to the next. A commit writes a few pages besides its changes,
 /// so under load it pays to let changes gather. A change that finds the writer idle never waits.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(1);
-/// A commit and its syncs cost as much CPU as about 50 commands, so one that had many is followed by
+/// A commit and its syncs cost far more CPU than a command, so one that had many is followed by
 /// this much time for each, up to the bound. See `journal/store-speed.md`.
-const INTERVAL_PER_COMMAND: Duration = Duration::from_micros(200);
+const INTERVAL_PER_COMMAND: Duration = Duration::from_micros(60);
 const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(4);
 /// A commit that nobody waits for is synced within about this long.
 const SYNC_INTERVAL: Duration = Duration::from_millis(50);
