@@ -12,4 +12,4 @@ With syncs of 1.1 s and two requests a second, each request took 11.0 to 13.1 s.
 
 **Left to try.** Syncs that overlap would bring every request down to six, if the disk can do several at once. Each would need its own descriptor, since Linux reports a failed write only once on each, and they would have to be confirmed in order. To drop a wait or the mark would bring back lost payments or unnoticed damage.
 
-The scenario `test_a_gateway_whose_syncs_are_slow_answers_within_10_s` shows it.
+The scenario `test_a_gateway_whose_syncs_are_slow_answers_within_10_s` shows it. `test_a_call_feels_a_slow_disk_at_most_twelve_times_over_and_is_charged_once` holds the bound, for a lone call.

@@ -325,6 +325,22 @@ def test_a_wallet_does_not_call_a_forgotten_attempt_refused(fleet, trigger):
     assert fleet.spent() <= may_be_charged, f"charged {fleet.spent()} for work of {8 * PRICE}, and told {words}"
 
 
+def test_a_call_feels_a_slow_disk_at_most_twelve_times_over_and_is_charged_once(fleet, trigger):
+    """Trigger: each sync at the gateway takes 2.5 s."""
+    fleet.launch()
+    environment, delay_ms = slow_syncs(fleet)
+    gate = fleet.gate(env=environment)
+    fleet.sell(gate)
+    payment = fleet.payment(gate)
+    if trigger:
+        delay_ms.write_text("2500")
+    began = time.monotonic()
+    fleet.sell(gate, payment)
+    assert 3 * 2.5 * trigger <= time.monotonic() - began <= 12 * 2.5
+    delay_ms.write_text("0")
+    assert fleet.spent() == fleet.received() == 2 * PRICE
+
+
 @pytest.mark.xfail(reason="known bug: journal/bug-new-slow-syncs-at-a-gateway.md")
 def test_a_gateway_whose_syncs_are_slow_answers_within_10_s(fleet, trigger):
     """Trigger: each sync at the gateway takes 1.1 s, while a wallet makes two calls a second, of 0.2 s each."""

@@ -2,7 +2,9 @@
 
 import signal
 import time
-from contextlib import suppress
+from contextlib import closing
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -25,9 +27,11 @@ def spend_the_deposit(fleet, shop):
 
 
 def leave_undecided(fleet, shop, gate, order):
-    with suppress(TimeoutError):
-        fleet.get(f"{gate}/work", order, timeout=1)
-    until("the attempt", lambda: shop.metrics(1)["till_undecided"])
+    """The payer hangs up once the attempt is saved. A gateway drops a request whose client has left already."""
+    with closing(HTTPConnection(urlsplit(gate).netloc)) as connection:
+        connection.request("GET", "/work", headers={"payment-signature": order})
+        until("the attempt", lambda: shop.metrics(1)["till_undecided"])
+        time.sleep(1)  # The voucher leaves only after that.
 
 
 def refuse_and_top_up(fleet, gate, orders):
