@@ -79,3 +79,19 @@ The check ran 100 seeds at first. They took back only four charges, where it wan
 Fifteen planted bugs are caught, eleven within 16 seeds and four by tests of the rules. One more, a timeout that is taken for a refusal, was caught only at seed 385, because a hub is seldom silent for 25 s. It is not in the list, where it would be missed by chance.
 
 The story does not run the keeper, HTTP or the SDKs, and has no restored store, moved account or change of price. Tests on real processes cover the keeper and the rest.
+
+## What holds each aim
+
+| Loss or aim | Test, or entry |
+|---|---|
+| A member took payments and served none | `test_every_payment_buys_work_after_the_first_instances_machine_dies` |
+| 40 calls spent a deposit on no answer | `test_40_parallel_calls_on_money_for_10_get_10_answers` |
+| A deploy erased credit | `test_a_rolling_deploy_onto_empty_folders_keeps_the_credit` |
+| An interrupted `accept` | `accept_prints_a_verdict_before_it_obeys_a_signal`, and [two more](bug-new-interrupted-accept.md) |
+| Eight processes on one account | `test_eight_processes_on_one_account_fail_no_call` |
+| Streams on a short deposit | [Its entry](short-deposit.md), with what is left |
+| What no design can cure | [Last bytes](bug-new-last-bytes-in-doubt.md), [a restored machine](bug-new-machine-restored-with-its-store.md) and [lost steps](bug-new-lost-steps-divided-wrongly.md). [Slow syncs](bug-new-slow-syncs-at-a-gateway.md) cost only time |
+| Three gateways behind nginx, through kills and promotions | [The check of the promises](promises-on-orders.md) |
+| An hour of trying to lose money | [Two testers](breaking-orders.md) |
+| The proxy, refunds and books, MCP tools, and a gateway's deployment, with stock clients | `test_proxy.py`, `test_refunds.py`, `test_mcp.py` (which runs `examples/mcp`) and `test_deployment.py` in `tests/interop` |
+| Many accounts, balances and moves | `test_accounts.py` with 200, [one run with 10,000](../docs/accounts.md#speed), and `test_one_deposit.py` |

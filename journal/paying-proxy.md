@@ -44,13 +44,23 @@ At first an old copy of the whole folder, or an emptied one, silently had its bu
 | The store's witness, found by the folder's path | Rejected on paper. A folder that is renamed would leave a witness that vouches for its old copy. |
 | The store's witness, found by an id in the folder, and a second record that names the id for a path and a key | Chosen. Only the second can notice an emptied folder. |
 
-The witness is synced after the log, so a payment now waits for two syncs. The figures below are from before that.
+The witness is synced after the log, so a payment now waits for two syncs. The debug builds' figures below are from before that.
 
 ## Speed
 
-The aim was 10,000 paid calls a second on four cores, and under 2 ms added at p99 beyond the sync. **The rate is met against a stand-in gateway. The p99 is not.**
+The aim was 10,000 paid calls a second on four cores, and under 2 ms added at p99 beyond the sync. **The rate is met against a stand-in gateway, and the p99 in some runs.**
 
-These are runs of 3 s of `crates/edge/proxy/examples/proxy_load.rs`, from a debug build (`opt-level = 1`), on a shared Xeon of 32 cores at a load of about 50.
+These are release builds on four cores that were set aside, while the disk and other cores were busy: `proxy_load call URL KEY-FILE 10000 2`. Each served at least 9,900 a second, for 160 to 200 µs a call.
+
+| State folder | p50, ms | p99, ms |
+|---|---|---|
+| No proxy | 0.09 | 0.11 |
+| In memory | 0.32, 0.49, 0.39, 0.40 | 0.75, 2.0, 4.7, 0.85 |
+| On disk, with both syncs | 0.52, 5.1, 0.69, 0.86, 3.7, 0.65, 0.65 | 1.0, 15, 6.1, 2.2, 96, 1.3, 2.3 |
+
+The first run of each row is from before a request's future was boxed, which gained nothing that we could measure. Signing is a quarter of the CPU, and nothing else is above 5%. We did not trace the slow runs.
+
+The figures below are earlier. They are runs of 3 s of `crates/edge/proxy/examples/proxy_load.rs`, from a debug build (`opt-level = 1`), on a shared Xeon of 32 cores at a load of about 50.
 The proxy was pinned to four cores, which others could use too. Every answer was checked, and the books matched the 204,000 calls of each folder to the unit. Waits are in ms.
 
 | State folder | Offered a second | Served | p50 | p99 | The proxy's µs a call |
@@ -65,7 +75,7 @@ The proxy was pinned to four cores, which others could use too. Every answer was
 | On disk | 20,000 | 14,911 | 758 | 1,400 | 148 |
 
 Overloaded, the proxy used only 1.8 to 2.2 of its four cores. We did not find out whether the machine's other work or the wallet's one lock kept it from the rest.
-A profile is flat: 25% kernel, about 20% for the two signatures, which are made outside the lock, and nothing else above 5%. A release build on a quiet machine is still to be measured.
+A profile is flat: 25% kernel, about 20% for the two signatures, which are made outside the lock, and nothing else above 5%.
 
 Through a real gateway on six cores and a real hub on four, in one run each at a load of 340: 1,000 calls a second waited 10 ms at p50 and 25 at p99, and of 10,000 offered, 5,598 a second were served.
 The hub's sum, the proxy's books and the number of answers were all 44,000.

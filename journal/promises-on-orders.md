@@ -72,3 +72,7 @@ The link may thus have stayed at the relay that was cut off until that one was h
 A scripted hub confirmed the guess: with the relay cut off and one replica down after a pause of 30 s, a link waited 10.8 s. A visit that timed out also left its outcome unread, so every later visit's was read one backoff late.
 Now a silence counts towards the backoff, visits are read throughout it, and it is at most 3 s, so that three fit in the promise. In a long outage that makes up to twice as many dials.
 We rejected one backoff for each round of all endpoints, since every provider would then reach each restarting replica every few seconds.
+
+## Seed 187148
+
+At a load average of up to 290, **G5 and B10 broke, by the product:** [a new instance closed live calls](bug-new-new-instance-closes-live-calls.md), and [pooled funds were asked for again](bug-new-pooled-funds-are-asked-for-again.md). Every other line held.

@@ -5,8 +5,8 @@
 [With orders](orders-in-the-log.md#speed) the embedded store kept 25,000 of a gateway's calls a second, where `2e0b9e42` kept ten times as many. One thread ran all four commands of every call, and wrote 2,100 bytes for it.
 The library's p99 of 215 to 760 ms at 300,000 payments a second [had never been traced](provider-load.md).
 
-**A call is now 4.5 to 7 times faster, and still takes three times as long as at `2e0b9e42`.** [earlier-figures.md](earlier-figures.md#a-provider) has the final figures.
-Those below are single runs of `store_speed DIRECTORY 1000000 2 8`, release builds without LTO, on 16 cores of a Xeon whose other work kept its load at 55 to 115.
+**The store now keeps about ten times as many calls, which is still under half of the rate of `2e0b9e42`.** A whole gateway matches that release. [The final figures](#against-2e0b9e42) are below.
+The others are single runs of `store_speed DIRECTORY 1000000 2 8`, release builds without LTO, on 16 cores of a Xeon whose other work kept its load at 55 to 115.
 One setting gave 60,000 and 238,000 in two builds six minutes apart, so only rows in one table compare, and only roughly.
 
 ## The roofline
@@ -83,6 +83,50 @@ Commits 4 ms apart, and not 1, took a token from 35 to 31 µs in one run each. A
 | TypeScript | 2,400 | 3,600 | 165 | 235 |
 
 On a small store `pay` took 47 ms, `accept` 93, `statement` 90, `sales` 88 and `status` 42. On a large one, reading the sales or the receipts replayed every row, which it now skips. We did not time that.
+
+## Against 2e0b9e42
+
+These are release builds without LTO, taking turns on 16 cores that were set aside for timing. The other 16 and the disk were busy, at loads of 60 to 280, and one program's rate varied by half.
+The old examples had throw-away patches for `--requests` and for the same allocator.
+
+### A gateway
+
+In a profile of one core, the store's threads had 21% of a request, signatures 12% and copying memory 6%. Each request checked its two signatures in eight lanes, and its futures were copied whole at each layer.
+Now requests that are ready together share a batch, large futures are boxed, a header is parsed once, and a commit asks for the disk's free room once. We did not time those four apart.
+
+| `gate_load --streams 256 --requests 80 --only-gate` | Requests a second | CPU for each, µs | p99, ms |
+|---|---|---|---|
+| `2e0b9e42` | 5,151, 5,790, 5,482 | 190, 168, 178 | 94, 108, 109 |
+| Before | 5,294, 3,570, 3,586 | 183, 273, 272 | 132, 168, 125 |
+| With those four changes | 5,765, 4,841, 4,604 | 168, 202, 212 | 150, 120, 115 |
+| **and commits 60 µs apart for each command, up to 4 ms** | 5,530, 6,984, 5,324 | 175, 137, 182 | 152, 138, 131 |
+
+An earlier single run of "before" gave 5,775, so part of the gap was the machine's. With 200 µs for each command, 32 clients waited 12.3 ms at the median, and not 8.4.
+At 60 µs commits spread out only above about 4,000 calls a second, and those clients waited 8.6, 9.0 and 16.4 ms. At `2e0b9e42` they waited 6.7, in one run.
+
+### The store alone
+
+| `store_speed DIRECTORY 1000000 3 8` | Calls a second | Bytes written for each |
+|---|---|---|
+| `2e0b9e42`, on its 4 threads | 590,559, 582,606, 603,887 | 380 |
+| This release, on 8, in turns with that | 95,796, 92,880, 252,403 | 1,390 to 1,610 |
+| The same minutes later, with a profiler | 262,981, 249,094 | 1,390 |
+| Before the changes above, in turns with that | 257,675, 259,693 | 1,390 |
+| This release, on 14 | 161,926, 236,483, 173,131, 257,239 | 1,390 |
+
+**The old rate is not kept, and those changes gained nothing here.** We did not trace the two slow runs. The other programs of those turns were slow too, but for the old `store_speed`.
+A call is four synced commands, where the old store appended one record and ran no rules. Callers spend 22 µs or more on it, in a flat profile that looks like cache misses: copying has 7%, the allocator about 10%, and nothing else 4%.
+More threads do not help. The writer spends 2.4 µs on a call, which would allow 420,000 a second. So the old rate needs smaller records, which is a new format, and commands that stay on their shard's core.
+One store at 250,000 a second can serve about 40 cores of gateway.
+
+### The library
+
+| `provider_load DIRECTORY --seconds 8 --hubs 8 --epoch-ms 3000` | Kept a second, of 300,000 | p99, ms |
+|---|---|---|
+| `2e0b9e42` | 172,581, 175,134, 299,728 | 6,271, 6,537, 133 |
+| This release | 268,656, 299,753, 299,784 | 1,971, 26, 39 |
+
+Nothing on this path was changed. One run before, with no root in its 8 s, had a p99 of 10 ms. So the earlier 438 ms at 200,000 a second came from shared cores, and the aim of 30 ms is met in some runs only.
 
 ## Not built
 
