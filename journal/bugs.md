@@ -236,6 +236,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A follower could purge the log that a peer needed, if that peer had only just fallen silent](bug-new-log-purged-for-a-follower-just-gone.md) | A purge waits for the peers' next reports. |
 | [A log line that could not be written aborted a node, and one that blocked hung it](bug-new-log-that-cannot-be-written.md) | One more thread in each process. A process that is killed can lose its last lines of the log. |
 | [An unfinished handshake held more memory than the documents said](bug-new-long-hello.md) | A node closes a caller that sends more than 8 KiB in its TLS handshake. |
+| [While one of three instances had no store, some calls took over 10 s](bug-new-long-pauses-after-one-instances-outage.md) | When the whole store goes down, each call sends two or three more requests in its first seconds. |
 | [A lost answer hid a stopped member's receipt, and the holder's `exit` said that nothing was unpaid](bug-new-lost-answer-hides-a-members-receipt.md) | At a frozen hub, the holder fetches a proof for each pair of a member that has open receipts. If a member was killed between a report and its next tally, those sales count as not reported there. |
 | [A step whose answer was lost could hide a root that left another receipt out](bug-new-lost-answer-hides-a-short-root.md) | A store keeps one more receipt for each pair, about 500 bytes, which each compaction rewrites. Compaction also rebuilds every receipt in the log; that was not measured. An instance fetches a proof for each pair that has paid since its last comparison: when a sum is short, before it answers in a round of recovery, and during a frozen hub's window, where the holder does so for its members' pairs too. While a member is away without having left, or was stopped with open attempts, the others compare with each root. The store's format is 9. |
 | [A lost answer gets no credit for as long as a member has an open attempt for another payer's replay](bug-new-lost-answer-waits-for-a-replay.md) | Several instances need PostgreSQL, and none sells while it is down. |

@@ -131,3 +131,19 @@ def test_rules(case, monkeypatch):
             case _:
                 pytest.fail(line)
         assert result == expected, line
+
+
+def test_one_instance_with_no_store_costs_little_time_and_a_whole_outage_few_requests():
+    caller = Caller(Wallet(SIGNER, budget=1000), "10")
+    caller.name_terms()
+    busy = encode_header({"success": False, "errorReason": "meterline_busy", "extra": {"outage": "store"}})
+
+    def pause_after_outage():
+        pause = caller.flow.send(Reply(503, {"payment-response": busy}))
+        caller.go_on()
+        return pause
+
+    for need in range(1, 11):
+        assert pause_after_outage() < 0.1
+        assert caller.settle("meterline_short", total="0", need=str(need)) == f"{need}/10"
+    assert sum(pause_after_outage() for _ in range(15)) > 10

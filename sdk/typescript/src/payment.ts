@@ -22,6 +22,8 @@ import type { Payment, Wallet } from "./wallet.js";
 export const MAX_TRIES = 5;
 /** The pause after such a reply grows by this much each time, for that many times. */
 const BACKOFF_MS = 250;
+/** The pause after an instance has no store, which doubles while that repeats. The next instance may have one. */
+const OUTAGE_PAUSE_MS = 40;
 /** How long a gateway waits for a call's money by default, and so how long a call keeps trying or waiting. */
 const TIME_TO_PAY_MS = 60_000;
 /** How proxies say that they have lost a request. Those from 520 are Cloudflare's. */
@@ -189,10 +191,11 @@ export class Payer {
 
   async *#pay(send: Send): Flow<Reply> {
     const since = performance.now();
-    let [tries, shorts, deadline, isCancelling] = [0, 0, 0, false];
+    let [tries, shorts, outages, deadline, isCancelling] = [0, 0, 0, 0, false];
     for (;;) {
       const reply = yield* this.#sendOrder(send);
       const { code, settlement } = reply;
+      outages = settlement?.isOutage ? outages + 1 : 0;
       if (this.isClosed || this.hasNextNeed || (settlement && !code)) return reply;
       if (settlement && this.purchase.mayFollow(settlement.movedTo)) {
         this.#tellUnknown();
@@ -212,6 +215,7 @@ export class Payer {
         }
         if (++tries >= MAX_TRIES && performance.now() >= deadline) return this.#giveUp(send, reply);
         if (code === "meterline_expired") this.purchase.renewId();
+        else if (outages) yield OUTAGE_PAUSE_MS * 2 ** Math.min(outages - 1, MAX_TRIES);
         else if (code !== "meterline_replay" || tries > 1) yield BACKOFF_MS * Math.min(tries, MAX_TRIES);
       } else {
         return this.#giveUp(send, reply);

@@ -24,6 +24,8 @@ use crate::{
 pub const MAX_TRIES: u32 = 5;
 /// The pause after such a reply grows by this much each time, for that many times.
 const BACKOFF: Duration = Duration::from_millis(250);
+/// The pause after an instance has no store, which doubles while that repeats. The next instance may have one.
+const OUTAGE_PAUSE: Duration = Duration::from_millis(40);
 /// How long a gateway waits for a call's money by default, and so how long a call tries or waits.
 const TIME_TO_PAY: Duration = Duration::from_secs(60);
 /// A server knows a call for ten minutes, by a clock that may be a minute behind the call's id.
@@ -203,13 +205,14 @@ impl Payer {
         target: Target,
     ) -> Result<Reply<T::Body>, PaymentError> {
         let (since, mut tries, mut shorts) = (self.now(), 0, 0);
-        let (mut deadline, mut is_cancelling) = (None, false);
+        let (mut deadline, mut is_cancelling, mut outages) = (None, false, 0);
         loop {
             let (reply, is_moot) = self.send_order(via, target).await;
             if is_moot || reply.is_funded() {
                 return Ok(reply);
             }
             let settlement = reply.settlement.as_ref();
+            outages = if settlement.is_some_and(|it| it.is_outage) { outages + 1 } else { 0 };
             if self.purchase().follow(settlement.and_then(|it| it.moved_to))? {
                 continue;
             }
@@ -237,7 +240,7 @@ impl Payer {
                 is_cancelling |= code == Some("settlement_pending");
                 tries += 1;
                 let has_begun = self.purchase().has_begun;
-                if has_begun || reply.is_lost(target) || settlement.is_some_and(|it| it.is_outage) {
+                if has_begun || reply.is_lost(target) || outages > 0 {
                     // The answer may be stored, and a client's own retry would be charged as a new call.
                     deadline.get_or_insert(self.now() + TIME_TO_PAY);
                 }
@@ -246,6 +249,8 @@ impl Payer {
                 }
                 if code == Some("meterline_expired") {
                     self.purchase().renew_id();
+                } else if outages > 0 {
+                    via.pause(OUTAGE_PAUSE * (1 << MAX_TRIES.min(outages - 1))).await;
                 } else if code != Some("meterline_replay") || tries > 1 {
                     via.pause(BACKOFF * tries.min(MAX_TRIES)).await;
                 }

@@ -19,6 +19,8 @@ from .wallet import Payment, Wallet
 MAX_TRIES = 5
 #: The pause after such a reply grows by this much each time, for that many times.
 BACKOFF_S = 0.25
+#: The pause after an instance has no store, which doubles while that repeats. The next instance may have one.
+OUTAGE_PAUSE_S = 0.04
 #: How long a gateway waits for a call's money by default, and so how long a call keeps trying or waiting.
 TIME_TO_PAY_S = 60.0
 #: How proxies say that they have lost a request. Those from 520 are Cloudflare's.
@@ -179,10 +181,11 @@ class Payer:
 
     def _pay(self, send: Send) -> Flow[Reply]:
         since, tries, shorts = time.monotonic(), 0, 0
-        deadline, is_cancelling = 0.0, False
+        deadline, is_cancelling, outages = 0.0, False, 0
         while True:
             reply = yield from self._send_order(send)
             code, settlement = reply.code, reply.settlement
+            outages = outages + 1 if settlement and settlement.is_outage else 0
             if self.is_closed or self.has_next_need or (settlement and not code):
                 return reply
             if settlement and self.purchase.may_follow(settlement.moved_to):
@@ -206,6 +209,8 @@ class Payer:
                     return self._give_up(send, reply)
                 if code == "meterline_expired":
                     self.purchase.renew_id()
+                elif outages:
+                    yield OUTAGE_PAUSE_S * 2 ** min(outages - 1, MAX_TRIES)
                 elif code != "meterline_replay" or tries > 1:
                     yield BACKOFF_S * min(tries, MAX_TRIES)
             else:
