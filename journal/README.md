@@ -168,3 +168,4 @@ Each bug has an entry named `bug-*.md`. [bugs.md](bugs.md) lists the fixed ones,
 - [Planted bugs that a test caught only by chance](planted-bugs-by-chance.md)
 - [The independent check on a slow host](independent-check-on-a-slow-host.md)
 - [Drills of the operator's procedures](drills.md)
+- [A newcomer's reading, and the guides followed](newcomer.md)
