@@ -3,7 +3,7 @@
 ## Problem
 
 A pair cost 175 to 195 bytes of memory for ever, with its index and its leaf, and a start read 85 bytes of it. `old-hub.toml` has 200 million pairs, of which about 1% are being paid.
-The aims were 16 GiB for it (at most 20), service within 15 s of a restart (at most 20), 5 GiB for a replica of `headline.toml`, and a restarted follower of `recovery.toml` serving in 4 s. **None of these is met.**
+The aims were 16 GiB for it (at most 20), service within 15 s of a restart (at most 20), 5 GiB for a replica of `headline.toml`, and a restarted follower of `recovery.toml` serving in 4 s. [A later entry](flood-of-new-pairs.md) says which are met.
 
 [An embedded store](checkpoint-layers.md#cold-pairs-on-disk) had been rejected, because a miss stops the deciding thread.
 
@@ -76,7 +76,9 @@ The last run had violations, and left 8.0 million vouchers unserved. The followe
 `old-hub.toml` at `e71c9a68` had no violation and left none unserved, and receipted equalled paid. But **its replica reached 35.1 GiB, and served 39.5 s after its restart.** The backlog outlasted the load, and the slowest root took 54 s.
 Reading took 3.1 s, indexing 1.6, and the rest was after the restore. The checkpoint had only 110 million idle pairs, although all 200 million had been made a minute before.
 
-## What is left
+## What was left
+
+[The next step](flood-of-new-pairs.md) took up the first two.
 
 - **Checkpoints seem to fall behind a sustained 450,000 new pairs a second.** We had reckoned with their full pace of 128 MiB/s, which would have sufficed. Each new pair is written twice, as active and as idle, and no pair is freed before a whole checkpoint is durable. So a slow checkpoint makes the next one larger.
   The other 90 million pairs would explain both the memory and the replay. We did not record the checkpoints' times, so we do not know what limited them. Two things to try are larger chunks between syncs, and a prefill that waits for checkpoints as well as for seals.
