@@ -347,3 +347,24 @@ The same tester read every removed line of a test up to `961b6589`. No test was 
 | `workloads/fleet-20.toml` | Real watchers replace repeated claims | Another workload, so its figures do not compare with earlier ones |
 
 **The proof's limit is now on CPU time.** Z3 had 120 s by the clock for each question, and gave up on a true claim while builds shared its cores. Each process now has 600 s of CPU. The claims are the same. A planted bug can no longer count as caught because Z3 gave up on it.
+
+## One harness, the oldest formats, moves and the recovery of backlogs
+
+A tester who wrote none of these changes read every change to an existing test since `ae9c1c57`. No test of that commit was deleted, and none gained a mark as expected to fail. The verdicts come from reading, unless a row names a run.
+
+| Test | What changed | The verdict |
+|---|---|---|
+| The four Python suites, on one harness | Their processes, waits, proxies and disks are shared | As strict. Each limit, polling interval, load and seed is the same. The two kinds of cut stay apart, as `cut` and `held`. A pause now always waits until every thread has stopped, and the harms have tests of their own. The scenarios' rewritten proxies have none |
+| The Rust tests of real processes, on one fixture | The same | As strict. Balances, deposits and the 120 s are the same, and a missing metric now fails where one test took it for 0 |
+| The planted bugs' first seeds | Each search begins at the seed that caught its bug before | As strict for a bug: the same 600 seeds and violations, and its seed must still pass with no bug on. The log no longer shows how rare a catch has become |
+| The order of `./check` | The longest steps and scenarios start first | As strict. Every step is still run, on as many cores |
+| `an_old_disk_and_a_laggard_do_not_go_on_without_a_member_that_was_removed` | Its old disk is on a restored machine, and was on a new one | Stricter, since the new rule would have hidden the one that it tests. The old case has a test of its own. **Added:** both outcomes of `declare-lost` on real processes. The refusal fails with the program of `ae9c1c57` |
+| Simulated seeds that declare losses | Their machines keep a watermark through a reboot | Needed, or no declaration would be accepted after a power cut. Those machines now notice more old disks by themselves, so the peers' part of that is left to the other seven in ten |
+| `a_group_that_is_restored_onto_other_machines_does_not_serve` | Its bug is listed as a limit, and was open | The test is unchanged and still expected to fail. Receipts are still lost in that case |
+| The simulation's audit of a balance | `due` may be below the due calls' funds | As strict. The old equation required [a bug](bug-new-pooled-funds-are-asked-for-again.md). The new one is exact too, and lets only a refused order use those funds |
+| `leave_undecided` in `test_refusals.py` | The payer hangs up 1 s after the attempt is saved, and did 1 s after sending | Stricter. Its first form hung up at once, so the instance could die before the voucher had left |
+| `test_old_data.py`, `test_conversion.py`, `from-release` | Four more samples, faults at renames, and no edit of the old example | Stricter. The two older samples keep their cases |
+| The lease's grace, a start's grace, the cadence of entries, a thread's naps | They follow changed rules | As exact as before. The product waits longer: a heavy load's entries 4 ms for 2, and a starting replica's clients 2.5 s for 0.5. No limit on a latency was raised with them |
+| The Kubernetes example | It waits for the gateway to start before it reads the metrics | The old test was wrong. It demands the same metrics |
+| The wallet case of one budget at three providers | Its third stream first asks for the balance | As strict. The verdicts are the same |
+| Idle pairs, the pace, a starved relay, stored answers, the order's vector, planted `restore-forgets-the-horizon` | New interfaces, or more cases | As strict, or stricter |

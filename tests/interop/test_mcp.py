@@ -14,7 +14,7 @@ import httpx2
 import pytest
 
 from market import Market
-from meterline import Wallet, paying_client
+from meterline import PayingTransport, Wallet, paying_client
 from processes import PATIENCE_S, reserve_port, until
 from proxies import API_KEY, Proxy
 from receipts import decode
@@ -176,6 +176,26 @@ def test_a_tool_that_has_begun_is_charged_and_a_refused_call_is_credit(
         assert '"isError":true' in response.text and charge(response) == cost
         assert ('"part"' in response.text) == progress
     assert (runs(http, url, tag), market.charged(payer)) == (3, LENIENT + DEAR)
+
+
+def test_a_tool_whose_answer_is_lost_runs_once(
+    market: Market, endpoints: dict[str, str], payer: Account, http: httpx2.Client, tag: str
+) -> None:
+    open_session(http, url := endpoints["json"])
+    lost: list[bytes] = []
+
+    class Lossy(httpx2.HTTPTransport):
+        def handle_request(self, request: httpx2.Request) -> httpx2.Response:
+            response = super().handle_request(request)
+            if response.is_success and not lost:
+                lost.append(response.read())
+                raise httpx2.ReadError("the answer was lost")
+            return response
+
+    wallet = Wallet.from_key_file(payer.key, account=payer.id, budget=2 * DEAR)
+    with httpx2.Client(transport=PayingTransport(wallet, Lossy()), headers=http.headers) as lossy:
+        assert [lossy.post(url, json=call("dear", tag=tag), timeout=PATIENCE_S).content] == lost
+    assert (runs(http, url, tag), market.charged(payer)) == (1, DEAR)
 
 
 def test_progress_passes_while_its_tool_runs(endpoints: dict[str, str], http: httpx2.Client, tag: str) -> None:
