@@ -127,7 +127,8 @@ pub enum Error {
         "another store counts this provider's payments: the ledger names store {named:016x}, and {} \
          {}. Use that store: a gateway keeps it in its `folder`, `accept` keeps it beside the key \
          file that it was given, and commands take it as `--receipts`. Several instances must all \
-         have the same PostgreSQL URL as their `store`. If it is lost, or will \
+         have the same PostgreSQL URL as their `store`, and `meterline migrate-store --to` moves \
+         a folder there. If it is lost, or will \
          take no more payments, run `meterline forget-store`",
         location,
         found.map_or("does not exist".into(), |it| format!("is store {it:016x}"))
