@@ -31,7 +31,7 @@ use crate::{
 };
 
 /// A busy thread polls its sockets once in this long, so that one wake-up serves many of them.
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The links run at least once for this many turns of connections.
 const TURNS_A_PASS: usize = 256;
 /// After so many passes for datagrams, the connections are polled, so that no flood can starve them.

@@ -14,8 +14,8 @@ pub type Job = Pin<Box<dyn Future<Output = ()> + Send>>;
 pub enum Priority {
     /// A receipt may be waiting for it.
     Foreground,
-    /// As foreground, for a thread with many sockets. When it is busy it is woken at most once
-    /// in so long, for all of them at once.
+    /// As foreground, for a thread with many sockets. The busier it is, the longer it sleeps through
+    /// their events, up to a round of this length.
     Coalesced(Duration),
     /// No receipt waits for it, but no flood of the node's public port may starve it either.
     Normal,
