@@ -6,7 +6,6 @@ use meterline_escrow::Limits;
 use meterline_host::{Host, keyfile};
 use meterline_ledger_client::Network;
 use meterline_protocol::{HubId, SecretKey};
-use meterline_verify::Verifier;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,11 +79,6 @@ impl Tuning {
     pub(crate) fn checker_threads(&self, host: &Host) -> usize {
         let spare = host.system.cores().saturating_sub(self.intake_threads(host) + 1);
         self.checker_threads.unwrap_or(spare.min(12))
-    }
-
-    /// Half a millisecond's work, or up to twice that.
-    pub(crate) fn lent_batch(&self) -> usize {
-        self.lent_batch.unwrap_or(if Verifier::name() == "avx512-ifma" { 192 } else { 128 })
     }
 
     pub(crate) fn sealer_threads(&self, host: &Host) -> usize {

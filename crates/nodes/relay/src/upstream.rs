@@ -16,9 +16,9 @@ use crate::{
     worker::{Task, Workers},
 };
 
-/// All of a hub's relays together open at least this many links to it. That is two for each intake
-/// thread of three 8-core replicas, which spreads the load well enough and keeps the frames large.
-const LINKS_TO_A_HUB: usize = 24;
+/// All of a hub's relays together open at least this many links to it. That is one for each intake
+/// thread of three 8-core replicas. More would only make the frames smaller.
+const LINKS_TO_A_HUB: usize = 12;
 /// No relay opens more than this to one hub, unless it has more threads.
 const MAX_LINKS: usize = 6;
 

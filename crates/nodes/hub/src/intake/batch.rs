@@ -13,7 +13,7 @@ use super::desk::{Desk, Run, Taken};
 use crate::Hub;
 
 /// A batch stops growing here, so that the sockets are never left alone for long.
-const FULL: usize = 256;
+pub const FULL: usize = 256;
 /// Batches that come back from the log together share one signature, up to this many submissions.
 /// Each doubling adds a hash to the proofs.
 const MOST_SIGNED_TOGETHER: usize = 512;

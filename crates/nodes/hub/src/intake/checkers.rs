@@ -12,7 +12,7 @@ use meterline_verify::Verifier;
 use parking_lot::Mutex;
 use tokio::sync::oneshot::{self, error::RecvError};
 
-use super::batch::Batch;
+use super::batch::{Batch, FULL};
 use crate::Hub;
 
 /// A batch, and its command for the log.
@@ -21,7 +21,7 @@ type Errand = (Batch, oneshot::Sender<Checked>);
 
 pub struct Checkers {
     pool: Mutex<Pool<Errand>>,
-    /// A smaller batch is checked in about the time that it takes to hand it over and back.
+    /// A batch that is not full has emptied the desk, so its thread would only wait for the checker.
     worth_lending: usize,
 }
 
@@ -31,7 +31,7 @@ impl Checkers {
         let count = tuning.checker_threads(&hub.host);
         let checkers = Arc::new(Self {
             pool: Mutex::new(Pool::new(count)),
-            worth_lending: tuning.lent_batch(),
+            worth_lending: tuning.lent_batch.unwrap_or(FULL),
         });
         for _ in 0..count {
             hub.spawn("checker", Priority::Foreground, checkers.clone().serve(hub.clone()));
