@@ -20,7 +20,7 @@ use meterline_settlement::{Authentic, Checked, Envelope};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, oneshot, watch},
-    time::timeout,
+    time::{Instant, timeout, timeout_at},
 };
 
 use self::{
@@ -31,6 +31,8 @@ use crate::machine::{Command, Mock, Verdict, View};
 
 /// Entries that one thread has on their way through the log.
 const MAX_PROPOSED: usize = 16;
+/// A batch that is not full follows the one before it no sooner. A block takes a hundred times as long.
+const BATCH_GAP: Duration = Duration::from_millis(20);
 /// How often a sender is told that its transaction is still waiting.
 const WAITING_INTERVAL: Duration = Duration::from_secs(3);
 
@@ -51,6 +53,7 @@ struct Shared {
     view: View,
     queue: Mutex<Queue<Offer>>,
     has_work: Notify,
+    gap_ends: Mutex<Instant>,
     in_flight: Mutex<InFlight>,
 }
 
@@ -76,6 +79,7 @@ impl Intake {
             view: view.clone(),
             queue: Mutex::new(Queue::new(threads)),
             has_work: Notify::new(),
+            gap_ends: Mutex::new(Instant::now()),
             in_flight: Mutex::default(),
         });
         let running = watch::Sender::new(());
@@ -113,8 +117,7 @@ impl Intake {
         let (is_waiting, mut accepted) = oneshot::channel();
         let cost = envelope.cost();
         let offer = Offer { envelope, verdict, is_waiting: Some(is_waiting) };
-        let _place = Place(shared, shared.queue.lock().push(cost, offer, Offer::accept));
-        shared.has_work.notify_one();
+        let _place = Place(shared, shared.push(cost, offer));
         loop {
             let before = shared.queue.lock().progress();
             if timeout(WAITING_INTERVAL, &mut accepted).await.is_ok() {
@@ -180,24 +183,38 @@ impl Shared {
         chain.read(|chain| chain.screen(&envelope)).map_or(Ok(envelope), Err)
     }
 
-    /// A log entry costs every replica far more than a transaction in it. So a thread that has one on
-    /// its way takes only a full batch. Cancel-safe.
+    /// Only a batch's first offer and those that find it full wake a thread.
+    fn push(&self, cost: u64, offer: Offer) -> Ticket {
+        let mut queue = self.queue.lock();
+        let was_empty = queue.is_empty();
+        let ticket = queue.push(cost, offer, Offer::accept);
+        if was_empty || queue.has_full_batch() {
+            self.has_work.notify_one();
+        }
+        ticket
+    }
+
+    /// A log entry costs every replica far more than a transaction in it. So a batch must be full if
+    /// its thread has one on its way, or if any thread has just taken one. Cancel-safe.
     async fn next_batch(&self, must_be_full: bool) -> Vec<Offer> {
         loop {
-            let (batch, has_more) = {
-                let mut queue = self.queue.lock();
-                match must_be_full && !queue.has_full_batch() {
-                    true => (Vec::new(), false),
-                    false => (queue.take_batch(Offer::accept), !queue.is_empty()),
+            let gap_ends = {
+                let (mut queue, mut gap_ends) = (self.queue.lock(), self.gap_ends.lock());
+                let (now, may_take_part) = (Instant::now(), !must_be_full && !queue.is_empty());
+                if queue.has_full_batch() || (may_take_part && now >= *gap_ends) {
+                    *gap_ends = now + BATCH_GAP;
+                    let batch = queue.take_batch(Offer::accept);
+                    if !queue.is_empty() {
+                        self.has_work.notify_one();
+                    }
+                    return batch;
                 }
+                may_take_part.then_some(*gap_ends)
             };
-            if has_more {
-                self.has_work.notify_one();
+            match gap_ends {
+                Some(at) => drop(timeout_at(at, self.has_work.notified()).await),
+                None => self.has_work.notified().await,
             }
-            if !batch.is_empty() {
-                return batch;
-            }
-            self.has_work.notified().await;
         }
     }
 
