@@ -2,17 +2,17 @@
 //!
 //! An entry costs each replica up to 500 µs of CPU whatever its size, so under load entries should
 //! grow instead of multiplying. Only a lightly loaded leader with nothing uncommitted sends a command
-//! at once. Otherwise entries leave a gap apart, as far as there is room: for `entries_in_flight`, and
-//! for as many more as leave in one round trip.
+//! at once. Otherwise entries leave a gap apart, or two under a heavy load, as far as there is room:
+//! for `entries_in_flight`, and for as many more as leave in one round trip.
 
 use std::{collections::VecDeque, time::Duration};
 
 use tokio::time::Instant;
 
 const GAP: Duration = Duration::from_millis(2);
-/// An entry of this size earns a whole gap, and a smaller one its share. So a load is light up to
-/// 8 MB a second.
+/// An entry earns a gap for each so many bytes. So a load is light up to 8 MB a second.
 const GAP_BYTES: usize = 16 << 10;
+const MOST_EARNED_GAPS: usize = 2;
 /// The most entries that distance adds to those in flight. It is half of a follower's window.
 const MOST_ON_THE_WAY: usize = 32;
 
@@ -57,8 +57,8 @@ impl Cadence {
             self.uncommitted.len() < self.most_uncommitted && full_entries < self.entries_in_flight;
         match () {
             () if waiting_bytes == 0 || !has_room => Due::Later,
-            () if waiting_bytes >= self.full_bytes || now >= self.sent_at + self.gap => Due::Now,
-            () if !self.uncommitted.is_empty() => Due::Later,
+            () if waiting_bytes >= self.full_bytes => Due::Now,
+            () if !self.uncommitted.is_empty() && now < self.sent_at + self.gap => Due::Later,
             () if now + GAP < self.paid_until => Due::At(self.paid_until - GAP),
             () => Due::Now,
         }
@@ -67,7 +67,7 @@ impl Cadence {
     pub fn sent(&mut self, bytes: usize, now: Instant) {
         self.uncommitted.push_back(bytes.min(self.full_bytes));
         self.sent_at = now;
-        let earned = GAP * bytes.min(GAP_BYTES) as u32 / GAP_BYTES as u32;
+        let earned = GAP * bytes.min(MOST_EARNED_GAPS * GAP_BYTES) as u32 / GAP_BYTES as u32;
         self.paid_until = self.paid_until.clamp(now, now + GAP) + earned;
     }
 
@@ -111,8 +111,9 @@ mod tests {
     fn entries_follow_the_load_and_the_distance() {
         for (case, bytes_a_tick, commit, round_trip, expected) in [
             ("a light load goes with each commit", 100, 5, 1, (2000, 5)),
-            ("a heavy one keeps the gap", 5000, 5, 1, (500, 20)),
-            ("distance makes nothing wait for room", 5000, 310, 300, (500, 20)),
+            ("a heavy one keeps two gaps", 5000, 5, 1, (250, 40)),
+            ("distance makes nothing wait for room", 100, 310, 300, (500, 20)),
+            ("under a heavy load either", 5000, 310, 300, (250, 40)),
             ("slow syncs space entries evenly", 100, 300, 1, (100, 100)),
             ("full entries do not wait", 1 << 20, 5, 1, (5000, 2)),
             ("and distance adds none of those", 1 << 20, 1000, 990, (30, 996)),
@@ -129,7 +130,7 @@ mod tests {
             cadence.sent(2 << 20, now);
             cadence.committed(TICK, TICK);
         }
-        assert_eq!(cadence.due(1, now), Due::At(now + GAP));
-        assert_eq!(cadence.due(1, now + GAP), Due::Now);
+        assert_eq!(cadence.due(1, now), Due::At(now + 2 * GAP));
+        assert_eq!(cadence.due(1, now + 2 * GAP), Due::Now);
     }
 }
