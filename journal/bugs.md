@@ -213,6 +213,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [While no validator answered, the watcher began to present 22 s after a freeze](bug-new-freeze-unseen-while-fetching-proofs.md) | While it fetches proofs ahead of a freeze, the watcher looks the hub up each second. |
 | [Behind a middleware, a payer was told `meterline_frozen` of a voucher that was charged](bug-new-frozen-said-of-a-charged-voucher.md) | The x402 binding has one more error code, `meterline_inconclusive`. |
 | [If somebody else froze a hub and none of its validators answered for the whole window, a provider lost the receipts that were in no root](bug-new-frozen-without-validators.md) | The ledger has two more actions and two more tables. A reserved pair's proof becomes public, and its payer's refund needs a validator and one more fee. |
+| [A gateway that started just as PostgreSQL failed over could exit](bug-new-gateway-exits-at-its-start.md) | None. |
 | [A leader that had lost the ledger kept the lead for as long as its followers' reports were sometimes missing](bug-new-grace-period-restarted.md) | None. |
 | [After an agent's restart, a dear call that began beside a cheap one guessed, and then paid for no answer](bug-new-guess-behind-a-cheap-call.md) | One inquiry for each dear call that begins before the wallet has learned its total at that provider. |
 | [If a count that began after a hub was retired moved to another store, a lost answer at that hub got no credit](bug-new-handover-at-a-retired-hub.md) | None is known. |

@@ -12,7 +12,9 @@ import pytest
 from disks import mount
 from fleet import PRICE, SHORT_WINDOW, VALIDATORS, require, until, within
 from meterline import new_call_id
+from proxies import OnThread
 from servers import PASSWORD
+from tcp_proxy import Stream
 
 
 def status_of(shop, gate, total):
@@ -282,3 +284,29 @@ def test_every_instance_stops_selling_once_another_store_is_named(fleet, shop):
     for gate in gates:
         assert within(180, lambda: status_of(shop, gate, next(totals)) in (503, None)), shop.log(0)  # noqa: B023
     assert [status_of(shop, gate, 0) == 200 for gate in gates] == [False, False]
+
+
+class FailsAtTheSweep(OnThread):
+    """The database is lost when it is first asked for dead instances' calls, and until `is_down` is cleared."""
+
+    has_failed = is_down = False
+
+    def on_read(self, stream: Stream) -> None:
+        if not self.has_failed and b"FROM call WHERE deadline_ms" in stream.held:
+            self.has_failed = self.is_down = True
+        if self.is_down:
+            raise EOFError
+
+    def on_end(self, stream: Stream) -> None:
+        stream.connection.close()
+
+
+def test_an_instance_outlasts_an_outage_that_begins_in_the_last_step_of_its_start(fleet, shop):
+    fleet.launch()
+    fleet.start_api()
+    proxy = FailsAtTheSweep(fleet.address(), shop.database.address)
+    shop.spawn(0, url=shop.database.url().replace(shop.database.address, proxy.address))
+    until("the outage", lambda: "the store is unavailable" in shop.log(0))
+    proxy.is_down = False
+    assert shop.has_started(0), shop.log(0)
+    fleet.sell(f"http://{fleet.host}:8402")

@@ -19,11 +19,11 @@ use meterline_host::Os;
 use meterline_keeper::{Keeper, Location, Policy, despite_outages, refunds::RefundPolicy};
 use meterline_orders::{Order, Purpose, Token};
 use meterline_payments::{Accepted, Outcome, Processor, Refused};
-use meterline_protocol::{Amount, HubId, LedgerId, SecretKey};
+use meterline_protocol::{Amount, HubId, LedgerId, SecretKey, ledger::BLOCK_INTERVAL};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
-    time::{Instant, timeout_at},
+    time::{Instant, timeout, timeout_at},
 };
 
 use self::{closed_hubs::ClosedHubs, slow_payments::SlowPayments, unsent::Unsent};
@@ -122,7 +122,11 @@ impl Instance {
             let name = format!("unsent-{owner}-{}", own.metadata()?.ino());
             unsent = Unsent::recover(&own, name, &processor).await?;
         }
-        processor.recover().await?;
+        while let Err(why) = processor.recover().await {
+            // Only a database comes back, and only if it has not failed for good.
+            let failure = timeout(BLOCK_INTERVAL, keeper.store().failed());
+            ensure!(folder.is_none() && failure.await.is_err(), why);
+        }
         Ok(Arc::new(Self {
             keeper,
             processor,
