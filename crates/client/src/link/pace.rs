@@ -20,6 +20,8 @@ const LARGE_FRAME: usize = 32;
 const SHORT_GAP_GAIN: u32 = 3;
 /// A longer gap saves few more packets. So it is only half of the excess delay, and ends with the answers.
 const MAX_SHORT_GAP: Duration = Duration::from_millis(8);
+/// No hub is further away than this. A connection that begins with a backlog sees no lower latency.
+const MAX_BASE_LATENCY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Pace {
@@ -68,7 +70,8 @@ impl Pace {
     }
 
     fn gap_for(&self, latency: Duration) -> Duration {
-        let queueing_delay = latency.saturating_sub(self.lowest_latency.unwrap_or(latency));
+        let base_latency = self.lowest_latency.unwrap_or(latency).min(MAX_BASE_LATENCY);
+        let queueing_delay = latency.saturating_sub(base_latency);
         let excess = queueing_delay.saturating_sub(TARGET_DELAY);
         let short_gap = (excess * SHORT_GAP_GAIN).min(MAX_SHORT_GAP);
         short_gap.max(excess / 2)
@@ -129,6 +132,7 @@ mod tests {
             ("well beyond it", &[3, 16], 1, 8),
             ("a congested network", &[3, 404], LARGE_FRAME - 1, 200),
             ("a large frame", &[3, 404], LARGE_FRAME, 0),
+            ("a backlog from the start", &[4501], 1, 2000),
             ("a stall that has ended", &[3, 9000, 3], 1, 0),
         ] {
             let (mut pace, now) = after(latencies_ms);
@@ -142,7 +146,12 @@ mod tests {
 
     #[test]
     fn a_link_that_gets_no_answers_backs_off() {
-        let (mut pace, began) = after(&[3]);
+        assert!((15..40).contains(&frames_without_answers(&[3])));
+        assert!(frames_without_answers(&[]) < 540, "on a new connection");
+    }
+
+    fn frames_without_answers(earlier_latencies_ms: &[u32]) -> usize {
+        let (mut pace, began) = after(earlier_latencies_ms);
         let mut frames = 0;
         for ms in 0..10_000 {
             let now = began + ms * MS;
@@ -151,7 +160,7 @@ mod tests {
                 frames += 1;
             }
         }
-        assert!((15..40).contains(&frames), "{frames}");
+        frames
     }
 
     #[test]
