@@ -32,6 +32,8 @@ pub struct Shedder {
     /// A link that waits long for each turn meets many silences, so it is excused only for the first
     /// one since it last caught up.
     excused_until: Option<Instant>,
+    /// An outage lasts until the first answer. A replica that is starting accepts a link long before that.
+    awaits_first_answer: bool,
     period: Period,
     was_falling_behind: bool,
     /// For how many periods in a row the backlog has grown beyond [`LAGGING`].
@@ -60,6 +62,7 @@ impl Shedder {
             backlog: 0,
             last_progress: now,
             excused_until: None,
+            awaits_first_answer: false,
             period: Period::new(now, 0),
             was_falling_behind: false,
             lagging: 0,
@@ -104,6 +107,7 @@ impl Shedder {
             self.note_outage(backlog, now);
         }
         self.last_progress = now;
+        self.awaits_first_answer = false;
         self.backlog = backlog;
         self.period.answered += count;
         if backlog == 0 {
@@ -117,7 +121,8 @@ impl Shedder {
 
     /// Whether the hub has been silent for a period, for the first time since the link last caught up.
     pub fn may_be_in_outage(&self, now: Instant) -> bool {
-        now - self.last_progress >= PERIOD && self.excused_until.is_none() && self.limit.is_none()
+        let is_first = self.excused_until.is_none() || self.awaits_first_answer;
+        now - self.last_progress >= PERIOD && is_first && self.limit.is_none()
     }
 
     /// Whether the backlog is long and keeps growing. One period proves nothing, since a burst after
@@ -127,7 +132,8 @@ impl Shedder {
     }
 
     pub fn note_outage(&mut self, backlog: usize, now: Instant) {
-        *self = Self { backlog, excused_until: Some(now + CATCHING_UP), ..Self::new(now) };
+        let excused_until = Some(now + CATCHING_UP);
+        *self = Self { backlog, excused_until, awaits_first_answer: true, ..Self::new(now) };
     }
 
     fn end_period(&mut self, now: Instant) {
@@ -223,6 +229,18 @@ mod tests {
         let after_an_outage = |ticks| run(&[(100, 5, 10), (200, 60, 0), (ticks, 60, 10)]).0;
         assert_eq!(after_an_outage(990), 0);
         assert!(after_an_outage(1010) > 0);
+    }
+
+    #[test]
+    fn the_wait_for_a_replica_to_start_is_part_of_the_outage() {
+        let began = Instant::now();
+        let mut shedder = Shedder::new(began);
+        shedder.note_outage(1000, began);
+        for second in 9..18 {
+            let now = began + PERIOD * second;
+            assert_eq!(shedder.answered(90, 1000 + 10 * second as usize, now), second == 9);
+            assert!(shedder.admits(|| now), "after {second} s");
+        }
     }
 
     #[test]
