@@ -45,6 +45,8 @@ const SPARE_ROUND: usize = 1024;
 const MIN_TURN: usize = 8;
 /// In a congested queue, a reserved turn is what the sender's providers send in this part of a second.
 const RESERVED_TURNS_A_SECOND: f64 = 16.0;
+/// A fast server gives longer ones, as far as one for everyone fits in this part of [`BURST_TIME`].
+const ROUND_PART: usize = 2;
 /// A server that has answered nothing for this long is stuck, and not busy.
 const LATELY: Duration = Duration::from_secs(1);
 
@@ -226,7 +228,10 @@ impl<T> FairQueue<T> {
             line.charge(&mut sender.spare, out.len() - before, parties);
             self.spare_window.sent(out.len() - before);
         } else if is_congested {
-            sender.backlog.take_covered(room.min(reserved_turn(rate)), out);
+            // Each turn costs a proof and a packet, so turns of one voucher would make a server slowest
+            // when it has most to do. A second's worth is the limit, which gives a tiny rate nothing.
+            let batched = (self.speed.burst() / ROUND_PART / (line.len() + 1)).min(rate as usize);
+            sender.backlog.take_covered(room.min(reserved_turn(rate).max(batched)), out);
             line.charge(&mut sender.reserved, out.len() - before, rate.max(1.0));
         } else {
             sender.backlog.take_covered(room, out);

@@ -339,3 +339,21 @@ fn covered_vouchers_are_sorted_by_provider_only_where_that_spares_a_long_wait() 
     assert!(!batches_in_order(40_000, 100_000, 400).contains(&false));
     assert!(!batches_in_order(2000, 100_000, 10).contains(&true));
 }
+
+#[test]
+fn a_fast_server_takes_light_senders_backlogs_in_turns_that_share_a_proof() {
+    // What the server answers in one burst, the rate of each of 100 senders, and its turn.
+    for (burst, rate, turn) in [(1600, 10, 8), (20_000, 10, 10), (20_000, 1, 1), (200, 10, 1)] {
+        let (rates, now) = (rates_of([rate; 100].into_iter()), Instant::now());
+        let (mut queue, allowances) = (FairQueue::new(1), rates.allowances(now));
+        queue.measure_speed(burst, now);
+        let share = Share { rate: rate.into(), parties: 1.0, is_shared: false };
+        for party in 0..100 {
+            let items = (0..300).map(|total| (submission(party, total), ()));
+            queue.push(party.into(), share, items, allowances, WINDOW);
+        }
+        let mut out = Vec::new();
+        assert!(!queue.next_turn(256, allowances, &mut out).unwrap().is_spare);
+        assert_eq!(out.len(), turn, "{burst} and {rate}");
+    }
+}
