@@ -223,8 +223,7 @@ impl Monitor {
         let is_replaying = is_in_touch && (is_fit || is_catching_up);
         let voters = view.reports.iter().filter(|(id, _)| node.members.is_voter(*id));
         let peers = Vec::from_iter(voters.map(|(_, report)| report.serving));
-        status.starting =
-            self.start.look(view.now, timeouts, node.members.majority(), is_replaying, &peers);
+        status.starting = self.start.look(view.now, node.members.majority(), is_replaying, &peers);
 
         self.hand_over_if_outdone(node, raft, &view, &health);
         *node.health.lock() = health;

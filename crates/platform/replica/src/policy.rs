@@ -67,15 +67,15 @@ pub enum Start {
 }
 
 impl Start {
-    /// For how many ticks a replica keeps its clients once a majority may serve without it.
-    const GRACE_TICKS: u32 = 10;
+    /// How long a replica keeps its clients once a majority may serve without it. The others have
+    /// backlogs of their own by then, and each client that leaves and returns costs two handshakes.
+    const GRACE: Duration = Duration::from_millis(2500);
 
     /// `peers` says of each that is heard from whether it serves. A replica `is_replaying` if it
     /// has a leader, is past the barrier and makes progress, and will serve once it is level.
     pub fn look(
         &mut self,
         now: Instant,
-        timeouts: Timeouts,
         majority: usize,
         is_replaying: bool,
         peers: &[bool],
@@ -86,7 +86,7 @@ impl Start {
             Self::Unled if is_replaying && is_group_down => Self::Together(now),
             Self::Together(_) if !is_replaying => Self::Over,
             Self::Together(_) if is_group_down => Self::Together(now),
-            Self::Together(at) if now - at >= timeouts.ticks(Self::GRACE_TICKS) => Self::Over,
+            Self::Together(at) if now - at >= Self::GRACE => Self::Over,
             same => same,
         };
         matches!(self, Self::Together(_))
@@ -300,7 +300,7 @@ mod tests {
         // The time, whether it is replaying, its peers, and whether it is starting.
         type Look = (u64, bool, &'static [bool], bool);
         let cases: [(_, &[Look]); 5] = [
-            ("an unheard peer may serve", &[(0, true, none, true), (500, true, &[true], false)]),
+            ("an unheard peer may serve", &[(0, true, none, true), (2500, true, &[true], false)]),
             (
                 "a restart of one",
                 &[(0, true, &[], false), (50, true, one, false), (99, true, none, false)],
@@ -315,17 +315,16 @@ mod tests {
                 &[
                     (0, true, none, true),
                     (2000, true, one, true),
-                    (2450, true, both, true),
-                    (2500, true, both, false),
+                    (4450, true, both, true),
+                    (4500, true, both, false),
                 ],
             ),
         ];
-        let timeouts = Timeouts::new(&crate::Tuning::default(), Duration::ZERO);
         for (case, looks) in cases {
             let (mut start, began) = (Start::default(), Instant::now());
             for &(ms, is_replaying, peers, expected) in looks {
                 let now = began + Duration::from_millis(ms);
-                assert_eq!(start.look(now, timeouts, 2, is_replaying, peers), expected, "{case}");
+                assert_eq!(start.look(now, 2, is_replaying, peers), expected, "{case}");
             }
         }
     }
