@@ -9,7 +9,7 @@ use futures_util::future::BoxFuture;
 use tokio::sync::Notify;
 
 use super::machine::Wishes;
-use crate::route::{Connection, Search};
+use crate::route::{Connection, ReliefBackoff, Search};
 
 type Errand = BoxFuture<'static, Connection>;
 
@@ -18,6 +18,7 @@ pub struct Errands {
     endpoint: usize,
     escape: Option<Errand>,
     relief: Option<Errand>,
+    relief_backoff: ReliefBackoff,
     homecoming: Option<Errand>,
     /// Hastens that.
     pressed: Arc<Notify>,
@@ -35,12 +36,13 @@ impl Errands {
         let pressed = Arc::<Notify>::default();
         let homecoming: Errand = Box::pin(search.clone().improve(endpoint, key, pressed.clone()));
         let (escape, relief, successor) = (None, None, None);
-        Self { search, endpoint, escape, relief, homecoming: Some(homecoming), pressed, successor }
+        let (homecoming, relief_backoff) = (Some(homecoming), ReliefBackoff::default());
+        Self { search, endpoint, escape, relief, relief_backoff, homecoming, pressed, successor }
     }
 
     /// Starts the searches that are wished for, and ends the others.
     pub fn follow(&mut self, wishes: Wishes) {
-        let Self { search, endpoint, escape, relief, .. } = self;
+        let Self { search, endpoint, escape, relief, relief_backoff, .. } = self;
         if wishes.is_served {
             search.served();
         }
@@ -51,7 +53,8 @@ impl Errands {
             *escape = wishes.escape.then(|| Box::pin(search.clone().escape(*endpoint)) as Errand);
         }
         if wishes.relief != relief.is_some() {
-            *relief = wishes.relief.then(|| Box::pin(search.clone().relief(*endpoint)) as Errand);
+            let begin = || search.clone().relief(*endpoint, relief_backoff.clone());
+            *relief = wishes.relief.then(|| Box::pin(begin()) as Errand);
         }
     }
 

@@ -9,7 +9,7 @@ use std::{
 use meterline_host::{Stream, frame};
 use meterline_protocol::{
     PublicKey, VERSION,
-    hub::{Goodbye, Hello, MAX_REPLY, Reply, Request},
+    hub::{Goodbye, Hello, MAX_REPLY, Query, Reply, Request},
     relay::RelayInfo,
 };
 use tokio::time::{Instant, sleep, timeout};
@@ -36,11 +36,15 @@ pub(crate) struct Connection {
 impl Connection {
     /// Whether a replica to which nothing has been submitted yet says that no vouchers wait there.
     pub(super) async fn has_room(&mut self) -> bool {
+        matches!(self.ping().await, Some(Reply::Pong))
+    }
+
+    pub(crate) async fn ping(&mut self) -> Option<Reply> {
         let ping = async {
             frame::send(&mut self.stream, &Request::Ping).await.ok()?;
             self.reader.next(&mut self.stream).await.ok()
         };
-        matches!(timeout(HANDSHAKE_TIMEOUT, ping).await, Ok(Some(Reply::Pong)))
+        timeout(HANDSHAKE_TIMEOUT, ping).await.ok()?
     }
 }
 
@@ -138,6 +142,25 @@ impl Route {
             greeted
         });
         visit.await.ok()?.ok()
+    }
+
+    /// Whether `relay` promptly says, on a new channel, that vouchers wait at the hub. One that is too
+    /// busy to read says `SlowDown` unasked. So a query that it denies follows the ping, and shows when
+    /// that has been answered.
+    pub(super) async fn is_blamed_by(self: &Arc<Self>, relay: usize, identity: &Identity) -> bool {
+        let ask = async {
+            let Connection { stream, reader, .. } = &mut self.visit(relay, identity).await?;
+            for request in [Request::Ping, Request::Ask { id: 0, query: Query::Rules }] {
+                frame::send(stream, &request).await.ok()?;
+            }
+            loop {
+                match reader.next(stream).await.ok()? {
+                    Reply::SlowDown => {}
+                    reply => return Some(reply),
+                }
+            }
+        };
+        matches!(timeout(HANDSHAKE_TIMEOUT, ask).await, Ok(Some(Reply::Found { .. })))
     }
 
     /// Resolves once a whole `span` has passed in which the endpoint answered no handshake.

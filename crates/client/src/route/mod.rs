@@ -38,7 +38,7 @@ pub(crate) use self::{
     multiplex::LastWrite,
     outgoing::{Outgoing, return_buffer, take_buffer},
     relay_pool::RelayPool,
-    search::Search,
+    search::{ReliefBackoff, Search},
 };
 use crate::{Ledger, receipt_key::ReceiptKey};
 

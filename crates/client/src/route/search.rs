@@ -4,10 +4,12 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
+use meterline_host::note_rare;
 use meterline_protocol::{
     PublicKey,
     hub::{Goodbye, Party},
 };
+use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, sleep_until, timeout, timeout_at},
@@ -32,6 +34,28 @@ const OVERLOADED_RETURN_DELAY: Duration = Duration::from_secs(1);
 const ANY_ZONE_FOR: Duration = Duration::from_secs(600);
 /// About how often a link that has no trouble looks for changes to its hub's relays.
 const ROUTINE_LOOKUP_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// Spaces one connection's rounds of [`Search::relief`], over all its searches. At a hub that just keeps
+/// up, thousands of backlogs grow and shrink by turns, and each time a search begins and ends.
+#[derive(Clone, Default)]
+pub(crate) struct ReliefBackoff(Arc<Mutex<Option<NextRound>>>);
+
+#[derive(Clone, Copy)]
+struct NextRound {
+    at: Instant,
+    backoff: Duration,
+}
+
+impl ReliefBackoff {
+    async fn wait(&self, route: &Route) {
+        let next = self.0.lock().filter(|next| next.at.elapsed() < RETURN_INTERVAL);
+        if let Some(next) = next {
+            sleep_until(next.at).await;
+        }
+        let backoff = (next.map_or(ESCAPE_BACKOFF, |next| next.backoff) * 2).min(RETURN_INTERVAL);
+        *self.0.lock() = Some(NextRound { at: Instant::now() + route.jitter(backoff), backoff });
+    }
+}
 
 /// One client's search for an endpoint that serves.
 #[derive(Clone)]
@@ -254,10 +278,15 @@ impl Search {
 
     /// Finds a replica that has no queue, for a link that `from` answers too slowly. If the whole hub
     /// is overloaded there is none, and the link keeps its place.
-    pub async fn relief(self, from: usize) -> Connection {
+    pub async fn relief(self, from: usize, backoff: ReliefBackoff) -> Connection {
         self.stay().await;
-        let mut backoff = ESCAPE_BACKOFF;
         loop {
+            backoff.wait(&self.route).await;
+            // Asking the relay costs no handshake. Those of all providers would take a hub's CPU.
+            if self.route.is_relay(from) && self.route.is_blamed_by(from, &self.identity).await {
+                note_rare("hub-blamed");
+                continue;
+            }
             let count = self.route.replica_count();
             let first = self.route.system.random() as usize % count;
             for replica in (first..first + count).map(|place| place % count) {
@@ -269,8 +298,6 @@ impl Search {
                     return connection;
                 }
             }
-            backoff = (backoff * 2).min(RETURN_INTERVAL);
-            sleep(self.route.jitter(backoff)).await;
         }
     }
 

@@ -1,6 +1,9 @@
 //! A scripted relay, and what a provider does when it is slow.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use meterline_client::{
     Identity,
@@ -35,11 +38,14 @@ pub fn open(behind: Hub) -> Stream {
     });
     tokio::spawn(async move {
         let mut reader = frame::Reader::new(MAX_REQUEST + ENVELOPE_BYTES);
-        let mut channels = BTreeMap::new();
+        let (mut channels, mut used) = (BTreeMap::new(), BTreeSet::new());
         while let Ok(Envelope::<Request> { channel, message }) = reader.next(&mut from).await {
             let Some(request) = message else { continue };
             if let Request::Hello(_) = request {
-                let stream = behind.dial("0", key().public(), None).await.unwrap();
+                let mut stream = behind.dial("0", key().public(), None).await.unwrap();
+                if behind.0.lock().blames_the_hub {
+                    stream = buffered(stream);
+                }
                 let ((mut from, to), replies) = (tokio::io::split(stream), replies.clone());
                 channels.insert(channel, to);
                 tokio::spawn(async move {
@@ -49,17 +55,39 @@ pub fn open(behind: Hub) -> Stream {
                     }
                 });
             }
+            if let Request::Submit(_) = request {
+                used.insert(channel);
+            }
+            if matches!(request, Request::Ping) && !used.contains(&channel) {
+                // The first is what a relay says unasked while it is too busy to read.
+                let answer =
+                    if behind.0.lock().blames_the_hub { Reply::SlowDown } else { Reply::Pong };
+                for reply in [Reply::SlowDown, answer] {
+                    let _ = replies.send(Envelope { channel, message: Some(reply) });
+                }
+                continue;
+            }
             let _ = frame::send(channels.get_mut(&channel).unwrap(), &request).await;
         }
     });
     Box::new(ours)
 }
 
+/// A sound relay reads on, however slow its hub is.
+fn buffered(mut stream: Stream) -> Stream {
+    let (ours, mut theirs) = tokio::io::duplex(usize::MAX);
+    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut theirs, &mut stream).await });
+    Box::new(ours)
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_provider_leaves_a_starved_relay_unless_the_replicas_are_starved_too() {
-    for replicas in [Mood::Well, Mood::Starved] {
+    for (replicas, blames_the_hub) in
+        [(Mood::Well, false), (Mood::Starved, false), (Mood::Starved, true)]
+    {
         let (hub, behind) = (Hub::default(), Hub::default());
         behind.set(0, Mood::Starved);
+        behind.0.lock().blames_the_hub = blames_the_hub;
         hub.0.lock().moods = [replicas; 3];
         hub.0.lock().relay = Some(behind);
         let ((_client, route), (sender, mut deliveries)) =
@@ -79,7 +107,8 @@ async fn a_provider_leaves_a_starved_relay_unless_the_replicas_are_starved_too()
         if replicas == Mood::Well {
             assert!(shed == 0 && longest < 5000, "{shed} shed, {longest} ms");
         } else {
-            assert!(shed > 0 && hub.0.lock().dials < 60, "{}", hub.0.lock().dials);
+            let dials = hub.0.lock().dials;
+            assert!(shed > 0 && dials < if blames_the_hub { 2 } else { 60 }, "{dials}");
         }
     }
 }

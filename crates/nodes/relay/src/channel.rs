@@ -113,10 +113,18 @@ impl Channel {
             || (self.was_told_cut_off && self.upstream.is_unreachable())
         {
             Reply::CutOff
-        } else if self.unanswered > 0 && links.is_busy(self.sender) {
+        } else if self.is_queueing(links) {
             Reply::SlowDown
         } else {
             Reply::Pong
+        }
+    }
+
+    /// A provider that has submitted nothing yet is asking whether it would have to wait at the hub too.
+    fn is_queueing(&self, links: &HubLinks) -> bool {
+        match self.next_number {
+            0 => self.upstream.has_queue_at_hub(),
+            _ => self.unanswered > 0 && links.is_busy(self.sender),
         }
     }
 }

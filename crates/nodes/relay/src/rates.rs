@@ -2,6 +2,8 @@
 //!
 //! A relay counts no rates itself. So a provider is established at a relay that has just started,
 //! and at the relay that it moves to when its own fails.
+//!
+//! While vouchers wait at the relay, it also asks whether they wait at the hub.
 
 use std::{
     sync::{Arc, Weak},
@@ -46,6 +48,9 @@ pub async fn follow(
         }
         // If it fails, the next round asks for the same page.
         let _ = keys.update(&directory, &mut inquirer).await;
+        if is_overloaded && inquirer.finds_a_queue().await {
+            upstream.upgrade()?.note_queue_at_hub();
+        }
         is_overloaded = true;
         for _ in 0..2 {
             sleep(SAMPLE_INTERVAL).await;

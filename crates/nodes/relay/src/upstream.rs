@@ -1,11 +1,11 @@
 //! What all of a relay's threads know about one hub. Each has its own [links](crate::hub_links) to it.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use meterline_client::{Inquirer, Route};
 use meterline_listener::Rates;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     Relay,
@@ -21,6 +21,8 @@ use crate::{
 const LINKS_TO_A_HUB: usize = 12;
 /// No relay opens more than this to one hub, unless it has more threads.
 const MAX_LINKS: usize = 6;
+/// A hub is taken to have a queue for this long after it has said so. It is asked twice a second.
+const QUEUE_REMEMBERED: Duration = Duration::from_secs(3);
 
 /// A hub that drops this relay and lists it again gets a new one.
 pub type UpstreamId = u64;
@@ -34,6 +36,7 @@ pub struct Upstream {
     pub rates: Arc<Rates>,
     pub keys: Arc<HubKeys>,
     pub absence: Absence,
+    queue_seen_at: Mutex<Option<Instant>>,
 }
 
 /// How one thread's links were doing at the end of its last pass.
@@ -82,7 +85,17 @@ impl Upstream {
         workers.spawn(first_thread % workers.count(), route.prefer_near_replicas());
         let (queries, asking) = Queries::start(Inquirer::new(route, relay.identity.clone()));
         workers.spawn(first_thread % workers.count(), asking);
-        Self { id, threads, queries, rates, keys: Arc::default(), absence: Absence::default() }
+        let (keys, absence, queue_seen_at) = Default::default();
+        Self { id, threads, queries, rates, keys, absence, queue_seen_at }
+    }
+
+    pub fn note_queue_at_hub(&self) {
+        *self.queue_seen_at.lock() = Some(Instant::now());
+    }
+
+    /// If so, a provider would gain nothing by going around this relay.
+    pub fn has_queue_at_hub(&self) -> bool {
+        self.queue_seen_at.lock().is_some_and(|at| at.elapsed() < QUEUE_REMEMBERED)
     }
 
     /// One for each thread.

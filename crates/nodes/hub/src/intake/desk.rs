@@ -341,12 +341,14 @@ impl<'a> Seat<'a> {
     pub fn answer_ping(&self) {
         let (desk, now) = (self.desk.state.lock(), Instant::now());
         let ((waiting, _), is_busy) = (desk.queue.waiting(self.id), desk.queue.is_busy(now));
+        // A relay speaks for thousands, so it is not told of a queue that ends with this beat.
+        let is_brief = self.client.party == Party::Relay && !desk.queue.is_long();
         drop(desk);
         // A client that has submitted nothing yet is asking whether it would have to wait. If another
         // desk has a backlog, that is about to take whatever room this one has.
         let has_backlog = |desk: &Desk| desk.load(now).is_some_and(Load::has_backlog);
         let is_queueing = match self.next_number {
-            0 => is_busy || self.desks.iter().any(has_backlog),
+            0 => (is_busy && !is_brief) || self.desks.iter().any(has_backlog),
             _ => is_busy && waiting > 0,
         };
         self.client.reply(if is_queueing { &Reply::SlowDown } else { &Reply::Pong });
