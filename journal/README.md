@@ -82,6 +82,7 @@ Each bug has an entry named `bug-*.md`. [bugs.md](bugs.md) lists the fixed ones,
 - [After a failover: the backlog, not the election](after-a-failover.md)
 - [The collapse after a blackout: answers waited behind new connections](collapse-after-a-blackout.md)
 - [Where a fault's seconds go, and a backlog after a blackout](backlog-after-a-blackout.md)
+- [A congested hub was slower than an uncongested one](working-off-a-backlog.md)
 
 ### Charging
 

@@ -19,6 +19,8 @@ The planted bug for the storm was therefore given to a unit test, since its runn
 **Rates now [outlast a blackout](backlog-after-a-blackout.md), and that did not cure it.** Seeds 2 and 3 of the first four still fail, near 80% where they were at 61% and 82%.
 They also fail with turns of 16 KiB for all providers, with larger reserved turns, and with both and twice the time for handshakes.
 
+**Nor did [longer turns and a pace for new connections](working-off-a-backlog.md).** Seeds 2 and 3 of the first six fail, at 82% and 65%.
+
 **What is left to try.** Write answers without a turn, as a relay does, and let a connection's weight follow its backlog.
 
 **The test.** `a_hub_that_is_short_of_turns_works_off_a_backlog_at_full_speed`.
