@@ -123,7 +123,7 @@ async fn after_a_long_outage_a_provider_finds_the_hub_within_10_s_past_a_relay_a
         let provider = Identity::new(Party::Provider(ProviderId(0)), key());
         let link = Link::open(route, provider, Limits::default(), Collect(sender));
         link.submit(submission(REFUSED.0), 0).unwrap();
-        deliveries.recv().await.unwrap();
+        assert_eq!(deliveries.recv().await.unwrap().0, 0);
 
         behind.set(0, Mood::CutOff);
         hub.0.lock().moods = [Mood::Frozen; 3];
@@ -134,7 +134,7 @@ async fn after_a_long_outage_a_provider_finds_the_hub_within_10_s_past_a_relay_a
         hub.0.lock().moods = [Mood::Well; 3];
         hub.set(turn % 3, [Mood::Frozen, Mood::Dead][turn % 2]);
         let returned = Instant::now();
-        deliveries.recv().await.unwrap();
+        assert_eq!(deliveries.recv().await.unwrap().0, 1);
         assert!(returned.elapsed() < Duration::from_secs(10), "{:?}", returned.elapsed());
     }
 }
