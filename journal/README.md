@@ -42,6 +42,7 @@ Each bug has an entry named `bug-*.md`. [bugs.md](bugs.md) lists the fixed ones,
 - [Roots are computed in idle time](idle-time.md)
 - [Fewer entries and wake-ups](wake-ups.md)
 - [Where a hub's CPU goes](hub-cpu.md)
+- [The costs that do not fall with the load](fixed-costs.md)
 - [A hub across zones](zones.md)
 - [Six trade-offs, and which of them the profile cares about](trade-offs.md)
 

@@ -64,7 +64,7 @@ One run of `hot-hub.toml` at 0.75 for 70 s, on that machine (seed 2329551181): 1
 Against [an earlier run at 0.62](speed-against-2e0b9e42.md#hot-hubtoml) on another machine of that kind, a receipt takes the leader's Raft thread 0.45 µs for 0.70, and the deciding thread 0.47 for 0.60.
 
 We do not know why the waits rose after 30 s. Neither of those threads was full, and the hubs used less CPU then, as in [a slow stretch of the disk](cold-disk.md). Three logs were writing 490 MB a second to one disk.
-But the retry history also reached its horizon at that time, and the longer gap may have begun a backlog. A run with `--data /dev/shm` and no switches would tell these apart.
+But the retry history also reached its horizon at that time, and the longer gap may have begun a backlog. [Later runs](fixed-costs.md#the-hottest-hub) point to fresh memory and to seals.
 
 ## The idle hub
 
