@@ -26,16 +26,22 @@ Pairs that were paid in the last two epochs are still bounded only by the rate, 
 
 Each column is one run of `old-hub.toml`, with the same prefill, on 32 cores of an AMD EPYC without AVX-512 and with one disk. None had a violation or left a voucher unserved, and receipted equalled paid.
 
-| | `e71c9a68` | Urgent checkpoints |
-|---|---|---|
-| The replica's peak | 35.1 GiB | 20.7 GiB |
-| Idle pairs at the restart | 110 million | 197.8 million |
-| Reading and indexing | 3.1 and 1.6 s | 1.9 and 1.7 s |
-| It serves after | 39.5 s | 5.6 s |
-| The median second's p99 | | 17.7 ms |
-| The slowest root, after the restart | 54 s | 34 s |
+| | `e71c9a68` | Urgent checkpoints | `0595eafa`: also compact trees |
+|---|---|---|---|
+| The replica's peak | 35.1 GiB | **20.7 GiB** | **22.3 GiB** |
+| Its peak after the restart | | 19.7 GiB | 18.2 GiB |
+| Idle pairs at the restart | 110 million | 197.8 million | 197.2 million |
+| Reading and indexing | 3.1 and 1.6 s | 1.9 and 1.7 s | 1.6 and 1.4 s |
+| It serves after | 39.5 s | 5.6 s | 3.9 s |
+| The median second's p99 | | 17.7 ms | 16.2 ms |
+| The slowest root, after the restart | 54 s | 34 s | 34 s |
 
-The second run had 19.8 GiB at the end of the prefill, 20.7 under load, and 19.7 after its restart. So the backlog was no longer the main cost, and our 17 GiB had been too low.
+**Both miss the limit of 20 GiB.** The second run had 19.8 GiB at the end of the prefill, so we took the steady state for the main cost, and shrank the trees. **That was only half right.**
+The third run reached its peak two thirds through the prefill. Its first waves have 20 to 30 million pairs, so roots came 20 to 36 s apart, and each wave stayed active for two of those epochs.
+Its checkpoint of over 4 GB then took 22 to 27 s, at about 190 MB/s, and freed nothing until its end. Checkpoints no longer fell further behind, and took 5 s once the waves had 5 million.
+
+What is left to try is to save the leaving pairs in several smaller checkpoints, and to slow the intake while an epoch is huge and its validators are making progress.
+We reckon that a prefill of 5 million pairs in every epoch would stay under 20 GiB, but that would change the benchmark and not the hub.
 
 ## Where the memory is
 
