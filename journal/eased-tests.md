@@ -368,3 +368,4 @@ A tester who wrote none of these changes read every change to an existing test s
 | The Kubernetes example | It waits for the gateway to start before it reads the metrics | The old test was wrong. It demands the same metrics |
 | The wallet case of one budget at three providers | Its third stream first asks for the balance | As strict. The verdicts are the same |
 | Idle pairs, the pace, a starved relay, stored answers, the order's vector, planted `restore-forgets-the-horizon` | New interfaces, or more cases | As strict, or stricter |
+| The tests of Solana and its mirrors | More faults and assertions | Stricter. `commands.sh` could fail by chance, if a deployment ends before its third kill |

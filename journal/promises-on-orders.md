@@ -76,3 +76,14 @@ We rejected one backoff for each round of all endpoints, since every provider wo
 ## Seed 187148
 
 At a load average of up to 290, **G5 and B10 broke, by the product:** [a new instance closed live calls](bug-new-new-instance-closes-live-calls.md), and [pooled funds were asked for again](bug-new-pooled-funds-are-asked-for-again.md). Every other line held.
+
+## Fresh seeds with moves, and the faster recovery of backlogs
+
+These ran on debug builds, at load averages of 50 to 400. Every line about money held in all nine runs.
+
+| Seeds | Longest waits | Result |
+|---|---|---|
+| 184552 | 14.1 s | **B9 broke, by the product:** [the wallets' pauses](bug-new-long-pauses-after-one-instances-outage.md). It looked like the machine's load, but the record showed no stall at that time. This run's hubs were patched to keep one active pair, so that their checkpoints turned urgent |
+| 941200 | 6.0 s | **B10 broke, by the product:** [a gateway exited at its start](bug-new-gateway-exits-at-its-start.md) |
+| Both again, after their fixes | 7.9 and 3.9 s | Held. A seed does not fix the timing, so only the bugs' own tests show the cures |
+| 460864, 788804, 373909, 748718, 835597 | 5.3 to 7.1 s | Held. The last two had both fixes |
