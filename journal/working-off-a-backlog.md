@@ -3,7 +3,7 @@
 **The problem.** After a power cut, a hub that can decide 1.4 million vouchers a second worked off its backlog at 610,000 to 830,000, while 515,000 kept coming.
 On separate machines, a hub with 24 relays and twice its limit of load fell from a million a second to between 150,000 and 400,000.
 
-Each figure is of one run, on 32 cores of an AMD EPYC without AVX-512, of which at most 0.2 were stolen on average. We sampled every thread's CPU and each replica's metrics four times a second. Receipted equalled paid in every run.
+Each figure is of one run, on 32 cores of an AMD EPYC without AVX-512, of which at most 0.3 were stolen on average. We sampled every thread's CPU and each replica's metrics four times a second. Receipted equalled paid in every run.
 
 **The violation that nobody had recorded** in `recovery.toml` was very likely `failover_takes_ten_seconds`. Its seed, 4169028092, again gave two violations at `ae9c1c57`: that one and `backlogs_are_worked_off`. No answer was wrong.
 
@@ -30,19 +30,25 @@ The same causes may explain [the outage of 30 s after a follower's death](idle-p
 |---|---|---|---|---|---|---|
 | `recovery`, seed 4169028092 | Before | 6.8 s | 643,000 | 20.4 s | 215,990 | 2 |
 | | After | 5.6 s | 998,000 | 12.8 s | 0 | 0 |
+| `recovery`, seed 3222852227, with 3 to 4 cores stolen in the first four seconds of service | `441fd7cd`, which is later | 6.1 s | 676,000 | **24.7 s** | **144,203** | 2 |
 | `backlog`, seed 3987805421 | Before | 3.0 s | 836,000 | 14.8 s | 49,296 | 2 |
 | | After | 2.8 s | 1,184,000 | 13.7 s | 2,392 | 2 |
-| The same, cut to 28 s | After, without the longer turns | 3.1 s | 839,000 | 14.6 s | 4,854 | 2 |
+| The same, cut to 28 s | After, without the longer turns | 3.1 s | 916,000 | 14.6 s | 4,854 | 2 |
 | | After, and checkers do not interrupt other threads | 3.4 s | 1,161,000 | 13.5 s | 0 | 1 |
 
-So the longer turns give the speed. **We had expected as much of the pace, and without them it gave none.** It does cut the senders' CPU, from 6.5 cores to 5.8.
+So the longer turns give the speed. **We had expected as much of the pace, and without them it gave little.**
 The last row tested whether checkers take the intake's cores. The intake waited for a core just as long, so that was not kept.
+
+`market-failover.toml` at `441fd7cd`, seed 704893261, had no violation. Its longest waits were 0.77 s for the kill, 0.94 for the pause, 1.46 for the relay and 0.22 for the cut. The relay's fault alone had cost 1.59 s at `ae9c1c57`.
 
 ## What is left
 
 `backlog.toml` still breaks the rule. Half of all new vouchers were prompt 9 s after the power's return, but one replica needed four seconds more than another.
 It had 201,000 a second of the load against 159,000, and began 1.4 s later. The slowest hundredth of the vouchers went at only 1.5 times their rate until the others were done.
 We suspect that those are the busiest senders: a link looks for another replica only while its backlog grows, and its socket never changes threads.
+
+The second run of `recovery.toml` shows that more clearly. One replica began to serve 3.7 s after the first. It then worked off its clients' backlogs alone for ten seconds, while the other two had caught up.
+**Keeping its clients for 2.5 s may have made that worse.** The next thing to try is that a busy link looks for room whenever its backlog is long, and not only while that grows.
 
 This profile is of three seconds in the middle of that backlog, at 1.25 million a second.
 
