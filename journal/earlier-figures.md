@@ -295,7 +295,7 @@ A large root has [its own journal entry](large-seal.md), and [archive.md](archiv
 Each run of `fleet.toml` took 205 virtual machines of 8 cores (AMD EPYC with AVX-512 IFMA): 120 hub replicas, 80 generators, 3 for the ledger, 1 for the claimants and 1 for the archive in S3 that hubs then used.
 Their host took away up to 3.6 of a machine's cores, and their network is a tunnel in user space, whose bare round trip had a p99 of 15 to 76 ms during the runs. So they cannot show a p99 of 20 ms.
 
-The first run's merged report is [results/fleet.json](../docs/results/fleet.json). **The second's was lost** before it was committed. Its figures, and all others of `bba74ca` on this page, are from notes made at the time.
+The first run's merged report is [fleet-40-5f3508b.json](../docs/results/separate-machines/fleet-40-5f3508b.json). **The second's was lost** before it was committed. Its figures, and all others of `bba74ca` on this page, are from notes made at the time.
 
 | Aim | `5f3508b`, with `tuning.window = 16384` | `bba74ca`, as it comes | |
 |---|---|---|---|

@@ -87,3 +87,7 @@ These ran on debug builds, at load averages of 50 to 400. Every line about money
 | 941200 | 6.0 s | **B10 broke, by the product:** [a gateway exited at its start](bug-new-gateway-exits-at-its-start.md) |
 | Both again, after their fixes | 7.9 and 3.9 s | Held. A seed does not fix the timing, so only the bugs' own tests show the cures |
 | 460864, 788804, 373909, 748718, 835597 | 5.3 to 7.1 s | Held. The last two had both fixes |
+
+## After the last fixes
+
+Seven fresh seeds ran side by side on `d2065308`, with four cores each: 347104 to 347110. Every promise held, over 104,000 calls and 863 faults. The longest waits were 4.6, 6.0, 4.6, 7.1, 5.2, 6.0 and 4.4 s.

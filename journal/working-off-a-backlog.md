@@ -18,7 +18,7 @@ Each figure is of one run, on 32 cores of an AMD EPYC without AVX-512, of which 
 | Up to 3,000 handshakes a second followed, for five seconds | Some were those clients' returns. We attribute the rest to searches for a replica with room: at a hub that just keeps up, each backlog grows and shrinks by turns, and each new search began with no backoff | The backoff belongs to the connection |
 | On separate machines, one replica accepted 195,000 handshakes, and a relay 1,830 | Every provider behind a slow relay visited every replica, although the hub was the slow part | The relay asks the hub whether it has a queue, and the provider asks the relay on a new channel |
 
-The last change was tested against a scripted relay and in the simulation, and not yet on separate machines. We rejected a rule that lets only busy providers search, since a small fleet's light ones would then never leave a starved relay.
+The last change was tested against a scripted relay and in the simulation, and [then on separate machines](fleet-at-its-shape.md#the-collapse). We rejected a rule that lets only busy providers search, since a small fleet's light ones would then never leave a starved relay.
 
 The same causes may explain [the outage of 30 s after a follower's death](idle-pairs.md#measured): two congested replicas answered 450,000 a second here, which is less than the load. We did not reproduce that run.
 
