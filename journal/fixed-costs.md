@@ -66,6 +66,8 @@ The second build had rounds of 2 ms, 12 links, entries 4 ms apart, only full bat
 
 ## What is left
 
+At scale 0.8 a receipt [now takes 30 to 32 µs](speed-against-2e0b9e42.md#three-turns), and the aim is missed. The second build held 1.35 for 15 s, with a p99 of 44 ms at 23.3 µs.
+
 **The guess that all of the excess was fixed cost for each round was half wrong.** With rounds of 4 ms a relay still takes 17 µs for an exchange, and small providers make one for nearly every voucher.
 On a Xeon the kernel has 42% of that, cold AES keys about 10%, and no function has over 5%. Validators check each changed pair once in an epoch, and most pairs change at either scale.
 Both fall for each receipt as the load rises, but no cadence can touch them. The settings that we dropped would save 0.7 cores more, and add 4 to 7 ms to p99.

@@ -80,6 +80,38 @@ These are all the runs, in order, but for one of `recovery.toml` after the fifth
 Until the power cut, every 4 s had 2.05 to 2.08 million receipts. From then on they had 0.03, 0.51, 3.43, 3.48, 2.57, 2.34 and 2.06 million, with no core stolen.
 So [the outage of 30 s after a follower's death](idle-pairs.md#measured) did not recur on a quiet host. One run does not show that stolen cores caused it.
 
+## Three turns
+
+`2e0b9e42` (old) and `b99f3861` (new), which has [larger rounds](fixed-costs.md), took turns on the same kind of machine, with runs cut to 15 s. First 48 GiB were written and freed, so that neither paid for fresh memory.
+If old held `hot-hub.toml` at 0.48, it was also tried at 0.5, and new at 0.75. Otherwise new was tried at 0.72. These are all the runs, in order. None had a violation, and receipted equalled paid.
+
+| | Workload | Scale | Seed | Receipts/s | Unserved | p50 | p99 | Median second's p99 | Slowest root, s | µs | Cores: hubs, relays, validators, ledger, generators | Stolen |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| old | market | 0.8 | 3870980153 | 407,068 | 0 | 36.8 | 233.3 | 182.3 | 9.7 | 39.4 | 7.00, 7.32, 1.28, 0.45, 11.8 | 0.4 |
+| old | market | 0.9 | 1590401604 | 456,727 | **4,528** | 64.1 | 1,436 | 1,327 | 11.7 | 35.3 | 7.32, 7.30, 1.25, 0.24, 12.0 | 0.6 |
+| old | hot-hub | 0.48 | 3398772248 | 741,344 | **3,347,042** | 725 | Endless | Endless | 12.0 | 21.7 | 13.3, 0, 2.44, 0.37, 7.6 | 3.9 |
+| new | market | 0.8 | 3920324028 | 407,182 | 0 | 16.2 | 40.3 | 30.6 | 6.7 | 32.1 | 6.39, 4.53, 1.51, 0.64, 8.2 | 1.8 |
+| new | market | 1.4 | 4052631563 | 648,655 | **1,098,793** | 88.3 | Endless | Endless | 9.6 | 24.8 | 7.99, 6.06, 1.66, 0.38, 9.8 | 1.5 |
+| new | hot-hub | 0.72 | 4271308971 | 1,465,259 | 0 | 28.7 | 223.2 | 64.5 | 9.3 | 14.6 | 17.8, 0, 3.27, 0.38, 4.6 | 1.4 |
+| old | market | 0.8 | 2600262481 | 406,364 | 0 | 35.1 | 145.5 | 106.0 | 12.1 | 38.5 | 6.92, 6.95, 1.41, 0.37, 11.7 | 0.6 |
+| old | market | 0.9 | 3541885739 | 457,061 | 0 | 66.6 | 1,533 | 1,188 | 10.4 | 35.8 | 7.41, 7.26, 1.36, 0.34, 12.0 | 0.2 |
+| old | hot-hub | 0.48 | 1276373508 | 977,350 | 0 | 23.7 | 100.1 | 77.3 | 10.0 | 19.8 | 16.2, 0, 2.61, 0.61, 7.2 | 0.1 |
+| old | hot-hub | 0.5 | 92031164 | 1,016,545 | 0 | 22.7 | 128.8 | 87.0 | 9.5 | 19.7 | 16.6, 0, 2.62, 0.77, 7.3 | 0 |
+| new | market | 0.8 | 1728166320 | 406,834 | 0 | 11.9 | 20.8 | 20.2 | 3.4 | 29.9 | 5.92, 4.25, 1.28, 0.72, 7.6 | 0 |
+| new | market | 1.4 | 3135579737 | 711,855 | 0 | 23.9 | 67.8 | 47.6 | 7.8 | 23.4 | 8.45, 6.02, 1.59, 0.59, 9.9 | 0.1 |
+| new | hot-hub | 0.75 | 1173385801 | 1,524,652 | 0 | 19.8 | 100.6 | 41.2 | 9.3 | 14.0 | 17.9, 0, 3.20, 0.37, 4.6 | 0.5 |
+| old | market | 0.8 | 3317204847 | 406,440 | 0 | 26.8 | 94.9 | 69.1 | 9.8 | 39.7 | 7.05, 7.32, 1.37, 0.40, 11.7 | 0.2 |
+| old | market | 0.9 | 2125793141 | 458,034 | 0 | 38.1 | 131.5 | 115.2 | 10.5 | 36.0 | 7.38, 7.32, 1.43, 0.36, 11.9 | 0.2 |
+| old | hot-hub | 0.48 | 317078847 | 971,790 | 0 | 25.4 | 175.7 | 79.4 | 9.4 | 20.0 | 16.2, 0, 2.70, 0.62, 7.0 | 0.1 |
+| old | hot-hub | 0.5 | 1659829236 | 1,019,965 | 0 | 32.0 | 176.5 | 90.6 | 11.7 | 19.3 | 16.5, 0, 2.57, 0.61, 7.2 | 0.3 |
+| new | market | 0.8 | 723187277 | 406,718 | 0 | 12.3 | 22.0 | 20.6 | 3.4 | 31.3 | 6.23, 4.38, 1.40, 0.73, 7.6 | 0.1 |
+| new | market | 1.4 | 1814646056 | 712,397 | 0 | 32.2 | 93.7 | 66.6 | 7.9 | 23.6 | 8.68, 5.88, 1.68, 0.55, 9.7 | 0.4 |
+| new | hot-hub | 0.75 | 1095145544 | 1,523,617 | 0 | 18.3 | 55.2 | 44.3 | 9.2 | 13.9 | 17.6, 0, 3.12, 0.36, 4.5 | 0.2 |
+
+- **We had expected old to fail at 0.5 and at 0.9.** On a quiet host it held the first twice and the second once, so those turns do not bound its limits.
+- A run of 15 s holds one seal, where a long one has 1.5 in that time. That leaves out nearly 2 µs of the validators' at 0.8.
+- When new failed at 1.4, datagrams fell from about 600,000 a second to 439,000, and it did not recover within the run. We did not find out why.
+
 ## Not run
 
-`market-failover.toml`; anything with AVX-512.
+`market-failover.toml`; `headline.toml`; `steady.toml` against `0ca97a7`; anything with AVX-512.
