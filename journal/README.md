@@ -84,6 +84,7 @@ Each bug has an entry named `bug-*.md`. [bugs.md](bugs.md) lists the fixed ones,
 - [The collapse after a blackout: answers waited behind new connections](collapse-after-a-blackout.md)
 - [Where a fault's seconds go, and a backlog after a blackout](backlog-after-a-blackout.md)
 - [A congested hub was slower than an uncongested one](working-off-a-backlog.md)
+- [Checkpoints must gain on a flood of new pairs](flood-of-new-pairs.md)
 
 ### Charging
 
@@ -154,6 +155,7 @@ Each bug has an entry named `bug-*.md`. [bugs.md](bugs.md) lists the fixed ones,
 - [Bad half-minutes: the disk under the disk](cold-disk.md)
 - [Separate machines: packets, not signatures](separate-machines.md)
 - [Forty hubs: the slowest machine decides](forty-hubs.md)
+- [The fleet at its true shape, and a spare window that follows the path](fleet-at-its-shape.md)
 - [A full network: lost frames, and gaps that were too short](full-network.md)
 - [The flood: 40,000 providers claim from 40 hubs](claim-flood.md)
 - [What the gate costs](gate-speed.md)
