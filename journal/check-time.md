@@ -123,4 +123,4 @@ The longest scenario takes 205 s and came last in the alphabet. A model of xdist
 
 The scenarios that unpack one old sample take turns, since its addresses are on its ledger. At a load average of 150 to 300 that queue took 14 minutes. On a quiet machine none waited over 83 s.
 
-With those changes, two whole runs from fresh clones passed in 1,336 and 1,175 s. The first shared the machine with other builds. The second's stages took 420, 201 and 554 s, and `./check quick` then took 110.
+With those changes, two whole runs from fresh clones passed in 1,336 and 1,175 s. The first shared the machine with other builds. The second's stages took 420, 201 and 554 s, and `./check quick` then took 110. A third run [failed one scenario](eased-tests.md#a-wait-on-a-sampled-metric).

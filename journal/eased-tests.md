@@ -369,3 +369,8 @@ A tester who wrote none of these changes read every change to an existing test s
 | The wallet case of one budget at three providers | Its third stream first asks for the balance | As strict. The verdicts are the same |
 | Idle pairs, the pace, a starved relay, stored answers, the order's vector, planted `restore-forgets-the-horizon` | New interfaces, or more cases | As strict, or stricter |
 | The tests of Solana and its mirrors | More faults and assertions | Stricter. `commands.sh` could fail by chance, if a deployment ends before its third kill |
+
+## A wait on a sampled metric
+
+`test_a_lost_answer_does_not_wait_for_another_payers_replay` failed in one whole run of three. It waited until `till_owed` was one price, which is also true while a sale is under way. By the logs it went on within 0.2 s of the hub's answer, and perhaps before it.
+It now also waits for the store's own books to show eight prices received and seven charged. Its 45 s and its last assertion are unchanged.

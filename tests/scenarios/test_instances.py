@@ -197,7 +197,12 @@ def test_a_lost_answer_does_not_wait_for_another_payers_replay(fleet, shop, trig
         proxy.muted = [*proxy.muted, fleet.processes[shop.names[1]]]
         shop.lose_an_answer(proxy, second, 1, "other")
     proxy.muted = proxy.muted[1:]
-    assert within(45, lambda: shop.metrics(0)["till_owed"] == PRICE), "the lost answer has no credit"
+
+    def has_credit():
+        # The metric is sampled, so alone it could show the funds of one of the sales above.
+        return shop.books() == (8 * PRICE, 7 * PRICE) and shop.metrics(0)["till_owed"] == PRICE
+
+    assert within(45, has_credit), "the lost answer has no credit"
     assert [shop.spend_credit(first, it) for it in ("payer", "other")] == [1, 0]
 
 
