@@ -1,6 +1,7 @@
 //! The store in PostgreSQL, on a real server. tests/scenarios has it under real gateways.
 
 mod proxy;
+mod sample;
 mod traffic;
 
 use std::time::Duration;

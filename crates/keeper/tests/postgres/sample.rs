@@ -1,0 +1,53 @@
+//! The tables that an earlier release wrote open whole, and go on taking payments.
+
+use std::collections::BTreeMap;
+
+use meterline_fixture::{Postgres as Server, account};
+use meterline_keeper::postgres::{Access, Database};
+use meterline_orders::{CallId, Command, RefundStatus};
+use meterline_payments::Store;
+use meterline_protocol::{Amount, HubId, LedgerId, ProviderId};
+
+use crate::{books, sell, times};
+
+const DUMP: &str = include_str!("../../../../tests/scenarios/samples/0.2.0-postgres.sql");
+const LEDGER: LedgerId = LedgerId(0x3564_3758_a942_a30b_u64.to_be_bytes());
+const NAME: u64 = 0xd86c_ef8e_f450_511c;
+
+/// The figures are those of `make_postgres_sample.py`.
+#[tokio::test]
+async fn the_first_formats_credit_calls_answers_refunds_and_receipts_are_all_there() {
+    let mut server = Server::start();
+    server.sql(DUMP);
+    let (url, owner) = (server.url.parse().unwrap(), (LEDGER, ProviderId(0)));
+    let store = Database::open(&url, owner, (Some(NAME), None), Access::Write).await.unwrap();
+    assert_eq!(store.instance(), NAME);
+
+    let mut found = BTreeMap::new();
+    for (signer, rows) in store.accounts().await.unwrap().signers {
+        let mut answers = 0;
+        let ids = format!("SELECT encode(id, 'hex') FROM call WHERE signer = '\\x{signer}'");
+        let calls = server.sql(&ids);
+        for call in calls.lines() {
+            let call = CallId(u128::from_str_radix(call, 16).unwrap().to_be_bytes());
+            let answer = store.answer(signer, call).await.unwrap();
+            answers += usize::from(answer.is_some_and(|it| it.ends_with(b"work")));
+            store.run(signer, Command::Read { call }, None).await.unwrap();
+        }
+        let (&payer, pair) = rows.pairs.first_key_value().unwrap();
+        let RefundStatus { pending, paid } = rows.refunds.as_ref().unwrap().status();
+        let money = [pair.newest, rows.balance.unspent, pending, paid];
+        found.insert(payer, (money, [calls.lines().count(), answers, rows.attempts.len()]));
+    }
+    let expected = [
+        (account(0), ([804, 2, 0, 800].map(times), [3, 2, 0])),
+        (account(1), ([1000, 999, 999, 0].map(times), [2, 1, 1])),
+    ];
+    assert_eq!(found, expected.into());
+    assert_eq!(books(&mut server, &store).await, [1804, 1804, 803]);
+    let open = store.receipts(HubId(0)).await.unwrap();
+    assert_eq!(Vec::from_iter(open.iter().map(|(voucher, _)| voucher.total)), [times(804)]);
+
+    assert!(sell(&store, 2, 1, Amount::MAX).await);
+    assert_eq!(books(&mut server, &store).await, [1805, 1805, 804]);
+}
