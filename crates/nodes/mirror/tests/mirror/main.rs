@@ -2,6 +2,7 @@
 
 mod fees;
 mod host;
+mod samples;
 mod solana;
 mod world;
 

@@ -1,0 +1,84 @@
+//! The folder that release 0.2.0 left, and the history that it was made from.
+
+use std::{fs, path::Path};
+
+use meterline_ledger_client::Ledger;
+use meterline_mirror::solana::{Call, address_of, wire};
+use meterline_protocol::{
+    AccountId, Amount, Attestation, Height, HubId, ProviderId, encode,
+    ledger::{Action, Admission, Transaction, provider_key_message},
+};
+
+use crate::{
+    solana::{Faults, Node, PROGRAM},
+    within,
+    world::{World, key, pass},
+};
+
+const ADMIN: u8 = 100;
+const OWNER: u8 = 1;
+const OLD_HOT_KEY: u8 = 2;
+const VALIDATOR: u8 = 3;
+
+/// Never change this: the sample holds its outcomes.
+async fn history() -> World {
+    let world = World::new();
+    for party in [ADMIN, OWNER, OLD_HOT_KEY, VALIDATOR] {
+        world.fund(&key(party), 1_000_000_000);
+    }
+    let (ledger, provider) = (world.solana.state_at(0).head.ledger, ProviderId(0));
+    let (owner, amount) = (key(OWNER).public(), Amount(500));
+    let account: AccountId = "0/0".parse().unwrap();
+    let admit = |hot| {
+        Action::AdmitHub(Admission {
+            key: key(hot).public(),
+            owner,
+            addresses: vec!["hub:1".into()],
+            relays: Vec::new(),
+            validators: vec![key(VALIDATOR).public()],
+            quorum: 1,
+            max_pairs: 100,
+        })
+    };
+    let new_key = Attestation::sign(&key(4), &provider_key_message(ledger, provider));
+    let (since, until) = (Amount::ZERO, amount);
+    let (address, proof_address) = ("v:1".into(), "v:2".into());
+    for (sender, action) in [
+        (VALIDATOR, Action::RegisterValidator { address, proof_address }),
+        (ADMIN, admit(10)),
+        (ADMIN, admit(11)),
+        (OLD_HOT_KEY, Action::RegisterProvider { payee: owner }),
+        (OWNER, Action::ReplaceProviderKey { provider, new_key }),
+        (OLD_HOT_KEY, Action::RegisterProvider { payee: key(5).public() }),
+        (OWNER, Action::OpenAccount { hub: HubId(0), signer: owner, deposit: amount }),
+        (OWNER, Action::RequestWithdrawal { account, amount }),
+        (OWNER, Action::Redeposit { from: account, since, until, hub: HubId(1), amount }),
+    ] {
+        let (sender, state) = (key(sender), world.solana.state_at(u64::MAX));
+        let signed = Transaction::sign(&sender, ledger, Height(100), 0, action);
+        let call = Call::execute(PROGRAM, address_of(&sender), state.chain.book(), &signed);
+        let blockhash = encode(&[world.solana.finalized(); 4]).try_into().unwrap();
+        world.solana.land(&wire::sign(&[call], &[&sender], blockhash).bytes);
+    }
+    pass(10).await;
+    world
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_goes_on_from_the_folder_or_the_history_of_an_earlier_release() {
+    let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/0.2.0/checkpoint");
+    let world = history().await;
+    let pruned = Faults { pruned_to: world.solana.finalized(), ..Faults::default() };
+    pass(60).await;
+    fs::create_dir(world.folder(0)).unwrap();
+    fs::copy(sample, world.folder(0).join("checkpoint")).unwrap();
+    let _from_the_folder = world.start(0, &[Node::new(&world.solana, 0, pruned)]);
+    let _from_the_history = world.start(1, &[world.node()]);
+    for ledger in [world.client(&[0]), world.client(&[1])] {
+        let owned = within(20, ledger.accounts_of(key(OWNER).public())).await.unwrap().unwrap();
+        let shown = Vec::from_iter(owned.iter().map(|it| (it.deposited.0, it.requests)));
+        assert_eq!(shown, [(500, 1), (500, 0)]);
+        let again = ledger.provider_of(key(OLD_HOT_KEY).public()).await.unwrap();
+        assert_eq!(again.unwrap().id, ProviderId(1));
+    }
+}
