@@ -66,6 +66,27 @@ impl Ledger {
         Self { vm, carrier: wallet(0), head, mirror, entries, executed, swept, addresses, nonce: 0 }
     }
 
+    /// The program's accounts, its tokens, and the mirror's checkpoint.
+    pub fn save(&self) -> Vec<u8> {
+        let tokens = [at(Seed::Vault), TOKENS].map(|it| (it, self.vm.account(it)));
+        let accounts = self.vm.owned().into_iter().chain(tokens);
+        let accounts = accounts.map(|(at, it)| (at, Address(it.owner.to_bytes()), it.data));
+        let chunks = Vec::from_iter(self.mirror.save());
+        encode(&(self.vm.slot, self.nonce, self.head, Vec::from_iter(accounts), chunks))
+    }
+
+    pub fn restore(saved: &[u8]) -> Self {
+        type Accounts = Vec<(Address, Address, Vec<u8>)>;
+        let (slot, nonce, head, accounts, chunks): (u64, _, _, Accounts, Vec<Vec<u8>>) =
+            borsh::from_slice(saved).unwrap();
+        let (mut vm, mut mirror) = (Vm::new(), Chain::default());
+        vm.pass(slot - vm.slot);
+        accounts.into_iter().for_each(|(at, owner, data)| vm.put(at, owner, data));
+        chunks.iter().for_each(|chunk| mirror.load(chunk).unwrap());
+        let (entries, executed, swept, addresses) = Default::default();
+        Self { vm, carrier: wallet(0), head, mirror, entries, executed, swept, addresses, nonce }
+    }
+
     pub fn book(&self) -> &Book {
         self.mirror.book()
     }
