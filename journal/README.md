@@ -113,6 +113,7 @@ Each bug has an entry named `bug-*.md`. [bugs.md](bugs.md) lists the fixed ones,
 ### Paying
 
 - [The wallet's rules under orders](wallet-orders.md)
+- [One record of each move](record-of-a-move.md)
 - [The wallets: limits on a call, bills, and the binding to an origin](wallet-limits.md)
 - [The paying proxy](paying-proxy.md)
 

@@ -29,7 +29,7 @@ def claimable(fleet):
 
 
 @pytest.mark.parametrize("case", ["frozen", "unreachable"])
-def test_a_move_without_the_hubs_record_says_that_money_is_on_the_key(fleet, trigger, case):
+def test_a_move_is_finished_without_the_hubs_record(fleet, trigger, case):
     """Trigger: the old hub is frozen, or out of the payer's reach, when a move that was killed is run again."""
     fleet.launch(SHORT_WINDOW, hubs=2)
     fleet.kill(*VALIDATORS)
@@ -41,8 +41,9 @@ def test_a_move_without_the_hubs_record_says_that_money_is_on_the_key(fleet, tri
     if trigger:
         fleet.freeze() if case == "frozen" else close_the_port(fleet)
     said = fleet.run(MOVE)
-    require(json.loads(said.out)["left"] == 10**6, said)
-    assert said.code == 3, said
+    moved = json.loads(said.out)
+    assert (said.code, moved["deposited"], moved["left"]) == (0, 1_005_000, 0), said
+    assert fleet.status()["hubs"][1]["pool"] == 1_005_000
 
 
 def test_a_withdrawal_that_outlasts_a_freeze_is_not_reported_twice(fleet, trigger):
@@ -125,7 +126,7 @@ def test_moves_that_find_nothing_and_open_one_account_both_succeed(fleet, trigge
 
 @pytest.mark.parametrize("case", ["reachable", "frozen", "unreachable"])
 def test_a_move_does_not_forget_the_money_that_an_earlier_one_left_on_the_key(fleet, trigger, case):
-    """Trigger: a move is killed, and its money is collected. A second deposits only a top-up, and a third follows."""
+    """Trigger: a move is killed, and its money is collected. A top-up and two more moves follow."""
     fleet.launch(SHORT_WINDOW, hubs=2)
     if trigger:
         fleet.kill(*VALIDATORS)
@@ -136,9 +137,9 @@ def test_a_move_does_not_forget_the_money_that_an_earlier_one_left_on_the_key(fl
         fleet.do(f"withdraw --collect {ACCOUNT}")
     fleet.do("deposit 5000 --hub 0 --key payer.key")
     second = fleet.run(MOVE)  # If it is killed after its deposit, nobody sees what it says.
-    require(fleet.status()["hubs"][1]["pool"] == 5000 + 10**6 * (not trigger), second)
+    require(fleet.status()["hubs"][1]["pool"] == 1_005_000, second)
     if case != "reachable":
         fleet.freeze() if case == "frozen" else close_the_port(fleet)
     said = fleet.run(MOVE)
-    assert said.code == 3 * trigger, said
-    assert ("only what is missing" in said.out) == trigger, said
+    assert (said.code, json.loads(said.out)["deposited"]) == (0, 0), said
+    assert fleet.status()["hubs"][1]["pool"] == 1_005_000

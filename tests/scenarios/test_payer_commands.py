@@ -267,6 +267,11 @@ def test_a_payment_between_two_withdrawals_does_not_change_their_reports(fleet, 
     assert_true_reports(fleet, [10**6, 400000])
 
 
+def until_it_waits(fleet, name, balance):
+    """A withdrawal pays for its request at once. A move first waits for the root of any earlier one."""
+    until(f"the {name}", lambda: "Waiting" in fleet.log(name) if name == "move" else fleet.balance("payer") != balance)
+
+
 def test_a_move_leaves_the_money_of_an_overlapping_withdrawal(fleet, trigger):
     """Trigger: both requests wait for the same root."""
     fleet.launch(hubs=2)
@@ -275,7 +280,7 @@ def test_a_move_leaves_the_money_of_an_overlapping_withdrawal(fleet, trigger):
     for name, line in ("withdraw", "withdraw 300000"), ("move", "move --to 1"):
         before = fleet.balance("payer")
         running.append(fleet.spawn(name, f"{line} --key payer.key --json"))
-        until("the request's fee", lambda before=before: fleet.balance("payer") != before)
+        until_it_waits(fleet, name, before)
         if not trigger:
             running[-1].wait()
     fleet.start(*VALIDATORS[: 4 * trigger])
@@ -292,7 +297,7 @@ def test_a_move_leaves_the_money_of_a_withdrawal_of_everything(fleet, trigger):
     for name, line in ("withdraw", "withdraw"), ("move", "move --to 1"):
         before = fleet.balance("payer")
         running.append(fleet.spawn(name, f"{line} --key payer.key --json"))
-        until("the request's fee", lambda before=before: fleet.balance("payer") != before)
+        until_it_waits(fleet, name, before)
         if not trigger:
             running[-1].wait()
         if name == "withdraw":
@@ -303,7 +308,7 @@ def test_a_move_leaves_the_money_of_a_withdrawal_of_everything(fleet, trigger):
     assert (moved["deposited"], withdrew["paid"]) == (5000, 10**6)
 
 
-def test_a_move_says_that_an_earlier_moves_money_is_on_the_key(fleet, trigger):
+def test_a_move_deposits_what_an_earlier_one_left_on_the_key(fleet, trigger):
     """Trigger: the first move was killed, and its money collected. Else it finished. A top-up follows."""
     fleet.launch(hubs=2)
     line = "move --to 1 --account 0/0 --key payer.key"
@@ -319,9 +324,9 @@ def test_a_move_says_that_an_earlier_moves_money_is_on_the_key(fleet, trigger):
     fleet.do("deposit 5000 --hub 0 --key payer.key")
     fleet.do("withdraw --collect --account 0/0 --key payer.key")
     said = fleet.run(f"{line} --json")
-    assert said.code == 3 * trigger, said
+    assert said.code == 0, said
     moved = json.loads(said.out)
-    assert (moved["deposited"], moved["left"]) == (5000, 10**6 * trigger)
+    assert (moved["deposited"], moved["left"]) == (5000 + 10**6 * trigger, 0)
 
 
 def test_a_move_that_is_run_again_after_a_top_up_moves_everything(fleet, trigger):

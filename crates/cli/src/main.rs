@@ -92,13 +92,13 @@ enum Command {
     /// As a payer: let a proxy's state folder that has moved to this machine pay here
     AdoptState(Reported<proxy::AdoptState>),
     /// As a payer: take back what is unspent
-    Withdraw(Reported<payer::Withdraw>),
+    Withdraw(Reported<commands::withdraw::Args>),
     /// As a payer: get unused credit back from a provider
     Refund(Reported<commands::refund::Request>),
     /// As a payer: raise the number of providers that an account may pay
     BuyPairs(Reported<payer::BuyPairs>),
     /// As a payer: move a deposit to another hub, such as the successor of one that is closed
-    Move(Reported<payer::Move>),
+    Move(Reported<commands::moving::Args>),
     /// As a provider: register a key on the ledger
     Register(Reported<provider::Register>),
     /// As a provider: replace the hot key. --key is the payee's

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Error, Result};
 use meterline_client::Client;
 use meterline_gate::{Origin, shared::dollars};
-use meterline_protocol::{AccountId, Amount};
+use meterline_protocol::{AccountId, Amount, PublicKey};
 use meterline_proxy::{ApiKeys, Proxy, RefundRoute, Settings, input};
 use meterline_wallet::{Budget, DEFAULT_CEILING, Options};
 use serde_json::json;
@@ -33,6 +33,9 @@ pub struct Args {
     /// [default: the newest that the key also owns]
     #[arg(long)]
     account: Option<AccountId>,
+    /// The account's owner, whose moves the proxy follows [default: the key itself]
+    #[arg(long, value_name = "PUBLIC_KEY", requires = "account")]
+    owner: Option<PublicKey>,
     /// The most to pay over the life of the state folder, such as 5usd, '$5' or 5000000
     #[arg(long, value_name = "AMOUNT", value_parser = input::amount)]
     budget: Amount,
@@ -62,7 +65,7 @@ impl Args {
         let api_keys = ApiKeys::open(&self.api_key_file, &signer)?;
         let (account, ledger) = signers_account(self.account, client, signer.public()).await?;
         let limits = Options::new(Budget { total: budget, daily: daily.unwrap_or(Amount::MAX) });
-        let limits = Options { per_call, ledger, ..limits };
+        let limits = Options { per_call, ledger, owner: self.owner, ..limits };
         let listener = listen(&input::listen_address(&self.listen)).await?;
         let settings = Settings {
             to: to.clone(),

@@ -12,10 +12,7 @@ use std::{
 
 use anyhow::{Error, Result};
 use meterline_client::ledger::Undecided;
-use meterline_protocol::{
-    Amount, encode,
-    ledger::{ALL_FOR_A_MOVE, Action},
-};
+use meterline_protocol::{Amount, encode, ledger::Action};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -113,7 +110,10 @@ fn is_safe_to_repeat(action: &Action) -> bool {
             | Action::Reserve { .. }
             | Action::Settle { .. }
             | Action::AdvanceStore { .. }
-            | Action::RequestWithdrawal { amount: Amount::MAX | ALL_FOR_A_MOVE, .. }
+            | Action::RequestWithdrawal { amount: Amount::MAX, .. }
+            | Action::BeginMove { .. }
+            | Action::OpenAccount { deposit: Amount::ZERO, .. }
+            | Action::FinishMove { .. }
             | Action::Withdraw { .. }
             | Action::Refund { .. }
             | Action::Freeze { .. }

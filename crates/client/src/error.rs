@@ -66,13 +66,13 @@ pub enum Error {
     /// The request is on the ledger, so making it again would withdraw twice as much.
     #[error("the withdrawal is requested, and not known to be paid ({why}): collect it later")]
     Uncollected { why: Box<Error> },
-    #[error("the old account has paid its owner, who has yet to deposit that money ({why})")]
-    NotRedeposited { why: Box<Error> },
-    /// The ledger shows how far moves have come, and not what they left on the key on the way.
     #[error(
-        "another move from account {0} came first, and may have deposited this one's money or left \
-         it on the owner's key: once it has ended, compare the accounts in `statement`, and \
-         `deposit` only what is missing"
+        "the move has begun, and is not finished ({why}): run it again, to the same hub or another"
+    )]
+    MovePending { why: Box<Error> },
+    #[error(
+        "a withdrawal of everything from account {0}, or a move to another hub, has taken this \
+         move's place: `statement` shows where the money is"
     )]
     Overtaken(AccountId),
 }
@@ -84,7 +84,7 @@ impl Error {
             self,
             Self::Ledger(ledger::Error::Undecided(_))
                 | Self::Uncollected { .. }
-                | Self::NotRedeposited { .. }
+                | Self::MovePending { .. }
                 | Self::Overtaken(_)
         )
     }

@@ -10,9 +10,7 @@ use meterline_protocol::{
     AccountId, AccountLeaf, Amount, Epoch, Height, HubId, Proof, SecretKey,
     feed::{Cursor, Event},
     hub::{Finding, Party, Query, Releases},
-    ledger::{
-        ALL_FOR_A_MOVE, AccountInfo, Action, BLOCK_INTERVAL, Effect, Failure, Freeze, HubInfo,
-    },
+    ledger::{AccountInfo, Action, BLOCK_INTERVAL, Effect, Failure, Freeze, HubInfo},
 };
 use tokio::time::{sleep, timeout};
 
@@ -29,7 +27,7 @@ impl Client {
         account: AccountId,
         amount: Amount,
     ) -> Result<Height, Error> {
-        Ok(self.send_request(owner, account, not_a_moves(amount)).await?.0)
+        Ok(self.send_request(owner, account, amount).await?.0)
     }
 
     /// Returns the request's block, and its number among the account's requests.
@@ -165,8 +163,7 @@ impl Client {
         amount: Amount,
         give_up: impl Future<Output = Error>,
     ) -> Result<Withdrawal, Error> {
-        let observed =
-            self.observe_withdrawal(owner, account, not_a_moves(amount), give_up).await?;
+        let observed = self.observe_withdrawal(owner, account, amount, give_up).await?;
         let withdrawal = observed.conclude();
         // Another transaction has paid it. After the window that may have been the refund.
         if withdrawal.collected == Amount::ZERO
@@ -178,7 +175,7 @@ impl Client {
         Ok(withdrawal)
     }
 
-    pub(crate) async fn observe_withdrawal(
+    async fn observe_withdrawal(
         &self,
         owner: &SecretKey,
         account: AccountId,
@@ -210,14 +207,7 @@ impl Client {
                 why = give_up => Err(why),
                 never = ask_hub => match never {},
             };
-            // Every run of a move sends a request, so none would finish if it needed a further root.
-            let is_repeated_move = amount == ALL_FOR_A_MOVE && request > 1;
-            let is_done = is_repeated_move
-                && matches!(root, Err(Error::Down { .. }))
-                && self.is_emptied(account).await.unwrap_or(false);
-            if !is_done {
-                root.map_err(after_request)?;
-            }
+            root.map_err(after_request)?;
             Ok::<_, Error>((asked, request))
         };
         let (asked, request) = tokio::select! {
@@ -247,40 +237,12 @@ impl Client {
                 collected: self.send_payout(owner, account, proven.root.epoch, found).await?,
             })
         };
-        let observed = finish.await.map_err(after_request)?;
-        Ok(self.explain_payout(owner, &info, first, observed).await)
-    }
-
-    /// Adds what the roots have left open: from the hub, or else from the feed before block `first`.
-    async fn explain_payout(
-        &self,
-        owner: &SecretKey,
-        account: &AccountInfo,
-        first: Height,
-        mut observed: Observed,
-    ) -> Observed {
+        let mut observed = finish.await.map_err(after_request)?;
         if observed.needs_the_hub() {
-            let asked = timeout(PATIENCE, self.releases(owner, account.id, observed.request)).await;
+            let asked = timeout(PATIENCE, self.releases(owner, account, request)).await;
             observed.releases = asked.ok().flatten();
         }
-        let is_move = observed.asked == ALL_FOR_A_MOVE;
-        if is_move && observed.releases.is_none() && !observed.is_all_for_moves() {
-            // This comes last, because an old account's part of the feed is long.
-            let last = Height(first.0.saturating_sub(1));
-            if let Ok(Ok(earlier)) =
-                timeout(PATIENCE, self.requests(account.id, account.opened, last)).await
-            {
-                observed.add_earlier_requests(earlier.into_iter().map(|(_, it)| it).collect());
-            }
-        }
-        observed
-    }
-
-    /// Whether the newest root leaves nothing to release for the account's requests so far.
-    async fn is_emptied(&self, account: AccountId) -> Result<bool, Error> {
-        let (hub, info) = (self.hub(account.hub).await?, self.account(account).await?);
-        let leaf = self.account_leaves(&hub, &[account.index]).await?.items[0].leaf;
-        Ok(leaf.is_some_and(|leaf| leaf.spent.saturating_add(leaf.released) >= info.deposited))
+        Ok(observed)
     }
 
     /// Waits until the hub is silent, and freezes it unless someone else has. It fails if the hub
@@ -385,11 +347,6 @@ impl Client {
 fn first_unseen(account: &AccountInfo, hub: &HubInfo) -> Height {
     let seen = hub.newest.map_or(Height(0), |newest| newest.root.seen);
     account.opened.max(Height(seen.0 + 1))
-}
-
-/// Both amounts ask for everything, but only a move may use its own.
-fn not_a_moves(amount: Amount) -> Amount {
-    if amount == ALL_FOR_A_MOVE { Amount::MAX } else { amount }
 }
 
 fn after_request(why: Error) -> Error {

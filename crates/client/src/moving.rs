@@ -1,24 +1,21 @@
-//! Moving a deposit to another hub (S6): a withdrawal or a refund, and then a deposit.
+//! Moving a deposit to another hub (S6). Each step follows from the ledger's record of the move, so
+//! a move that stops anywhere can be run again, from any machine.
 
 use std::future::pending;
 
+use futures_util::FutureExt;
 use meterline_protocol::{
-    AccountId, Amount, HubId, SecretKey,
-    ledger::{ALL_FOR_A_MOVE, AccountInfo, Action, Effect, Failure},
+    AccountId, Amount, Attestation, HubId, SecretKey,
+    ledger::{AccountInfo, AccountRecord, Action, Effect, Failure, PendingMove, move_message},
 };
 
-use crate::{
-    Client, Error,
-    exit::is_frozen,
-    ledger,
-    withdrawal::{Division, ForMoves},
-};
+use crate::{Client, Error, exit::is_frozen, ledger};
 
 /// The result of moving a deposit to another hub.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Moved {
-    /// What the old hub's pool paid the owner during the move, for this move or for an earlier one,
-    /// whoever sent that payout.
+    /// What the old account has paid for the move, in this run and in interrupted ones. It is zero
+    /// if another run has finished the move.
     pub recovered: Amount,
     /// The owner's account at the new hub, which has the same signer.
     pub account: AccountId,
@@ -26,21 +23,23 @@ pub struct Moved {
     pub deposited: Amount,
     /// What else the old account has paid its owner since it was last moved, such as withdrawals.
     pub left: Amount,
-    /// Whether `left` may hold money that a move should have deposited.
-    pub is_in_doubt: bool,
-    /// Whether [`Error::Overtaken`] holds for a part of this move's money. That is not in `recovered`.
-    pub is_overtaken: bool,
-    /// Whether an earlier move may have left another's money on the key. That is not in `left`.
-    pub may_have_skipped: bool,
 }
 
+impl Moved {
+    /// The result of a move that was finished already.
+    pub fn earlier(account: AccountId) -> Self {
+        Self { recovered: Amount::ZERO, account, deposited: Amount::ZERO, left: Amount::ZERO }
+    }
+}
+
+const STALE: Error = Error::Ledger(ledger::Error::Failed(Failure::StaleMove));
+
 impl Client {
-    /// Takes all that is unspent out of `account`, and deposits it at the hub `to`. It also takes
-    /// what an interrupted move has not collected, and leaves withdrawals' money with the owner.
+    /// Takes all that is unspent out of `account`, and deposits it at the hub `to`. The money of
+    /// earlier withdrawals stays with the owner. If `to` would not take the account, nothing moves.
     ///
-    /// At a live hub that takes one root. At a frozen hub it waits for the refund. If it is
-    /// interrupted, the money is either still in the old account or on the owner's key. Of two
-    /// moves that wait for the same payout, one ends with [`Error::Overtaken`].
+    /// At a live hub that takes one root. At a frozen hub it waits for the refund. After an
+    /// interruption or [`Error::MovePending`], call it again, with the same hub or another.
     pub async fn move_account(
         &self,
         owner: &SecretKey,
@@ -65,87 +64,134 @@ impl Client {
         if to == account.hub || target.closed.is_some() || target.frozen.is_some() {
             return Err(ledger::Error::Failed(Failure::BadSuccessor).into());
         }
-        let for_moves = self.take_out(owner, account, give_up).await?;
-        self.redeposit(owner, account, &for_moves, to).await.map_err(|why| match why {
-            _ if why.is_unknown() => why,
-            _ => Error::NotRedeposited { why: Box::new(why) },
+        let give_up = give_up.shared();
+        // Each further turn of these loops follows another transaction of the owner, or a payout.
+        let old = loop {
+            match self.begin_move(owner, account, to, give_up.clone()).await {
+                Err(why) if why == STALE => {}
+                begun => break begun?,
+            }
+        };
+        let finish = async {
+            // This holds a place at the new hub, unless only the payout can pay for it.
+            let cost = self.terms().await?.opening_cost();
+            if self.depositable(owner.public(), cost).await? > Amount::ZERO {
+                self.find_or_open(owner, &old, to).await?;
+            }
+            loop {
+                match self.finish_move(owner, &old, to, give_up.clone()).await {
+                    Err(why) if why == STALE => {}
+                    moved => return moved,
+                }
+            }
+        };
+        finish.await.map_err(|why| match why {
+            Error::Overtaken(_) | Error::Ledger(ledger::Error::Undecided(_)) => why,
+            _ => Error::MovePending { why: Box::new(why) },
         })
     }
 
-    /// Has the owner paid all that is unspent.
-    async fn take_out(
+    /// Returns the account as it was before.
+    async fn begin_move(
+        &self,
+        owner: &SecretKey,
+        from: AccountId,
+        hub: HubId,
+        give_up: impl Future<Output = Error>,
+    ) -> Result<AccountRecord, Error> {
+        let old @ AccountRecord { info, moves } = self.record(from).await?;
+        match moves.pending {
+            Some(begun) if begun.hub == hub && moves.emptied == info.deposited => return Ok(old),
+            None if info.requests > 0 => match self.pay_requests(owner, from, give_up).await {
+                Err(why) if is_frozen(&why) => {}
+                paid => paid?,
+            },
+            _ => {}
+        }
+        let action = Action::BeginMove { from, hub, withdrawals: old.withdrawals() };
+        self.ledger().execute(owner, action).await?;
+        Ok(old)
+    }
+
+    /// Has the owner paid for all of the account's requests so far, unless its hub is frozen.
+    async fn pay_requests(
         &self,
         owner: &SecretKey,
         account: AccountId,
         give_up: impl Future<Output = Error>,
-    ) -> Result<ForMoves, Error> {
-        if self.hub(account.hub).await?.frozen.is_none() {
-            match self.observe_withdrawal(owner, account, ALL_FOR_A_MOVE, give_up).await {
-                Err(why) if is_frozen(&why) => {}
-                observed => return Ok(observed?.for_moves()),
-            }
+    ) -> Result<(), Error> {
+        if self.hub(account.hub).await?.frozen.is_some() {
+            return Err(Error::Frozen(account.hub));
         }
-        // A frozen hub pays no withdrawal, so all that it pays from now on is the refund.
-        let before = self.account(account).await?;
-        let may_be_refunded = self.hub(account.hub).await?.window_closed;
-        self.refund(owner, account).await?;
-        Ok(ForMoves::all_from(before.withdrawn, before.requests + u64::from(may_be_refunded)))
-    }
-
-    async fn redeposit(
-        &self,
-        owner: &SecretKey,
-        account: AccountId,
-        for_moves: &ForMoves,
-        to: HubId,
-    ) -> Result<Moved, Error> {
-        // A further turn follows only another move's deposit, which may have covered only a part,
-        // or the opening of the new account while this move has nothing to put in it.
-        loop {
-            let old = self.account(account).await?;
-            let division =
-                for_moves.divide(old.moved, old.withdrawn).ok_or(Error::Overtaken(account))?;
-            match self.deposit_part(owner, &old, division, to).await {
-                Err(Error::Ledger(ledger::Error::Failed(
-                    Failure::AlreadyMoved | Failure::ZeroAmount,
-                ))) => {}
-                moved => return moved,
-            }
-        }
-    }
-
-    /// Opens an account like `old` at the hub `to`, or tops up the one that is there.
-    async fn deposit_part(
-        &self,
-        owner: &SecretKey,
-        old: &AccountInfo,
-        Division { recovered, until, left, is_in_doubt, is_overtaken, may_have_skipped }: Division,
-        to: HubId,
-    ) -> Result<Moved, Error> {
-        let terms = self.terms().await?;
-        let owned = self.ledger().accounts_of(old.owner).await?;
-        let existing = owned.iter().find(|it| it.id.hub == to && it.signer == old.signer);
-        let cost = if existing.is_some() { terms.fee } else { terms.opening_cost() };
-        let deposited = recovered.min(self.depositable(old.owner, cost).await?);
-        let moved = |account| Moved {
-            recovered,
-            account,
-            deposited,
-            left,
-            is_in_doubt,
-            is_overtaken,
-            may_have_skipped,
+        let waited = tokio::select! {
+            biased;
+            waited = self.await_requests(account) => waited,
+            why = give_up => Err(why),
         };
-        if let Some(existing) = existing.filter(|_| deposited == Amount::ZERO) {
-            return Ok(moved(existing.id));
+        match waited {
+            Err(Error::Down { .. }) if self.is_emptied(account).await.unwrap_or(false) => {}
+            waited => waited?,
         }
-        let action =
-            Action::Redeposit { from: old.id, since: old.moved, until, hub: to, amount: deposited };
-        match self.ledger().execute(owner, action).await? {
-            Effect::AccountOpened { account, .. } | Effect::Deposited { account, .. } => {
-                Ok(moved(account))
-            }
-            _ => Err(ledger::Error::Nonsense.into()),
+        self.collect(owner, account).await.map(drop)
+    }
+
+    /// Whether the newest root leaves nothing to release for the account's requests so far.
+    async fn is_emptied(&self, account: AccountId) -> Result<bool, Error> {
+        let (hub, info) = (self.hub(account.hub).await?, self.account(account).await?);
+        let leaf = self.account_leaves(&hub, &[account.index]).await?.items[0].leaf;
+        Ok(leaf.is_some_and(|leaf| leaf.spent.saturating_add(leaf.released) >= info.deposited))
+    }
+
+    async fn finish_move(
+        &self,
+        owner: &SecretKey,
+        before: &AccountRecord,
+        hub: HubId,
+        give_up: impl Future<Output = Error>,
+    ) -> Result<Moved, Error> {
+        let from = before.info.id;
+        // This is read first, so that it counts no request that is still to be paid.
+        let requests = self.account(from).await?.requests;
+        match self.pay_requests(owner, from, give_up).await {
+            Err(why) if is_frozen(&why) => self.refund(owner, from).await.map(drop)?,
+            paid => paid?,
+        }
+        let old = self.record(from).await?;
+        let is_called_off = old.withdrawals() != before.withdrawals();
+        let since = match (old.moves.pending, old.signed_move()) {
+            _ if is_called_off => return Err(Error::Overtaken(from)),
+            (Some(PendingMove { hub: goal, since }), _) if goal == hub => since,
+            (None, Some(done)) if done.to.hub == hub => return Ok(Moved::earlier(done.to)),
+            _ => return Err(Error::Overtaken(from)),
+        };
+        let to = self.find_or_open(owner, &old, hub).await?;
+        let AccountInfo { withdrawn, moved, .. } = old.info;
+        let recovered = withdrawn.saturating_sub(since);
+        let fee = self.terms().await?.fee;
+        let amount = recovered.min(self.depositable(owner.public(), fee).await?);
+        let signed = Attestation::sign(owner, &move_message(self.ledger().id(), from, to));
+        let action = Action::FinishMove { from, to, requests, withdrawn, amount, owner: signed };
+        self.ledger().execute(owner, action).await?;
+        Ok(Moved { recovered, account: to, deposited: amount, left: since.saturating_sub(moved) })
+    }
+
+    /// The owner's account at `hub` that has the signer of `old`. A new one is empty.
+    async fn find_or_open(
+        &self,
+        owner: &SecretKey,
+        old: &AccountRecord,
+        hub: HubId,
+    ) -> Result<AccountId, Error> {
+        let (owned, signer) = (self.ledger().accounts_of(old.info.owner).await?, old.info.signer);
+        if let Some(found) = owned.iter().find(|it| it.id.hub == hub && it.signer == signer) {
+            return Ok(found.id);
+        }
+        let action = Action::OpenAccount { hub, signer, deposit: Amount::ZERO };
+        match self.ledger().execute(owner, action).await {
+            Ok(Effect::AccountOpened { account, .. })
+            | Err(ledger::Error::Failed(Failure::AlreadyOpen { account })) => Ok(account),
+            Ok(_) => Err(ledger::Error::Nonsense.into()),
+            Err(why) => Err(why.into()),
         }
     }
 }

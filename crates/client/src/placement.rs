@@ -21,7 +21,7 @@ impl Client {
     pub async fn hub_for_new_account(&self) -> Result<HubId, Error> {
         let hubs = self.ledger().hubs().await?;
         let (mut open, paused) = (alternatives(&hubs), self.ledger().paused_hubs().await?);
-        open.retain(|hub| !paused.contains(&hub.id));
+        open.retain(|hub| room(hub, &paused) > 0);
         if let [only] = open[..] {
             return Ok(only.id);
         }
@@ -32,6 +32,11 @@ impl Client {
             }
         }
         Ok(HubId(0))
+    }
+
+    /// How many more accounts `hub` takes just now.
+    pub async fn room_for_accounts(&self, hub: HubId) -> Result<u32, Error> {
+        Ok(room(&self.hub(hub).await?, &self.ledger().paused_hubs().await?))
     }
 
     /// What providers have lately earned at `hub` in a block.
@@ -45,6 +50,11 @@ impl Client {
         let blocks = newest.posted.0.saturating_sub(height.0).max(1);
         Ok(newest.root.providers.sum.saturating_sub(earned) / blocks)
     }
+}
+
+fn room(hub: &HubInfo, paused: &[HubId]) -> u32 {
+    let is_open = hub.closed.is_none() && hub.frozen.is_none() && !paused.contains(&hub.id);
+    if is_open { hub.max_pairs.saturating_sub(hub.accounts) } else { 0 }
 }
 
 /// The open hubs that have the first one's validators and quorum.

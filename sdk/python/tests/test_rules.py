@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from meterline import PaymentError, Signer, Wallet
 from meterline.call import Call
@@ -24,6 +25,15 @@ FOLLOW_UP = "/?meterline-call=" + "0" * 32
 
 def bill(charged):
     return {"usage": {"input": 0, "cached": 0, "written": 0, "output": int(charged)}, "charged": charged}
+
+
+def key_of(byte):
+    return Ed25519PrivateKey.from_private_bytes(bytes([int(byte)] * 32))
+
+
+def signed_move(key, old, new):
+    accounts = struct.pack("<HIHI", *map(int, f"{old}/{new}".split("/")))
+    return {"to": new, "signature": key_of(key).sign(b"\x04MLa1" + LEDGER + accounts).hex()}
 
 
 class Caller:
@@ -48,6 +58,9 @@ class Caller:
         extra = {"standing": "0", **extra, "total": forged or extra["total"]}
         extra["voucher"] = (FORGER if forged else SIGNER).sign(LEDGER, 7, int(extra["total"])).to_json()
         extra |= {"due": due and {"url": FOLLOW_UP, "limit": due}, "bill": charged and bill(charged)}
+        if "movedTo" in extra:
+            moves = extra.get("signed", f"1:{self.account}:{extra['movedTo']}")
+            extra["moves"] = [signed_move(*it.split(":")) for it in moves.split(",") if it]
         if "receipt" in extra:
             extra["receipt"] = struct.pack("<18xQQ", *map(int, extra["receipt"].split(".."))).hex()
         settlement = {"success": code == "paid", "errorReason": code, "amount": amount, "extra": extra}
@@ -86,6 +99,8 @@ def test_rules(case, monkeypatch):
             case ["wallet", budget]:
                 origins = options.pop("origins").split(",") if "origins" in options else None
                 settings = {"origins": origins, "exclusive": bool(options.pop("exclusive", None))}
+                if "owner" in options:
+                    settings["owner"] = key_of(options.pop("owner")).public_key().public_bytes_raw().hex()
                 limits = {name: int(value) for name, value in options.items()}
                 wallet = Wallet(SIGNER, budget=int(budget), on_payment=told.append, **settings, **limits)
             case ["known", total]:

@@ -12,11 +12,10 @@ import {
   parseTerms,
   PaymentError,
   type Terms,
-  text,
   whole,
 } from "./messages.js";
 import type { Site } from "./pair.js";
-import { isAccount, newCallId, type Signer } from "./voucher.js";
+import { newCallId, type Signer } from "./voucher.js";
 
 const REFUND_SEQ = 2 ** 32 - 1;
 export const BALANCE_SEQ = 2 ** 32 - 2;
@@ -50,6 +49,8 @@ interface Inquiry {
   readonly fits: (terms: Terms) => boolean;
   readonly origin: string;
   readonly site: Site;
+  /** Whether to ask again about the account to which this one has moved. */
+  readonly follows?: boolean;
 }
 
 export async function requestRefund(inquiry: Omit<Inquiry, "fits"> & { pair: string }): Promise<Refund> {
@@ -65,10 +66,7 @@ export async function requestRefund(inquiry: Omit<Inquiry, "fits"> & { pair: str
 }
 
 export async function readBalance(inquiry: Inquiry): Promise<Balance> {
-  let extra = await inquire(inquiry, BALANCE_SEQ);
-  if (isAccount(text(extra.movedTo))) {
-    extra = await inquire({ ...inquiry, signer: inquiry.signer.forAccount(text(extra.movedTo)) }, BALANCE_SEQ);
-  }
+  const extra = await inquire({ ...inquiry, follows: true }, BALANCE_SEQ);
   const available = whole(extra.available);
   if (available !== undefined) return { available, credit: whole(extra.credit) ?? 0n };
   throw new PaymentError("meterline_busy", `${inquiry.origin} cannot tell what is left of the deposit just now`);
@@ -89,7 +87,7 @@ async function inquire(inquiry: Inquiry, seq: number): Promise<Json> {
   throw error;
 }
 
-async function ask({ send, signer, fits, origin, site }: Inquiry, seq: number): Promise<Json> {
+async function ask({ send, signer, fits, origin, site, follows }: Inquiry, seq: number): Promise<Json> {
   async function exchange(wanted: string, headers: Record<string, string>): Promise<Json> {
     // A service would run the request if the route had become free, so it is never a DELETE or a PUT.
     const [method, signal] = [site.method === "POST" ? "POST" : "GET", AbortSignal.timeout(TIMEOUT_MS)];
@@ -118,5 +116,6 @@ async function ask({ send, signer, fits, origin, site }: Inquiry, seq: number): 
   if (!settlement?.error) throw new PaymentError("bad_response", `${origin} did not answer the inquiry`);
   if (settlement.nowMs) site.skewMs = settlement.nowMs - Date.now();
   if (settlement.error.code !== "meterline_inquiry") throw settlement.error;
-  return fields(said.extra);
+  const moved = follows ? signer.afterMoves(terms.ledger, settlement.moves) : signer;
+  return moved === signer ? fields(said.extra) : ask({ send, signer: moved, fits, origin, site }, seq);
 }

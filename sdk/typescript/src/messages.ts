@@ -115,14 +115,22 @@ export interface Settlement {
   readonly nowMs: number;
   /** Whether the refusal is for a fault, which a failover or another instance may soon end. */
   readonly isOutage: boolean;
-  /** The account to which the server says that the order's has moved, or nothing. */
-  readonly movedTo: string;
+  /** The moves that the server says the order's account has made, in turn. */
+  readonly moves: readonly Move[];
   /** The hub's receipt for the order's voucher, in hex. */
   readonly receipt?: string;
   /** What must still be paid before the gateway hands over the answer. */
   readonly due?: Json;
   readonly bill?: Json;
 }
+
+/** An account's move, with its owner's signature. */
+export interface Move {
+  readonly to: string;
+  readonly signature: string;
+}
+
+const MAX_MOVES = 4;
 
 export function parseSettlement(body: Json): Settlement | undefined {
   if (typeof body.success !== "boolean") return;
@@ -138,7 +146,9 @@ export function parseSettlement(body: Json): Settlement | undefined {
     report: parseReport(extra, code),
     nowMs: Number(whole(extra.now) ?? 0n),
     isOutage: Boolean(extra.outage),
-    movedTo: text(extra.movedTo),
+    moves: items(extra.moves)
+      .slice(0, MAX_MOVES)
+      .map((it) => ({ to: text(it.to), signature: text(it.signature) })),
     receipt: /^([0-9a-f]{2}){34,}$/.exec(text(extra.receipt))?.[0],
     due: extra.due ? fields(extra.due) : undefined,
     bill: extra.bill ? fields(extra.bill) : undefined,

@@ -197,9 +197,10 @@ export class Payer {
       const { code, settlement } = reply;
       outages = settlement?.isOutage ? outages + 1 : 0;
       if (this.isClosed || this.hasNextNeed || (settlement && !code)) return reply;
-      if (settlement && this.purchase.mayFollow(settlement.movedTo)) {
+      const destination = settlement && this.purchase.destination(settlement);
+      if (destination) {
         this.#tellUnknown();
-        this.#tell(this.purchase.follow(settlement.movedTo), "unknown");
+        this.#tell(this.purchase.follow(destination), "unknown");
       } else if (settlement?.error && settlement.report?.need !== undefined) {
         yield* this.#makeUp(settlement.error, settlement.report, since, shorts++);
       } else if (settlement?.error && code === "meterline_queued") {

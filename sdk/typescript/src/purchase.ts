@@ -15,7 +15,7 @@ import {
   whole,
 } from "./messages.js";
 import { Pair, Site, Spending, Standing } from "./pair.js";
-import { isAccount, newCallId, type Signer } from "./voucher.js";
+import { newCallId, type Signer } from "./voucher.js";
 
 /**
  * A site could keep each voucher and call the order short. So beyond its limit, a call signs only this many times
@@ -133,8 +133,10 @@ export class Purchase {
     this.#standing = getOrAdd(this.#pair.standings, this.#origin, Standing);
   }
 
-  mayFollow(account: string): boolean {
-    return isAccount(account) && account !== this.#signer.account && !this.#hasFollowed;
+  /** The account to go on from, if the settlement proves that this one has moved there. */
+  destination(settlement: Settlement): string | undefined {
+    const { account } = this.#signer.afterMoves(this.terms.ledger, settlement.moves);
+    return this.#hasFollowed || account === this.#signer.account ? undefined : account;
   }
 
   /**

@@ -3,12 +3,13 @@
 import { createPrivateKey, createPublicKey, type KeyObject, randomBytes, sign, verify } from "node:crypto";
 import { readFileSync, statSync } from "node:fs";
 
-import type { Json } from "./messages.js";
+import type { Json, Move } from "./messages.js";
 
 /** What precedes an Ed25519 seed in PKCS #8, which is how Node takes one. */
 const PKCS8_PREFIX = Buffer.from("302e020100300506032b657004220420", "hex");
 const VOUCHER_TAG = Buffer.from("\x04MLv1");
 const ORDER_TAG = Buffer.from("\x04MLo2");
+const MOVE_TAG = Buffer.from("\x04MLa1");
 
 /** A signed statement of all that `account` has ever paid `provider`. */
 export interface Voucher {
@@ -35,6 +36,7 @@ export class Signer {
   readonly #index: number;
   readonly #key: KeyObject;
   readonly #publicKey: string;
+  #owner: KeyObject;
 
   constructor(seed: Uint8Array, account: string) {
     if (!isAccount(account)) {
@@ -44,12 +46,34 @@ export class Signer {
     [this.#hub = 0, this.#index = 0] = account.split("/").map(Number);
     this.account = `${this.#hub}/${this.#index}`;
     this.#key = createPrivateKey({ key: Buffer.concat([PKCS8_PREFIX, seed]), format: "der", type: "pkcs8" });
-    this.#publicKey = createPublicKey(this.#key).export({ format: "der", type: "spki" }).subarray(-32).toString("hex");
+    this.#owner = createPublicKey(this.#key);
+    this.#publicKey = this.#owner.export({ format: "der", type: "spki" }).subarray(-32).toString("hex");
   }
 
   /** The same key, for another account. */
   forAccount(account: string): Signer {
-    return new Signer(this.#key.export({ format: "der", type: "pkcs8" }).subarray(PKCS8_PREFIX.length), account);
+    const other = new Signer(this.#key.export({ format: "der", type: "pkcs8" }).subarray(PKCS8_PREFIX.length), account);
+    other.#owner = this.#owner;
+    return other;
+  }
+
+  /** The same, for an account whose owner has this public key. */
+  ownedBy(owner: string): Signer {
+    if (!/^[0-9a-f]{64}$/i.test(owner.trim())) {
+      throw new RangeError("owner must be a public key: the 64 hex digits that `meterline keys show` prints");
+    }
+    const [other, x] = [this.forAccount(this.account), Buffer.from(owner.trim(), "hex").toString("base64url")];
+    other.#owner = createPublicKey({ key: { kty: "OKP", crv: "Ed25519", x }, format: "jwk" });
+    return other;
+  }
+
+  /** The same key, for the last account to which the owner's signatures lead from this one. */
+  afterMoves(ledger: Uint8Array, [move, ...later]: readonly Move[]): Signer {
+    if (!move || !isAccount(move.to)) return this;
+    const moved = this.forAccount(move.to);
+    const message = Buffer.concat([MOVE_TAG, ledger, this.#accountBytes(), moved.#accountBytes()]);
+    const isSigned = verify(null, message, this.#owner, Buffer.from(move.signature, "hex"));
+    return isSigned ? moved.afterMoves(ledger, later) : this;
   }
 
   /** Reads a key that `meterline keys new` wrote. */
@@ -100,11 +124,16 @@ export class Signer {
   }
 
   #message(tag: Buffer, ledger: Uint8Array, provider: number, total: bigint): Buffer {
-    const numbers = Buffer.alloc(18);
-    numbers.writeUInt16LE(this.#hub, 0);
-    numbers.writeUInt32LE(this.#index, 2);
-    numbers.writeUInt32LE(provider, 6);
-    numbers.writeBigUInt64LE(total, 10);
-    return Buffer.concat([tag, ledger, numbers]);
+    const numbers = Buffer.alloc(12);
+    numbers.writeUInt32LE(provider, 0);
+    numbers.writeBigUInt64LE(total, 4);
+    return Buffer.concat([tag, ledger, this.#accountBytes(), numbers]);
+  }
+
+  #accountBytes(): Buffer {
+    const bytes = Buffer.alloc(6);
+    bytes.writeUInt16LE(this.#hub, 0);
+    bytes.writeUInt32LE(this.#index, 2);
+    return bytes;
   }
 }

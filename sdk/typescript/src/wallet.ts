@@ -35,6 +35,8 @@ export interface WalletOptions {
   origins?: Iterable<string>;
   /** Such as "mline:6c65646765723031". With this, it signs for no other ledger. */
   network?: string;
+  /** The public key of the account's owner, if not the wallet's own. It follows only moves that this key signed. */
+  owner?: string;
   /**
    * True if no other wallet signs for the account while this one lives. A call whose ceiling has no room for a wasted
    * payment then pays without asking first, which saves one request. It is off because such a call fails, uncharged,
@@ -66,7 +68,7 @@ export class Wallet implements Limits {
   readonly #blocked = new Map<string, string>();
 
   constructor(signer: Signer, options: WalletOptions) {
-    const { budget, perProvider, perCall, origins, network, exclusive, approve, onPayment, ...others } = options;
+    const { budget, perProvider, perCall, origins, network, owner, exclusive, approve, onPayment, ...others } = options;
     const [unknown] = Object.keys(others);
     if (unknown) throw new TypeError(`a wallet has no option "${unknown}"`);
     this.budget = limit("budget", budget);
@@ -80,7 +82,7 @@ export class Wallet implements Limits {
     this.exclusive = exclusive === true;
     this.approve = approve;
     this.onPayment = onPayment;
-    this.#signer = signer;
+    this.#signer = owner == null ? signer : signer.ownedBy(owner);
   }
 
   static fromKeyFile(path: string, { account, ...options }: WalletOptions & { account: string }): Wallet {

@@ -1,6 +1,7 @@
 // Runs sdk/wallet-cases.txt, whose head explains it.
 
 import assert from "node:assert/strict";
+import { createPrivateKey, sign } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
@@ -24,6 +25,23 @@ const bill = (charged: string) => ({ usage: { input: 0, cached: 0, written: 0, o
 
 const receipt = (totals: string) =>
   "00".repeat(18) + Buffer.from(BigUint64Array.from(totals.split(".."), BigInt).buffer).toString("hex");
+
+function keyOf(byte: string) {
+  const key = Buffer.concat([Buffer.from("302e020100300506032b657004220420", "hex"), Buffer.alloc(32, Number(byte))]);
+  return createPrivateKey({ key, format: "der", type: "pkcs8" });
+}
+
+const publicKeyOf = (byte: string) =>
+  Buffer.from(keyOf(byte).export({ format: "jwk" }).x!, "base64url").toString("hex");
+
+/** The cases' hubs and indexes are below 256. */
+function signedMove(move: string) {
+  const [key = "", from = "", to = ""] = move.split(":");
+  const bytes = ([hub = 0, index = 0]: number[]) => Buffer.from([hub, 0, index, 0, 0, 0]);
+  const accounts = [from, to].map((it) => bytes(it.split("/").map(Number)));
+  const message = Buffer.concat([Buffer.from("\x04MLa1"), LEDGER, ...accounts]);
+  return { to, signature: sign(null, message, keyOf(key)).toString("hex") };
+}
 
 /** One call, with the test in the place of its transport. */
 class Caller {
@@ -59,6 +77,9 @@ class Caller {
       due: due && { url: FOLLOW_UP, limit: due },
       bill: charged && bill(charged),
       receipt: rest.receipt && receipt(rest.receipt),
+      moves:
+        rest.movedTo &&
+        (rest.signed ?? `1:${text(this.account)}:${rest.movedTo}`).split(",").filter(Boolean).map(signedMove),
     };
     const extra = { standing: "0", ...rest, total, voucher, ended, ...notes };
     const settlement = encodeHeader({ success: code === "paid", errorReason: code, amount, extra });
@@ -112,6 +133,7 @@ for (const rules of CASES.trim().split("\n\n").slice(1)) {
           perProvider,
           perCall,
           ...settings,
+          owner: options.owner && publicKeyOf(options.owner),
           onPayment: (it) => told.push(it),
         });
       } else if (name === "known") {

@@ -176,7 +176,7 @@ impl Generator {
                 let signed = self.or(provider, |it| it.provider().0);
                 let new_key =
                     self.attest(key(anyone), &provider_key_message(self.book.ledger(), signed));
-                (payee, Action::ReplaceProviderKey { provider, new_key })
+                (payee, Action::SwapProviderKey { provider, new_key })
             }
             7 => (hot, Action::NameStore { store: (!self.one_in(4)).then_some(store) }),
             _ => {
@@ -286,6 +286,56 @@ impl Generator {
             }
         };
         (owner, action)
+    }
+
+    /// Mostly moves and changes of keys, which need several steps that fit each other.
+    pub fn next_of_moves(&mut self) -> Sent {
+        let sent = match self.rng.u8(..10) {
+            0..2 => Some(self.of_a_new_key()),
+            2..9 => self.of_a_move(),
+            _ => None,
+        };
+        let Some((sender, action)) = sent else { return self.next() };
+        (self.or(sender, Self::anyone), action)
+    }
+
+    fn of_a_new_key(&mut self) -> Sent {
+        let (anyone, (provider, _, payee)) = (self.anyone(), self.provider());
+        if self.one_in(3) {
+            return (anyone, Action::RegisterProvider { payee: key(payee) });
+        }
+        let new_key = self.attest(key(anyone), &provider_key_message(self.book.ledger(), provider));
+        (payee, Action::ReplaceProviderKey { provider, new_key })
+    }
+
+    fn of_a_move(&mut self) -> Option<Sent> {
+        let may_be_frozen = self.one_in(4);
+        let info = self.hub(|hub| hub.accounts > 0 && (may_be_frozen || hub.frozen.is_none()))?;
+        let ((from, owner, signer), amount) = (self.account(&info), self.amount());
+        let old = self.book.record(from)?;
+        let action = match (self.rng.u8(..6), old.moves.pending) {
+            (0, _) => Action::TopUp { account: from, amount },
+            (_, None) => {
+                let hub = self.hub(|hub| hub.frozen.is_none() && hub.id != from.hub)?.id;
+                Action::BeginMove { from, hub, withdrawals: self.or(old.withdrawals(), |_| 9) }
+            }
+            (1, _) => Action::RequestWithdrawal { account: from, amount },
+            (2, _) => {
+                let (epoch, leaves) = self.root(&info);
+                leaves.withdrawal(from, epoch.0)
+            }
+            (_, Some(PendingMove { hub, since })) => {
+                let (signer, AccountInfo { requests, withdrawn, .. }) = (key(signer), old.info);
+                let is_new = |it: &AccountInfo| it.id.hub == hub && it.signer == signer;
+                let Some(to) = self.book.accounts_of(key(owner), None).find(is_new) else {
+                    return Some((owner, Action::OpenAccount { hub, signer, deposit: amount }));
+                };
+                let owner = self.attest(key(owner), &move_message(self.book.ledger(), from, to.id));
+                let amount = self.or(withdrawn - since, |_| amount);
+                Action::FinishMove { from, to: to.id, requests, withdrawn, amount, owner }
+            }
+        };
+        Some((owner, action))
     }
 
     fn post(&mut self, hub: &HubInfo) -> Sent {

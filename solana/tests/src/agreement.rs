@@ -17,6 +17,8 @@ const QUICK: Range<u64> = 0..8;
 /// How often each kind of thing happened, by its name.
 type Tally = BTreeMap<&'static str, BTreeMap<String, u64>>;
 
+type Next = fn(&mut Generator) -> (usize, Action);
+
 struct Run<'a> {
     ledger: Ledger,
     random: Generator,
@@ -53,7 +55,7 @@ impl<'a> Run<'a> {
         *self.tally.lock().unwrap().entry(kind).or_default().entry(name).or_default() += 1;
     }
 
-    fn step(&mut self) {
+    fn step(&mut self, next: Next) {
         self.ledger.pass(self.random.rng.u64(..6));
         self.ledger.carrier = wallet(self.random.rng.usize(..2));
         let anyone = self.random.anyone();
@@ -66,7 +68,7 @@ impl<'a> Run<'a> {
             _ => {}
         }
 
-        let (transaction, call) = self.transaction();
+        let (transaction, call) = self.transaction(next);
         let attack = self.spoil(&transaction, &call).map(|call| self.ledger.vm.send(&call));
         if let Some(Err(refused)) = &attack
             && refused.says(Fault::MISSING_ACCOUNT.0)
@@ -101,10 +103,10 @@ impl<'a> Run<'a> {
         }
     }
 
-    fn transaction(&mut self) -> (Transaction, Call) {
+    fn transaction(&mut self, next: Next) -> (Transaction, Call) {
         let (random, now) = (&mut self.random, self.ledger.now().0);
         (random.book, random.now) = (self.ledger.book().clone(), Height(now));
-        let (sender, action) = random.next();
+        let (sender, action) = next(random);
         let edges = [now - 1, now, now + MAX_LIFETIME - 1, now + MAX_LIFETIME];
         let expires = Height(edges.get(random.rng.usize(..150)).copied().unwrap_or(now + 9));
         let (ledger, nonce) = (random.book.ledger(), random.rng.u64(..));
@@ -164,7 +166,8 @@ fn the_program_agrees_with_the_mock() {
     let next = || left.lock().unwrap().next();
     let run = |seed| {
         let mut run = Run::new(seed, &tally);
-        (0..TRANSACTIONS).for_each(|_| run.step());
+        (0..TRANSACTIONS).for_each(|_| run.step(Generator::next));
+        (0..TRANSACTIONS / 5).for_each(|_| run.step(Generator::next_of_moves));
     };
     thread::scope(|scope| {
         for _ in 0..thread::available_parallelism().unwrap().get() {
@@ -183,6 +186,6 @@ fn the_program_agrees_with_the_mock() {
         // All but `TooManyHubs` and `TooLarge`, which are in `sizes`, and the mock's `QueueFull`.
         let kinds =
             ["succeeded", "failed", "bad rows", "rejected", "others"].map(|kind| tally[kind].len());
-        assert_eq!(kinds, [28, 44, 5, 7, 2], "some kind of action or answer never came up");
+        assert_eq!(kinds, [32, 48, 5, 7, 2], "some kind of action or answer never came up");
     }
 }

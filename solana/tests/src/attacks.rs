@@ -160,7 +160,7 @@ fn spare(vm: &Vm, name: &str) -> Vec<Address> {
         // Its owner may freeze a hub whatever its roots are.
         "`Freeze`" => Some(Seed::Roots(HubId(2))),
         // The old hub is read only to show that the old account does not exist.
-        "`Redeposit`" => Some(Seed::Hub(HUB)),
+        "`Redeposit`" | "`FinishMove`" => Some(Seed::Hub(HUB)),
         // The owner's `Settle` is free, so its carrier earns nothing.
         "`Settle`" => Some(Seed::Balance(PublicKey(wallet(0).0))),
         // A reserved or repeated receipt pays nothing.

@@ -108,7 +108,7 @@ fn no_id_is_given_whose_proofs_would_not_fit() {
     let ledger = &mut story.ledger;
 
     patch(&mut ledger.vm, Seed::Head, &encode(&[5u32, 3, 1]), &encode(&[5, 3, MAX_PROVIDERS - 1]));
-    let providers = [RICH, STRANGER].map(|sender| {
+    let providers = [ADMIN, STRANGER].map(|sender| {
         let mut call = ledger.call_for(sender, Action::RegisterProvider { payee: key(RICH) });
         for (account, id) in call.accounts.iter_mut().rev().zip([MAX_PROVIDERS - 1, MAX_PROVIDERS])
         {

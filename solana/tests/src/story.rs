@@ -171,6 +171,7 @@ impl<'a> Story<'a> {
             PAYER,
             Action::Redeposit { from, since, until, hub: HubId(1), amount: until },
         );
+        self.moves();
         self.act(
             "`CloseHub`",
             HUB_OWNER,
@@ -180,6 +181,18 @@ impl<'a> Story<'a> {
         let (hub_key, receipt) = (other_key(0).public(), self.row(0, 2).receipt);
         let fraud = FraudProof { hub_key, receipt, epoch: EPOCH, proof: self.pair() };
         self.act("`ProveFraud`", HOT, Action::ProveFraud(Box::new(fraud)));
+    }
+
+    fn moves(&mut self) {
+        let (from, to) = (account(0, 2), account(3, 1));
+        self.act("`BeginMove`", PAYER, Action::BeginMove { from, hub: to.hub, withdrawals: 0 });
+        self.act(
+            "",
+            PAYER,
+            Action::OpenAccount { hub: to.hub, signer: key(2), deposit: Amount::ZERO },
+        );
+        self.act("`FinishMove`", PAYER, finish_move(self.ledger.book(), PAYER, from, to, 0));
+        self.act("`TopUp`", PAYER, Action::TopUp { account: to, amount: Amount(5) });
     }
 
     pub fn exits(&mut self) {

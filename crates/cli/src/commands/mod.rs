@@ -7,6 +7,7 @@ pub mod exit;
 pub mod keys;
 pub mod member;
 pub mod migrate;
+pub mod moving;
 pub mod operator;
 pub mod overload;
 pub mod payer;
@@ -20,6 +21,7 @@ pub mod solana;
 pub mod statement;
 pub mod status;
 pub mod verify;
+pub mod withdraw;
 
 use std::{fmt::Display, path::PathBuf};
 

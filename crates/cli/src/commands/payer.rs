@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
-use meterline_client::{Client, Error, Keys, Moved, Payer, Provider, Withdrawal};
+use meterline_client::{Client, Error, Keys, Payer, Provider};
 use meterline_gate::{Origin, x402::Payload};
 use meterline_host::keyfile;
 use meterline_protocol::{
@@ -14,7 +14,7 @@ use meterline_protocol::{
 use serde_json::json;
 
 use super::{KeyFile, positive, report_outcome};
-use crate::report::{Report, Unfinished, grouped, units};
+use crate::report::{Report, grouped, units};
 
 #[derive(clap::Args)]
 struct KeyFiles {
@@ -35,7 +35,7 @@ impl KeyFiles {
 
 /// An owner's key, and which of its accounts is meant.
 #[derive(clap::Args)]
-struct OwnedAccount {
+pub struct OwnedAccount {
     /// The account, such as 0/17 [default: the key's newest]
     #[arg(long)]
     account: Option<AccountId>,
@@ -44,13 +44,14 @@ struct OwnedAccount {
 }
 
 impl OwnedAccount {
-    async fn find(&self, client: &Client) -> Result<(SecretKey, AccountId)> {
+    /// The id of an account that has moved stands for the one that has its money.
+    pub async fn find(&self, client: &Client) -> Result<(SecretKey, AccountId)> {
         let owner = self.owner.read()?;
-        if let Some(account) = self.account {
-            return Ok((owner, account));
-        }
-        let newest = newest_account(client, owner.public(), |_| true).await?;
-        let account = newest.ok_or(Error::NoAccount(owner.public()))?.id;
+        let owned = client.owned(owner.public()).await?;
+        let account = match self.account {
+            Some(account) => owned.follow(account),
+            None => owned.newest(|_| true).ok_or(Error::NoAccount(owner.public()))?.id,
+        };
         Ok((owner, account))
     }
 }
@@ -66,16 +67,6 @@ pub async fn owned_accounts(
     Ok(owned.into_iter().zip(hubs).collect())
 }
 
-/// The most recently opened of the accounts that `owner` owns and that are `wanted`.
-pub async fn newest_account(
-    client: &Client,
-    owner: PublicKey,
-    wanted: impl Fn(&AccountInfo) -> bool,
-) -> Result<Option<AccountInfo>> {
-    let owned = client.ledger().accounts_of(owner).await?;
-    Ok(owned.into_iter().filter(wanted).max_by_key(|account| (account.opened, account.id)))
-}
-
 /// The `given` account, or else the newest that the key both owns and signs for, with its ledger.
 pub async fn signers_account(
     given: Option<AccountId>,
@@ -87,7 +78,7 @@ pub async fn signers_account(
     }
     let look_up = async {
         let client = client()?;
-        let account = newest_account(&client, key, |it| it.signer == key).await?;
+        let account = client.owned(key).await?.newest(|it| it.signer == key);
         anyhow::Ok((
             account.context("it owns none that it signs for")?.id,
             Some(client.ledger().id()),
@@ -116,20 +107,21 @@ impl Deposit {
     pub async fn run(self, client: &Client) -> Result<Report> {
         let keys = self.keys.read()?;
         let named_signer = self.keys.signer.as_ref().map(|_| keys.signer.public());
-        let fits = |account: &&AccountInfo| {
-            self.account.is_none_or(|id| id == account.id)
+        let owned = client.owned(keys.owner.public()).await?;
+        let named = self.account.map(|id| owned.follow(id));
+        let found = owned.newest(|account| {
+            named.is_none_or(|id| id == account.id)
                 && self.hub.is_none_or(|hub| hub == account.id.hub)
                 && named_signer.is_none_or(|signer| signer == account.signer)
-        };
-        let mut owned = client.ledger().accounts_of(keys.owner.public()).await?;
-        owned.sort_by_key(|account| (account.opened, account.id));
-        let found = owned.iter().rfind(fits);
+        });
         if let (Some(id), None) = (self.account, found) {
             bail!("this key owns no account {id}: `statement --json` lists those that it does");
         }
-        let hub = match self.hub.or(found.or(owned.last()).map(|it| it.id.hub)) {
-            Some(hub) => hub,
-            None => client.hub_for_new_account().await?,
+        let usual = owned.newest(|_| true).map(|it| it.id.hub);
+        let hub = match (self.hub.or(found.map(|it| it.id.hub)), usual) {
+            (Some(hub), _) => hub,
+            (None, Some(hub)) if client.room_for_accounts(hub).await? > 0 => hub,
+            (None, _) => client.hub_for_new_account().await?,
         };
         ensure!(
             client.hub(hub).await?.frozen.is_none(),
@@ -232,192 +224,5 @@ impl Pay {
              --provider-key, and give the voucher to `accept` or to its gateway"
         );
         Ok(report_outcome(voucher, provider.accept(voucher, Some(self.amount)).await, ""))
-    }
-}
-
-#[derive(clap::Args)]
-pub struct Withdraw {
-    /// The most to take back [default: all that is unspent]
-    #[arg(value_parser = positive)]
-    amount: Option<Amount>,
-    /// Ask for nothing more: only finish an earlier withdrawal that was interrupted
-    #[arg(long, conflicts_with = "amount")]
-    collect: bool,
-    #[command(flatten)]
-    account: OwnedAccount,
-}
-
-impl Withdraw {
-    pub async fn run(self, client: &Client) -> Result<Report> {
-        let (owner, account) = self.account.find(client).await?;
-        let mut waited = Ok(());
-        let Withdrawal { paid, account_paid, collected } = if self.collect {
-            waited = tokio::select! {
-                biased;
-                waited = client.await_requests(account) => waited,
-                why = client.outage(account.hub) => Err(why),
-            };
-            let collected = client.collect(&owner, account).await?;
-            Withdrawal { paid: Some(collected), account_paid: collected, collected }
-        } else {
-            // The request must not depend on the hub's answer, or a hub could keep a deposit by silence.
-            eprintln!("Waiting for a root that releases it...");
-            let amount = self.amount.unwrap_or(Amount::MAX);
-            let collect = format!("`withdraw --collect --account {account}`");
-            match client.withdraw_until(&owner, account, amount, client.outage(account.hub)).await {
-                Err(error @ Error::Uncollected { .. }) => {
-                    return Err(error)
-                        .context(format!("do not run it again, but finish with {collect}"));
-                }
-                Err(error) if error.is_unknown() => {
-                    return Err(error)
-                        .context(format!("once it is requested, {collect} finishes it"));
-                }
-                paid => paid?,
-            }
-        };
-        // A frozen hub's replicas may still answer, and know nothing of refunds.
-        let is_frozen = client.hub(account.hub).await.is_ok_and(|hub| hub.frozen.is_some());
-        let leaf = match is_frozen {
-            true => None,
-            false => {
-                Payer::manage(client, owner, account).await.ok().and_then(|it| it.last_balance())
-            }
-        };
-        let available = leaf.map(|leaf| leaf.available());
-        let standing = match available {
-            Some(available) => format!("Account {account} can still spend {}.", units(available)),
-            None if is_frozen => "Its hub is frozen, so `exit` gets back whatever is left.".into(),
-            None => format!("Its hub has not said what account {account} can still spend."),
-        };
-        let all = units(account_paid);
-        let moved = match paid {
-            Some(paid) if paid == account_paid => format!("Withdrew {all}"),
-            Some(paid) => {
-                format!("Withdrew {}, of {all} paid out for several requests", units(paid))
-            }
-            None => format!(
-                "Withdrew {all} for several requests, and the hub has not said how it divides"
-            ),
-        };
-        let report = Report::new(
-            format!("{moved}. {standing}"),
-            json!({
-                "account": account, "paid": paid, "account_paid": account_paid,
-                "collected": collected, "available": available,
-            }),
-        );
-        let unfinished =
-            Unfinished("a request may still be waiting for a root, so collect again later");
-        Ok(match waited {
-            Ok(()) => report,
-            Err(why @ Error::Frozen(_)) => report.stopped_by(&why.into()),
-            Err(why) => report.stopped_by(&anyhow!(why).context(unfinished)),
-        })
-    }
-}
-
-#[derive(clap::Args)]
-pub struct Move {
-    /// The hub to move to [default: the successor that the old hub's owner has named]
-    #[arg(long, value_name = "HUB")]
-    to: Option<HubId>,
-    /// The account, such as 0/17 [default: the key's only one, or its only one at a hub that is
-    /// closed or frozen]
-    #[arg(long)]
-    account: Option<AccountId>,
-    #[command(flatten)]
-    owner: KeyFile,
-}
-
-/// The account that a move is meant for, if that is beyond doubt. The newest is often the one that
-/// the payer has opened elsewhere in order to keep paying.
-async fn account_to_move(client: &Client, owner: PublicKey) -> Result<AccountId> {
-    let mut owned = owned_accounts(client, owner).await?;
-    let is_ending =
-        |hub: &HubInfo| (hub.closed.is_some() || hub.frozen.is_some()) && !hub.has_paid_out();
-    if owned.iter().any(|(_, hub)| is_ending(hub)) {
-        owned.retain(|(_, hub)| is_ending(hub));
-    }
-    match &owned[..] {
-        [] => Err(Error::NoAccount(owner).into()),
-        [(account, _)] => Ok(account.id),
-        several => {
-            let ids = Vec::from_iter(several.iter().map(|(account, _)| account.id.to_string()));
-            bail!("say with --account which one to move: {}", ids.join(", "))
-        }
-    }
-}
-
-impl Move {
-    pub async fn run(self, client: &Client) -> Result<Report> {
-        let owner = self.owner.read()?;
-        let old = match self.account {
-            Some(account) => account,
-            None => account_to_move(client, owner.public()).await?,
-        };
-        let hub = client.hub(old.hub).await?;
-        let to = self.to.or(hub.closed.and_then(|closed| closed.successor));
-        let to =
-            to.with_context(|| format!("hub {} has no successor: name one with --to", hub.id))?;
-        match client.ledger().freeze(hub.id).await? {
-            Some(freeze) => eprintln!("Waiting for the refund, after block {}...", freeze.closes),
-            None => eprintln!("Waiting for a root of hub {} that releases the deposit...", hub.id),
-        }
-        let outage = async {
-            match client.outage(hub.id).await {
-                // The move then goes on by a refund.
-                Error::Frozen(_) => std::future::pending().await,
-                why => why,
-            }
-        };
-        let moved = match client.move_account_until(&owner, old, to, outage).await {
-            Err(error @ Error::Uncollected { .. }) => {
-                return Err(error)
-                    .context("run `move` again after the hub's next root, or its freeze");
-            }
-            moved => moved?,
-        };
-        Ok(report_move(old, moved))
-    }
-}
-
-fn report_move(old: AccountId, moved: Moved) -> Report {
-    let Moved { recovered, account, deposited, left, is_in_doubt, is_overtaken, may_have_skipped } =
-        moved;
-    let json = json!({
-        "from": old, "recovered": recovered, "account": account, "deposited": deposited,
-        "left": left,
-    });
-    let mut text = match recovered {
-        Amount::ZERO => format!("Nothing went from account {old} into account {account}."),
-        _ => format!(
-            "Took {} out of account {old}, and deposited {} in account {account}. It has the \
-             same signer, and running wallets follow it there.",
-            units(recovered),
-            units(deposited)
-        ),
-    };
-    if left > Amount::ZERO {
-        text += &format!(" Account {old} has also paid {} to the owner's key.", units(left));
-    }
-    if is_in_doubt {
-        text += " If that money was to be moved, as after a refund or a move that was cut \
-                 short, use `deposit`, unless you have already.";
-    }
-    let report = Report::new(text, json);
-    let skipped = Unfinished(
-        "the account was moved before, and the ledger does not show whether that left the \
-         money of an interrupted move on the owner's key: compare the accounts in \
-         `statement`, and `deposit` only what is missing",
-    );
-    if is_overtaken {
-        report.stopped_by(&Error::Overtaken(old).into())
-    } else if may_have_skipped {
-        report.stopped_by(&anyhow!(skipped))
-    } else if is_in_doubt {
-        report.unknown()
-    } else {
-        report
     }
 }

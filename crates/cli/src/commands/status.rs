@@ -47,8 +47,7 @@ async fn of_key(client: &Client, file: &Path) -> Result<Report> {
     let balance = ledger.balance(public).await?;
     let mut text = format!("key       {public}\nbalance   {}\n", units(balance));
     let mut json = json!({ "public": public, "balance": balance, "account": null, "accounts": [], "provider": null });
-    let mut accounts = ledger.accounts_of(public).await?;
-    accounts.sort_by_key(|account| (account.opened, account.id));
+    let accounts = client.owned(public).await?.ranked();
     let mut shown = Vec::new();
     let ask = async |info: AccountInfo| {
         let AccountId { hub, index } = info.id;

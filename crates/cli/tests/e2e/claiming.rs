@@ -96,15 +96,18 @@ async fn receipts_and_proofs_are_verified_with_everything_stopped() {
 async fn waiting_for_a_dead_hub_ends_with_advice() {
     let rig = Rig::start_with(Plan::local(2, 1).unwrap(), Launch::new(PROGRAM)).await;
     let terminal = Terminal::at(&rig);
+    meterline_host::keyfile::write(&terminal.path().join("mover"), &rig.payers[1]).unwrap();
     rig.fleet.members(HUB).for_each(|node| node.kill());
     let (claim, withdraw, moved) = tokio::join!(
         terminal.run("claim --wait --key shop", 1),
         // Their requests for a withdrawal are on the ledger, and the hub may yet honour them.
         terminal.run("withdraw --key agent", 3),
-        terminal.run("move --to 1 --key agent", 3)
+        terminal.run("move --to 1 --key mover", 3)
     );
     assert!(moved.contains("hub 0 is down"), "{moved}");
     assert!(claim.contains("hub 0 is down"), "{claim}");
     assert!(withdraw.contains("hub 0 is down") && withdraw.contains("--collect"), "{withdraw}");
-    assert_eq!(rig.client().account(account(0)).await.unwrap().requests, 2);
+    for payer in 0..2 {
+        assert_eq!(rig.client().account(account(payer)).await.unwrap().requests, 1);
+    }
 }

@@ -74,11 +74,10 @@ impl Payer {
     pub async fn resume(client: &Client, keys: impl Into<Keys>) -> Result<Self, Error> {
         let keys: Keys = keys.into();
         let owner = keys.owner.public();
-        let owned = client.ledger().accounts_of(owner).await?;
+        let owned = client.owned(owner).await?;
         // If no account has this signer, `attach` says which signer the newest one has.
-        let rank =
-            |account: &&AccountInfo| (account.signer == keys.signer.public(), account.opened);
-        let info = owned.iter().max_by_key(rank).ok_or(Error::NoAccount(owner))?;
+        let info = owned.newest(|it| it.signer == keys.signer.public());
+        let info = info.or_else(|| owned.newest(|_| true)).ok_or(Error::NoAccount(owner))?;
         Self::attach(client, keys, info.id).await
     }
 

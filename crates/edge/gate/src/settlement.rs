@@ -4,7 +4,9 @@ use hyper::header::HeaderValue;
 use meterline_client::Reason;
 use meterline_orders::{CallId, Standing};
 use meterline_payments::Refused;
-use meterline_protocol::{AccountId, Amount, LedgerId, PublicKey, Receipt, Refusal, encode};
+use meterline_protocol::{
+    Amount, LedgerId, PublicKey, Receipt, Refusal, encode, ledger::SignedMove,
+};
 use tokio::time::Instant;
 
 use crate::{
@@ -26,7 +28,7 @@ pub struct OrderReport {
     pub ended: Vec<CallId>,
     /// What is left of the deposit, if the order asked.
     pub available: Option<Amount>,
-    pub moved_to: Option<AccountId>,
+    pub moved_to: Option<Vec<SignedMove>>,
     pub receipt: Option<Receipt>,
     /// The value of `Server-Timing`, if the order was slow.
     pub timing: Option<HeaderValue>,
@@ -39,6 +41,7 @@ impl OrderReport {
 
     fn extra(&self) -> x402::Standing {
         let total = |it: Standing| Text(it.newest.map_or(Amount::ZERO, |newest| newest.total));
+        let moves = self.moved_to.clone().unwrap_or_default();
         x402::Standing {
             total: self.standing.map(total),
             voucher: self.standing.and_then(|it| it.newest).map(Into::into),
@@ -47,7 +50,8 @@ impl OrderReport {
             refund: (self.standing.and_then(|it| it.refund))
                 .map(|it| x402::Refund { pending: Text(it.pending), paid: Text(it.paid) }),
             available: self.available.map(Text),
-            moved_to: self.moved_to,
+            moved_to: moves.last().map(|last| last.to),
+            moves,
             now: self.clock.map(|(now_ms, heard)| now_ms + heard.elapsed().as_millis() as u64),
             ended: self.ended.iter().take(MAX_ENDED).copied().collect(),
             receipt: self.receipt.as_ref().map(|receipt| hex::encode(encode(receipt))),
@@ -79,6 +83,12 @@ pub fn refusal(ledger: LedgerId, report: Option<&OrderReport>, failure: &Failure
     let mut extra = report.map(OrderReport::extra).unwrap_or_default();
     extra.outage = matches!(failure, Failure::Refused(Refused::Store(_))).then(|| "store".into());
     let Some(report) = report else { return Settlement { extra, ..settlement } };
+    if let Some(to) = extra.moved_to {
+        settlement.error_message = Some(format!(
+            "{failure}. The account has moved to {to}, and a wallet follows once it is given the \
+             public key of the account's owner"
+        ));
+    }
     match failure {
         // The x402 middlewares retry a pending settlement only if it names a transaction.
         Failure::Refused(Refused::Pending(_)) => settlement.transaction = report.voucher.id(),

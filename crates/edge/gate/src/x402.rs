@@ -6,6 +6,7 @@ use meterline_host::{Os, System};
 use meterline_orders::{CallId, Order};
 use meterline_protocol::{
     AccountId, Amount, LedgerId, ProviderId, PublicKey, SecretKey, Signature, Voucher,
+    ledger::SignedMove,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -230,6 +231,9 @@ pub struct Standing {
     /// The account to pay from in place of this one, whose owner has moved its deposit.
     #[serde(rename = "movedTo", skip_serializing_if = "Option::is_none")]
     pub moved_to: Option<AccountId>,
+    /// The moves that lead there, by which a wallet can check that.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub moves: Vec<SignedMove>,
     /// The pair's newest, by which an agent can check `total`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub voucher: Option<JsonVoucher>,

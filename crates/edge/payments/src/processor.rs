@@ -10,7 +10,7 @@ use bytes::Bytes;
 use meterline_client::Provider;
 use meterline_host::System;
 use meterline_orders::{AttemptKey, CallId, Command, Order, RETENTION_MS, Reply, Token, Verdict};
-use meterline_protocol::{AccountId, Amount, HubId, PublicKey};
+use meterline_protocol::{AccountId, Amount, HubId, PublicKey, ledger::SignedMove};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, watch},
@@ -117,9 +117,10 @@ impl Processor {
         Some(deposits.known_highest_total(provider, account).await?.saturating_sub(total))
     }
 
-    /// The account that has this one's money, if its owner has moved that and the ledger says so.
-    pub async fn moved_to(&self, account: AccountId) -> Option<AccountId> {
-        self.0.moves.destination(self.0.provider.client(), account).await
+    /// The moves that lead from this account to the one in its place, if its owner has signed any.
+    pub async fn moved_to(&self, account: AccountId) -> Option<Vec<SignedMove>> {
+        let moves = self.0.moves.after(self.0.provider.client(), account).await;
+        (!moves.is_empty()).then_some(moves)
     }
 
     /// A token that nobody can guess.

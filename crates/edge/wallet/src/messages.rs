@@ -9,7 +9,10 @@ use meterline_gate::{
     x402::{self, Bill, Requirements, Text},
 };
 use meterline_orders::CallId;
-use meterline_protocol::{AccountId, Amount, LedgerId, ProviderId, Signature, Statement};
+use meterline_protocol::{
+    AccountId, Amount, LedgerId, ProviderId, Signature, Statement,
+    ledger::{MAX_MOVES, SignedMove},
+};
 use serde_json::Value;
 
 use crate::{Lost, PairId, Units, units, wallet::Payee};
@@ -126,7 +129,7 @@ pub(crate) struct Settlement {
     pub report: Option<Report>,
     pub now_ms: Option<u64>,
     pub is_outage: bool,
-    pub moved_to: Option<AccountId>,
+    pub moves: Vec<SignedMove>,
     /// What the hub's receipt for the order's voucher is for, if there is one.
     pub paid: Option<Units>,
     pub due: Option<x402::Need>,
@@ -156,7 +159,7 @@ impl Settlement {
             }),
             now_ms: extra.now,
             is_outage: extra.outage.is_some(),
-            moved_to: extra.moved_to,
+            moves: extra.moves.into_iter().take(MAX_MOVES).collect(),
             paid: extra.receipt.as_deref().and_then(amount_of_receipt),
             due: extra.due,
             bill: extra.bill,

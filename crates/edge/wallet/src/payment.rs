@@ -213,7 +213,7 @@ impl Payer {
             }
             let settlement = reply.settlement.as_ref();
             outages = if settlement.is_some_and(|it| it.is_outage) { outages + 1 } else { 0 };
-            if self.purchase().follow(settlement.and_then(|it| it.moved_to))? {
+            if self.purchase().follow(settlement.map_or(&[], |it| &it.moves))? {
                 continue;
             }
             let code = settlement.and_then(Settlement::code);

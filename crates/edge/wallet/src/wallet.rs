@@ -4,7 +4,7 @@ use std::{hash::Hash, sync::Arc, time::Duration};
 
 use foldhash::{HashMap, HashSet};
 use meterline_gate::Origin;
-use meterline_protocol::{AccountId, Amount, LedgerId, ProviderId, SecretKey};
+use meterline_protocol::{AccountId, Amount, LedgerId, ProviderId, PublicKey, SecretKey};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
@@ -31,6 +31,8 @@ pub struct Options {
     pub origins: Option<Vec<Origin>>,
     /// With this, it signs for no other ledger.
     pub ledger: Option<LedgerId>,
+    /// The account's owner, if that is not the signer. It follows only moves that this key signed.
+    pub owner: Option<PublicKey>,
     /// Whether no other wallet signs for the account. A call whose ceiling has no room for a wasted
     /// payment then pays without asking first, which saves one request. It is off because such a call
     /// fails, uncharged, if another wallet has paid meanwhile. See `journal/wallet-orders.md`.
@@ -40,7 +42,15 @@ pub struct Options {
 impl Options {
     pub fn new(budget: Budget) -> Self {
         let (per_provider, per_call) = (Amount::MAX, DEFAULT_CEILING);
-        Self { budget, per_provider, per_call, origins: None, ledger: None, exclusive: false }
+        Self {
+            budget,
+            per_provider,
+            per_call,
+            origins: None,
+            ledger: None,
+            owner: None,
+            exclusive: false,
+        }
     }
 }
 

@@ -15,6 +15,7 @@ use meterline_gate::x402::{self, JsonOrder, JsonVoucher, Payload, Requirements};
 use meterline_orders::CallId;
 use meterline_protocol::{
     AccountId, Amount, LedgerId, ProviderId, SecretKey, Statement, Voucher, encode,
+    ledger::{SignedMove, move_message},
 };
 use meterline_wallet::*;
 use parking_lot::Mutex;
@@ -31,6 +32,12 @@ fn parse<T: FromStr>(text: &str) -> T {
 
 fn account() -> AccountId {
     parse("2/5")
+}
+
+fn signed_move(text: &str) -> SignedMove {
+    let [key, from, to] = Vec::from_iter(text.split(':'))[..] else { panic!("cannot read {text}") };
+    let (key, to) = (SecretKey::from_seed([parse(key); 32]), parse(to));
+    SignedMove { to, signature: key.sign(&move_message(LEDGER, parse(from), to)) }
 }
 
 fn bill(charged: &str) -> Value {
@@ -157,6 +164,11 @@ impl Caller {
             });
         let url = format!("/?meterline-call={}", CallId([0; 16]));
         let due = options.get("due").map(|it| json!({"url": url, "amount": "1", "limit": it}));
+        if let Some(to) = options.get("movedTo") {
+            let usual = format!("1:{}:{to}", self.payload().voucher.account);
+            let moves = options.get("signed").copied().unwrap_or(&usual).split_terminator(',');
+            extra["moves"] = json!(Vec::from_iter(moves.map(signed_move)));
+        }
         extra["total"] = json!(total);
         extra["voucher"] = json!(JsonVoucher::from(voucher));
         extra["standing"] =
@@ -226,6 +238,7 @@ impl<'a> Case<'a> {
         options.per_provider = words.get("per_provider").map_or(Amount::MAX, |it| parse(it));
         options.origins = words.get("origins").map(|it| it.split(',').map(parse).collect());
         options.exclusive = words.contains_key("exclusive");
+        options.owner = words.get("owner").map(|it| SecretKey::from_seed([parse(it); 32]).public());
         let signer = SecretKey::from_seed([1; 32]);
         self.wallet =
             Some(Wallet::new(signer, account(), options, books, self.world.clone()).into());

@@ -38,7 +38,9 @@ impl Budget {
         match action {
             Action::Transfer { to, .. } => book.balance(to) == Amount::ZERO,
             // A validator chooses the length of its addresses, and can lengthen them for one fee.
-            Action::ReplaceProviderKey { .. } | Action::RegisterValidator { .. } => true,
+            Action::ReplaceProviderKey { .. }
+            | Action::SwapProviderKey { .. }
+            | Action::RegisterValidator { .. } => true,
             _ => false,
         }
     }

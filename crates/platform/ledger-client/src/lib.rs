@@ -12,8 +12,8 @@ use meterline_protocol::{
     AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey, SecretKey,
     feed::{Cursor, Page},
     ledger::{
-        AccountInfo, Action, Block, Effect, Executed, Failure, Freeze, HubInfo, PostedRoot,
-        ProviderInfo, Rejection, Status, Transaction, ValidatorInfo, wire::Goodbye,
+        AccountInfo, AccountRecord, Action, Block, Effect, Executed, Failure, Freeze, HubInfo,
+        PostedRoot, ProviderInfo, Rejection, Status, Transaction, ValidatorInfo, wire::Goodbye,
     },
 };
 use serde::{Deserialize, Deserializer, Serialize, de};
@@ -148,6 +148,9 @@ pub trait Ledger: Send + Sync {
     async fn root(&self, hub: HubId, epoch: Epoch) -> Result<Option<PostedRoot>, Error>;
     async fn account(&self, account: AccountId) -> Result<Option<AccountInfo>, Error>;
     async fn accounts_of(&self, owner: PublicKey) -> Result<Vec<AccountInfo>, Error>;
+    /// An account with the record of its moves.
+    async fn record(&self, account: AccountId) -> Result<Option<AccountRecord>, Error>;
+    async fn records_of(&self, owner: PublicKey) -> Result<Vec<AccountRecord>, Error>;
     async fn provider(&self, provider: ProviderId) -> Result<Option<ProviderInfo>, Error>;
     async fn provider_of(&self, key: PublicKey) -> Result<Option<ProviderInfo>, Error>;
     /// `None` while the hub is not frozen.

@@ -9,8 +9,9 @@ use meterline_protocol::{
     SecretKey, encode,
     feed::{Cursor, Page},
     ledger::{
-        AccountInfo, Action, Block, Executed, Freeze, HubInfo, MAX_LIFETIME, MAX_TRANSACTION,
-        PostedRoot, ProviderInfo, Rejection, Status, Transaction, TransactionId, ValidatorInfo,
+        AccountInfo, AccountRecord, Action, Block, Executed, Freeze, HubInfo, MAX_LIFETIME,
+        MAX_TRANSACTION, PostedRoot, ProviderInfo, Rejection, Status, Transaction, TransactionId,
+        ValidatorInfo,
         wire::{
             Admitted, Finding, Goodbye, MAX_ENTRIES, MAX_LISTED_HUBS, MAX_UNANSWERED, Query, Reply,
             Request,
@@ -195,6 +196,22 @@ macro_rules! find {
     };
 }
 
+/// Joins the pages of a list of accounts.
+async fn all_accounts<T, F: Future<Output = Result<Vec<T>, Error>>>(
+    page_after: impl Fn(Option<AccountId>) -> F,
+    id: fn(&T) -> AccountId,
+) -> Result<Vec<T>, Error> {
+    let mut all = Vec::new();
+    loop {
+        let page = page_after(all.last().map(id)).await?;
+        let is_last = page.len() < MAX_ENTRIES;
+        all.extend(page);
+        if is_last {
+            return Ok(all);
+        }
+    }
+}
+
 #[async_trait]
 impl Ledger for Remote {
     fn id(&self) -> LedgerId {
@@ -290,16 +307,19 @@ impl Ledger for Remote {
     }
 
     async fn accounts_of(&self, owner: PublicKey) -> Result<Vec<AccountInfo>, Error> {
-        let mut accounts = Vec::<AccountInfo>::new();
-        loop {
-            let after = accounts.last().map(|last| last.id);
-            let page = find!(self, Query::AccountsOf { owner, after }, Accounts);
-            let is_last = page.len() < MAX_ENTRIES;
-            accounts.extend(page);
-            if is_last {
-                return Ok(accounts);
-            }
-        }
+        let page =
+            |after| async move { Ok(find!(self, Query::AccountsOf { owner, after }, Accounts)) };
+        all_accounts(page, |last| last.id).await
+    }
+
+    async fn record(&self, account: AccountId) -> Result<Option<AccountRecord>, Error> {
+        Ok(find!(self, Query::Record(account), Record).map(|record| *record))
+    }
+
+    async fn records_of(&self, owner: PublicKey) -> Result<Vec<AccountRecord>, Error> {
+        let page =
+            |after| async move { Ok(find!(self, Query::RecordsOf { owner, after }, Records)) };
+        all_accounts(page, |last| last.info.id).await
     }
 
     async fn provider(&self, provider: ProviderId) -> Result<Option<ProviderInfo>, Error> {

@@ -29,6 +29,8 @@ pub enum Domain {
     Delegation,
     /// A validator's agreement to a higher limit on a hub's pairs.
     PairLimit,
+    /// An owner's statement that one of its accounts has moved to another.
+    Move,
 }
 
 impl Domain {
@@ -44,6 +46,7 @@ impl Domain {
             Self::ProviderKey => *b"\x04MLp1",
             Self::Delegation => *b"\x04MLd1",
             Self::PairLimit => *b"\x04MLm1",
+            Self::Move => *b"\x04MLa1",
         }
     }
 }

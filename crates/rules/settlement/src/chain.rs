@@ -162,6 +162,11 @@ impl Chain {
             Query::AccountsOf { owner, after } => {
                 Finding::Accounts(book.accounts_of(owner, after).take(MAX_ENTRIES).collect())
             }
+            Query::Record(account) => Finding::Record(book.record(account).map(Box::new)),
+            Query::RecordsOf { owner, after } => {
+                let page = book.accounts_of(owner, after).take(MAX_ENTRIES);
+                Finding::Records(page.filter_map(|it| book.record(it.id)).collect())
+            }
             Query::Provider(provider) => Finding::Provider(book.provider(provider)),
             Query::ProviderOf(key) => Finding::Provider(book.provider_of(&key)),
             Query::Validator(key) => Finding::Validator(book.validator(&key)),

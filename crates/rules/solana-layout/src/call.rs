@@ -4,7 +4,7 @@ use alloc::{vec, vec::Vec};
 
 use meterline_protocol::{
     AccountId, Amount, HubId, ProviderId, PublicKey, encode,
-    ledger::{Action, MAX_VALIDATORS, PresentedRow, Transaction},
+    ledger::{AccountInfo, Action, MAX_VALIDATORS, PresentedRow, Transaction},
 };
 use meterline_settlement::Book;
 
@@ -174,7 +174,8 @@ impl Needs<'_> {
                 let next = (book.provider_count()..).take(NEXT_PROVIDERS).map(ProviderId);
                 self.add([Seed::ProviderName(sender)]).add(next.map(Seed::Provider))
             }
-            Action::ReplaceProviderKey { provider, new_key } => self
+            Action::ReplaceProviderKey { provider, new_key }
+            | Action::SwapProviderKey { provider, new_key } => self
                 .add([Seed::Provider(provider), Seed::ProviderName(new_key.key)])
                 .add([Seed::Balance(book.admin())])
                 .add(book.provider(provider).map(|old| Seed::ProviderName(old.key))),
@@ -186,9 +187,15 @@ impl Needs<'_> {
                 Some(old) => self.account(from).opening(old.owner, hub, old.signer),
                 None => self.account(from),
             },
-            Action::Deposit { account, .. } | Action::RequestWithdrawal { account, .. } => {
-                self.account(account)
+            Action::BeginMove { from, hub, .. } => {
+                let new =
+                    |old: AccountInfo| Seed::Account { owner: old.owner, hub, signer: old.signer };
+                self.account(from).add([Seed::Hub(hub)]).add(book.account(from).map(new))
             }
+            Action::FinishMove { from, to, .. } => self.account(from).account(to),
+            Action::Deposit { account, .. }
+            | Action::TopUp { account, .. }
+            | Action::RequestWithdrawal { account, .. } => self.account(account),
             Action::BuyPairs { account, .. } => self.account(account).hub_owner(account.hub),
             Action::PostRoot { ref root, .. } => self.roots(root.hub),
             Action::Freeze { hub } => self.roots(hub),

@@ -41,6 +41,8 @@ pub enum Table {
     Reserved,
     FreeToSettle,
     Paused,
+    ReplacedKey,
+    Moves,
 }
 
 /// Where a table is, or where it would be if it had a row.

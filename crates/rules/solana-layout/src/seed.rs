@@ -66,12 +66,14 @@ impl Place {
             Key::Root((hub, epoch)) => at(Seed::Roots(hub), Table::Roots, epoch.0),
             Key::Provider(id) => at(Seed::Provider(id), Table::Provider, 0),
             Key::ProviderId(key) => at(Seed::ProviderName(key), Table::ProviderId, 0),
+            Key::ReplacedKey(key) => at(Seed::ProviderName(key), Table::ReplacedKey, 0),
             Key::Paid((id, hub)) => at(Seed::Provider(id), Table::Paid, hub.0.into()),
             Key::Recovered((hub, id)) => at(Seed::Provider(id), Table::Recovered, hub.0.into()),
             Key::AccountId((owner, hub, signer)) => {
                 at(Seed::Account { owner, hub, signer }, Table::AccountId, 0)
             }
             Key::Account(id) => of_account(id, Table::Account, 0),
+            Key::Moves(id) => of_account(id, Table::Moves, 0),
             Key::Charged(id) => of_account(id, Table::Charged, 0),
             Key::Reserving((id, provider)) => of_account(id, Table::Reserving, provider.0),
             Key::Presented((id, provider)) => at(Seed::Pair(id, provider), Table::Presented, 0),

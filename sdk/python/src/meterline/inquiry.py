@@ -6,9 +6,9 @@ from dataclasses import dataclass
 
 import httpx2
 
-from .messages import Json, PaymentError, Settlement, Terms, decode_header, encode_header, fields, items, text, whole
+from .messages import Json, PaymentError, Settlement, Terms, decode_header, encode_header, fields, items, whole
 from .pair import Site
-from .voucher import Signer, is_account, new_call_id, unix_ms
+from .voucher import Signer, new_call_id, unix_ms
 
 REFUND_SEQ = 2**32 - 1
 BALANCE_SEQ = 2**32 - 2
@@ -54,9 +54,7 @@ def request_refund(http: httpx2.Client, signer: Signer, pair: tuple[str, int], o
 def read_balance(
     http: httpx2.Client, signer: Signer, fits: Callable[[Terms], bool], origin: str, site: Site
 ) -> Balance:
-    extra = _retry(lambda: _ask(http, signer, fits, origin, site, BALANCE_SEQ))
-    if is_account(moved_to := text(extra.get("movedTo"))):
-        extra = _retry(lambda: _ask(http, signer.for_account(moved_to), fits, origin, site, BALANCE_SEQ))
+    extra = _retry(lambda: _ask(http, signer, fits, origin, site, BALANCE_SEQ, follows=True))
     if (available := whole(extra.get("available"))) is None:
         raise PaymentError("meterline_busy", f"{origin} cannot tell what is left of the deposit just now")
     return Balance(available, whole(extra.get("credit")) or 0)
@@ -73,7 +71,16 @@ def _retry(ask: Callable[[], Json]) -> Json:
     return ask()
 
 
-def _ask(http: httpx2.Client, signer: Signer, fits: Callable[[Terms], bool], origin: str, site: Site, seq: int) -> Json:
+def _ask(
+    http: httpx2.Client,
+    signer: Signer,
+    fits: Callable[[Terms], bool],
+    origin: str,
+    site: Site,
+    seq: int,
+    *,
+    follows: bool = False,
+) -> Json:
     def send(wanted: str, headers: dict[str, str]) -> Json:
         # A service would run the request if the route had become free, so it is never a DELETE or a PUT.
         method, url = "POST" if site.method == "POST" else "GET", f"{origin}{site.path}{QUERY}"
@@ -103,4 +110,6 @@ def _ask(http: httpx2.Client, signer: Signer, fits: Callable[[Terms], bool], ori
         site.skew_ms = settlement.now_ms - unix_ms()
     if settlement.error.code != "meterline_inquiry":
         raise settlement.error
+    if follows and (moved := signer.after_moves(terms.ledger, settlement.moves)) is not signer:
+        return _ask(http, moved, fits, origin, site, seq)
     return fields(said.get("extra"))

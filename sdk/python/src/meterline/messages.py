@@ -15,6 +15,7 @@ DECIMALS = 6
 
 Json = dict[str, Any]
 
+_MAX_MOVES = 4
 #: The binding's own codes. A middleware that loses its facilitator gives its own error in their place, or none.
 _OUR_CODES = re.compile(
     "meterline_[a-z_]+|settlement_pending|insufficient_funds|invalid_(payload|payment_requirements|x402_version)"
@@ -139,8 +140,8 @@ class Settlement:
     now_ms: int
     #: Whether the refusal is for a fault, which a failover or another instance may soon end.
     is_outage: bool
-    #: The account to which the server says that the order's has moved, or nothing.
-    moved_to: str
+    #: Each account to which the server says that the order's has moved in turn, with its owner's signature.
+    moves: list[tuple[str, str]]
     #: The hub's receipt for the order's voucher, in hex.
     receipt: str | None
     #: What must still be paid before the gateway hands over the answer. It is empty if nothing is due.
@@ -173,7 +174,7 @@ class Settlement:
             report=Report.parse(extra, code),
             now_ms=whole(extra.get("now")) or 0,
             is_outage=bool(extra.get("outage")),
-            moved_to=text(extra.get("movedTo")),
+            moves=[(text(it.get("to")), text(it.get("signature"))) for it in items(extra.get("moves"))[:_MAX_MOVES]],
             receipt=receipt if re.fullmatch("([0-9a-f]{2}){34,}", receipt) else None,
             due=fields(extra.get("due")),
             bill=fields(extra.get("bill")),

@@ -188,9 +188,9 @@ class Payer:
             outages = outages + 1 if settlement and settlement.is_outage else 0
             if self.is_closed or self.has_next_need or (settlement and not code):
                 return reply
-            if settlement and self.purchase.may_follow(settlement.moved_to):
+            if settlement and (account := self.purchase.destination(settlement)):
                 self._tell_unknown()
-                self._tell(self.purchase.follow(settlement.moved_to), "unknown")
+                self._tell(self.purchase.follow(account), "unknown")
             elif settlement and settlement.error and settlement.report and settlement.report.need is not None:
                 yield from self._make_up(settlement.error, settlement.report, since, shorts)
                 shorts += 1

@@ -13,7 +13,7 @@ from typing import Literal
 from .inquiry import BALANCE_SEQ
 from .messages import Json, PaymentError, Report, Settlement, Terms
 from .pair import Pair, Site, Spending, Standing
-from .voucher import Signer, is_account, new_call_id, unix_ms
+from .voucher import Signer, new_call_id, unix_ms
 
 #: A site could keep each voucher and call the order short. So beyond its limit, a call signs only this many times
 #: the most that it can cost.
@@ -120,8 +120,10 @@ class Purchase:
         self._pair: Purchases = self._provider.pairs.setdefault(signer.account, Purchases())
         self._standing: Standing = self._pair.standings.setdefault(self._origin, Standing())
 
-    def may_follow(self, account: str) -> bool:
-        return is_account(account) and account != self._signer.account and not self._has_followed
+    def destination(self, settlement: Settlement) -> str | None:
+        """The account to go on from, if the settlement proves that this one has moved there."""
+        account = self._signer.after_moves(self.terms.ledger, settlement.moves).account
+        return None if self._has_followed or account == self._signer.account else account
 
     def follow(self, account: str) -> int:
         """Pays this origin from that account from now on. Returns what `take_untold` would of the old one.

@@ -12,10 +12,11 @@ from pathlib import Path
 from typing import Any, Self
 
 from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 _VOUCHER_TAG = b"\x04MLv1"
 _ORDER_TAG = b"\x04MLo2"
+_MOVE_TAG = b"\x04MLa1"
 
 
 def unix_ms() -> int:
@@ -52,6 +53,7 @@ class Signer:
         self._set_account(account)
         self._key = Ed25519PrivateKey.from_private_bytes(seed)
         self._public_key = self._key.public_key()
+        self._owner = self._public_key
 
     def _set_account(self, account: str) -> None:
         if not is_account(account):
@@ -65,6 +67,27 @@ class Signer:
         other = copy(self)
         other._set_account(account)
         return other
+
+    def owned_by(self, owner: str) -> Self:
+        """The same, for an account whose owner has this public key."""
+        if not re.fullmatch(r"[0-9a-fA-F]{64}", owner.strip()):
+            raise ValueError("owner must be a public key: the 64 hex digits that `meterline keys show` prints")
+        other = copy(self)
+        other._owner = Ed25519PublicKey.from_public_bytes(bytes.fromhex(owner))
+        return other
+
+    def after_moves(self, ledger: bytes, moves: Sequence[tuple[str, str]]) -> Self:
+        """The same key, for the last account to which the owner's signatures lead from this one."""
+        signer = self
+        for account, signature in moves:
+            try:
+                moved = signer.for_account(account)
+                message = _MOVE_TAG + ledger + signer._account_bytes + moved._account_bytes
+                self._owner.verify(bytes.fromhex(signature), message)
+            except (InvalidSignature, ValueError):
+                break
+            signer = moved
+        return signer
 
     @classmethod
     def from_file(cls, path: str | os.PathLike[str], account: str) -> Self:

@@ -51,6 +51,8 @@ class WalletOptions(TypedDict):
     origins: NotRequired[Iterable[str] | None]
     #: Such as "mline:6c65646765723031". With this, it signs for no other ledger.
     network: NotRequired[str | None]
+    #: The public key of the account's owner, if not the wallet's own. It follows only moves that this key signed.
+    owner: NotRequired[str | None]
     #: True if no other wallet signs for the account while this one lives. A call whose ceiling has no room for a wasted
     #: payment then pays without asking first, which saves one request. It is off because such a call fails, uncharged,
     #: if another wallet has paid meanwhile. See journal/wallet-orders.md.
@@ -80,7 +82,7 @@ class Wallet(Limits):
             )
         self.approve = options.get("approve")
         self.on_payment = options.get("on_payment")
-        self._signer = signer
+        self._signer = signer if (owner := options.get("owner")) is None else signer.owned_by(owner)
         #: The origins that have sent a false bill, and what was wrong with it.
         self._blocked: dict[str, str] = {}
 

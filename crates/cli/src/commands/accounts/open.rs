@@ -43,8 +43,7 @@ impl Args {
         let signers = read().with_context(|| format!("file of keys {}", self.file.display()))?;
         let mut sender = self.files.open(client, "opening")?;
         sender.settle().await?;
-        let mut owned = client.ledger().accounts_of(sender.owner.public()).await?;
-        owned.sort_by_key(|account| (account.opened, account.id));
+        let owned = client.owned(sender.owner.public()).await?.ranked();
         let mut accounts = Accounts::from_iter(owned.iter().map(|it| (it.signer, it.id)));
         let before = accounts.len();
         let new = Vec::from_iter(signers.iter().copied().filter(|it| !accounts.contains_key(it)));
@@ -91,14 +90,9 @@ impl Args {
                 Some(hub) => hub,
                 None => client.hub_for_new_account().await?,
             };
-            let info = client.hub(hub).await?;
-            let is_paused = client.ledger().paused_hubs().await?.contains(&hub);
-            let room = info.max_pairs.saturating_sub(info.accounts) as usize;
+            let room = client.room_for_accounts(hub).await? as usize;
             // Each failure would cost a fee.
-            ensure!(
-                info.closed.is_none() && info.frozen.is_none() && !is_paused && room > 0,
-                "hub {hub} takes no new accounts: name another --hub"
-            );
+            ensure!(room > 0, "hub {hub} takes no new accounts: name another --hub");
             let batch;
             (batch, new) = new.split_at(new.len().min(BATCH).min(room));
             let actions = batch.iter().map(|&signer| Action::OpenAccount {

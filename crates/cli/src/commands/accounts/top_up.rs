@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use meterline_client::{Client, MAX_PROOFS};
 use meterline_protocol::{
-    AccountId, Amount,
-    ledger::{AccountInfo, Action},
+    Amount,
+    ledger::{AccountInfo, Action, Failure},
 };
 use serde_json::json;
 use tokio::time::sleep;
@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// It judges by each hub's newest root. It leaves out accounts whose owner has ever asked for a
-/// withdrawal, and those at a hub that is closed or frozen.
+/// withdrawal, those that have moved away, and those at a hub that is closed or frozen.
 #[derive(clap::Args)]
 pub struct Args {
     /// Top up an account that can spend less than this
@@ -28,7 +28,7 @@ pub struct Args {
     /// What it can spend afterwards
     #[arg(long, value_name = "AMOUNT", value_parser = positive)]
     to: Amount,
-    /// The most that one account is ever given, with its earlier deposits. A stolen signer's key can take that much
+    /// The most that one signer is ever given, with the earlier deposits in all its accounts. A stolen signer's key can take that much
     #[arg(long, value_name = "AMOUNT", value_parser = positive)]
     limit: Amount,
     /// Keep running, and look again this often
@@ -54,46 +54,59 @@ impl Args {
     async fn round(&self, client: &Client, sender: &mut Sender<'_>) -> Result<Report> {
         sender.settle().await?;
         let (owner, fee) = (sender.owner.public(), client.terms().await?.fee);
-        let mut owned = client.ledger().accounts_of(owner).await?;
-        owned.retain(|account| account.requests == 0);
-        let at_hubs = owned.chunk_by(|a, b| a.id.hub == b.id.hub);
+        let owned = client.owned(owner).await?;
+        let open = owned.iter().filter(|it| it.takes_top_ups() && owned.is_current(it));
+        let open = Vec::from_iter(open.map(|it| it.info));
+        let at_hubs = open.chunk_by(|a, b| a.id.hub == b.id.hub);
         // A hub whose validators are away must not stop the others' top-ups.
-        let (mut wanted, mut read_all) = (Vec::new(), Ok(()));
+        let (mut found, mut read_all) = (Vec::new(), Ok(()));
         for low in join_all(at_hubs.map(|at_hub| self.find_low(client, at_hub))).await {
-            read_all = read_all.and(low.map(|low| wanted.extend(low)));
+            read_all = read_all.and(low.map(|low| found.extend(low)));
+        }
+        let (mut given, mut wanted) = (owned.given(), Vec::new());
+        for (account, lack) in found {
+            let given = given.entry(account.signer).or_default();
+            let amount = self.limit.saturating_sub(*given).min(lack);
+            *given += amount;
+            wanted.push((account.id, amount));
         }
         let at_limit = wanted.extract_if(.., |it| it.1 == Amount::ZERO).count();
         let (low, mut money) = (wanted.len(), client.depositable(owner, Amount::ZERO).await?);
         wanted.retain(|it| {
             money.checked_sub(it.1.saturating_add(fee)).map(|left| money = left).is_some()
         });
+        let (mut accounts, mut total) = (0, Amount::ZERO);
         for batch in wanted.chunks(BATCH) {
-            let actions =
-                batch.iter().map(|&(account, amount)| Action::Deposit { account, amount });
+            let actions = batch.iter().map(|&(account, amount)| Action::TopUp { account, amount });
             for ((account, amount), outcome) in batch.iter().zip(sender.send(actions).await?) {
+                // A withdrawal or a move has come first.
+                if outcome == Err(Failure::CutOff.into()) {
+                    continue;
+                }
                 outcome.with_context(|| format!("account {account} was not topped up"))?;
+                (accounts, total) = (accounts + 1, total + *amount);
                 if self.every_s.is_some() {
                     eprintln!("Deposited {} in account {account}.", units(*amount));
                 }
             }
         }
-        let (accounts, amount) = (wanted.len(), wanted.iter().map(|it| it.1).sum());
-        let text = format!("Deposited {} in {accounts} accounts", units(amount));
-        ensure!(low == accounts, "{text}, but the key lacks the money for {} more", low - accounts);
+        let unpaid = low - wanted.len();
+        let text = format!("Deposited {} in {accounts} accounts", units(total));
+        ensure!(unpaid == 0, "{text}, but the key lacks the money for {unpaid} more");
         read_all.with_context(|| format!("{text}, but some hub's accounts were not read"))?;
         let text = format!("{text}. {at_limit} more are low, and at their limit.");
         Ok(Report::new(
             text,
-            json!({ "accounts": accounts, "amount": amount, "at_limit": at_limit }),
+            json!({ "accounts": accounts, "amount": total, "at_limit": at_limit }),
         ))
     }
 
-    /// Those of one hub's accounts that are below the level, and what each may be given.
+    /// Those of one hub's accounts that are below the level, and what each lacks.
     async fn find_low(
         &self,
         client: &Client,
         at_hub: &[AccountInfo],
-    ) -> Result<Vec<(AccountId, Amount)>> {
+    ) -> Result<Vec<(AccountInfo, Amount)>> {
         let (hub, mut low) = (client.hub(at_hub[0].id.hub).await?, Vec::new());
         if hub.closed.is_some() || hub.frozen.is_some() {
             return Ok(low);
@@ -107,12 +120,10 @@ impl Args {
             }
             // The ledger's deposits are used, since a root may lack the last round's.
             for (account, spent) in page.iter().zip(spent) {
-                let left = account.deposited.saturating_sub(spent);
+                let left =
+                    account.deposited.saturating_sub(spent).saturating_sub(account.withdrawn);
                 if left < self.below {
-                    low.push((
-                        account.id,
-                        (self.to - left).min(self.limit.saturating_sub(account.deposited)),
-                    ));
+                    low.push((*account, self.to - left));
                 }
             }
         }

@@ -11,7 +11,10 @@ use std::{
 };
 
 use meterline_orders::{BALANCE_SEQ, CallId, Order};
-use meterline_protocol::{AccountId, Signature, Voucher};
+use meterline_protocol::{
+    AccountId, Signature, Voucher,
+    ledger::{SignedMove, move_message},
+};
 use parking_lot::MutexGuard;
 
 pub use self::streams::Start;
@@ -118,13 +121,26 @@ impl<'a> Purchase<'a> {
         self.shared.calls.remove(&self.number);
     }
 
-    /// Pays this origin from that account from now on, and returns whether it does. What the call has
+    /// The last account to which the owner's signatures lead from the call's.
+    fn after(&self, moves: &[SignedMove]) -> AccountId {
+        let owner = || self.wallet.options.owner.unwrap_or_else(|| self.wallet.signer.public());
+        let mut account = self.account;
+        for SignedMove { to, signature } in moves {
+            if !owner().verifies(&move_message(self.terms.ledger, account, *to), signature) {
+                break;
+            }
+            account = *to;
+        }
+        account
+    }
+
+    /// Pays this origin from where `moves` lead, and returns whether that is new. What the call has
     /// signed stays spendable, so only the unused part of its limit gives room in the new pair.
-    pub fn follow(&mut self, account: Option<AccountId>) -> Result<bool, PaymentError> {
-        let may_follow = !self.has_followed && !self.has_ended;
-        let Some(account) = account.filter(|it| may_follow && *it != self.account) else {
+    pub fn follow(&mut self, moves: &[SignedMove]) -> Result<bool, PaymentError> {
+        let account = self.after(moves);
+        if account == self.account || self.has_followed || self.has_ended {
             return Ok(false);
-        };
+        }
         let (id, number, limit) = (self.terms.pair(account), self.number, self.limit);
         let new = self.shared.place_of_pair(id)?;
         self.tell_unknown();

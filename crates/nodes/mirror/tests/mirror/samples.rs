@@ -48,7 +48,7 @@ async fn history() -> World {
         (ADMIN, admit(10)),
         (ADMIN, admit(11)),
         (OLD_HOT_KEY, Action::RegisterProvider { payee: owner }),
-        (OWNER, Action::ReplaceProviderKey { provider, new_key }),
+        (OWNER, Action::SwapProviderKey { provider, new_key }),
         (OLD_HOT_KEY, Action::RegisterProvider { payee: key(5).public() }),
         (OWNER, Action::OpenAccount { hub: HubId(0), signer: owner, deposit: amount }),
         (OWNER, Action::RequestWithdrawal { account, amount }),

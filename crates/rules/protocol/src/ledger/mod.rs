@@ -6,6 +6,7 @@ mod block;
 mod committee;
 mod freeze;
 mod genesis;
+mod moves;
 mod outcome;
 mod terms;
 mod transaction;
@@ -19,6 +20,9 @@ pub use block::{Block, Entry, Header};
 pub use committee::{Admission, PairLimit, PendingReplacement, Replacement, ValidatorInfo};
 pub use freeze::{Cause, FraudProof, Freeze, PresentedRow};
 pub use genesis::{BadGenesis, Genesis, GenesisAccount, GenesisHub, GenesisProvider};
+pub use moves::{
+    AccountRecord, MAX_MOVES, Moves, PendingMove, SignedMove, Successor, move_message,
+};
 pub use outcome::{BadRow, Effect, Executed, Failure, Outcome, Rejection};
 pub use terms::{BadTerms, Terms};
 pub use transaction::{

@@ -235,6 +235,14 @@ pub enum Failure {
     AlreadyMoved,
     #[error("provider {provider} has reserved a receipt of this account: settle that first")]
     Reserved { provider: ProviderId },
+    #[error("this key was provider {provider}'s, and has been replaced: generate another")]
+    ReplacedKey { provider: ProviderId },
+    #[error("the account is moving to hub {hub}: finish that move, or withdraw everything")]
+    Moving { hub: HubId },
+    #[error("this step of a move does not fit the account as it now is: run the move again")]
+    StaleMove,
+    #[error("the account has had a withdrawal or a move, so it takes no top-up")]
+    CutOff,
 }
 
 fn successor_name(successor: Option<HubId>) -> String {

@@ -36,9 +36,8 @@ pub enum Action {
     CloseHub { hub: HubId, successor: Option<HubId> },
     /// Registers the sender's key as a provider's hot key. Its earnings go to `payee`.
     RegisterProvider { payee: PublicKey },
-    /// Replaces a provider's hot key. The sender must be its payee, and the new key must have
-    /// signed [`provider_key_message`].
-    ReplaceProviderKey { provider: ProviderId, new_key: Attestation },
+    /// As `ReplaceProviderKey`, but the old key can register again. Ledgers' histories hold it.
+    SwapProviderKey { provider: ProviderId, new_key: Attestation },
     /// Opens an account that the sender owns, and buys its first allowance of pairs.
     OpenAccount { hub: HubId, signer: PublicKey, deposit: Amount },
     /// Tops up any account from the sender's balance.
@@ -77,6 +76,7 @@ pub enum Action {
     /// Deposits `amount` at `hub`, for the signer of `from`, out of what `from` paid while its
     /// `withdrawn` rose from `since` to `until`. It fails if the account's `moved` is above `since`,
     /// so two moves deposit one payout once. The sender must be the owner of `from`.
+    /// Ledgers' histories hold it. It records no successor, so use `BeginMove`.
     Redeposit { from: AccountId, since: Amount, until: Amount, hub: HubId, amount: Amount },
     /// As `Present`, for a provider that can get no proofs. The rows' proofs are not read. Each
     /// receipt stays due after the window, and its account is not refunded until it is settled.
@@ -102,10 +102,29 @@ pub enum Action {
     /// Raises a hub's `max_pairs`, unless it is that high already. The sender must be the hub's
     /// owner, and a quorum must have signed [`PairLimit::message`].
     RaiseMaxPairs { limit: PairLimit, validators: Vec<Attestation> },
+    /// Replaces a provider's hot key, and bars the old one from every other provider. The sender
+    /// must be its payee, and the new key must have signed [`provider_key_message`].
+    ReplaceProviderKey { provider: ProviderId, new_key: Attestation },
+    /// Records that `from` is moving to `hub`, and asks its own hub to release everything. The
+    /// sender must be its owner, and has collected for that many earlier `withdrawals`.
+    BeginMove { from: AccountId, hub: HubId, withdrawals: u64 },
+    /// Deposits up to what `from` has paid since its move began, and makes `to` its successor. It
+    /// must still have these `requests` and `withdrawn`. The sender must be the owner of both, and
+    /// have signed [`super::move_message`].
+    FinishMove {
+        from: AccountId,
+        to: AccountId,
+        requests: u64,
+        withdrawn: Amount,
+        amount: Amount,
+        owner: Attestation,
+    },
+    /// As `Deposit`, but it fails if the account has been cut off, has moved or is moving.
+    TopUp { account: AccountId, amount: Amount },
 }
 
 /// What a move asks for, where a withdrawal of everything asks for [`Amount::MAX`]. No rule treats
-/// it specially. It lets a later move tell whose money the hub has released.
+/// it specially.
 pub const ALL_FOR_A_MOVE: Amount = Amount(u64::MAX - 1);
 
 /// What a key signs to agree to become the hot key of `provider`.

@@ -10,8 +10,8 @@ use core::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
-    AccountInfo, Entry, Executed, Freeze, Header, HubInfo, PostedRoot, ProviderInfo, Rejection,
-    Status, TransactionId, ValidatorInfo,
+    AccountInfo, AccountRecord, Entry, Executed, Freeze, Header, HubInfo, PostedRoot, ProviderInfo,
+    Rejection, Status, TransactionId, ValidatorInfo,
 };
 use crate::{
     AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey,
@@ -175,6 +175,13 @@ pub enum Query {
     /// The live hubs whose owners have paused new accounts. A ledger that has no such action ends the
     /// connection with [`Goodbye::Malformed`].
     Paused,
+    /// As `Account`, with the record of its moves.
+    Record(AccountId),
+    /// As `AccountsOf`, with the records of their moves.
+    RecordsOf {
+        owner: PublicKey,
+        after: Option<AccountId>,
+    },
 }
 
 /// `None` means that the ledger has no such thing.
@@ -197,4 +204,6 @@ pub enum Finding {
     Presented(Option<Amount>),
     Reserved(Vec<(AccountId, Amount)>),
     Paused(Vec<HubId>),
+    Record(Option<Box<AccountRecord>>),
+    Records(Vec<AccountRecord>),
 }

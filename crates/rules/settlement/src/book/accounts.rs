@@ -138,13 +138,17 @@ impl Book {
     pub(super) fn request(&mut self, from: PublicKey, id: AccountId, amount: Amount) -> Outcome {
         self.owned_account(from, id)?;
         positive(amount)?;
-        self.tell(id.hub, Event::WithdrawalRequested { account: id.index, amount });
+        self.call_off_move(id, amount)?;
+        Ok(self.add_request(id, amount))
+    }
+
+    /// A frozen hub is told nothing, since a refund pays all that it could release.
+    pub(super) fn add_request(&mut self, id: AccountId, amount: Amount) -> Effect {
+        if self.live_hub(id.hub).is_ok() {
+            self.tell(id.hub, Event::WithdrawalRequested { account: id.index, amount });
+        }
         self.accounts[&id].requests += 1;
-        Ok(Effect::WithdrawalRequested {
-            account: id,
-            amount,
-            request: self.accounts[&id].requests,
-        })
+        Effect::WithdrawalRequested { account: id, amount, request: self.accounts[&id].requests }
     }
 
     pub(super) fn live_account(&self, id: AccountId) -> Result<&AccountInfo, Failure> {

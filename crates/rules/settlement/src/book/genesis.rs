@@ -26,7 +26,7 @@ impl Book {
             if payee != key {
                 check_key(payee)?;
             }
-            book.check_unused(&key).map_err(refused(key))?;
+            book.check_unused(&key, None).map_err(refused(key))?;
             book.add_provider(key, payee);
         }
         for validator in &genesis.validators {

@@ -31,6 +31,9 @@ pub enum Key {
     FreeToSettle((AccountId, ProviderId)),
     /// That the hub turns new accounts away.
     Paused(HubId),
+    /// The provider whose hot key this was.
+    ReplacedKey(PublicKey),
+    Moves(AccountId),
 }
 
 /// Where a program keeps the rows. If a row is out of its reach, it must abort the transaction.
@@ -72,6 +75,8 @@ impl super::Book {
             .chain(of(&self.roots, Key::Root))
             .chain(of(&self.providers, Key::Provider))
             .chain(of(&self.provider_ids, Key::ProviderId))
+            .chain(of(&self.replaced_keys, Key::ReplacedKey))
+            .chain(of(&self.moves, Key::Moves))
             .chain(of(&self.paid, Key::Paid))
             .chain(of(&self.accounts, Key::Account))
             .chain(of(&self.account_ids, Key::AccountId))

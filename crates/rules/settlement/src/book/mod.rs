@@ -13,6 +13,7 @@ mod genesis;
 mod hubs;
 mod keys;
 mod lookup;
+mod moves;
 mod payouts;
 mod providers;
 mod reservations;
@@ -29,7 +30,9 @@ use imbl::OrdMap;
 use meterline_protocol::{
     AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey,
     feed::Event,
-    ledger::{AccountInfo, Effect, Failure, Outcome, PostedRoot, Rejection, Terms, ValidatorInfo},
+    ledger::{
+        AccountInfo, Effect, Failure, Moves, Outcome, PostedRoot, Rejection, Terms, ValidatorInfo,
+    },
 };
 
 pub use self::keys::{Key, Storage};
@@ -52,7 +55,11 @@ pub struct Book {
     providers: OrdMap<ProviderId, Provider>,
     /// The providers by their hot keys.
     provider_ids: OrdMap<PublicKey, ProviderId>,
+    /// The hot keys that have been replaced, and whose they were.
+    replaced_keys: OrdMap<PublicKey, ProviderId>,
     accounts: OrdMap<AccountId, AccountInfo>,
+    /// Only an account that a move has named has a row.
+    moves: OrdMap<AccountId, Moves>,
     /// The accounts by owner, hub and signer.
     account_ids: OrdMap<(PublicKey, HubId, PublicKey), AccountId>,
     /// Each hub's newest roots.
@@ -124,6 +131,7 @@ impl Book {
             Op::ReplaceProviderKey { provider, key } => {
                 self.replace_provider_key(sender, provider, key)
             }
+            Op::SwapProviderKey { provider, key } => self.swap_provider_key(sender, provider, key),
             Op::NameStore { store } => self.name_store(sender, store),
             Op::AdvanceStore { position } => self.advance_store(sender, position),
             Op::OpenAccount { hub, signer, deposit } => self.open(sender, hub, signer, deposit),
@@ -131,6 +139,11 @@ impl Book {
             Op::Redeposit { from, since, until, hub, amount } => {
                 self.redeposit(sender, from, since..until, hub, amount)
             }
+            Op::BeginMove { from, hub, withdrawals } => {
+                self.begin_move(sender, from, hub, withdrawals)
+            }
+            Op::FinishMove(ref arrival) => self.finish_move(sender, arrival),
+            Op::TopUp { account, amount } => self.top_up(sender, account, amount),
             Op::BuyPairs { account, pairs } => self.buy_pairs(sender, account, pairs),
             Op::RequestWithdrawal { account, amount } => self.request(sender, account, amount),
             Op::PostRoot { ref root, hub_key, ref signers } => {

@@ -19,7 +19,7 @@ pub(super) struct Provider {
 
 impl Book {
     pub(super) fn register_provider(&mut self, key: PublicKey, payee: PublicKey) -> Outcome {
-        self.check_unused(&key)?;
+        self.check_unused(&key, None)?;
         self.charge_registration(key)?;
         Ok(Effect::ProviderRegistered { provider: self.add_provider(key, payee) })
     }
@@ -32,8 +32,22 @@ impl Book {
         provider
     }
 
-    /// Replaces a hot key. Vouchers name the provider's id and not its key, so no pair changes.
+    /// Whoever holds the old key must not make it another provider's, or a gateway that still lists
+    /// that key would sell for a stranger's payee.
     pub(super) fn replace_provider_key(
+        &mut self,
+        sender: PublicKey,
+        provider: ProviderId,
+        key: PublicKey,
+    ) -> Outcome {
+        let old = self.known_provider(provider)?.key;
+        let effect = self.swap_provider_key(sender, provider, key)?;
+        self.replaced_keys.insert(old, provider);
+        Ok(effect)
+    }
+
+    /// Changes a hot key. Vouchers name the provider's id and not its key, so no pair changes.
+    pub(super) fn swap_provider_key(
         &mut self,
         sender: PublicKey,
         provider: ProviderId,
@@ -43,7 +57,7 @@ impl Book {
         if old.payee != sender {
             return Err(Failure::NotPayee);
         }
-        self.check_unused(&key)?;
+        self.check_unused(&key, Some(provider))?;
         // Every hub must process the event, as it must a registration, so it costs as much.
         self.charge_registration(sender)?;
         self.provider_ids.remove(&old.key);
@@ -80,11 +94,18 @@ impl Book {
         Ok(Effect::StoreNamed { provider })
     }
 
-    /// Fails if `key` is some provider's hot key.
-    pub(super) fn check_unused(&self, key: &PublicKey) -> Result<(), Failure> {
-        match self.provider_ids.get(key) {
-            Some(&provider) => Err(Failure::AlreadyProvider { provider }),
-            None => Ok(()),
+    /// Fails if `key` is some provider's hot key, or was replaced at another than `taker`.
+    pub(super) fn check_unused(
+        &self,
+        key: &PublicKey,
+        taker: Option<ProviderId>,
+    ) -> Result<(), Failure> {
+        if let Some(&provider) = self.provider_ids.get(key) {
+            return Err(Failure::AlreadyProvider { provider });
+        }
+        match self.replaced_keys.get(key) {
+            Some(&provider) if Some(provider) != taker => Err(Failure::ReplacedKey { provider }),
+            _ => Ok(()),
         }
     }
 

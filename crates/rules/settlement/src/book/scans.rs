@@ -120,6 +120,8 @@ impl Book {
             &mut self.exits.reservations.by_account,
             &mut self.exits.reservations.free_to_settle,
             &mut self.paused,
+            &mut self.replaced_keys,
+            &mut self.moves,
         ];
         tables.into_iter()
     }

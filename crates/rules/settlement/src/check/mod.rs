@@ -20,7 +20,7 @@ pub use self::operation::Operation;
 pub(crate) use self::operation::{check_admission, check_validator};
 pub(crate) use self::{
     class::TxClass,
-    operation::Op,
+    operation::{Arrival, Op},
     proofs::{Earned, Fraud, Presented, Proven},
 };
 

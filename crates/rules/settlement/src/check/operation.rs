@@ -12,8 +12,8 @@ use meterline_protocol::{
     AccountId, AccountLeaf, Amount, Attestation, Certificate, Epoch, HubId, LedgerId, Proof,
     ProviderId, PublicKey, Root,
     ledger::{
-        Action, Admission, BadRow, Failure, MAX_VALIDATORS, PairLimit, Replacement, StorePosition,
-        addresses_fit, provider_key_message,
+        Action, Admission, BadRow, Failure, MAX_VALIDATORS, PairLimit, Replacement, SignedMove,
+        StorePosition, addresses_fit, move_message, provider_key_message,
     },
     relay::{MAX_RELAYS, RelayInfo},
 };
@@ -58,7 +58,7 @@ pub(crate) enum Op {
     RegisterProvider {
         payee: PublicKey,
     },
-    ReplaceProviderKey {
+    SwapProviderKey {
         provider: ProviderId,
         key: PublicKey,
     },
@@ -145,6 +145,31 @@ pub(crate) enum Op {
         limit: PairLimit,
         signers: Vec<PublicKey>,
     },
+    ReplaceProviderKey {
+        provider: ProviderId,
+        key: PublicKey,
+    },
+    BeginMove {
+        from: AccountId,
+        hub: HubId,
+        withdrawals: u64,
+    },
+    FinishMove(Box<Arrival>),
+    TopUp {
+        account: AccountId,
+        amount: Amount,
+    },
+}
+
+/// The end of a move. `owner` has made the signature in `signed`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Arrival {
+    pub from: AccountId,
+    pub signed: SignedMove,
+    pub owner: PublicKey,
+    pub requests: u64,
+    pub withdrawn: Amount,
+    pub amount: Amount,
 }
 
 impl Operation {
@@ -153,6 +178,7 @@ impl Operation {
     }
 }
 
+#[expect(clippy::too_many_lines, reason = "it has one arm for each action")]
 fn reduce(ledger: LedgerId, action: Action) -> Result<Op, Failure> {
     check_arguments(&action)?;
     Ok(match action {
@@ -173,12 +199,18 @@ fn reduce(ledger: LedgerId, action: Action) -> Result<Op, Failure> {
         }
         Action::CloseHub { hub, successor } => Op::CloseHub { hub, successor },
         Action::RegisterProvider { payee } => Op::RegisterProvider { payee },
-        Action::ReplaceProviderKey { provider, new_key } => {
-            if !new_key.verifies(&provider_key_message(ledger, provider)) {
-                return Err(Failure::NoConsent);
-            }
-            Op::ReplaceProviderKey { provider, key: new_key.key }
+        Action::SwapProviderKey { provider, ref new_key } => {
+            Op::SwapProviderKey { provider, key: consenting(ledger, provider, new_key)? }
         }
+        Action::ReplaceProviderKey { provider, ref new_key } => {
+            Op::ReplaceProviderKey { provider, key: consenting(ledger, provider, new_key)? }
+        }
+        Action::BeginMove { from, hub, withdrawals } => Op::BeginMove { from, hub, withdrawals },
+        Action::FinishMove { from, to, requests, withdrawn, amount, owner } => {
+            let (signed, owner) = (SignedMove { to, signature: owner.signature }, owner.key);
+            arrival(ledger, Arrival { from, signed, owner, requests, withdrawn, amount })?
+        }
+        Action::TopUp { account, amount } => Op::TopUp { account, amount },
         Action::CashOut { amount, .. } => Op::CashOut { amount },
         Action::NameStore { store } => Op::NameStore { store },
         Action::AdvanceStore { position } => Op::AdvanceStore { position },
@@ -225,12 +257,31 @@ fn reduce(ledger: LedgerId, action: Action) -> Result<Op, Failure> {
     })
 }
 
+/// The new hot key, if it has agreed to be that.
+fn consenting(
+    ledger: LedgerId,
+    provider: ProviderId,
+    new: &Attestation,
+) -> Result<PublicKey, Failure> {
+    let has_signed = new.verifies(&provider_key_message(ledger, provider));
+    if has_signed { Ok(new.key) } else { Err(Failure::NoConsent) }
+}
+
+fn arrival(ledger: LedgerId, arrival: Arrival) -> Result<Op, Failure> {
+    let Arrival { from, signed, owner, .. } = arrival;
+    if !owner.verifies(&move_message(ledger, from, signed.to), &signed.signature) {
+        return Err(Failure::BadAttestation { key: owner });
+    }
+    Ok(Op::FinishMove(Box::new(arrival)))
+}
+
 /// Checks the keys and addresses that an action names. The sender's key was tested already.
 fn check_arguments(action: &Action) -> Result<(), Failure> {
     match action {
         Action::Transfer { to: key, .. }
         | Action::RegisterProvider { payee: key }
         | Action::ReplaceProviderKey { new_key: Attestation { key, .. }, .. }
+        | Action::SwapProviderKey { new_key: Attestation { key, .. }, .. }
         | Action::ReplaceValidator { replacement: Replacement { new: key, .. }, .. }
         | Action::OpenAccount { signer: key, .. } => check_key(key),
         Action::RegisterValidator { address, proof_address } => {

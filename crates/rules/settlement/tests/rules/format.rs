@@ -11,7 +11,7 @@ use crate::{
 };
 
 const PAYER: usize = OWNERS[0][0];
-const TABLES: u8 = 23;
+const TABLES: u8 = 25;
 
 /// A hub's life and end, block by block, with every kind of action but those on its limits.
 fn story() -> Vec<Vec<(usize, Action)>> {
@@ -35,7 +35,7 @@ fn story() -> Vec<Vec<(usize, Action)>> {
                 position: StorePosition { store: 7, generation: 8, records: 9 },
             },
         ),
-        (RICH, Action::ReplaceProviderKey { provider: ProviderId(3), new_key }),
+        (RICH, Action::SwapProviderKey { provider: ProviderId(3), new_key }),
         (RICH, Action::OpenAccount { hub: HubId(1), signer: key(RICH), deposit: amount }),
         (RICH, Action::Deposit { account: account(1, 0), amount }),
         (
@@ -68,6 +68,24 @@ fn story() -> Vec<Vec<(usize, Action)>> {
     blocks
 }
 
+fn a_move_and_a_new_key() -> Vec<(usize, Action)> {
+    let (ledger, provider) = (book().ledger(), ProviderId(3));
+    let (from, to, zero) = (account(0, 2), account(1, 2), Amount::ZERO);
+    let new_key = Attestation::sign(&KEYS[STRANGER], &provider_key_message(ledger, provider));
+    let owner = Attestation::sign(&KEYS[RICH], &move_message(ledger, from, to));
+    let actions = [
+        Action::RegisterProvider { payee: key(RICH) },
+        Action::ReplaceProviderKey { provider, new_key },
+        Action::OpenAccount { hub: from.hub, signer: key(RICH), deposit: Amount(5) },
+        Action::OpenAccount { hub: to.hub, signer: key(RICH), deposit: zero },
+        Action::BeginMove { from, hub: to.hub, withdrawals: 0 },
+        Action::FinishMove { from, to, requests: 1, withdrawn: zero, amount: zero, owner },
+        Action::TopUp { account: to, amount: Amount(6) },
+        Action::BeginMove { from: to, hub: from.hub, withdrawals: 0 },
+    ];
+    actions.map(|it| (RICH, it)).into()
+}
+
 /// The digests of what `story` logs and saves, and the tables that had rows.
 fn record(story: Vec<Vec<(usize, Action)>>) -> ([String; 2], BTreeSet<u8>) {
     let mut chain = Chain::new(&genesis()).unwrap();
@@ -94,6 +112,15 @@ fn the_bytes_of_transactions_and_checkpoints_never_change() {
     let (digests, mut tables) = record(story());
     let (of_limits, more_tables) = record(vec![limits.map(|it| (HUB_OWNER, it)).into()]);
     tables.extend(more_tables);
+    let (of_moves, more_tables) = record(vec![a_move_and_a_new_key()]);
+    tables.extend(more_tables);
+    assert_eq!(
+        of_moves,
+        [
+            "ce696283cb907472ebc12ddf0461f8ac37a9ffbef20ae5731e68c66b542dc463",
+            "c84a9e0b1914e35548331953f51fa7c38d5bf313dadd14dd7e38c988956c8f21"
+        ]
+    );
     // An empty table leaves no chunk, and would not be pinned.
     assert!(tables.iter().copied().eq(0..TABLES), "only these tables had rows: {tables:?}");
     assert!(Chain::default().load(&[TABLES]).is_err(), "there is a new table: give it a row above");

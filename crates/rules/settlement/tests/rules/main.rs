@@ -6,6 +6,7 @@ mod exits;
 mod format;
 mod hubs;
 mod model;
+mod moves;
 mod roots;
 mod vectors;
 mod world;

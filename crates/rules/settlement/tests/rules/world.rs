@@ -128,6 +128,19 @@ pub fn attestations(signers: &[usize], message: &[u8]) -> Vec<Attestation> {
     signers.iter().map(|&signer| Attestation::sign(&KEYS[signer], message)).collect()
 }
 
+/// Ends the move of `from` as the book now has it, with the signature of `owner`.
+pub fn finish_move(
+    book: &Book,
+    owner: usize,
+    from: AccountId,
+    to: AccountId,
+    amount: u64,
+) -> Action {
+    let AccountInfo { requests, withdrawn, .. } = book.account(from).unwrap();
+    let owner = Attestation::sign(&KEYS[owner], &move_message(book.ledger(), from, to));
+    Action::FinishMove { from, to, requests, withdrawn, amount: Amount(amount), owner }
+}
+
 /// Posts `root` with the signatures of `hot_key` and `validators`.
 pub fn signed_by(root: Root, hot_key: usize, validators: &[usize]) -> Action {
     let hub = Attestation::sign(&KEYS[hot_key], &root.message());

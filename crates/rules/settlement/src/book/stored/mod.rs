@@ -58,7 +58,9 @@ impl Book {
             paused: OrdMap::new(storage, Key::Paused),
             providers: OrdMap::new(storage, Key::Provider),
             provider_ids: OrdMap::new(storage, Key::ProviderId),
+            replaced_keys: OrdMap::new(storage, Key::ReplacedKey),
             accounts: OrdMap::new(storage, Key::Account),
+            moves: OrdMap::new(storage, Key::Moves),
             account_ids: OrdMap::new(storage, Key::AccountId),
             roots: OrdMap::new(storage, Key::Root),
             paid: OrdMap::new(storage, Key::Paid),
@@ -89,7 +91,9 @@ impl Book {
             paused,
             providers,
             provider_ids,
+            replaced_keys,
             accounts,
+            moves,
             account_ids,
             roots,
             paid,
@@ -104,8 +108,10 @@ impl Book {
         paused.commit();
         providers.commit();
         provider_ids.commit();
+        replaced_keys.commit();
         account_ids.commit();
         accounts.commit();
+        moves.commit();
         roots.commit();
         paid.commit();
         presented.commit();

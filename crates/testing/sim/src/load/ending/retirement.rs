@@ -84,7 +84,7 @@ impl Story {
         match self.market.client.move_account(&keys.owner, account, SUCCESSOR).await {
             Ok(_) => self.tally("Moved"),
             Err(Error::NoProof { .. }) => self.tally("MoveGivenUp"),
-            Err(Error::Uncollected { why }) if matches!(*why, Error::NoProof { .. }) => {
+            Err(Error::MovePending { why }) if matches!(*why, Error::NoProof { .. }) => {
                 self.tally("MoveGivenUp");
             }
             Err(error) => return Err(error).context("cannot move"),
