@@ -168,6 +168,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After the lead had left a replica with a narrow link, some vouchers still waited over 10 s](bug-new-clients-behind-a-narrow-link.md) | A follower whose commands alone wait for 3 s drops its clients' connections, and does so again if they come back to the same trouble. A client that reaches no other replica must then send its vouchers again. |
 | [A wallet said `refused` of a top-up that was paid after its call had ended](bug-new-closed-call-told-as-a-refused-payment.md) | None |
 | [After `wind-up`, `exit` said only "refunded 0", and `withdraw --collect` blamed the validators](bug-new-commands-after-a-wind-up.md) | None. |
+| [After a move there and back, commands acted on the empty account](bug-new-commands-stay-with-the-empty-account.md) | None known. |
 | [A paid request could fail because the gateway had closed the connection of its 402 without saying so](bug-new-connection-closed-unannounced.md) | A request whose body is not read before its answer, such as an unpaid `POST`, now always ends its connection. |
 | [A read-only validator could not serve a copy that was mounted read-only](bug-new-copy-on-a-read-only-mount.md) | None. |
 | [In two more changes of holder, a payment whose answer was lost got no credit](bug-new-count-dropped-before-its-handover.md) | None in speed or formats. A former holder's store counts as a member's only once a holder has answered it, so until then commands treat it as a store that was replaced. |
@@ -230,6 +231,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [An incoming validator stayed unready if a freeze cancelled its replacement while it was behind](bug-new-incoming-validator-after-a-freeze.md) | None. |
 | [A hub's outage of over 4 s made a restarted wallet's first dear call fail as `over_ceiling`](bug-new-inquiry-in-a-failover.md) | None. |
 | [An interrupted `accept` took the payment, printed nothing, and refused the repeat](bug-new-interrupted-accept.md) | `accept` takes up to 3 s to obey a signal. With `--request` it reads all the attempts that its store remembers. |
+| [An interrupted move left its user to work out what to deposit](bug-new-interrupted-move-leaves-money-on-the-key.md) | A move to a new account costs one more fee. One that overlaps an earlier withdrawal waits for one more root, and a partial withdrawal fails during a move. |
 | [A validator that started on a kept store with another key erased every hub that had paid out](bug-new-kept-store-erased.md) | A validator that was replaced while it was down keeps that hub's objects until its operator deletes them. |
 | [A gateway that was killed or stopped while it synced a charge kept that charge, though the payer got no answer](bug-new-killed-between-charge-and-answer.md) | Each call makes two small writes to a file in `/dev/shm`, and adds two records to the store's log. Not measured. |
 | [A voucher that landed after its wallet had taken it for lost used up another call's ceiling](bug-new-late-voucher-uses-up-a-ceiling.md) | In one of 40,000 random histories a hostile site got more than before, within the sum of the calls' ceilings. |
@@ -261,6 +263,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [The tests could read a garbled address of the model server](bug-new-model-servers-address-garbled.md) | None. |
 | [A further `move` exited with 0 although an earlier one had left a move's money on the key](bug-new-move-forgets-skipped-money.md) | A move of an account that has been moved before exits with 3 if it had by then paid out for several moves, even if all of that was deposited. If the hub is frozen or does not answer, each earlier request and a refund count as such a payout. The move still deposits what it should. |
 | [`move` exited with 0 although a later move's money was on the key](bug-new-move-passes-over-a-later-move.md) | A move also exits with 3 if it leaves money that was paid for a later withdrawal, which takes a top-up while the move runs. |
+| [A move renewed the limit of `accounts top-up`, even for an agent that was cut off](bug-new-move-renews-the-top-up-limit.md) | A signer's accounts share one limit. Money that 0.2.0 has moved counts twice. |
 | [`move` deposited the money that an overlapping `withdraw` had reported as withdrawn](bug-new-move-takes-a-withdrawal.md) | A move fetches one more proof, and reads the hub's feed since its newest root. |
 | [A paused `move` was told that another move had deposited its money, which was still on the key](bug-new-move-told-it-was-deposited.md) | Of two moves that wait for one payout, the later exits with 3 and no longer with 1, even if the other has deposited everything. |
 | [`move` did not finish if the hub's public port was out of reach and its epochs were long](bug-new-move-with-a-closed-port.md) | A repeated move that gets no answer from the hub fetches one more proof, and may read the hub's feed since the account opened, for up to 15 s. |
@@ -289,6 +292,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Paid prompts that the model server had not read were in no memory budget](bug-new-paid-prompts-unbounded.md) | While 256 MiB of large prompts are unread, another gets 503 and its payment is credit. |
 | [One pause of the gateway lengthened all of a stream's later waits for money](bug-new-pause-lengthens-later-waits.md) | None. |
 | [A gateway that was paused dropped the answer of a payer that had paid at once, and kept its first payment](bug-new-paused-gateway-drops-answers.md) | While the store is stalled, unpaid calls keep their places for longer than `payment_timeout_s`. |
+| [`move` and `deposit` went to a hub that had paused new accounts](bug-new-paused-hub-chosen-for-an-account.md) | None known. |
 | [A command that was paused while it shared a gateway's store made that gateway exit](bug-new-paused-process-ends-the-gateway.md) | A gateway still takes no payment while a process that writes to its store is paused inside a commit. |
 | [A payment between two overlapping withdrawals shifted its amount from one report to the other](bug-new-payment-between-withdrawals.md) | The ledger numbers each account's requests. A hub keeps each account's last 64 releases, in up to 2 KiB, and has one more query (protocol version 6, format 12). A withdrawal asks the hub once more. `account_paid` and `collected` replace `for_other_requests`, and the library's `withdraw` returns a `Withdrawal`. |
 | [A wallet soon gave up on a call's later payment when a load balancer turned it away](bug-new-payment-given-up-at-a-proxy.md) | A later payment that a proxy keeps refusing fails after a minute, and not at once. A request at the wrong instance costs its connection. |
@@ -316,6 +320,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A wallet said `refused` of a stream's last payment, which a proxy had repeated and the hub had charged](bug-new-repeated-need-called-refused.md) | A stream's payment that is superseded is now reported as `unknown` even if it was never charged. So [the fix for late vouchers](../journal/bug-new-late-voucher-uses-up-a-ceiling.md) does not apply to it. |
 | [A receipt that was repeated after its root stayed open, so a test failed now and then](bug-new-repeated-receipt-stays-open.md) | None. |
 | [A gateway whose key was replaced cut off the calls that were under way](bug-new-replaced-key-cuts-calls-off.md) | Such a gateway can take 10 s longer to end. |
+| [A replaced hot key could register as a new provider](bug-new-replaced-key-registers-again.md) | The ledger keeps a row for each replaced key. |
 | [After `forget-store`, a member's replaced files could sell again](bug-new-replaced-member-returns.md) | The store's format changed. |
 | [After a member was restored from a backup, a replay of a later step took another payer's credit](bug-new-replay-of-a-lost-stores-step.md) | A member that sells replays its log once a second, or less often so as to read at most 1 MiB a second, and the holder saves the result. The store's format and the messages between instances changed. |
 | [`accept --attempt` paid a replay out of another step whose answer was lost](bug-new-replay-paid-out-of-another-step.md) | Before it recovers a payment, `accept` reads all the steps that its store remembers. |
@@ -342,6 +347,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A second without answers let a flooding payer's backlog grow for ten more](bug-new-silence-excuses-a-flood.md) | A payer that is already being turned away goes on being so through a failover that its relay hides. |
 | [One silent name server stopped roots, failovers and new connections](bug-new-silent-name-server.md) | While lookups are slow, a connection to a name waits 0.1 s, and may first go to the name's old address. |
 | [On a slow machine, the simulation took sound seeds for endless loops](bug-new-simulation-timed-in-real-time.md) | None. |
+| [A site could steer a wallet to any account of its key](bug-new-site-steers-a-wallet.md) | A wallet whose key does not own its account follows a move only if it is given the owner's public key. A refusal of a moved account is up to 1 KB longer. |
 | [A slow disk at the holder of a count made its members refuse payments as over the cap](bug-new-slow-holder.md) | A member notices a holder that has stalled after 20 s, and not 3. A payment beyond its allowance waits that long. |
 | [Providers stayed with one slow relay and shed vouchers, while every replica had room](bug-new-slow-relay-is-never-left.md) | A slow relay's busy providers connect straight to the replicas, for 20 to 40 s at a time. In an overload of the whole hub, they make a few handshakes there and stay where they are. |
 | [With a hub's public port closed to providers, `claim --wait` said that a sound hub was down](bug-new-sound-hub-called-down-behind-relays.md) | At a hub with relays, a provider's command takes up to 15 s longer to say that the hub is down. `overdue` moved from the library's `Client` to its `Provider`. |
@@ -366,6 +372,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [The time to pay ran out while the gateway itself held the payment](bug-new-time-runs-out-during-a-payment.md) | A payer that sends early payments on purpose can keep its call's place for up to 14 s longer. |
 | [Behind `https`, an answer with no length was free if the API closed without `close_notify`](bug-new-tls-close-delimited.md) | An API that crashes during such an answer earns its price, as it does over plain HTTP. |
 | [A crash of the API looked like the end of its answer, because the gateway had told it to close](bug-new-told-to-close-for-every-body.md) | A paid request with a body of up to 64 KiB waits for that body, for at most a second, before it is passed on. |
+| [A top-up refilled an agent that had been cut off](bug-new-top-up-refills-a-withdrawn-account.md) | A new action on the ledger. |
 | [A trial of a member's backup gave one payer's credit to a replay](bug-new-trial-of-a-members-backup.md) | If a member was killed and its backup is started, lost answers wait until that backup has had a payment, or until `forget-store`. |
 | [A trial of a member's backup destroyed that member's list of unsent answers](bug-new-trial-takes-the-unsent-list.md) | None. |
 | [After `forget-store` was run twice, a payment whose answer was lost got no credit](bug-new-two-forget-stores.md) | None. |
@@ -383,6 +390,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [`hub freeze` advised stopping validators that providers still need, and `status` left them out](bug-new-validators-of-a-paid-out-hub-hidden.md) | None. |
 | [If one wallet's vouchers land out of order, a call that is close to its ceiling can pay for no answer](bug-new-vouchers-out-of-order-use-up-a-ceiling.md) | A call whose ceiling has no room for a wasted payment takes one more request for each payment. |
 | [`forget-store` and `accept` took a long epoch for a hub that posts no roots](bug-new-waits-ignore-the-epoch.md) | They may wait for up to two epochs longer, and never for more than the lease. |
+| [A wallet did not follow a move that carried no money](bug-new-wallet-stays-after-an-empty-move.md) | None known. |
 | [After `replace-key`, a running watcher went on claiming, and lost its receipts at a freeze](bug-new-watcher-after-replace-key.md) | A watcher makes one more lookup on the ledger every 10 s. A gateway whose key is replaced stops. |
 | [After a repair, a machine took old disks for new ones, and new disks for old ones](bug-new-watermark-after-a-repair.md) | Each repair syncs the folder once more, and leaves an empty file, `generation-N`. The records in `/dev/shm` and `/var/tmp` are 8 bytes longer. The older ones are still read, so no version was raised. |
 | [`withdraw` said "Withdrew 0" while it collected 1,000,000 for an earlier request](bug-new-withdrawal-hides-an-earlier-one.md) | The JSON report has one more field, `account_paid`. |
