@@ -29,3 +29,11 @@ pub fn bill(call: &Call, done: Outcome, limit: Amount, metrics: &GateMetrics) ->
     let call = CallBill { model: call.model.name.clone(), outcome, unpaid: Text(price - cost) };
     (work, Bill { call: Some(call), charged: Text(cost), credit: Text(Amount::ZERO) })
 }
+
+/// The bill for the same work, where the store has decided what is charged for it.
+pub fn with_charge(mut bill: Bill, charge: Amount) -> Bill {
+    if let Some(call) = &mut bill.call {
+        call.unpaid = Text((call.unpaid.0 + bill.charged.0).saturating_sub(charge));
+    }
+    Bill { charged: Text(charge), ..bill }
+}

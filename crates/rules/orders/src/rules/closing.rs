@@ -116,6 +116,7 @@ impl Transaction<'_> {
                 return false;
             }
             State::Due { .. } => self.withhold(id),
+            State::Closed { delivery: Delivery::Failed, .. } => self.undo_charge(id, true),
             State::Closed { delivery, .. } if self.is_in_doubt(*delivery) => self.take_back(id),
             State::Closed { delivery, .. } => return !matches!(delivery, Delivery::Pending(..)),
         }
@@ -136,6 +137,7 @@ impl Transaction<'_> {
             _ if closed.has_answer => {
                 self.set_delivery(id, Delivery::Pending(self.context.instance, token));
             }
+            Delivery::Failed => self.undo_charge(id, true),
             _ => self.take_back(id),
         }
     }
@@ -153,19 +155,24 @@ impl Transaction<'_> {
             self.set_state(id, state);
             self.break_off(id, released);
         } else {
-            self.take_back(id);
+            self.undo_charge(id, true);
         }
     }
 
-    /// An answer that broke off is left for its retry, since its charge might not all come back.
+    /// The instance that was to send the answer has ended, which no payer can bring about.
     pub(super) fn take_back(&mut self, id: CallId) {
+        self.undo_charge(id, false);
+    }
+
+    /// An answer that broke off is left for its retry, since its charge might not all come back.
+    fn undo_charge(&mut self, id: CallId, may_be_payers_doing: bool) {
         let mut state = self.state(id);
         if let State::Closed { job, closed, delivery, at_ms, .. } = &mut state
             && matches!(delivery, Delivery::Pending(..) | Delivery::Failed)
         {
             self.refund(job, *at_ms, closed.charge - job.checkpoint);
             // A payer can crowd its own due answers out of the store, so that they cannot be sent.
-            if closed.charge > job.funded {
+            if may_be_payers_doing && closed.charge > job.funded {
                 self.pledge(closed.charge + job.funded);
             } else {
                 self.pledge(job.spent_pledge.saturating_sub(job.checkpoint));

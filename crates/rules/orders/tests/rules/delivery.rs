@@ -92,3 +92,24 @@ fn a_late_checkpoint_keeps_a_finished_calls_charge_and_never_raises_it() {
     store.instance += 1;
     assert_eq!((store.give_up(call), store.credit()), (true, 94));
 }
+
+#[test]
+fn a_due_answer_that_its_gateway_never_sent_pledges_nothing() {
+    for has_gateway_ended in [true, false] {
+        let mut store = Store::with_credit(100);
+        let call = store.new_call();
+        store.buy(call, 1, 10, partly(10));
+        assert!(matches!(store.finish(call, 100, true), Verdict::Due { .. }));
+        store.buy(call, 2, 100, Purpose::Resume);
+        assert_eq!(store.credit(), 0);
+        store.run(match has_gateway_ended {
+            true => Command::TakeBack { call },
+            false => Command::LoseAnswer { call },
+        });
+        assert_eq!(store.credit(), 100);
+        // Pledged credit starts only calls that are paid in full.
+        let next = store.new_call();
+        let verdict = store.buy(next, 1, 100, partly(100));
+        assert_eq!(matches!(verdict, Verdict::Short { .. }), !has_gateway_ended, "{verdict:?}");
+    }
+}

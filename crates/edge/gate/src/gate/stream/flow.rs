@@ -31,6 +31,15 @@ use crate::{
 /// The most that is kept of a declined stream until its report. It is some 100,000 events.
 const MAX_AWAITING_REPORT: usize = 32 << 20;
 
+/// Why a stream's next event was not released.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Withheld {
+    /// Its payer could have paid for it, and did not.
+    Unpaid,
+    /// The provider's store could save no checkpoint, or take no payment.
+    InOutage,
+}
+
 pub struct Flow {
     pub gate: Arc<Gate>,
     pub call: Call,
@@ -40,11 +49,11 @@ pub struct Flow {
     pub out: Vec<u8>,
     /// Why nothing more is released, if the server is not the cause.
     pub stopped: Option<StreamError>,
-    /// Whether it was stopped while its next event waited for money.
-    pub is_withheld: bool,
+    /// Why its next event was waiting when it was stopped.
+    pub withheld: Option<Withheld>,
     /// What the call is charged if this instance dies.
     pub checkpoint: Amount,
-    /// Whether the next checkpoint has failed or is late. The stream then waits as it would for money.
+    /// Whether the next checkpoint has failed or is late. Nothing is released meanwhile.
     pub is_store_away: bool,
     /// Whether a tick has found input that the payer's connection had left unread. The stream's task then
     /// reads on, since a slow reader shows only by a full buffer, which one read in each tick may never fill.
@@ -75,6 +84,8 @@ pub struct Flow {
     is_declined: bool,
     /// Whether the next event waits for money.
     is_paused: bool,
+    /// Whether the store has been away since the payer was asked for money that has not come.
+    could_not_pay: bool,
     last_tick: Instant,
     /// The time in which this process was paused or its store was stalled, and when the last of it ended.
     lost_time: (Duration, Instant),
@@ -99,7 +110,7 @@ impl Flow {
             upstream,
             out: Vec::new(),
             stopped: None,
-            is_withheld: false,
+            withheld: None,
             is_store_away: false,
             is_payer_behind: false,
             checkpoint: Amount::ZERO,
@@ -119,6 +130,7 @@ impl Flow {
             memory: None,
             is_declined: false,
             is_paused: false,
+            could_not_pay: false,
             last_tick: now,
             lost_time: (Duration::ZERO, now),
             waker,
@@ -152,7 +164,9 @@ impl Flow {
     pub fn note_orders(&mut self, call: &RunningCall) {
         let before = std::mem::replace(&mut self.progress, call.progress());
         self.is_declined |= self.progress.declined > before.declined;
+        self.could_not_pay &= self.progress.funded < self.asked;
         if call.is_closed() {
+            self.is_store_away |= self.stopped.is_none();
             self.stop("meterline_closed", "the gateway lost touch with its store");
         } else if self.progress.is_abandoned {
             self.stop("hung_up", "the payer gave it up");
@@ -229,12 +243,11 @@ impl Flow {
                 self.needs_store.notify_one();
             }
         }
-        let is_paused = self.meter.is_short_of(funds);
         let lacks_money = self.meter.is_short_of(self.progress.funded);
         if lacks_money && !self.is_paused {
             self.gate.metrics.pauses.inc();
         }
-        self.is_paused = is_paused;
+        self.is_paused = lacks_money;
         if lacks_money && self.is_declined && !self.keep_until_report() {
             self.stop("payment_declined", "its next tokens were not paid for");
         }
@@ -279,7 +292,12 @@ impl Flow {
         let error = StreamError { code, message: format!("the stream stops here: {why}") };
         self.meter.abandon();
         self.memory = None;
-        self.is_withheld = std::mem::take(&mut self.is_paused);
+        self.withheld = match std::mem::take(&mut self.is_paused) {
+            _ if self.is_in_outage() => Some(Withheld::InOutage),
+            true if self.could_not_pay => Some(Withheld::InOutage),
+            true => Some(Withheld::Unpaid),
+            false => None,
+        };
         // The bill may now be minutes away, and the wallet should not keep its reader waiting.
         if self.meter.end().is_none() && !self.meter.has_running_counts() {
             Note::Stopped(error.clone()).write(&mut self.out);
@@ -287,11 +305,20 @@ impl Flow {
         self.stopped = Some(error);
     }
 
+    /// Whether the stream waits for a checkpoint or a payment that the store cannot take.
+    fn is_in_outage(&self) -> bool {
+        self.is_store_away
+            || (self.expects_order()
+                && self.gate.instance.processor.health().store_trouble.is_some())
+    }
+
     /// Enforces the timeouts, and reads the server while the payer does not read. Call it every [`TICK`].
     pub fn tick(&mut self) {
         let (gate, now) = (&self.gate, Instant::now());
         let gap = now - std::mem::replace(&mut self.last_tick, now);
-        if gap > 2 * TICK || gate.instance.sync_delay() > TICK {
+        let is_in_outage = self.is_in_outage();
+        self.could_not_pay |= is_in_outage && self.expects_order();
+        if is_in_outage || gap > 2 * TICK || gate.instance.sync_delay() > TICK {
             self.lost_time = (self.lost_time.0 + gap, now);
         }
         self.meter.check_silence(self.began.elapsed(), gate.config.payment_timeout());

@@ -26,17 +26,18 @@ use tokio::{
 pub use self::slow_start::respond;
 use self::{
     body::{Ending, StreamBody},
-    flow::Flow,
+    flow::{Flow, Withheld},
 };
 use super::{
     Gate, TICK,
     charge::{Charged, FundedCall, MAX_STORE_DELAY},
     fairness::Place,
     lines::Answer,
-    model_bill::bill,
+    model_bill::{bill, with_charge},
 };
 use crate::{
     billing::{Call, End},
+    failure::Failure,
     http::Body,
     instance::CutOff,
     x402::{Bill, Note, StreamError, Text},
@@ -156,7 +157,7 @@ impl Stream {
 
     async fn charge(mut self) -> Ending {
         let flow = Arc::into_inner(self.flow).expect("the body has let go of it").into_inner();
-        let Flow { gate, call, meter, upstream, mut out, stopped, is_withheld, .. } = flow;
+        let Flow { gate, call, meter, upstream, mut out, stopped, withheld, .. } = flow;
         let model = &call.model.name;
         let mut last_event = match (stopped, meter.end()) {
             (Some(error), _) => Err(error),
@@ -177,7 +178,8 @@ impl Stream {
         // Closing the connection stops the server. After a whole answer it is kept a moment longer, so
         // that the response can end and the connection be reused.
         let _upstream = last_event.is_ok().then_some(upstream);
-        let limit = if is_withheld { meter.cost_if_withheld() } else { self.funds.funded() };
+        let is_withheld = withheld == Some(Withheld::Unpaid);
+        let limit = if withheld.is_some() { meter.cost_if_withheld() } else { self.funds.funded() };
         let (mut work, bill) = bill(&call, meter.outcome(), limit, &gate.metrics);
         if is_withheld && meter.has_running_counts() {
             // No count shows what the server did in a silence, but it was taken to pass the funds.
@@ -191,6 +193,11 @@ impl Stream {
             }
             Err(served) => {
                 let failure = served.amount.expect_err("only a call with an answer becomes due");
+                // After any other failure the charge is unknown, and no bill may guess it.
+                if let (Failure::Closed(charge), Some(standing)) = (&failure, served.standing) {
+                    let bill = Bill { credit: Text(standing.credit), ..with_charge(bill, *charge) };
+                    Note::Bill(bill).write(&mut out);
+                }
                 last_event =
                     Err(StreamError { code: failure.code(), message: failure.to_string() });
             }
