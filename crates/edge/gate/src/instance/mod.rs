@@ -1,6 +1,7 @@
 //! One process that sells for a provider: what a gateway and a facilitator have in common.
 
 mod closed_hubs;
+mod identity;
 mod serve;
 mod slow_payments;
 mod unsent;
@@ -14,9 +15,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use meterline_client::{Client, Provider};
+use meterline_client::Client;
 use meterline_host::Os;
-use meterline_keeper::{Keeper, Location, Policy, despite_outages, refunds::RefundPolicy};
+use meterline_keeper::{Keeper, Location, Policy, refunds::RefundPolicy};
 use meterline_orders::{Order, Purpose, Token};
 use meterline_payments::{Accepted, Outcome, Processor, Refused};
 use meterline_protocol::{Amount, HubId, LedgerId, SecretKey, ledger::BLOCK_INTERVAL};
@@ -96,17 +97,10 @@ impl Instance {
         let shared = store.map(parse_store).transpose()?;
         let folder = folder.filter(|_| shared.is_none());
         let _lock = folder.map(|it| lock(it).with_context(|| about(it))).transpose()?;
-        let resume = async |key: &SecretKey| {
-            despite_outages(|| Provider::resume(&client, key.clone())).await
-        };
-        let provider = match (resume(&key).await, &next_key) {
-            (Err(error), Some(next)) => resume(next).await.or(Err(error))?,
-            (resumed, _) => resumed?,
-        };
+        let provider = identity::find(&client, (&key, next_key.as_ref()), folder).await?;
         provider.expect_key(next_key);
         let (ledger, id) = (client.ledger().id(), provider.id());
-        // Credit is owed by one provider on one ledger, and means nothing to another.
-        let owner = format!("{ledger}-{id}");
+        let owner = identity::owner_name(ledger, id);
         let location = match folder {
             Some(folder) => store_in(folder, &owner).with_context(|| about(folder))?,
             None => shared.context("set `folder`, or `store` if there are several instances")?,
@@ -253,7 +247,7 @@ fn parse_store(url: &str) -> Result<Location> {
 fn store_in(folder: &Path, owner: &str) -> Result<Location> {
     fs::create_dir_all(folder.join(owner))?;
     File::open(folder)?.sync_all()?;
-    Ok(Location::File(folder.join(owner).join("provider.receipts")))
+    Ok(Location::File(folder.join(owner).join(identity::STORE_FILE)))
 }
 
 /// Two processes in one folder would each give out the same credit.
