@@ -40,7 +40,7 @@ pub mod shared {
     pub use crate::{
         billing::{Money, PriceTable, Priced, RpcError, RpcRequest, Splitter, dollars, event_data},
         descriptors::fit_connections,
-        gate::{Answer, KEY_HEADERS, Lines, Reuse, connector, remove_if, strip_hop},
+        gate::{Answer, KEY_HEADERS, Lines, Reuse, connector, key_lines, remove_if, strip_hop},
         http::{error, json},
     };
 }

@@ -3,6 +3,7 @@
 use std::{collections::HashMap, path::Path, sync::Arc};
 
 use anyhow::{Context, Error, Result, bail, ensure};
+use meterline_gate::shared::key_lines;
 use meterline_host::keyfile;
 use meterline_protocol::SecretKey;
 use meterline_wallet::{Budget, Spender};
@@ -37,10 +38,9 @@ impl ApiKeys {
     fn parse(text: &str) -> Result<Self> {
         let mut keys = HashMap::new();
         let mut budgets = HashMap::new();
-        for (number, line) in (1..).zip(text.lines()) {
-            let mut words = line.split_whitespace().take_while(|word| !word.starts_with('#'));
-            let Some(key) = words.next() else { continue };
-            let spender = spender(key, words).with_context(|| format!("line {number}"))?;
+        for (number, key, options) in key_lines(text) {
+            let spender =
+                spender(key, options.into_iter()).with_context(|| format!("line {number}"))?;
             let budget = budgets.entry(spender.name.clone()).or_insert(spender.budget);
             ensure!(
                 *budget == spender.budget,

@@ -15,7 +15,7 @@ use super::{
     config::Config,
     customers::Customers,
     offer::Offer,
-    routes::{Price, Routes},
+    routes::{Price, Route, Routes},
     upstream::Upstream,
 };
 use crate::billing::{Endpoint, Model};
@@ -82,25 +82,30 @@ impl Catalogs {
         price: Amount,
         read: impl Fn(&Price) -> Option<Amount>,
     ) -> Offer<'static> {
-        let earlier = self.earlier_prices(head).filter_map(|(_, price)| read(price));
+        let earlier = self.earlier_routes(head).filter_map(|(_, route)| read(&route.price));
         Offer::Fixed { price, earlier: earlier.filter(|it| *it > Amount::ZERO).collect() }
     }
 
     /// The request's route under the earlier price table with this id, if that is still good.
     pub fn earlier_endpoint(&self, head: &Parts, id: &str) -> Option<(&Catalog, &Arc<Endpoint>)> {
-        self.earlier_prices(head).find_map(|(catalog, price)| match price {
+        self.earlier_routes(head).find_map(|(catalog, route)| match &route.price {
             Price::PerToken(endpoint) if endpoint.prices_id() == id => Some((catalog, endpoint)),
             _ => None,
         })
     }
 
-    fn earlier_prices<'a>(
+    /// The priced route that the request had before a reload, if its prices are still good.
+    pub fn removed_route(&self, head: &Parts) -> Option<(&Catalog, &Route)> {
+        self.earlier_routes(head).find(|(_, route)| !matches!(route.price, Price::Free(_)))
+    }
+
+    fn earlier_routes<'a>(
         &'a self,
         head: &Parts,
-    ) -> impl Iterator<Item = (&'a Catalog, &'a Price)> {
+    ) -> impl Iterator<Item = (&'a Catalog, &'a Route)> {
         let good = self.earlier.iter().filter(|(_, until)| *until > Instant::now());
         good.filter_map(|(catalog, _)| {
-            Some((&**catalog, &catalog.routes.find(&head.method, head.uri.path()).ok()??.price))
+            Some((&**catalog, catalog.routes.find(&head.method, head.uri.path()).ok()??))
         })
     }
 }

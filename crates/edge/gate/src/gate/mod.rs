@@ -59,7 +59,7 @@ use self::{
 };
 pub use self::{
     config::Config,
-    customers::KEY_HEADERS,
+    customers::{KEY_HEADERS, key_lines},
     headers::{remove_if, strip_hop},
     lines::{Answer, Lines, Reuse},
     upstream::connector,
@@ -98,7 +98,7 @@ pub struct Gate {
     protected_connections: Places,
     /// A call can outlive its connection, so the limit on connections does not bound calls.
     open_calls: Places,
-    /// Each request to a model holds a clone, from before it has its place among those.
+    /// Each priced request holds a clone, from before it has a place.
     arriving_calls: Arc<()>,
     /// When an answer was last left in the store to wait for its money.
     last_due: Mutex<Option<Instant>>,
@@ -202,7 +202,7 @@ impl Gate {
         let gate = self.clone();
         let answer = move |request| Box::pin(gate.clone().answer(request));
         let calls_ended = async {
-            while self.expects_payments() {
+            while self.has_calls_under_way() {
                 sleep(TICK).await;
             }
         };
@@ -210,10 +210,12 @@ impl Gate {
         self.instance.serve(on, most, answer, shutdown, calls_ended).await
     }
 
-    /// A call that is under way, or has just become due, pays through a second connection.
-    fn expects_payments(&self) -> bool {
+    /// A call can outlive its connection. One to a model pays through a second connection, even when it
+    /// has just become due.
+    fn has_calls_under_way(&self) -> bool {
         Arc::strong_count(&self.arriving_calls) > 1
             || !self.open_calls.is_empty()
+            || !self.open_requests.is_empty()
             || self.last_due.lock().is_some_and(|at| at.elapsed() < MIN_PAYMENT_TIMEOUT)
     }
 
@@ -228,26 +230,32 @@ impl Gate {
         if refund::is_in_query(&head.uri) {
             return Box::pin(self.answer_refund(&head)).await;
         }
-        let (method, path) = (&head.method, head.uri.path());
         let catalogs = self.catalogs.read().clone();
-        let catalog = &*catalogs.current;
-        let route = match catalog.routes.find(method, path) {
-            Ok(Some(route)) => route,
-            Ok(None) => {
-                let message = format!("{method} {path} is not on offer here");
-                return http::error(StatusCode::NOT_FOUND, "no_route", &message);
-            }
+        let current = match catalogs.current.routes.find(&head.method, head.uri.path()) {
+            Ok(route) => route.map(|route| (&*catalogs.current, route)),
             Err(why) => return http::error(StatusCode::BAD_REQUEST, "ambiguous_path", why),
         };
-        let is_free = matches!(route.price, Price::Free(_));
-        if !is_free && let Some(customer) = catalog.customers.find(&head.headers) {
+        let is_free = current.is_some_and(|(_, route)| matches!(route.price, Price::Free(_)));
+        let customer = catalogs.current.customers.find(&head.headers).filter(|_| !is_free);
+        let must_pay = !is_free && customer.is_none();
+        let _arriving = must_pay.then(|| self.arriving_calls.clone());
+        let mut payment = self.read_payment(&head).await;
+        let is_paying = must_pay && matches!(payment, Some(Ok(_)));
+        let found = current.or_else(|| catalogs.removed_route(&head).filter(|_| is_paying));
+        if (found.is_none() || !must_pay)
+            && let Some(response) = self.resume(&head, orders::order_of(payment.take())).await
+        {
+            return response;
+        }
+        let Some((catalog, route)) = found else {
+            let message = format!("{} {} is not on offer here", head.method, head.uri.path());
+            return http::error(StatusCode::NOT_FOUND, "no_route", &message);
+        };
+        if let Some(customer) = customer {
             head.extensions.insert(customer.clone());
             let request = Request::from_parts(head, body);
             return Box::pin(self.serve_customer(request, &route.price, catalog)).await;
         }
-        let arriving = self.arriving_calls.clone();
-        let payment = if is_free { None } else { self.read_payment(&head).await };
-        drop(arriving);
         let path = &route.path;
         match (&route.price, payment) {
             (Price::Free(kind), _) => {

@@ -20,7 +20,7 @@ use super::{
     memory::SMALL_BODY,
     model_bill::bill,
     offer::Offer,
-    orders::Payment,
+    orders::{Payment, order_of},
     served::Served,
     stream,
     upstream::Upstream,
@@ -64,12 +64,16 @@ impl Gate {
         path: &str,
         (catalog, endpoint): (&Catalog, &Arc<Endpoint>),
     ) -> Response {
-        let _arriving = self.arriving_calls.clone();
         let (caller, _waiting) = Caller::new();
         let memory = self.unpaid_requests.reserve(None);
         let admit = async {
             let body = self.read_prompt(body, &memory).await?;
-            let (call, request) = self.model_request(&head, body, path, endpoint).await?;
+            let (call, request) = match self.model_request(&head, body, path, endpoint).await {
+                Ok(accepted) => accepted,
+                Err(refusal) => {
+                    return Err(self.resume(&head, order_of(payment)).await.unwrap_or(refusal));
+                }
+            };
             let offer = Offer::Call(endpoint, call.quote);
             let item = Item::new(path, Some(&call.model.name));
             let (funds, paid) = self.start_call(&head, payment, &offer, item).await?;

@@ -61,16 +61,16 @@ impl Offer<'_> {
         {
             ours.amount = accepted.amount;
         }
-        let mut least = ours.amount.0;
+        let (mut least, mut most) = (ours.amount.0, ours.amount.0.min(self.most()));
         // A wallet pays for a model from the price table, so it has seen no `amount` for this body.
         if let Self::Call(_, quote) = self {
-            (ours.amount, least) = (accepted.amount, quote.first.0);
+            (ours.amount, least, most) = (accepted.amount, quote.first.0, quote.most.0);
         }
         ours.check(accepted).map_err(Failure::Terms)?;
         if limit < least {
             return Err(Failure::Terms(format!("`limit` must be at least {least}")));
         }
-        Ok(limit.min(self.most()))
+        Ok(limit.min(most))
     }
 
     /// The 402 for a request that has no payment.

@@ -26,6 +26,10 @@ use crate::{
 /// A request's well-signed order, and the terms that it accepts. It is `None` if it has no payment.
 pub type Payment = Option<Result<(Order, Requirements), Failure>>;
 
+pub fn order_of(payment: Payment) -> Option<Order> {
+    Some(payment?.ok()?.0)
+}
+
 /// An order that the store has accepted, and the connection that it came on.
 pub struct Paid {
     pub report: OrderReport,
@@ -79,30 +83,53 @@ impl Gate {
         };
         let payment = payment.ok_or_else(|| offer.payment_required(&self.instance, head))?;
         let (order, accepted) = payment.map_err(|failure| refuse(failure, None))?;
-        let (taken, report) = match offer.check(&self.instance, &accepted, order.limit) {
-            Ok(funds) => {
-                let purpose = Purpose::Start { item, funds, is_whole: offer.is_covered_by(funds) };
-                self.take(head, Order { limit: funds, ..order }, purpose).await
+        let funds = match offer.check(&self.instance, &accepted, order.limit) {
+            Ok(funds) => funds,
+            Err(other_terms) => {
+                let resumed = self.resume(head, Some(order)).await;
+                return Err(resumed.unwrap_or_else(|| refuse(other_terms, None)));
             }
-            // A call that has begun keeps its terms.
-            Err(other_terms) if order.seq > 1 => {
-                match self.take(head, order, Purpose::Resume).await {
-                    (Err(Failure::Refused(Refused::NotStarted)), _) => {
-                        return Err(refuse(other_terms, None));
-                    }
-                    taken => taken,
-                }
-            }
-            Err(other_terms) => return Err(refuse(other_terms, None)),
         };
+        let purpose = Purpose::Start { item, funds, is_whole: offer.is_covered_by(funds) };
+        let (taken, report) = self.take(head, Order { limit: funds, ..order }, purpose).await;
+        match taken {
+            Ok(Taken::Started(call)) => Ok((*call, self.paid(report, head))),
+            Err(failure) => Err(refuse(failure, Some(&report))),
+            begun => Err(self.answer_retry(head, begun, report)),
+        }
+    }
+
+    /// The response to a retry of a call that has begun, or `None` if the order is no such retry.
+    ///
+    /// That call keeps its terms, whatever is on sale now. So ask this before a request is refused,
+    /// or passed on unpaid, for what the catalog says of it.
+    pub(super) async fn resume(
+        self: &Arc<Self>,
+        head: &Parts,
+        order: Option<Order>,
+    ) -> Option<Response> {
+        let order = order.filter(|it| it.seq > 1 && !it.is_inquiry())?;
+        match Box::pin(self.take(head, order, Purpose::Resume)).await {
+            (Err(Failure::Refused(Refused::NotStarted)), _) => None,
+            (taken, report) => Some(self.answer_retry(head, taken, report)),
+        }
+    }
+
+    fn answer_retry(
+        &self,
+        head: &Parts,
+        taken: Result<Taken, Failure>,
+        report: OrderReport,
+    ) -> Response {
         let failure = match taken {
-            Ok(Taken::Started(call)) => return Ok((*call, self.paid(report, head))),
-            Ok(Taken::Done(served)) => return Err(self.respond(*served, self.paid(report, head))),
+            Ok(Taken::Started(_)) => unreachable!("a retry starts no call"),
+            Ok(Taken::Done(served)) => return self.respond(*served, self.paid(report, head)),
             Ok(Taken::Running(_)) => Failure::Running,
             Ok(Taken::Closed(closed)) => Failure::Closed(closed.charge),
             Err(failure) => failure,
         };
-        Err(refuse(failure, Some(&report)))
+        let settlement = self.instance.refusal(Some(&report), &failure);
+        with_header(error_response(&failure), &settlement, Some(&report))
     }
 
     /// Handles a payer's reply to a call that asked for money.

@@ -21,7 +21,7 @@ use super::{
     charge::Caller,
     fairness::Place,
     framing::may_hold_request,
-    headers::remove_if,
+    headers::{make_private, remove_if},
     lines::Answer,
     memory::Reservation,
     orders::Payment,
@@ -55,7 +55,10 @@ impl Gate {
             Method::GET | Method::DELETE | Method::OPTIONS => {
                 let answer = self.send_message(head, path, Bytes::new(), None).await;
                 let restore = |body: Answer| body.restore_ids(IdRestorer::new(None));
-                return passed_on(answer.map(|answer| answer.map(restore)));
+                let mut response = passed_on(answer.map(|answer| answer.map(restore)));
+                // A stream that is resumed has a paid call's result.
+                make_private(response.headers_mut());
+                return response;
             }
             _ => {
                 let message = "an MCP endpoint takes POST, GET and DELETE";
@@ -64,7 +67,14 @@ impl Gate {
         }
         let memory = self.unpaid_requests.reserve(None);
         let admit = async {
-            let mut message = self.read_message(&head, body, prices, &memory).await?;
+            let message = self.read_message(&head, body, prices, &memory).await;
+            if !message.as_ref().is_ok_and(|it| it.price > Amount::ZERO)
+                && let Some(Ok((order, _))) = &payment
+                && let Some(response) = self.resume(&head, Some(order.clone())).await
+            {
+                return Err(response);
+            }
+            let mut message = message?;
             let Some(body) = message.body.take() else {
                 return Err(http::typed(StatusCode::ACCEPTED, "application/json", ""));
             };
