@@ -4,7 +4,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
-use hyper::{Uri, header::HeaderValue};
+use hyper::{HeaderMap, Uri, header::HeaderValue};
 use percent_encoding::percent_decode_str;
 use url::{Url, form_urlencoded};
 
@@ -65,6 +65,42 @@ impl BaseUrl {
         Ok(())
     }
 
+    /// Removes the provider's parameters, which may hold its key, from the URLs in an answer's headers.
+    /// An API repeats its request's query in a redirect or a link, or inside one parameter of it.
+    pub fn hide_query(&self, headers: &mut HeaderMap) {
+        if self.query.is_empty() {
+            return;
+        }
+        for (_, value) in headers.iter_mut().filter(|(name, _)| has_urls(name.as_str())) {
+            *value =
+                self.without_query(value.as_bytes()).try_into().expect("it is parts of a header");
+        }
+    }
+
+    fn without_query(&self, mut rest: &[u8]) -> Vec<u8> {
+        let mut kept = Vec::new();
+        while let Some(start) = memchr::memchr(b'?', rest) {
+            kept.extend(&rest[..start]);
+            let query =
+                rest[start + 1..].split(|it| b"#> ".contains(it)).next().unwrap_or_default();
+            let pairs = query.split(|it| *it == b'&').filter(|pair| !self.is_repeated_in(pair));
+            for (index, pair) in pairs.enumerate() {
+                kept.push(if index == 0 { b'?' } else { b'&' });
+                kept.extend(pair);
+            }
+            rest = &rest[start + 1 + query.len()..];
+        }
+        [&kept, rest].concat()
+    }
+
+    fn is_repeated_in(&self, pair: &[u8]) -> bool {
+        let has_ours = |text: &[u8]| {
+            let mut pairs = text.split(|it| *it == b'?').flat_map(form_urlencoded::parse);
+            pairs.any(|it| form_urlencoded::parse(self.query.as_bytes()).any(|ours| ours == it))
+        };
+        has_ours(pair) || form_urlencoded::parse(pair).any(|(_, value)| has_ours(value.as_bytes()))
+    }
+
     fn target_below(&self, base: &str, request: &Uri) -> String {
         if self.query.is_empty() {
             return format!("{base}{}", request.path_and_query().map_or("/", |it| it.as_str()));
@@ -79,6 +115,10 @@ impl BaseUrl {
         let query = Vec::from_iter(theirs.chain([&*self.query])).join("&");
         format!("{base}{}?{query}", request.path())
     }
+}
+
+fn has_urls(header: &str) -> bool {
+    header.ends_with("location") || matches!(header, "link" | "refresh")
 }
 
 #[cfg(test)]
@@ -101,6 +141,20 @@ mod tests {
             let (base, request) = (text.parse::<BaseUrl>().unwrap(), request.parse().unwrap());
             assert_eq!(base.target(&request), target, "{text}");
             assert_eq!(base.model_target(&request), model_target.unwrap_or(target), "{text}");
+        }
+    }
+
+    #[test]
+    fn no_url_in_an_answer_repeats_the_providers_query() {
+        let base: BaseUrl = "http://a?key=s%2B1".parse().unwrap();
+        for (sent, expected) in [
+            ("/b/?key=s%2b1", "/b/"),
+            ("http://c/?key=s%2B1&q=%20#top", "http://c/?q=%20#top"),
+            ("</b?p=2&key=s%2B1>; rel=next, </b?key=s%2B1>", "</b?p=2>; rel=next, </b>"),
+            ("/login?next=%2Fb%3Fkey%3Ds%252B1&a", "/login?a"),
+            ("http://c/signed?key=other", "http://c/signed?key=other"),
+        ] {
+            assert_eq!(base.without_query(sent.as_bytes()), expected.as_bytes(), "{sent}");
         }
     }
 

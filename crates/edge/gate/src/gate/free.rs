@@ -10,7 +10,7 @@ use tokio::time::timeout;
 use super::{
     Gate, busy,
     catalog::Catalog,
-    headers::strip_ambiguous,
+    headers::{make_private, strip_ambiguous},
     memory::{Reservation, SMALL_BODY},
     routes::{Free, Price},
     upstream::passed_on,
@@ -58,13 +58,14 @@ impl Gate {
         catalog: &Catalog,
     ) -> Response {
         let protection = request.extensions().get().map(Connection::protect);
-        let response = match price {
+        let mut response = match price {
             Price::PerToken(endpoint) => {
                 let (Ok(it) | Err(it)) = self.call_unpaid(request, endpoint.clone(), catalog).await;
                 it
             }
             _ => passed_on(self.upstream.pass_on(request.map(http::boxed), None, false).await),
         };
+        make_private(response.headers_mut());
         let keep_protection = move |error| {
             let _ = &protection;
             error

@@ -33,9 +33,12 @@ const MODEL_HEADERS: [&str; 10] = [
 ///
 /// Like nginx, it keeps only names of letters, digits and hyphens. Servers take others for CGI
 /// variables: `SCRIPT_NAME` changes which path Gunicorn serves, and `Meterline_Payer` names a payer.
+/// MCP lets the name of a tool's own header be any token, and none of those can pass for another header.
 pub fn strip_ambiguous(headers: &mut HeaderMap) {
     let is_plain = |name: &str| name.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'-');
-    remove_if(headers, |name| !is_plain(name) || OVERRIDES.contains(&name));
+    remove_if(headers, |name| {
+        !(is_plain(name) || name.starts_with("mcp-param-")) || OVERRIDES.contains(&name)
+    });
 }
 
 /// Removes the headers that concern only one connection.

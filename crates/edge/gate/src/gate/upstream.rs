@@ -224,6 +224,7 @@ impl Upstream {
             .map_err(|late| silence(Silence::TimedOut, late.into()))?
             .map_err(|error| silence(Silence::Failed, error))?;
         strip_hop(response.headers_mut());
+        self.base.hide_query(response.headers_mut());
         *response.version_mut() = Version::HTTP_11;
         Ok(response)
     }

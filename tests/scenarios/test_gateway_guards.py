@@ -1,0 +1,66 @@
+"""What a gateway must keep to itself, whom it sells for, and what it waits for when it is stopped."""
+
+import signal
+
+from fleet import require, until, within
+from gateways import Gateway
+from meterline import new_call_id
+
+WORK = 'route = [{ path = "/work", per_request = 250 }, { path = "/mcp", tools = { free = 0 } }]'
+KEY = "sk-0123456789abcdef"
+
+
+def test_a_gateway_sells_only_for_the_provider_whose_store_its_folder_holds(fleet):
+    fleet.launch()
+    fleet.do("register --key other.key")
+    gate = Gateway(fleet, key="other")
+    assert not gate.starts(f'next_key_file = "shop.key"\n{WORK}') and "remove the other" in gate.log()
+    gate = Gateway(fleet).start(WORK)
+    require(gate.send("/work", gate.signer("/work").header(1000)).status == 200)
+    fleet.kill("gate", how=signal.SIGTERM)
+
+    gate = Gateway(fleet, key="other")
+    assert not gate.starts(WORK) and "holds the store of provider 0" in gate.log()
+    gate.start(f'next_key_file = "shop.key"\n{WORK}')
+    signer = gate.signer("/work")
+    assert (signer.terms["payTo"], gate.standing(signer)["credit"]) == ("0", "750")
+    fleet.kill("gate", how=signal.SIGTERM)
+
+    options = f"--folder gate-data --listen {fleet.address()} --origin https://shop.example"
+    assert "holds the store of provider 0" in fleet.run(f"facilitator --key other.key {options}", seconds=30).err
+    for command in "claim", "statement", "sales", "refunds":
+        assert fleet.run(f"{command} --key other.key --receipts {fleet.store()}").code == 1, command
+    assert len([*fleet.folder.glob("gate-data/*/")]) == 1
+
+
+def test_a_customers_answer_is_private_and_does_not_show_the_providers_key(fleet):
+    fleet.launch()
+    (fleet.folder / "keys").write_text(f"\ufeff{KEY} name=acme\r\n")
+    gate = Gateway(fleet, query="?key=secret").start(f'api_key_file = "keys"\n{WORK}')
+    answer = gate.send("/work?page=2", headers={"x-api-key": KEY})
+    told = answer.status, answer.headers["cache-control"], answer.headers["location"]
+    assert told == (200, "max-age=60, private", "/work?page=2")
+
+
+def test_a_tools_own_header_may_have_any_name(fleet):
+    fleet.launch()
+    gate = Gateway(fleet).start(WORK)
+    call = {"jsonrpc": "2.0", "id": 1, "method": "tools/call", "params": {"name": "free"}}
+    gate.send("/mcp", body=call, headers={"mcp-param-tenant_id": "7", "script_name": "/a"})
+    assert [(it["mcp-param-tenant_id"], it["script_name"]) for it in gate.api.seen] == [("7", None)]
+
+
+def test_a_stop_waits_for_a_call_whose_connection_is_lost(fleet):
+    fleet.launch()
+    gate = Gateway(fleet).start(settings := f"drain_s = 90\n{WORK}")
+    signer, call = gate.signer("/work"), new_call_id()
+    gate.api.may_answer.clear()
+    link = gate.ask("/work", signer.header(250, call=call, seq=1))
+    until("the API to begin", lambda: gate.api.seen)
+    link.close()
+    fleet.processes["gate"].terminate()
+    assert not within(2, gate.has_ended)
+    gate.api.may_answer.set()
+    until("the stop", gate.has_ended)
+    retry = gate.start(settings).send("/work", signer.header(250, call=call, seq=2))
+    assert (retry.status, retry.read()) == (200, b"run 1")
