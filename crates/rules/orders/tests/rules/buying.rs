@@ -109,7 +109,7 @@ fn a_due_answer_that_the_store_has_dropped_is_free_but_cannot_be_repeated_for_no
     let call = store.start(10).unwrap();
     store.finish(call, 100, true);
     assert_eq!(charge(store.buy(call, 1, 100, Purpose::Resume)), Some((Ending::Finished, 100)));
-    store.run(Command::TakeBack { call });
+    store.run(Command::LoseAnswer { call });
     assert_eq!((store.start(10), store.credit()), (None, 100));
 }
 
