@@ -98,7 +98,7 @@ pub struct Gate {
     protected_connections: Places,
     /// A call can outlive its connection, so the limit on connections does not bound calls.
     open_calls: Places,
-    /// Each priced request holds a clone, from before it has a place.
+    /// Each request to a model holds a clone, from before it has its place among those.
     arriving_calls: Arc<()>,
     /// When an answer was last left in the store to wait for its money.
     last_due: Mutex<Option<Instant>>,
@@ -202,7 +202,7 @@ impl Gate {
         let gate = self.clone();
         let answer = move |request| Box::pin(gate.clone().answer(request));
         let calls_ended = async {
-            while self.has_calls_under_way() {
+            while self.expects_payments() {
                 sleep(TICK).await;
             }
         };
@@ -210,12 +210,10 @@ impl Gate {
         self.instance.serve(on, most, answer, shutdown, calls_ended).await
     }
 
-    /// A call can outlive its connection. One to a model pays through a second connection, even when it
-    /// has just become due.
-    fn has_calls_under_way(&self) -> bool {
+    /// A call that is under way, or has just become due, pays through a second connection.
+    fn expects_payments(&self) -> bool {
         Arc::strong_count(&self.arriving_calls) > 1
             || !self.open_calls.is_empty()
-            || !self.open_requests.is_empty()
             || self.last_due.lock().is_some_and(|at| at.elapsed() < MIN_PAYMENT_TIMEOUT)
     }
 
@@ -238,8 +236,9 @@ impl Gate {
         let is_free = current.is_some_and(|(_, route)| matches!(route.price, Price::Free(_)));
         let customer = catalogs.current.customers.find(&head.headers).filter(|_| !is_free);
         let must_pay = !is_free && customer.is_none();
-        let _arriving = must_pay.then(|| self.arriving_calls.clone());
+        let arriving = must_pay.then(|| self.arriving_calls.clone());
         let mut payment = self.read_payment(&head).await;
+        drop(arriving);
         let is_paying = must_pay && matches!(payment, Some(Ok(_)));
         let found = current.or_else(|| catalogs.removed_route(&head).filter(|_| is_paying));
         if (found.is_none() || !must_pay)

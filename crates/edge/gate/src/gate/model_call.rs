@@ -64,6 +64,7 @@ impl Gate {
         path: &str,
         (catalog, endpoint): (&Catalog, &Arc<Endpoint>),
     ) -> Response {
+        let _arriving = self.arriving_calls.clone();
         let (caller, _waiting) = Caller::new();
         let memory = self.unpaid_requests.reserve(None);
         let admit = async {

@@ -49,21 +49,8 @@ impl Gate {
         prices: &Arc<ToolPrices>,
         catalogs: &Catalogs,
     ) -> Response {
-        match head.method {
-            Method::POST => {}
-            // These listen to a session, end it, or ask about CORS.
-            Method::GET | Method::DELETE | Method::OPTIONS => {
-                let answer = self.send_message(head, path, Bytes::new(), None).await;
-                let restore = |body: Answer| body.restore_ids(IdRestorer::new(None));
-                let mut response = passed_on(answer.map(|answer| answer.map(restore)));
-                // A stream that is resumed has a paid call's result.
-                make_private(response.headers_mut());
-                return response;
-            }
-            _ => {
-                let message = "an MCP endpoint takes POST, GET and DELETE";
-                return http::error(StatusCode::METHOD_NOT_ALLOWED, "no_route", message);
-            }
+        if head.method != Method::POST {
+            return self.serve_session(head, path).await;
         }
         let memory = self.unpaid_requests.reserve(None);
         let admit = async {
@@ -125,6 +112,20 @@ impl Gate {
             }
         })
         .await
+    }
+
+    /// Passes on a request that listens to a session, ends it, or asks about CORS.
+    async fn serve_session(&self, head: Parts, path: &str) -> Response {
+        if !matches!(head.method, Method::GET | Method::DELETE | Method::OPTIONS) {
+            let message = "an MCP endpoint takes POST, GET and DELETE";
+            return http::error(StatusCode::METHOD_NOT_ALLOWED, "no_route", message);
+        }
+        let answer = self.send_message(head, path, Bytes::new(), None).await;
+        let restore = |body: Answer| body.restore_ids(IdRestorer::new(None));
+        let mut response = passed_on(answer.map(|answer| answer.map(restore)));
+        // A stream that is resumed has a paid call's result.
+        make_private(response.headers_mut());
+        response
     }
 
     async fn read_message(

@@ -1,7 +1,10 @@
 //! An instance's life: the tasks beside its requests, and how it stops.
 
 use std::{
-    collections::BTreeSet, future::pending, pin::pin, sync::atomic::Ordering::Relaxed,
+    collections::BTreeSet,
+    future::pending,
+    pin::pin,
+    sync::{OnceLock, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -48,16 +51,23 @@ impl Instance {
         no_payments_expected: impl Future<Output = ()>,
     ) -> Result<()> {
         let key_replaced = SetOnce::new();
-        let mut serving = pin!(http::serve_until(on, most, answer, async {
+        let drain_end = OnceLock::new();
+        let deadline = || *drain_end.get_or_init(|| Instant::now() + self.drain);
+        let connections = http::serve_until(on, most, answer, async {
             tokio::select! {
                 () = shutdown => {}
                 error = key_replaced.wait() => tracing::warn!(%error, "stopping"),
             }
             self.is_stopping.store(true, Relaxed);
-            let deadline = Instant::now() + self.drain;
-            let _ = timeout_at(deadline, no_payments_expected).await;
-            deadline
-        }));
+            let _ = timeout_at(deadline(), no_payments_expected).await;
+            deadline()
+        });
+        let mut serving = pin!(async {
+            let unfinished = connections.await;
+            // Paid work can outlive its connection.
+            let _ = timeout_at(deadline(), self.is_cut_off.closed()).await;
+            unfinished
+        });
         let watching = async {
             match self.keeper.watch().await {
                 // The store is sound, so the calls that are paid for can still be charged.
