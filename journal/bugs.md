@@ -155,6 +155,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After an outage, a hub whose replicas all had narrow links needed far longer for its backlog than they could carry it in](bug-new-backlog-on-narrow-links.md) | The messages between replicas change; a leader with a narrow link hands over only to a follower whose link is about twice as wide; while its entries are slow, each follower spends up to a quarter of its link on tests. |
 | [A store that was restored from a backup refunded the same credit again](bug-new-backup-refunds-twice.md) | A backup's credit is refunded only on the provider's word, and cannot be the first payment of a call that is partly prepaid. |
 | [A wallet said that a payment was not taken, although an earlier try had left it pending](bug-new-busy-after-pending.md) | None. |
+| [A byte order mark hid the first customer in `api_key_file`](bug-new-byte-order-mark-hides-a-customer.md) | None. |
 | [A gateway that waited for the ledger at its start held the calls that a load balancer gave it](bug-new-calls-queue-at-a-starting-gateway.md) | A client with no retries that calls a lone gateway during its start is now refused, where it waited. |
 | [After a top-up, parallel calls of a wallet that had lived on credit failed as over its ceiling](bug-new-ceiling-after-a-top-up.md) | None. |
 | [A call within its ceiling failed as `over_ceiling` when its answer was due, and had paid for nothing](bug-new-ceiling-after-the-first-payment.md) | A wallet's first call at a provider takes one more request if the call's highest possible cost is near or above a limit. |
@@ -176,8 +177,10 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [When a count returned to its first holder, a replay got credit that nobody had paid for](bug-new-count-that-returns-credits-a-replay.md) | A count and its handover each have one more field, in the store's format 10 and in version 6 between instances. |
 | [A receipt that a lost answer hid was not paid if no validator answered during the whole window](bug-new-covered-receipt-not-presented.md) | If no validator answers the watcher or `exit` for 15 s in the last six hours of a window, it reserves a receipt for each pair that has paid since the last comparison. The cap does not bound their number. Reserving costs fees, and each pair then costs one more to settle, and holds up its payer's refund until a validator is back. |
 | [Reserving covered receipts spent the fee that an open receipt needed](bug-new-covered-receipts-take-the-last-fees.md) | A hot key with 50 fees or fewer reserves no covered receipt, so one that a root has left out can then still be lost. |
+| [A gateway's crash pledged the price of an answer that it had not sent](bug-new-crash-pledges-a-due-answer.md) | None. |
 | [If an API leaves out chunked encoding when told to close, its crash can look like the end of its answer](bug-new-crash-without-framing.md) | An API that sends neither a length nor chunks works unpaid, and its payers get 502, until it sends one or its route has `allow_unframed`. |
 | [After a lost store, a voucher that the hub never accepted got credit, and the provider gave more than it was paid](bug-new-credit-for-an-unaccepted-step.md) | The store's format is 10, and the version between instances is 6. A store and a tally take 9 more bytes for each pair. In each round of recovery an instance reads the leaves of all pairs with open attempts. A lost answer now waits while the surplus that it needs may belong to such an attempt, so [a stream of replays can delay it](../journal/bug-new-lost-answer-waits-for-a-replay.md). The effect on speed was not measured. |
+| [A shared cache gave a customer's answer to strangers](bug-new-customers-answer-is-cached.md) | None. |
 | [A `due` whose request was cut off became credit for other calls, and its own call failed](bug-new-cut-due-pays-for-other-calls.md) | If that payer never comes back, its payment is credit only when the answer is dropped. |
 | [A `move` that had been cut short exited with 0 if the target account had any deposit](bug-new-cut-move-passes-for-finished.md) | The ledger's record of an account has one more field. |
 | [A relay told a provider that it was cut off, just after it had passed on the hub's answer](bug-new-cut-off-after-an-answer.md) | None. |
@@ -214,6 +217,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [While no validator answered, the watcher began to present 22 s after a freeze](bug-new-freeze-unseen-while-fetching-proofs.md) | While it fetches proofs ahead of a freeze, the watcher looks the hub up each second. |
 | [Behind a middleware, a payer was told `meterline_frozen` of a voucher that was charged](bug-new-frozen-said-of-a-charged-voucher.md) | The x402 binding has one more error code, `meterline_inconclusive`. |
 | [If somebody else froze a hub and none of its validators answered for the whole window, a provider lost the receipts that were in no root](bug-new-frozen-without-validators.md) | The ledger has two more actions and two more tables. A reserved pair's proof becomes public, and its payer's refund needs a validator and one more fee. |
+| [A restarted gateway sold for another provider, from a new store](bug-new-gateway-becomes-another-provider.md) | Two providers of one ledger can no longer begin to take turns in one folder. |
 | [A gateway that started just as PostgreSQL failed over could exit](bug-new-gateway-exits-at-its-start.md) | None. |
 | [A leader that had lost the ledger kept the lead for as long as its followers' reports were sometimes missing](bug-new-grace-period-restarted.md) | None. |
 | [After an agent's restart, a dear call that began beside a cheap one guessed, and then paid for no answer](bug-new-guess-behind-a-cheap-call.md) | One inquiry for each dear call that begins before the wallet has learned its total at that provider. |
@@ -287,6 +291,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After `forget-store`, a member's older backup cost a later lost answer its credit](bug-new-older-backup-in-a-new-count.md) | None. |
 | [One replica with another genesis or hub number made up to half of all calls fail](bug-new-one-misconfigured-replica.md) | A client with a wrong network file hears so only after most replicas have said it. If most are down, it waits out its patience first. |
 | [`OPTIONS` got a priced answer through a free wildcard](bug-new-options-takes-a-free-wildcard.md) | On a path that a route prices, other methods get 404 unless a route names them or that exact path. |
+| [An outage of the database made a prepaid stream's credit unrefundable](bug-new-outage-pledges-a-stream.md) | A stream now waits out an outage of any length, unless its reader leaves. |
 | [A call that had paid could be told that it was short, beside an overtaken one](bug-new-overtaken-order-takes-anothers-credit.md) | An order whose voucher was overtaken now asks its hub one more question even when it has credit. |
 | [If two wallets pay from one account at once, a call can reach its limits and pay for no answer](bug-new-overtaken-vouchers-use-up-a-ceiling.md) | A call with no room under its ceiling takes one more request for each payment. |
 | [Paid prompts that the model server had not read were in no memory budget](bug-new-paid-prompts-unbounded.md) | While 256 MiB of large prompts are unread, another gets 503 and its payment is credit. |
@@ -308,10 +313,13 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A replica with bad memory could give a wrong answer to a read of state that had no checksum](bug-new-reads-of-state-without-a-checksum.md) | A replica of the ledger keeps its state twice, and applies every command and looks up every query twice; its leader's clients hear of a block about one round trip later; a hub takes 16 more bytes for each account and provider, and 8 more in its directory; a `Pair` query that finds nothing reads the account's whole index; the effect on speed was not measured. |
 | [A gateway said that it was ready after a restart beside a dead hub, and after its relay had left a payment unanswered](bug-new-ready-beside-a-silent-hub.md) | A gateway connects to each hub that has paid it when it starts, and not at the first payment. |
 | [A redirect to a priced route was charged if the route was for `PUT`, or the path had a free `GET`](bug-new-redirect-of-other-methods.md) | None. |
+| [A redirect showed payers the key in `upstream`'s query](bug-new-redirect-shows-the-apis-key.md) | None. |
 | [`status --key` showed a refunded account as still having its money](bug-new-refunded-account-shown-as-available.md) | For an account at a frozen hub, `status` no longer shows what is spent. `statement` does. |
 | [A payment that was refused at one instance could be charged later by another that had it in flight](bug-new-refused-then-charged-by-another-instance.md) | A refusal that may pass takes one more round trip to the hub, and one void. A payment whose request has gone may now end uncharged where it became credit. Not measured. |
 | [A gateway that was killed just after a refusal sent the refused voucher again, and the payer was charged](bug-new-refused-voucher-sent-again.md) | A hub's refusal waits for one more sync before it is passed on. Not measured. |
 | [A redirect to another priced route was charged if its `Location` was relative, so one answer cost twice its price](bug-new-relative-redirect.md) | None. |
+| [After a reload, a charged call's retry got 404 or ran again](bug-new-reload-hides-an-answer.md) | A payment header on a free route now has its signature checked, and a retry there reads the store. |
+| [After a reload, a call that had accepted 250 was charged 9,000](bug-new-reload-overcharges.md) | None. |
 | [If a member's backup takes a new name and then joins its old holder, a lost answer can get no credit](bug-new-renamed-backup-counts-twice.md) | Several instances need PostgreSQL, and none sells while it is down. |
 | [A restarted leader never repaired the damaged checkpoint that its only peer needed](bug-new-repair-after-a-restart.md) | None. |
 | [A wallet reported a `due` as refused although it was charged, if a proxy had repeated it](bug-new-repeated-due-called-refused.md) | A `due` that is a replay of another call's voucher is reported as unknown too. |
@@ -356,11 +364,13 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A watcher or a gateway that was started while the ledger was away for over 30 s exited, and did not wait for it](bug-new-start-without-the-ledger.md) | With a wrong address for the ledger they warn for ever, and do not exit. |
 | [A payer that read steadily at 3 or 8 MiB/s paid for an answer that the API broke off](bug-new-steady-reader-blamed.md) | The kernel holds less for each slow reader, so the server wakes more often for it. Not measured. |
 | [A gateway that was stopped charged a stream that had released nothing](bug-new-stop-charges-a-silent-stream.md) | None. |
+| [A stop dropped a running call whose connection was lost](bug-new-stop-drops-a-running-call.md) | None. |
 | [A stream whose first payment was under way when its gateway was stopped could not make its second](bug-new-stop-during-a-first-payment.md) | None. |
 | [A stream that its gateway's stop cut off was charged for far more than it had released](bug-new-stopped-gateway-charges-a-cover.md) | None. |
 | [A gateway that was told to stop ended every stream that pays as it goes, instead of giving it 10 s](bug-new-stopping-gateway-takes-no-payments.md) | For up to 10 s a stopping gateway answers new requests with 503, where it used to refuse their connections. |
 | [A stranger who knew the URL of a held answer could fetch it with its payer's credit](bug-new-stranger-fetches-a-held-answer.md) | None. |
 | [A stream that its hub's outage stopped was charged for its whole answer](bug-new-stream-stopped-by-an-outage.md) | The provider writes off the part of such an answer that it did not release. |
+| [A stream that another gateway had closed was charged, and had no bill](bug-new-stream-without-a-bill.md) | None. |
 | [Past the retry horizon, a wallet told its owner `refused` of a voucher that was charged](bug-new-superseded-is-told-refused.md) | A settlement's `extra` has one more field, `inconclusive`, which older clients ignore. |
 | [After another store had held the count, a payment whose answer was lost was decided wrongly](bug-new-swapped-roles-cost-a-lost-answer.md) | After a change of holder, a payment that was open and would get less than its pair shows stays undecided until the previous holder's store joins, or for an hour. If that store never joins, the payment then gets no credit, even where the new holder's own earlier count would have given it. A member's report has one more field, in version 5 between instances and the store's format 9. |
 | [After the count had moved, a replay took another payer's credit while a member had yet to join](bug-new-tallies-not-handed-over.md) | The tallies go in the new message of version 6 between instances. A store also records its former names, in format 10. |
@@ -372,6 +382,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [The time to pay ran out while the gateway itself held the payment](bug-new-time-runs-out-during-a-payment.md) | A payer that sends early payments on purpose can keep its call's place for up to 14 s longer. |
 | [Behind `https`, an answer with no length was free if the API closed without `close_notify`](bug-new-tls-close-delimited.md) | An API that crashes during such an answer earns its price, as it does over plain HTTP. |
 | [A crash of the API looked like the end of its answer, because the gateway had told it to close](bug-new-told-to-close-for-every-body.md) | A paid request with a body of up to 64 KiB waits for that body, for at most a second, before it is passed on. |
+| [An MCP tool whose header had an underscore could not be called](bug-new-tools-header-is-dropped.md) | None. |
 | [A top-up refilled an agent that had been cut off](bug-new-top-up-refills-a-withdrawn-account.md) | A new action on the ledger. |
 | [A trial of a member's backup gave one payer's credit to a replay](bug-new-trial-of-a-members-backup.md) | If a member was killed and its backup is started, lost answers wait until that backup has had a payment, or until `forget-store`. |
 | [A trial of a member's backup destroyed that member's list of unsent answers](bug-new-trial-takes-the-unsent-list.md) | None. |
