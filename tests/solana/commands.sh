@@ -111,6 +111,8 @@ done
 expect "the vault, by Solana's library" "$(kit vault id.json)" "$(tokens id.json vault)"
 
 refused "is no wallet" solana cash-out 1 --key payee.key --to "$mint"
+refused "is no wallet" solana fund 1 --to "$mint"
+refused "is no wallet" solana fund 1 --to "$METERLINE_PROGRAM"
 kit hand-over id.json "$mint" "$payer"
 refused "was handed to" solana cash-out 1 --key payee.key
 rm -r "$folder"

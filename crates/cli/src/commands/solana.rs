@@ -204,6 +204,7 @@ impl Program {
         amount: Amount,
     ) -> Result<Report> {
         let head = self.head(client, wallet).await?;
+        check_is_wallet(wallet, Address(to.0)).await?;
         let landed = wallet.send(&[wallet.fund(self.program, head.mint, to, amount)], &[]).await?;
         let is_final = async {
             client.ledger().reach(head.height_at(landed.slot)).await?;
@@ -243,12 +244,15 @@ async fn test_token(wallet: &Wallet) -> Result<Address> {
     Ok(wallet.make_token(TEST_SUPPLY).await?)
 }
 
+async fn check_is_wallet(wallet: &Wallet, to: Address) -> Result<()> {
+    let is_wallet = wallet.rpc.is_wallet(to).await?;
+    ensure!(is_wallet, "{to} is no wallet: for a token account, give the wallet that owns it");
+    Ok(())
+}
+
 /// Returns the token account of `owner`, once it is known to take tokens.
 pub async fn open_token_account(wallet: &Wallet, owner: Address, mint: Address) -> Result<Address> {
-    // Nobody could ever spend from the token account of a token account, a mint or a program.
-    let (_, found) = wallet.rpc.account(owner, Confirmed).await?;
-    let is_wallet = found.is_none_or(|it| it.owner == Address::SYSTEM_PROGRAM);
-    ensure!(is_wallet, "{owner} is no wallet: for a token account, give the wallet that owns it");
+    check_is_wallet(wallet, owner).await?;
     let address = token_account_of(owner, mint);
     match wallet.rpc.token_account(address).await? {
         Some(TokenAccount { authority, is_usable, .. }) => {

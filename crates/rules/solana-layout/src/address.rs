@@ -32,7 +32,8 @@ impl Address {
         tries.find(|(address, _)| !address.is_on_curve()).expect("half of all hashes are no key")
     }
 
-    fn is_on_curve(&self) -> bool {
+    /// Whether it can be a key.
+    pub fn is_on_curve(&self) -> bool {
         #[cfg(target_arch = "bpf")]
         return meterline_solana_syscalls::is_on_curve(&self.0);
         #[cfg(not(target_arch = "bpf"))]

@@ -22,7 +22,7 @@ const PUBLIC_NETWORKS: [(&str, Address); 3] = [
     ("devnet", Address::known("EtWTRABZaYq6iMfeYKouRu166VU2xqa1wcaWoxPkrZBG")),
     ("testnet", Address::known("4uhcVJyU9pJkvQyS88uRDiswHXSCkY3zQawwpjk2NsNY")),
 ];
-/// The errors after which a node has sent nothing on: a failed simulation, and invalid parameters.
+/// The errors after which a node has not sent that copy on: a failed simulation, and invalid parameters.
 const REFUSALS: [i32; 2] = [-32_002, -32_602];
 /// Where the value of an account's first row begins, after its table's header and its number.
 const FIRST_VALUE: usize = 11;
@@ -70,6 +70,15 @@ impl Http {
             }
         };
         Ok(self.genesis.get_or_try_init(ask).await?.0)
+    }
+
+    /// Fails if the transaction would. The node sends it nowhere.
+    pub(super) async fn simulate(&self, transaction: &[u8]) -> Result<()> {
+        let settings = json!({ "encoding": "base64", "commitment": "confirmed" });
+        let params = json!([BASE64_STANDARD.encode(transaction), settings]);
+        let read = |it: &Value| Some(failure(it["value"].get("err")?, &it["value"]["logs"]));
+        let failure = self.call("simulateTransaction", params, read).await?;
+        failure.map_or(Ok(()), |why| Err(Error::Refused(why)))
     }
 
     /// `read` takes what is wanted out of the result, unless that is malformed.
@@ -189,6 +198,10 @@ fn explain(message: &str, logs: &Value) -> String {
     }
 }
 
+fn failure(error: &Value, logs: &Value) -> Option<String> {
+    (!error.is_null()).then(|| explain(&error.to_string(), logs))
+}
+
 fn unless_null<T>(value: &Value, read: impl Fn(&Value) -> Option<T>) -> Option<Option<T>> {
     if value.is_null() { Some(None) } else { read(value).map(Some) }
 }
@@ -214,7 +227,7 @@ fn landed(signature: Signature, value: &Value) -> Option<Landed> {
         signature,
         slot: value["slot"].as_u64()?,
         bytes: bytes(&value["transaction"])?,
-        failure: (!error.is_null()).then(|| explain(&error.to_string(), &meta["logMessages"])),
+        failure: failure(error, &meta["logMessages"]),
         returned: unless_null(&meta["returnData"], returned)?,
     })
 }

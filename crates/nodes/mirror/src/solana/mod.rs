@@ -95,6 +95,13 @@ pub trait Rpc: Send + Sync {
         Ok((slot, head.ok_or_else(|| Error::Refused(format!("program {program} has no ledger")))?))
     }
 
+    /// Whether anyone can spend what is paid to `address`. Nobody can for a token account, a mint, a
+    /// program, or a derived address that is not in use, such as a token account that is not open.
+    async fn is_wallet(&self, address: Address) -> Result<bool> {
+        let (_, account) = self.account(address, Commitment::Confirmed).await?;
+        Ok(account.map_or(address.is_on_curve(), |it| it.owner == Address::SYSTEM_PROGRAM))
+    }
+
     async fn lamports(&self, wallet: Address) -> Result<u64> {
         Ok(self.account(wallet, Commitment::Confirmed).await?.1.map_or(0, |it| it.lamports))
     }

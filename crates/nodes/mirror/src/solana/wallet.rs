@@ -48,15 +48,13 @@ impl Wallet {
     pub async fn send(&self, calls: &[Call], cosigners: &[&SecretKey]) -> Result<Landed> {
         let keys = [&[&self.key], cosigners].concat();
         let signed = wire::sign(calls, &keys, self.rpc.blockhash().await?);
-        if let Err(refusal @ Error::Refused(_)) = self.rpc.send(&signed.bytes).await {
-            return Err(refusal);
-        }
-        let mut sent = Instant::now();
+        self.rpc.simulate(&signed.bytes).await?;
+        let mut sent = None::<Instant>;
         let has_landed = async || {
-            if sent.elapsed() > RESEND {
-                // A refusal of this copy says nothing about the first.
+            if sent.is_none_or(|it| it.elapsed() > RESEND) {
+                // Anything on the way may repeat a request, so even the first refusal may be of a copy.
                 let _ = self.rpc.send(&signed.bytes).await;
-                sent = Instant::now();
+                sent = Some(Instant::now());
             }
             self.rpc.transaction(signed.signature, Confirmed).await.ok()?
         };

@@ -4,6 +4,7 @@ mod fees;
 mod host;
 mod samples;
 mod solana;
+mod wallet;
 mod world;
 
 use std::{fs, time::Duration};
