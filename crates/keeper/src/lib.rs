@@ -251,6 +251,7 @@ impl Keeper {
         let (hubs, mut tasks) = start(provider, store, policy);
         despite_outages(|| hubs.become_named()).await?;
         despite_outages(|| hubs.find_those_in_use()).await?;
+        despite_outages(|| hubs.find_earlier_bare_pairs()).await?;
         let noting = hubs.clone();
         tasks.spawn(async move { noting.keep_noting_payouts().await });
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })

@@ -31,7 +31,8 @@ impl Day {
 pub struct Totals {
     /// What was charged, in units. Only a change can be negative.
     pub charged: i64,
-    pub calls: u32,
+    /// How many calls stand charged.
+    pub calls: i32,
     /// What calls cost beyond the payer's funds and credit, and was never charged.
     pub written_off: u64,
 }

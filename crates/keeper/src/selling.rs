@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use meterline_client::Error as ClientError;
-use meterline_orders::Allowance;
+use meterline_orders::{Allowance, AttemptKey, Tallied};
 use meterline_payments::{Exposure, HubLimits, Store, Unavailable};
 use meterline_protocol::{AccountId, Amount, Epoch, HubId};
 
-use crate::{Error, Keeper};
+use crate::{Error, Keeper, recovery::BarePairs};
 
 impl Keeper {
     /// The balances and calls. It is unavailable unless the keeper was [opened to sell](Self::open_to_sell).
@@ -56,5 +56,14 @@ impl Exposure for Keeper {
         let info = self.hubs.get(account.hub).await?.standing.lock().info.clone();
         let (_, leaves) = self.hubs.read_leaves(&info, &[account.index]).await?;
         Ok(leaves[&account.index])
+    }
+
+    async fn has_bare_vouchers(&self, account: AccountId) -> Result<bool, Unavailable> {
+        let pairs = self.store().add_bare_pairs(account.hub, BarePairs::default()).await?;
+        Ok(pairs.contains(account.index))
+    }
+
+    async fn tally(&self, account: AccountId, attempts: Vec<AttemptKey>) -> Option<Tallied> {
+        self.hubs.recovery.tally(account, attempts).await
     }
 }

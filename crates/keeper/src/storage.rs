@@ -22,7 +22,7 @@ use crate::{
     payouts::{Payouts, Reading},
     postgres::Database,
     predecessor::Predecessor,
-    recovery::{Recoveries, Tally},
+    recovery::{BarePairs, Recoveries, Tally},
     sales::{Day, Sales, Trading},
     store::{Accounts, Deposit, HubView, Step, Store, Verdict},
 };
@@ -68,6 +68,7 @@ impl Storage {
                 change: impl Fn(&mut HubView) -> T + Send + 'static,
             ) -> Result<T>;
 
+            pub(crate) async fn add_bare_pairs(&self, hub: HubId, new: BarePairs) -> Result<BarePairs>;
             pub(crate) async fn note_due(&self, is_due: bool, now_ms: u64) -> Result<u64>;
             pub(crate) async fn covered_receipts(&self, hub: HubId) -> Result<Vec<(Voucher, Receipt)>>;
             pub(crate) async fn uncompared_receipts(

@@ -32,6 +32,7 @@ pub async fn open_attempt(shop: &Shop, keeper: &Keeper, payer: u32, total: u64) 
         },
         token: [0; 16],
         payment: Payment::Unsent(submission.attempt.0),
+        is_signer_known: true,
         findings: vec![Finding::NoReceipt],
         allowance: keeper.limits(HUB).await.unwrap().unwrap().allowance,
     };

@@ -61,10 +61,10 @@ impl Processor {
     /// The call is then left unfunded, but a settlement stands until it is cancelled.
     pub async fn take(&self, order: Order, purpose: Purpose, token: Token) -> Outcome {
         let payment = Payment::Unsent(self.0.new_attempt_id(order.call));
-        let (findings, allowance) = Default::default();
+        let (findings, allowance, is_signer_known) = Default::default();
         let request = Request {
             shared: self.0.clone(),
-            take: Take { order, purpose, token, payment, findings, allowance },
+            take: Take { order, purpose, token, payment, findings, allowance, is_signer_known },
             deadline: Instant::now() + HUB_TIMEOUT,
             backoff: Duration::from_millis(1),
             voids: 0,
@@ -122,6 +122,11 @@ impl Request {
             match self.commit(limits).await? {
                 Verdict::Send(key) => self.send(key).await,
                 Verdict::AskNewest => self.ask_newest().await?,
+                Verdict::AskSigner => {
+                    if !self.check_signer().await? {
+                        return Err(self.obstacle.take().unwrap_or(Refused::Busy));
+                    }
+                }
                 Verdict::AskDeposit => {
                     let Shared { deposits, provider, .. } = &*self.shared;
                     // Few orders come here, and all would otherwise have room for this future.
@@ -136,6 +141,8 @@ impl Request {
                 Verdict::Fetch(attempts) => {
                     self.wait_in_line()?;
                     self.take.findings = self.shared.fetch(&attempts).await;
+                    let account = self.take.order.voucher.account;
+                    self.shared.defer_presumptions(account, &mut self.take.findings).await;
                     if self.take.findings.is_empty() {
                         self.pause().await?;
                     }
@@ -241,9 +248,11 @@ impl Request {
         }
     }
 
-    async fn check_signer(&self) -> Result<bool, Refused> {
+    async fn check_signer(&mut self) -> Result<bool, Refused> {
         let Order { signer, voucher, .. } = self.take.order;
-        Ok(self.shared.lookup.check_signer(voucher.account, signer).await.map_err(Reason::Hub)?)
+        let checked = self.shared.lookup.check_signer(voucher.account, signer).await;
+        self.take.is_signer_known |= checked.map_err(Reason::Hub)?;
+        Ok(self.take.is_signer_known)
     }
 
     async fn conclude(&mut self, verdict: Verdict) -> Result<Accepted, Refused> {
@@ -274,6 +283,7 @@ impl Request {
             }),
             Verdict::TooManyAttempts => Err(Refused::Busy),
             Verdict::AskNewest
+            | Verdict::AskSigner
             | Verdict::AskDeposit
             | Verdict::Send(_)
             | Verdict::Fetch(_)

@@ -11,7 +11,7 @@ use super::{
     connection::Connection,
     head::{self, Head, Owner},
     hubs,
-    recovery::{ADD_ATTEMPT, attempt_key, request_name},
+    recovery::{ADD_ATTEMPT, attempt_key, bare_pairs_name, request_name},
     signer::{self, Signer},
     writes::{PairWrite, ReceiptWrite, ReceivedWrite, SaleWrite, StepWrite},
 };
@@ -98,6 +98,7 @@ async fn write_records(db: &Connection, contents: &Export) -> Result<()> {
     ];
     records.extend(contents.proofs.iter().map(|(hub, it)| record(&format!("proofs {hub}"), it)));
     records.extend(contents.requests.iter().map(|(id, it)| record(&request_name(*id), it)));
+    records.extend(contents.bare_pairs.iter().map(|(hub, it)| record(&bare_pairs_name(*hub), it)));
     for (name, body) in records {
         db.query("INSERT INTO record VALUES ($1, 1, $2)", &[&name, &body]).await?;
     }

@@ -91,7 +91,7 @@ pub fn read_sales(rows: Vec<Row>) -> Result<BTreeMap<Day, Sales>> {
         let (written_off, account): (i64, i64) = (row.try_get(5)?, row.try_get(8)?);
         let key = (day, route, model, hub, account);
         check_sums("sale", key, &[calls, amount, written_off], checksum)?;
-        let calls = calls.try_into().unwrap_or(u32::MAX);
+        let calls = calls.try_into().unwrap_or(i32::MAX);
         let totals = Totals { charged: amount, calls, written_off: written_off.cast_unsigned() };
         let account = AccountId { hub: hubs::id(hub)?, index: AccountIndex(account as u32) };
         sales.sell(Item::new(route, Some(model).filter(|it| !it.is_empty())), [(account, totals)]);

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Error, Request,
-    recovery::{PairTakings, Recoveries, Tally},
+    recovery::{BarePairs, PairTakings, Recoveries, Tally},
     store::{Accounts, HubView, Step},
 };
 
@@ -108,6 +108,18 @@ impl Database {
         self.shared.checked(self.shared.update_record(&request_name(attempt), change)).await
     }
 
+    pub(crate) async fn add_bare_pairs(
+        &self,
+        hub: HubId,
+        new: BarePairs,
+    ) -> Result<BarePairs, Error> {
+        let add = |all: &mut BarePairs| {
+            all.add(&new);
+            all.clone()
+        };
+        self.shared.checked(self.shared.update_record(&bare_pairs_name(hub), add)).await
+    }
+
     /// Remembers a step that was recovered.
     pub(crate) async fn remember_step(&self, step: Step) -> Result<(), Error> {
         let key = StepWrite::key(step);
@@ -132,6 +144,10 @@ impl Database {
         };
         self.shared.checked(read).await
     }
+}
+
+pub fn bare_pairs_name(hub: HubId) -> String {
+    format!("bare pairs {hub}")
 }
 
 pub fn request_name(attempt: AttemptId) -> String {

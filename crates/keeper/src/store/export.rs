@@ -18,7 +18,7 @@ use crate::{
     Error, Request,
     payouts::Payouts,
     predecessor::Predecessor,
-    recovery::{PairTakings, Recoveries},
+    recovery::{BarePairs, PairTakings, Recoveries},
     sales::{Day, Sales},
 };
 
@@ -31,6 +31,7 @@ pub(crate) struct Export {
     pub accounts: Accounts,
     pub hubs: BTreeMap<HubId, (HubView, Recoveries)>,
     pub pairs: Vec<(AccountId, PairTakings)>,
+    pub bare_pairs: BTreeMap<HubId, BarePairs>,
     /// Each pair's highest of each epoch, open or covered.
     pub receipts: Vec<Kept>,
     pub proofs: BTreeMap<HubId, Vec<ExitProof>>,
@@ -54,10 +55,12 @@ impl Store {
             kept.add_to(&mut state.receipts);
         }
         let (mut hubs, mut proofs) = (BTreeMap::new(), BTreeMap::new());
+        let mut bare_pairs = BTreeMap::new();
         for hub in head.takings.into_keys() {
             let recoveries =
                 self.read(move |db| db::get(db, Table::Recoveries, hub.0.into())).await?;
             hubs.extend(self.view(hub).await?.map(|view| (hub, (view, recoveries))));
+            bare_pairs.insert(hub, self.add_bare_pairs(hub, BarePairs::default()).await?);
             proofs.insert(hub, self.exit_proofs(hub).await?);
         }
         let owner = self.shared.owner;
@@ -70,6 +73,7 @@ impl Store {
             hubs,
             receipts: state.receipts.into_values().collect(),
             proofs,
+            bare_pairs,
             pairs: state.pairs.into_iter().collect(),
             steps: self.read(|db| retries::steps(db, |_| true)).await?,
             attempts: self.read(|db| retries::attempts(db, |_| true)).await?,

@@ -3,13 +3,21 @@
 use std::collections::BTreeMap;
 
 use meterline_protocol::{AccountId, AccountIndex, Amount, HubId};
+use rusqlite::Connection;
 
 use super::{
     Store, compact,
     db::{self, Table},
     state::{self, Loaded},
 };
-use crate::{Error, exposure::HubRecord, recovery::Tally};
+use crate::{
+    Error,
+    exposure::HubRecord,
+    recovery::{BarePairs, Tally},
+};
+
+/// Each hub's [`BarePairs`] has this id in [`Table::Meta`], plus the hub's number.
+const BARE_PAIRS: u64 = 1 << 32;
 
 impl Store {
     /// Tallies each account in `ceilings` up to its ceiling, at a hub that the store has dealt with.
@@ -47,6 +55,34 @@ impl Store {
             self.postpone_compaction().await?;
         }
         Ok(tally)
+    }
+
+    /// Returns all that the hub's record has now. It writes only if some are new, and does not sync.
+    pub(crate) async fn add_bare_pairs(
+        &self,
+        hub: HubId,
+        new: BarePairs,
+    ) -> Result<BarePairs, Error> {
+        let id = BARE_PAIRS + u64::from(hub.0);
+        let read = move |db: &Connection| {
+            let is_saved = db::has(db, Table::Meta, id)?;
+            let old = if is_saved { db::get(db, Table::Meta, id)? } else { BarePairs::default() };
+            let mut all = new.clone();
+            all.add(&old);
+            db::Result::Ok((all != old, all))
+        };
+        self.blocking(move |shared| {
+            let mut db = shared.writer.lock();
+            if let (false, all) = read(&db)? {
+                return Ok(all);
+            }
+            let write = |db: &Connection, _: &mut _| {
+                let (_, all) = read(db)?;
+                db::put(db, Table::Meta, id, &all).map(|_| all)
+            };
+            Ok(db::commit(&mut db, write)?.0)
+        })
+        .await
     }
 
     pub(crate) async fn postpone_compaction(&self) -> Result<(), Error> {

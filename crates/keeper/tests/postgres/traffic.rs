@@ -68,6 +68,7 @@ pub async fn start(
         purpose: Purpose::Start { item: Item::new("/work", None), funds: PRICE, is_whole: true },
         token: rand::random(),
         payment: Payment::Unsent(rand::random()),
+        is_signer_known: true,
         findings: Vec::new(),
         allowance: Allowance { limit, rooted: Epoch(0) },
     };

@@ -110,7 +110,7 @@ async fn compaction_loses_nothing_and_keeps_the_file_small() {
     let credit = found.accounts.signers[&signer(payers[7])].balance.unspent;
     assert_eq!(credit.0, 400 * (STEP - CHARGE).0);
     let sold = found.sales.values().map(|day| day.sold[&*ITEM][&payers[7]]);
-    assert_eq!(sold.map(|totals| totals.calls).sum::<u32>(), 400);
+    assert_eq!(sold.map(|totals| totals.calls).sum::<i32>(), 400);
     assert!(fs::metadata(folder.path().join("store")).unwrap().len() < 12 << 20);
 }
 
@@ -292,6 +292,7 @@ async fn a_backup_drops_the_attempts_that_its_store_goes_on_to_decide() {
         purpose: start(),
         token: [0; 16],
         payment: Payment::Unsent([7; 8]),
+        is_signer_known: true,
         findings: Vec::new(),
         allowance: Allowance { limit: Amount::MAX, rooted: Epoch(0) },
     };

@@ -68,6 +68,7 @@ pub fn takes(
         purpose: purpose.clone(),
         token: rand::random(),
         payment: Payment::Unsent(receipt.statement.attempt.0),
+        is_signer_known: true,
         findings: vec![Finding::NoReceipt],
         allowance: Allowance { limit: Amount::MAX, rooted: Epoch(0) },
     };

@@ -155,6 +155,11 @@ impl Call {
 }
 
 impl State {
+    /// Its part of [`Balance::held`](crate::Balance::held).
+    pub(crate) fn held(&self) -> Amount {
+        if let Self::Running { job, .. } = self { job.funded } else { Amount::ZERO }
+    }
+
     /// Its part of [`Balance::reserved`](crate::Balance::reserved).
     pub(crate) fn reserved(&self) -> Amount {
         match self {

@@ -101,6 +101,9 @@ pub struct Take {
     pub payment: Payment,
     pub findings: Vec<Finding>,
     pub allowance: Allowance,
+    /// Whether the ledger has said that the order's key signs for its account. A call starts only on
+    /// that or on a receipt of the pair, since credit belongs to a key, which can name any account.
+    pub is_signer_known: bool,
 }
 
 /// How far the order's voucher has come.
@@ -154,8 +157,24 @@ pub enum Finding {
     Forgotten(AttemptKey),
     /// The hub is frozen, and this is the pair's total in its last root.
     Frozen(Amount),
+    /// It takes the place of those two for a pair that may also have paid by bare vouchers.
+    Tallied(Box<Tallied>),
     /// The deposit can take the pair's total no higher than this. It is not saved.
     HighestTotal(Amount),
+}
+
+/// What the store has taken from a pair, by orders and by bare vouchers, up to a total that it is paid.
+#[derive(Clone, Debug)]
+pub struct Tallied {
+    /// The hub has forgotten these, and nothing else could take more up to that total.
+    pub attempts: Vec<AttemptKey>,
+    pub total: Amount,
+    pub taken: Amount,
+    /// The total below which none of that lies.
+    pub start: Amount,
+    /// What bare vouchers were given besides, with no receipt.
+    pub recovered: Amount,
+    pub is_frozen: bool,
 }
 
 /// The end of a call's work.

@@ -23,7 +23,7 @@ mod table;
 
 pub use crate::{
     call::{Call, Closed, Delivery, Ending, InstanceId, Item, Job, Progress, State, Token},
-    command::{Allowance, Command, Context, Finding, Payment, Purpose, Take, Work},
+    command::{Allowance, Command, Context, Finding, Payment, Purpose, Take, Tallied, Work},
     order::{BALANCE_SEQ, CallId, MAX_UNANSWERED, Order, REFUND_SEQ},
     refund::{MIN_REFUND, OpenRefund, RefundRequest, RefundStatus, RefundStep, Refunds, Transfer},
     reply::{Effects, Reply, Revenue, Sale, Standing, Verdict},

@@ -26,6 +26,8 @@ pub enum Verdict {
     Done,
     /// Ask the hub for the pair's newest receipt.
     AskNewest,
+    /// Find out whether the order's key [signs for its account](crate::Take::is_signer_known).
+    AskSigner,
     /// Find the pair's [highest total](crate::Finding::HighestTotal).
     AskDeposit,
     /// The attempt is open: send the voucher under its id, with no price.
@@ -115,6 +117,7 @@ pub struct Sale {
     pub account: AccountId,
     /// It is negative if a charge is taken back.
     pub charged: i64,
-    pub calls: u32,
+    /// It is -1 if all of a charge is taken back.
+    pub calls: i32,
     pub written_off: Amount,
 }

@@ -24,6 +24,7 @@ fn order(payer: u32, room: Amount) -> [Take; 2] {
         purpose: Purpose::Settle { item: Item::new("/", None), price: PRICE, keep_ms: 1 },
         token: [1; 16],
         payment: Payment::Unsent([1; 8]),
+        is_signer_known: true,
         findings: vec![Finding::NoReceipt],
         allowance: Allowance { limit: TAKEN + room, rooted: Epoch(0) },
     };

@@ -212,6 +212,11 @@ impl Transaction<'_> {
             if is_unproven {
                 return Err(Verdict::AskNewest);
             }
+            let has_paid =
+                self.rows.pairs.get(&voucher.account).is_some_and(|it| it.signature.is_some());
+            if !has_started && !has_paid && !take.is_signer_known {
+                return Err(Verdict::AskSigner);
+            }
             self.leave_queue(id);
             return Ok(());
         }

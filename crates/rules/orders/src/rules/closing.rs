@@ -4,8 +4,7 @@ use meterline_protocol::Amount;
 
 use super::Transaction;
 use crate::{
-    CallId, Closed, Delivery, Ending, InstanceId, Job, RETENTION_MS, Sale, State, Token, Verdict,
-    Work,
+    CallId, Closed, Delivery, Ending, InstanceId, Job, RETENTION_MS, State, Token, Verdict, Work,
 };
 
 /// How long a charge that is in doubt waits for its payer's word.
@@ -27,7 +26,7 @@ impl Transaction<'_> {
         if let State::Running { job, .. } = self.state(id) {
             let (owner, funded) = (job.owner, job.funded);
             self.rows.balance.held -= funded;
-            self.record_sale(&job, self.context.now_ms, 0, work.written_off);
+            self.write_off(&job, self.context.now_ms, work.written_off);
             if work.cost > funded && has_answer {
                 self.rows.balance.due += funded;
                 let until_ms = self.context.now_ms.saturating_add(work.time_to_pay_ms);
@@ -95,7 +94,7 @@ impl Transaction<'_> {
         if let State::Due { job, cost, .. } = self.state(id) {
             self.release_due(&job);
             self.pledge(job.funded);
-            self.record_sale(&job, self.context.now_ms, 0, cost);
+            self.write_off(&job, self.context.now_ms, cost);
             let closed = Closed { charge: Amount::ZERO, ending: Ending::Unpaid, has_answer: false };
             self.close(id, job, closed, Delivery::Sent, RETENTION_MS);
         }
@@ -170,7 +169,7 @@ impl Transaction<'_> {
         if let State::Closed { job, closed, delivery, at_ms, .. } = &mut state
             && matches!(delivery, Delivery::Pending(..) | Delivery::Failed)
         {
-            self.refund(job, *at_ms, closed.charge - job.checkpoint);
+            self.change_charge(job, *at_ms, closed.charge, job.checkpoint);
             // A payer can crowd its own due answers out of the store, so that they cannot be sent.
             if may_be_payers_doing && closed.charge > job.funded {
                 self.pledge(closed.charge + job.funded);
@@ -202,7 +201,7 @@ impl Transaction<'_> {
             }
             State::Closed { job, closed, at_ms, .. } if closed.ending == Ending::Settled => {
                 if job.owner == token {
-                    self.refund(&job, at_ms, closed.charge);
+                    self.change_charge(&job, at_ms, closed.charge, Amount::ZERO);
                     self.pledge(job.spent_pledge);
                     self.set_state(id, State::Unfunded { until_ms: self.retention_end() });
                 }
@@ -267,11 +266,10 @@ impl Transaction<'_> {
         keep_ms: u64,
     ) {
         let balance = &mut self.rows.balance;
-        balance.unspent -= closed.charge;
         job.spent_pledge = balance.pledged.min(closed.charge);
         balance.pledged -= job.spent_pledge;
         let at_ms = self.context.now_ms;
-        self.record_sale(&job, at_ms, signed(closed.charge), Amount::ZERO);
+        self.change_charge(&job, at_ms, Amount::ZERO, closed.charge);
         self.leave_queue(id);
         self.set_state(
             id,
@@ -291,26 +289,4 @@ impl Transaction<'_> {
         let balance = &mut self.rows.balance;
         balance.pledged = (balance.pledged + amount).min(balance.unspent);
     }
-
-    pub(super) fn refund(&mut self, job: &Job, charged_at_ms: u64, amount: Amount) {
-        self.rows.balance.unspent += amount;
-        self.record_sale(job, charged_at_ms, -signed(amount), Amount::ZERO);
-    }
-
-    pub(super) fn record_sale(
-        &mut self,
-        job: &Job,
-        unix_ms: u64,
-        charged: i64,
-        written_off: Amount,
-    ) {
-        if charged != 0 || written_off > Amount::ZERO {
-            let (item, account, calls) = (job.item.clone(), job.account, u32::from(charged > 0));
-            self.effects.sales.push(Sale { unix_ms, item, account, charged, calls, written_off });
-        }
-    }
-}
-
-pub(super) fn signed(amount: Amount) -> i64 {
-    amount.0.try_into().unwrap_or(i64::MAX)
 }

@@ -2,8 +2,8 @@
 
 use meterline_protocol::Amount;
 
-use super::{Transaction, closing::signed};
-use crate::{CallId, Delivery, Ending, Sale, State};
+use super::Transaction;
+use crate::{CallId, Delivery, Ending, State};
 
 /// A refund for a lost answer pledges this fraction of itself, which bounds that unpaid work.
 const REFUNDS_PER_PAYMENT: u64 = 10;
@@ -23,16 +23,9 @@ impl Transaction<'_> {
         let (missing, balance) = (job.checkpoint.saturating_sub(before), &mut self.rows.balance);
         if missing > Amount::ZERO {
             let more = missing.min((balance.unspent - balance.held).saturating_sub(balance.due));
-            balance.unspent -= more;
             balance.pledged = balance.pledged.saturating_sub(more);
-            self.effects.sales.push(Sale {
-                unix_ms: *at_ms,
-                item: job.item.clone(),
-                account: job.account,
-                charged: signed(more),
-                calls: u32::from(closed.charge == Amount::ZERO && more > Amount::ZERO),
-                written_off: missing - more,
-            });
+            self.change_charge(job, *at_ms, closed.charge, closed.charge + more);
+            self.write_off(job, *at_ms, missing - more);
             closed.charge += more;
         }
         self.set_state(id, state);
@@ -48,8 +41,8 @@ impl Transaction<'_> {
             job.spent_pledge.saturating_sub(kept) + Amount(refund.0.div_ceil(REFUNDS_PER_PAYMENT));
         let is_lost = *delivery != Delivery::Sent && !closed.has_answer && refund > Amount::ZERO;
         if is_lost && balance.pledged + pledge <= balance.unspent + refund {
-            self.refund(job, *at_ms, refund);
-            self.record_sale(job, *at_ms, 0, refund);
+            self.change_charge(job, *at_ms, closed.charge, kept);
+            self.write_off(job, *at_ms, refund);
             self.pledge(pledge);
             (closed.charge, closed.ending) = (kept, Ending::TakenBack);
         }

@@ -1,5 +1,6 @@
 //! Runs one command on one signer's rows, and records what it changed.
 
+mod books;
 mod buying;
 mod closing;
 mod delivery;
@@ -27,6 +28,8 @@ struct Transaction<'a> {
     effects: &'a mut Effects,
     changed: Changed,
     ended: Vec<CallId>,
+    /// By how much the funds in running calls' rows have risen.
+    newly_held: i128,
 }
 
 /// A key may be listed twice.
@@ -57,8 +60,10 @@ impl Rows {
             effects: &mut effects,
             changed: Changed::default(),
             ended: Vec::new(),
+            newly_held: 0,
         };
         let verdict = transaction.decide(command);
+        transaction.check_books(before);
         // No later call has to make up for the due calls' funds that this one has used.
         let balance = &mut transaction.rows.balance;
         balance.due = balance.due.min(balance.unspent - balance.held);
@@ -185,7 +190,8 @@ impl Transaction<'_> {
 
     /// The state in the call's row, or that of a new one.
     fn state(&self, id: CallId) -> State {
-        let new = State::Unfunded { until_ms: self.retention_end() };
+        let until_ms = self.context.now_ms + unused_row_ms(self.rows.balance.unused_rows);
+        let new = State::Unfunded { until_ms };
         self.rows.calls.get(&id).map_or(new, |call| call.state.clone())
     }
 
@@ -202,6 +208,7 @@ impl Transaction<'_> {
         balance.unused_rows -= u32::from(old.is_some_and(|old| !old.has_run()));
         let others = balance.reserved.saturating_sub(old.map_or(Amount::ZERO, State::reserved));
         balance.reserved = others.saturating_add(state.reserved());
+        self.newly_held += wide(state.held()) - wide(old.map_or(Amount::ZERO, State::held));
         self.changed.calls.push(id);
         if let Some(call) = row {
             call.state = state;
@@ -234,6 +241,14 @@ impl Transaction<'_> {
     fn retention_end(&self) -> u64 {
         self.context.now_ms + RETENTION_MS
     }
+}
+
+/// How long a new row is kept, if its signer has `rows` unused ones. Once half of the places are taken,
+/// each tenth of the rest halves that, down to about a second. So some place is always soon free, and
+/// the floor, which replaces the rows, stays behind the calls that are under way.
+fn unused_row_ms(rows: u32) -> u64 {
+    let half = MAX_UNUSED_ROWS / 2;
+    RETENTION_MS >> (10 * rows.saturating_sub(half).min(half) / half)
 }
 
 fn distinct<K: Ord>(mut keys: Keys<K>) -> Keys<K> {

@@ -7,7 +7,8 @@ use meterline_protocol::{AccountId, Amount, Epoch, Receipt, Voucher};
 
 use super::Transaction;
 use crate::{
-    Attempt, AttemptKey, Command, Finding, Gap, MAX_ATTEMPTS_PER_HUB, Pair, Revenue, Rows, Verdict,
+    Attempt, AttemptKey, Command, Finding, Gap, MAX_ATTEMPTS_PER_HUB, Pair, Revenue, Rows, Tallied,
+    Verdict,
 };
 
 /// The most attempts that one account may have open, while its hub is less than half full.
@@ -76,8 +77,9 @@ impl Transaction<'_> {
                 Finding::Receipt(ref proof) => self.note_receipt(&mut pair, &proof.0, &proof.1),
                 Finding::NoReceipt | Finding::HighestTotal(_) => {}
                 Finding::Refused(key) => self.set_attempt(key, None),
-                Finding::Forgotten(key) => self.presume_paid(&mut pair, key),
-                Finding::Frozen(rooted) => self.make_final(account, &mut pair, rooted),
+                Finding::Forgotten(key) => _ = self.presume_paid(&mut pair, key, Amount::MAX),
+                Finding::Frozen(rooted) => self.make_final(account, &mut pair, rooted, Amount::MAX),
+                Finding::Tallied(ref tallied) => self.presume_untaken(account, &mut pair, tallied),
             }
         }
         // What lies above a gap's highest attempt was paid to someone else.
@@ -108,25 +110,52 @@ impl Transaction<'_> {
 
     /// Nobody can say whose attempt raised the total, so the payer is favoured. That is exact while
     /// the provider has one store, and is the only rule that a second store can fool.
-    fn presume_paid(&mut self, pair: &mut Pair, key: AttemptKey) {
+    ///
+    /// It credits no more than `most`, and returns what is left of that.
+    fn presume_paid(&mut self, pair: &mut Pair, key: AttemptKey, most: Amount) -> Amount {
         let Some(attempt) = self.rows.attempts.get(&key).filter(|_| key.total <= pair.newest)
         else {
-            return;
+            return most;
         };
         let gap = pair.gaps.iter().find(|gap| gap.from < key.total && key.total <= gap.to);
         let from = gap.map_or(key.total, |gap| gap.from.max(attempt.low));
-        let unseen = self.explain(key.account, pair, from, key.total);
+        let unseen = self.explain(key.account, pair, from, key.total).min(most);
         self.set_attempt(key, None);
         self.credit(key.account, pair, unseen, pair.epoch);
+        most - unseen
+    }
+
+    /// The rows know nothing of bare vouchers, whose steps may lie in any gap. So the attempts together
+    /// get no more than the pair has paid and had nothing for.
+    fn presume_untaken(&mut self, account: AccountId, pair: &mut Pair, tallied: &Tallied) {
+        let Tallied { ref attempts, total, taken, start, recovered, is_frozen } = *tallied;
+        // One that was decided since may have taken what the tally leaves.
+        if !attempts.iter().all(|key| self.rows.attempts.contains_key(key)) {
+            return;
+        }
+        // What lies lower was recovered, or was paid before this store began.
+        let start = start.min(pair.gaps.first().map_or(pair.newest, |gap| gap.from));
+        let most = total.saturating_sub(taken).saturating_sub(start.max(recovered));
+        if is_frozen {
+            self.make_final(account, pair, total, most);
+        } else {
+            attempts.iter().fold(most, |most, &key| self.presume_paid(pair, key, most));
+        }
     }
 
     /// The ledger pays the pair's total in the last root, or our highest receipt once it is presented.
-    fn make_final(&mut self, account: AccountId, pair: &mut Pair, rooted: Amount) {
+    fn make_final(
+        &mut self,
+        account: AccountId,
+        pair: &mut Pair,
+        rooted: Amount,
+        mut most: Amount,
+    ) {
         for (key, attempt) in Vec::from_iter(self.rows.attempts_of(account)) {
             if key.total <= rooted {
                 pair.raise(key.total, attempt.signature);
             }
-            self.presume_paid(pair, key);
+            most = self.presume_paid(pair, key, most);
             self.set_attempt(key, None);
         }
         pair.is_final = true;

@@ -2,7 +2,7 @@
 
 use meterline_protocol::{Amount, ledger::TransactionId};
 
-use super::{Transaction, closing::signed};
+use super::{Transaction, books::signed};
 use crate::{
     CallId, Item, MIN_REFUND, RefundRequest, RefundStep, Refunds, Sale, State, Transfer, Verdict,
 };
@@ -85,7 +85,7 @@ impl Transaction<'_> {
         }
     }
 
-    fn record_refund(&mut self, transfer: &Transfer, charged: i64, calls: u32) {
+    fn record_refund(&mut self, transfer: &Transfer, charged: i64, calls: i32) {
         let (&Transfer { account, at_ms: unix_ms, .. }, written_off) = (transfer, Amount::ZERO);
         let item = Item::refund();
         self.effects.sales.push(Sale { unix_ms, item, account, charged, calls, written_off });

@@ -17,6 +17,7 @@ pub struct Store {
     /// The only instance that is alive.
     pub instance: u64,
     pub evidence: usize,
+    pub calls_sold: i32,
     taken: Amount,
     count: u64,
 }
@@ -24,8 +25,17 @@ pub struct Store {
 impl Store {
     pub fn with_credit(credit: u64) -> Self {
         let rows = Rows::with_credit(Amount(credit));
-        let (evidence, taken, count) = Default::default();
-        Self { rows, now_ms: START_MS, limit: 1 << 50, instance: 0, evidence, taken, count }
+        let (evidence, calls_sold, taken, count) = Default::default();
+        Self {
+            rows,
+            now_ms: START_MS,
+            limit: 1 << 50,
+            instance: 0,
+            evidence,
+            calls_sold,
+            taken,
+            count,
+        }
     }
 
     /// Runs the command twice, as a store may.
@@ -37,6 +47,7 @@ impl Store {
             let (reply, effects) = self.rows.run(ProviderId(0), &command, &context);
             self.taken += reply.received;
             self.evidence += effects.receipts.len();
+            self.calls_sold += effects.sales.iter().map(|sale| sale.calls).sum::<i32>();
             (reply, self.rows.balance)
         };
         let ((reply, balance), (repeat, same)) = (once(), once());
@@ -70,6 +81,7 @@ impl Store {
             purpose,
             token: u128::from(self.count).to_le_bytes(),
             payment: Payment::Reached,
+            is_signer_known: true,
             findings: Vec::new(),
             allowance: self.allowance(),
         }

@@ -133,6 +133,7 @@ impl World {
             purpose,
             token,
             payment,
+            is_signer_known: true,
             findings: self.findings(),
             allowance: self.allowance(),
         }

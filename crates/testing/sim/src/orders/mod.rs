@@ -2,9 +2,11 @@
 //!
 //! Three instances share a store, and are killed, paused and cut off, while the store fails and the
 //! hub has the usual faults. Requests and replies are lost and repeated. A seed also draws whether
-//! wallets share accounts, the cap is tight, a second store sells beside the first, or the hub is frozen.
+//! wallets share accounts, the cap is tight, a second store sells beside the first, bare vouchers are
+//! taken too, or the hub is frozen.
 
 mod check;
+mod counter;
 mod instance;
 mod payer;
 mod store;
@@ -40,6 +42,7 @@ pub struct Seller {
     wallets_per_account: usize,
     cap: Amount,
     frozen_at: Option<Millis>,
+    has_counter: bool,
     stores: Vec<Mutex<Database>>,
     /// The way to each instance's present process.
     inboxes: Mutex<BTreeMap<usize, mpsc::UnboundedSender<Request>>>,
@@ -79,6 +82,7 @@ impl Instances {
             wallets_per_account: dice.pick(&[1, 4]),
             cap: Amount(dice.pick(&[400, 1 << 40, 1 << 40])),
             frozen_at: dice.chance(0.25).then(|| dice.roll(8000..=scenario.settings.calm_at)),
+            has_counter: stores == 1 && dice.clone().fork().chance(0.4),
             stores: (0..stores).map(|_| Mutex::default()).collect(),
             inboxes: Mutex::default(),
             work: Mutex::default(),
@@ -145,7 +149,8 @@ impl Seller {
         let (provider, mut dice) = (self.provider(&host), Dice::new(host.system.random()));
         let payers = self.scenario.payers.iter().filter(|payer| payer.account.is_some());
         let copies = payers.flat_map(|payer| std::iter::repeat_n(payer, self.wallets_per_account));
-        let wallets = Vec::from_iter(copies.map(|payer| Wallet::new(&self, payer, dice.fork())));
+        let wallets =
+            Vec::from_iter(copies.map(|payer| Wallet::new(&self, &provider, payer, dice.fork())));
         let freeze = async {
             let Some(at) = self.frozen_at else { return Ok(()) };
             sleep(Duration::from_millis(at.saturating_sub(self.now()))).await;
