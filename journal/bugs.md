@@ -139,6 +139,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A voucher that one call had given up on could use up the ceiling of the next](bug-new-abandoned-voucher-uses-a-ceiling.md) | None. |
 | [After `forget-store`, `accept` said that a step was never paid although it was](bug-new-accept-after-forget-store.md) | None. |
 | [`accept --attempt` paid for a voucher that the hub never saw, out of another step](bug-new-accept-pays-a-voucher-never-accepted.md) | The store's format changed. |
+| [A gateway credited a payment that `accept` had taken](bug-new-accepted-voucher-credited-again.md) | A pair's first bare voucher waits for one more sync of the store. If a pair may have paid both ways, an order's forgotten payment waits for the next root. |
 | [Running relays cannot reach an added hub whose public port is closed to them](bug-new-added-hub-behind-running-relays.md) | A relay has one more thread, which reads its configuration every second. The operator must still add the hub's lines to each relay's file. |
 | [`hub set-addresses` and `validator register` accepted `0.0.0.0`, `*` and mistyped hosts](bug-new-address-that-is-no-host.md) | A fleet file can no longer give `0.0.0.0` as an address that is dialled, which worked on one machine. Its `listen` setting is for that. Short forms of IPv4 addresses, such as `127.1`, are refused too. |
 | [`hub set-addresses` and `validator register` put an address without a port on the ledger](bug-new-address-without-a-port.md) | None. |
@@ -217,6 +218,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [While no validator answered, the watcher began to present 22 s after a freeze](bug-new-freeze-unseen-while-fetching-proofs.md) | While it fetches proofs ahead of a freeze, the watcher looks the hub up each second. |
 | [Behind a middleware, a payer was told `meterline_frozen` of a voucher that was charged](bug-new-frozen-said-of-a-charged-voucher.md) | The x402 binding has one more error code, `meterline_inconclusive`. |
 | [If somebody else froze a hub and none of its validators answered for the whole window, a provider lost the receipts that were in no root](bug-new-frozen-without-validators.md) | The ledger has two more actions and two more tables. A reserved pair's proof becomes public, and its payer's refund needs a validator and one more fee. |
+| [`solana fund` reported a refusal after the tokens had moved](bug-new-fund-refused-but-paid.md) | One more call to the node for each transaction of a command. One that passes its simulation and is then refused is unknown, after two minutes. |
 | [A restarted gateway sold for another provider, from a new store](bug-new-gateway-becomes-another-provider.md) | Two providers of one ledger can no longer begin to take turns in one folder. |
 | [A gateway that started just as PostgreSQL failed over could exit](bug-new-gateway-exits-at-its-start.md) | None. |
 | [A leader that had lost the ledger kept the lead for as long as its followers' reports were sometimes missing](bug-new-grace-period-restarted.md) | None. |
@@ -315,6 +317,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A redirect to a priced route was charged if the route was for `PUT`, or the path had a free `GET`](bug-new-redirect-of-other-methods.md) | None. |
 | [A redirect showed payers the key in `upstream`'s query](bug-new-redirect-shows-the-apis-key.md) | None. |
 | [`status --key` showed a refunded account as still having its money](bug-new-refunded-account-shown-as-available.md) | For an account at a frozen hub, `status` no longer shows what is spent. `statement` does. |
+| [After 4,096 refused calls, a funded payer's parallel calls expired](bug-new-refused-calls-lock-a-payer-out.md) | After 2,048 refused calls within ten minutes, a signer's unused ids expire sooner than before. Wallets then take a new id, at no charge. |
 | [A payment that was refused at one instance could be charged later by another that had it in flight](bug-new-refused-then-charged-by-another-instance.md) | A refusal that may pass takes one more round trip to the hub, and one void. A payment whose request has gone may now end uncharged where it became credit. Not measured. |
 | [A gateway that was killed just after a refusal sent the refused voucher again, and the payer was charged](bug-new-refused-voucher-sent-again.md) | A hub's refusal waits for one more sync before it is passed on. Not measured. |
 | [A redirect to another priced route was charged if its `Location` was relative, so one answer cost twice its price](bug-new-relative-redirect.md) | None. |
@@ -341,6 +344,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After `forget-store`, `exit` said that nothing was unpaid while another store had a receipt](bug-new-sales-that-a-new-count-never-hears-of.md) | A holder stops selling after an hour without the ledger, and a member after an hour without its holder. If a hub's frozen root is older than three hours after a change of store, `exit` exits with 1 there, and so do `claim` and `statement` during its window. A lost member's allowance counts as not reported at such a hub for good. The store's format changed. |
 | [Three scenarios could kill `accept` before it had sent its voucher](bug-new-scenario-kills-accept-too-early.md) | None. |
 | [A running replica did not notice that one of its files was gone, so its next restart lost data](bug-new-scrub-misses-a-missing-file.md) | None. |
+| [While the ledger was away, a payer was served as another account](bug-new-served-as-another-account.md) | While the ledger is away, an account that has never paid this provider cannot spend its key's credit unless it pays something. It gets `meterline_busy`. |
 | [The watcher spent the whole hot key on settling, and then could not present at another hub](bug-new-settling-empties-the-hot-key.md) | With 50 fees or fewer on the hot key, reserved receipts wait until it is given more, or until their payers take their refunds. |
 | [If every replica of five had a cut link, the clients of one follower could wait for the whole cut](bug-new-several-cut-links.md) | While a link is cut, a third replica carries that follower's log and commands too. The protocol between replicas has two more kinds of stream, and a replica takes a peer's word for whose stream it passes on. |
 | [A racing recovery, or an instance that stalled during a naming, passed the shared cap](bug-new-shared-cap-passed.md) | A naming writes each hub's record twice more, and a process reads each once more when it starts. |
@@ -393,6 +397,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A payer could have a sound answer for nothing, by leaving its JSON unbalanced](bug-new-unbalanced-json-is-free.md) | A crash amid JSON that has no framing is charged again, as part of an open bug. |
 | [A replica that computed wrongly could give wrong answers while one peer was down and the other applied a backlog](bug-new-unchecked-beside-a-backlog.md) | If a majority needs a follower that is far behind, answers wait until it has applied what it missed, and no longer only until it has stored that; this lengthens an outage that is an open bug. |
 | [The check of the promises demanded that a hub know of a deposit that it had not been able to read](bug-new-unconfirmed-deposit-counted-by-the-check.md) | None in the system. After a fault that kept a hub from the ledger, the check allows it up to 10 s to read a deposit that it has not confirmed. |
+| [The books counted a call whose charge was undone](bug-new-undone-charge-stays-counted.md) | None. The count has the same bytes, and is now signed. Counts that were saved too high stay so. |
 | [If a member was killed before it heard a decision, and the count then moved, that payment got no credit](bug-new-unheard-decision-lost-in-a-swap.md) | A former holder sends its decisions and its saved tallies before it joins the next count, in a new message of version 6 between instances. |
 | [`accept --attempt` with no price reported 30 for a step of 10, and refused the next step](bug-new-unpriced-step-takes-a-later-one.md) | None. |
 | [A witness that could not be reached for a moment was removed first](bug-new-unreachable-witness-removed.md) | None. |
