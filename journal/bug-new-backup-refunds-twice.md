@@ -18,7 +18,7 @@ A transfer that was under way in the backup is sent again unchanged. If it has e
 A second reader found that a cancelled settlement, or a charge that was taken back, returned the credit unpledged. Both now pledge it again.
 `refunds --release` is for a payer that is leaving, and that the provider knows to be owed.
 
-The credit can still buy work twice, as with any backup: to drop it would take honest payers' money. A copy that is [never noticed](bug-new-machine-restored-with-its-store.md) can still refund twice, up to what the refund key holds.
+The credit can still buy work twice, as with any backup: to drop it would take honest payers' money. A copy that is never noticed was [a bug of its own](bug-new-unnoticed-copy-refunds-twice.md).
 While all of a signer's credit is pledged, an answer that is lost and was not stored is charged, since that refund needs a tenth of itself to pledge.
 
 Tests: `a_backups_credit_buys_work_and_is_cash_only_on_the_providers_word`, `a_backups_transfer_that_has_expired_is_not_made_again` and `test_a_restored_backup_does_not_refund_its_credit_a_second_time`.

@@ -14,7 +14,7 @@ use crate::{
     payouts::{Payouts, Reading},
     postgres::Database,
     sales::{Day, Trading},
-    store::Store,
+    store::{HubView, Store},
 };
 
 /// How often a seller reads its hot key's balance. It reads the payouts too if that has changed.
@@ -35,6 +35,8 @@ pub struct AtHub {
     pub claimable: Amount,
     /// Taken on receipts that a later root, or their presentation, can still pay.
     pub unsealed: Amount,
+    /// Taken on receipts that are neither paid nor can still be, by the store's own count.
+    pub unpaid: Amount,
 }
 
 impl Books {
@@ -51,6 +53,10 @@ impl Books {
         let (hubs, store) = (&keeper.hubs, keeper.store());
         // Each of these is read after all that it must include, so the sums hold while payments go on.
         let (mut payouts, takings) = (store.payouts().await?, store.takings().await?);
+        let mut views = BTreeMap::new();
+        for &hub in takings.keys() {
+            views.extend(store.view(hub).await?.map(|view| (hub, view)));
+        }
         let reading = hubs.read_payouts().await?;
         let us = keeper.provider().info().await?;
         let infos = client.ledger().hubs().await?;
@@ -62,7 +68,17 @@ impl Books {
             let due = takings.get(&info.id).map_or(Amount::ZERO, |it| it.due(root.epoch));
             let taken = trading.taken.get(&info.id).copied().unwrap_or_default();
             let unsealed = taken.saturating_sub(due).saturating_sub(presented);
+            let unpaid = views.get(&info.id).map(|HubView { takings, record, .. }| {
+                match info.window_closed {
+                    true => record.count.unpaid(root, presented, takings).max(record.lost),
+                    false => {
+                        let for_sealed = presented.saturating_sub(takings.beyond(root.epoch));
+                        record.count.shortfall(root, takings).saturating_sub(for_sealed)
+                    }
+                }
+            });
             let at_hub = AtHub {
+                unpaid: unpaid.unwrap_or_default(),
                 paid: us.paid_by(info.id) + presented,
                 claimable: root.earned.saturating_sub(us.paid_by(info.id)),
                 unsealed: if info.window_closed { Amount::ZERO } else { unsealed },

@@ -27,6 +27,7 @@ mod exposure;
 mod guard;
 mod hubs;
 mod intervals;
+mod leap;
 mod line;
 mod location;
 mod memory;
@@ -225,14 +226,18 @@ impl Keeper {
     /// As [`Self::resume`], only for reading: a statement, or the sales. It follows no hub, and so
     /// never holds up another process that writes to the store.
     pub async fn inspect(provider: Provider, location: impl Into<Location>) -> Result<Self, Error> {
-        let policy = Policy::default();
         let open = |file: &Path, _: &ProviderInfo| {
             Store::open_to_read(file, provider.client().ledger().id(), provider.id())
         };
         let store =
             naming::open_known_store(&provider, &location.into(), Access::Read, open).await?;
+        Ok(Self::reading(provider, store))
+    }
+
+    fn reading(provider: Provider, store: Storage) -> Self {
+        let policy = Policy::default();
         let hubs = Hubs::new(provider, store, policy.cap).into();
-        Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: Arc::default() })
+        Self { hubs, policy, fee_balance: Arc::default(), _tasks: Arc::default() }
     }
 
     /// As [`Self::open`], for a process that sells by [orders](Self::orders). Only one at a time can

@@ -102,10 +102,10 @@ pub async fn record_position(
     us: &ProviderInfo,
 ) -> Result<(), Error> {
     store.check_newest()?;
-    let position = store.position().await?;
-    // No crash may leave the store behind what the ledger says of it.
-    store.synced().await?;
+    let position = store.durable_position().await?;
     if us.store == Some(position.store) && us.last_store < Some(position) {
+        // Ours must not hide the position of another copy.
+        store.check_position(us.last_store).await?;
         provider.advance_store(position).await?;
     }
     Ok(())

@@ -2,6 +2,9 @@
 //!
 //! Only a transaction that the store holds is ever sent, and it stays there until the ledger has
 //! executed it or never can. So any instance may do any step, at any time, and do it again.
+//!
+//! A copy of the store from before a transfer would pay the same credit again. So none is sent until
+//! [the ledger refuses](crate::leap) all such copies.
 
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
@@ -75,7 +78,7 @@ impl Keeper {
             let outcomes = [
                 self.request_for_idle(policy.idle, &mut search_at).await,
                 self.begin_transfers(&policy.key, after).await,
-                self.send_transfers(&mut after).await,
+                self.send_transfers(&policy.key, &mut after).await,
             ];
             if Instant::now() >= warn_at {
                 for why in outcomes.into_iter().filter_map(Result::err) {
@@ -99,6 +102,7 @@ impl Keeper {
         transfer: &Transfer,
         is_paid: bool,
     ) -> Result<bool> {
+        self.outdate_copies_without(&[transfer.transaction.id()], None).await?;
         let is_paid = self.outcome_of(transfer).await?.unwrap_or(is_paid);
         self.end_transfer(signer, transfer, is_paid).await.map(|()| is_paid)
     }
@@ -202,15 +206,25 @@ impl Keeper {
     }
 
     /// Sees one page's transfers into a block, and moves `after` on to the next page.
-    async fn send_transfers(&self, after: &mut Option<PublicKey>) -> Result {
-        let page = self.store().open_refunds(*after, PAGE).await?;
+    async fn send_transfers(&self, key: &SecretKey, after: &mut Option<PublicKey>) -> Result {
+        let start = *after;
+        let page = self.store().open_refunds(start, PAGE).await?;
         *after = page.get(PAGE - 1).map(|(signer, _)| *signer);
-        all(page.into_iter().map(|(signer, refund)| async move {
-            let Some(transfer) = refund.row.transfer else { return Ok(()) };
-            let is_paid = self.outcome_of(&transfer).await?.ok_or(Obstacle::Forgotten(signer))?;
-            self.end_transfer(signer, &transfer, is_paid).await
-        }))
-        .await
+        let ids = Vec::from_iter(transfers(&page).map(|(_, it)| it.transaction.id()));
+        if ids.is_empty() {
+            return Ok(());
+        }
+        self.outdate_copies_without(&ids, Some(key)).await?;
+        // The first reading may have shown a commit that a failover has undone since.
+        let page = self.store().open_refunds(start, PAGE).await?;
+        let safe = transfers(&page).filter(|(_, it)| ids.contains(&it.transaction.id()));
+        all(safe.map(|(signer, transfer)| self.send_transfer(signer, transfer)).collect::<Vec<_>>())
+            .await
+    }
+
+    async fn send_transfer(&self, signer: PublicKey, transfer: &Transfer) -> Result {
+        let is_paid = self.outcome_of(transfer).await?.ok_or(Obstacle::Forgotten(signer))?;
+        self.end_transfer(signer, transfer, is_paid).await
     }
 
     /// Sends the transfer, and says whether it was paid, unless the ledger has forgotten.
@@ -233,6 +247,10 @@ impl Keeper {
         self.orders().run(signer, Command::Refund(step), None).await?;
         Ok(())
     }
+}
+
+fn transfers(page: &Page) -> impl Iterator<Item = (PublicKey, &Transfer)> {
+    page.iter().filter_map(|(signer, refund)| Some((*signer, refund.row.transfer.as_ref()?)))
 }
 
 /// The totals that roots must hold. A pair whose first voucher is undecided has none yet.

@@ -18,6 +18,7 @@ use meterline_protocol::{
 use crate::{
     Error, Location, Request,
     exposure::{Takings, sum},
+    leap::Leap,
     memory::{self, MemoryStore},
     payouts::{Payouts, Reading},
     postgres::Database,
@@ -93,6 +94,8 @@ impl Storage {
                 most: usize,
             ) -> Result<Vec<(PublicKey, OpenRefund)>>;
             pub(crate) async fn idle_signers(&self, since_s: u32, most: usize) -> Result<Vec<PublicKey>>;
+            pub(crate) async fn last_leap(&self) -> Result<Leap>;
+            pub(crate) async fn leap(&self, last: Leap, next: Leap) -> Result<bool>;
             pub(crate) async fn trading(&self) -> Result<Trading>;
             pub(crate) async fn payouts(&self) -> Result<Payouts>;
             pub(crate) async fn note_payouts(&self, day: Day, reading: Reading) -> Result<()>;
@@ -151,6 +154,15 @@ impl Storage {
         let taken = BTreeSet::from_iter(self.steps_at(hub).await?.iter().map(|(step, _)| step.0.0));
         let open = attempts.into_iter().filter(|it| !taken.contains(&it.attempt.0));
         Ok(sum(open.map(|it| it.price.unwrap_or(it.voucher.total))))
+    }
+
+    /// A position that no crash or failover can leave the store behind.
+    pub(crate) async fn durable_position(&self) -> Result<StorePosition> {
+        if let Self::Postgres(database) = self {
+            return database.replicated_position().await;
+        }
+        let position = self.position().await?;
+        self.synced().await.map(|()| position)
     }
 
     // A database syncs every commit, and has no log of ours to compact.

@@ -237,17 +237,18 @@ fn reconcile(books: &Books, ever: Sums) -> (Figures, Vec<String>) {
         let received = books.trading.days.values().filter_map(|day| day.received.get(hub));
         let surplus = wide(it.paid) + wide(it.claimable) + wide(it.unsealed)
             - received.copied().map(wide).sum::<i128>();
-        if surplus < 0 {
+        // Other earnings at the hub can make up for a loss in the surplus, but not in the count.
+        let short = wide(it.unpaid).max(-surplus);
+        if short > 0 {
             troubles.push(format!(
-                "hub {hub} pays {} less than was received there: see `statement`",
-                -surplus
+                "hub {hub} pays {short} less than was received there: see `statement`"
             ));
         }
         paid += wide(it.paid);
         claimable += wide(it.claimable);
         unsealed += wide(it.unsealed);
-        other += surplus.max(0);
-        missing -= surplus.min(0);
+        other += surplus + short;
+        missing += short;
     }
     let figures = vec![
         ("sales", ever.sales),
@@ -310,7 +311,12 @@ mod tests {
         let days = ["2028-01-31", "2028-02-01", "2028-02-29", "2028-03-01"]
             .map(|it| (day(it).unwrap(), sales.clone()));
         for (credit, paid, troubles) in [(28, 38, 0), (28, 37, 1), (29, 38, 1)] {
-            let at_hub = AtHub { paid: Amount(paid), claimable: Amount(1), unsealed: Amount(1) };
+            let at_hub = AtHub {
+                paid: Amount(paid),
+                claimable: Amount(1),
+                unsealed: Amount(1),
+                unpaid: Amount::ZERO,
+            };
             let trading =
                 Trading { days: days.clone().into(), credit: Amount(credit), ..Trading::default() };
             let books =

@@ -118,7 +118,7 @@ impl ForgetStore {
         let unsettled = Vec::from_iter(join_all(waits).await.into_iter().flatten());
         // No later command could tell that the old store has receipts whose time is running out.
         if !self.lost && provider.info().await?.store.is_some() {
-            self.check_no_receipt_is_open(client, provider.id(), &unsettled).await?;
+            self.check_no_receipt_is_open(&provider, &unsettled).await?;
         }
         for hub in unsettled {
             eprintln!(
@@ -135,11 +135,10 @@ impl ForgetStore {
     /// Fails if the named store or a member may have receipts that need presenting, now or after a freeze.
     async fn check_no_receipt_is_open(
         &self,
-        client: &Client,
-        provider: ProviderId,
+        provider: &Provider,
         unsettled: &[HubId],
     ) -> Result<()> {
-        let frozen = frozen_hubs(client, provider, false).await?;
+        let frozen = frozen_hubs(provider.client(), provider.id(), false).await?;
         let Some(&first) = unsettled.first().or(frozen.first().map(|hub| &hub.id)) else {
             return Ok(());
         };
@@ -150,7 +149,14 @@ impl ForgetStore {
                  back, or else add --lost"
             )
         };
-        let keeper = open_store(client, &self.files).await.with_context(|| refusal(first))?;
+        let opened = Keeper::inspect_any_copy(provider.clone(), self.files.store()?).await;
+        let (keeper, is_old) = opened.with_context(|| refusal(first))?;
+        if is_old {
+            eprintln!(
+                "This is an old copy, so it is not known whether its store took later receipts. \
+                 If that still exists, keep it, and run `exit` with it at each frozen hub."
+            );
+        }
         for &hub in unsettled {
             ensure!(!keeper.has_open_receipts(hub).await?, refusal(hub));
         }

@@ -20,7 +20,8 @@ pub type Parameters<'a> = &'a [&'a (dyn ToSql + Sync)];
 
 /// It applies unless the URL has a `connect_timeout`.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
-/// Once one server says that it is the primary, the others have this long to show a later timeline.
+/// Once the known primary has answered, the others have this long to show a later timeline. One that
+/// needs longer is found as soon as a commit waits for it.
 const RIVAL_TIMEOUT: Duration = Duration::from_millis(250);
 /// While a statement is unanswered, its server is looked at this often.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -64,22 +65,33 @@ impl From<tokio_postgres::Error> for Failure {
 }
 
 impl Connection {
-    /// Tries all servers at once, so that a dead one delays nothing. It is [`Fault::Refused`] if
-    /// waiting is unlikely to help.
+    /// Tries all servers at once. Only a process's first connection waits for a silent one, which may
+    /// have been promoted. It is [`Fault::Refused`] if waiting is unlikely to help.
     pub async fn to_primary(url: &Url) -> Result<Self> {
+        let known = url.latest_timeline.lock().clone();
+        Self::search(url, |it| known.as_ref().is_some_and(|known| it.timeline >= *known)).await
+    }
+
+    /// The primary with the latest timeline. It waits for every server, until it has one that `suffices`.
+    async fn search(url: &Url, suffices: impl Fn(&Self) -> bool) -> Result<Self> {
         let mut tries = FuturesUnordered::from_iter(url.servers.iter().map(Self::within_time));
-        let mut failures = Vec::new();
-        while let Some(outcome) = tries.next().await {
-            let mut primary = match outcome {
-                Ok(primary) => primary,
-                Err(why) => {
-                    failures.push(why);
-                    continue;
-                }
+        let (mut primary, mut failures) = (None::<Self>, Vec::new());
+        loop {
+            let outcome = match primary.as_ref().is_some_and(&suffices) {
+                true => timeout(RIVAL_TIMEOUT, tries.next()).await.unwrap_or(None),
+                false => tries.next().await,
             };
-            while let Ok(Some(rival)) = timeout(RIVAL_TIMEOUT, tries.next()).await {
-                primary = rival.ok().filter(|it| it.timeline > primary.timeline).unwrap_or(primary);
+            match outcome {
+                Some(Ok(rival))
+                    if primary.as_ref().is_some_and(|it| it.timeline >= rival.timeline) => {}
+                Some(Ok(rival)) => primary = Some(rival),
+                Some(Err(why)) => failures.push(why),
+                None => break,
             }
+        }
+        if let Some(primary) = primary {
+            let mut latest = url.latest_timeline.lock();
+            *latest = latest.take().max(Some(primary.timeline.clone()));
             return Ok(primary);
         }
         failures.sort();
@@ -169,7 +181,7 @@ impl Connection {
     async fn successor(&self, url: &Url) -> Result<String> {
         loop {
             sleep(PROBE_INTERVAL).await;
-            match Box::pin(Self::to_primary(url)).await {
+            match Box::pin(Self::search(url, |it| it.timeline > self.timeline)).await {
                 Ok(it) if (&it.server, &it.timeline) == (&self.server, &self.timeline) => {}
                 Ok(it) => return Ok(it.server),
                 Err(fault) => return Err(fault.into_outage()),

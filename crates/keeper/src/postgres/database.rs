@@ -22,7 +22,7 @@ use super::{
     batch::{Outcome, Request, Work},
     connection::Connection,
     expiry,
-    head::{self, Head, Owner},
+    head::{Head, Owner},
     hubs, writer,
 };
 use crate::{
@@ -38,7 +38,7 @@ const MAX_QUEUED: usize = 16_384;
 /// What a store is opened for. An old copy is opened for either, and takes no payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
-    /// While the ledger names no store, this makes one in an empty database, or of an old copy.
+    /// While the ledger names no store, this makes one in an empty database, or of what may be an old copy.
     Write,
     Read,
 }
@@ -257,25 +257,5 @@ impl Database {
             self.shared.target.head.adopt(&Connection::to_primary(self.url()).await?).await
         };
         self.shared.checked(adopt).await
-    }
-
-    pub async fn position(&self) -> Result<StorePosition, Error> {
-        let Shared { records, target, .. } = &*self.shared;
-        let read = async { Ok(records.query(head::RECORDS, &[]).await?[0].try_get(0)?) };
-        Ok(target.head.position(self.shared.checked(read).await?))
-    }
-
-    /// Fails if some copy of this store has come further than this one.
-    pub(crate) async fn check_position(&self, last: Option<StorePosition>) -> Result<(), Error> {
-        if !head::is_behind(self.position().await?, last) {
-            return Ok(());
-        }
-        // That may have been a former primary's position.
-        let target = &self.shared.target;
-        let confirm = async {
-            let refusal = target.head.refuse_if_behind(&target.connect().await?, last).await?;
-            refusal.map(Fault::Refused).map_or(Ok(()), Err)
-        };
-        self.shared.checked(confirm).await
     }
 }

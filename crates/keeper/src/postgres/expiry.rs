@@ -31,7 +31,7 @@ pub async fn run(shared: Arc<Shared>) -> Infallible {
     loop {
         sleep(INTERVAL).await;
         if let Err(error) = shared.checked(delete_in_turn(&shared)).await {
-            tracing::debug!(%error, "cannot delete old rows just now");
+            tracing::warn!(%error, "cannot delete old rows just now");
         }
     }
 }
@@ -45,10 +45,21 @@ async fn delete_in_turn(shared: &Shared) -> Result<()> {
     delete(shared).await
 }
 
+/// A step that fails skips no other, since each may be the one that frees a full disk.
 pub async fn delete(shared: &Shared) -> Result<()> {
+    let mut outcome = Ok(());
     for sql in DELETIONS {
-        while !shared.scans.query(sql, &[]).await?.is_empty() {}
+        outcome = outcome.and(repeat(shared, sql).await);
     }
+    drop_paid(shared).await.and(outcome)
+}
+
+async fn repeat(shared: &Shared, sql: &'static str) -> Result<()> {
+    while !shared.scans.query(sql, &[]).await?.is_empty() {}
+    Ok(())
+}
+
+async fn drop_paid(shared: &Shared) -> Result<()> {
     let views = hubs::read(&mut shared.scans.turn().await?, None).await?;
     for (hub, (view, _)) in views {
         shared.drop_receipts(hub, &view.record).await?;

@@ -16,15 +16,6 @@ BEGIN
     RETURN now_ms();
 END $$;
 
--- It fails unless the disk has 4 MB free. On a full disk some tables still have room, so an attempt could be saved, and its
--- voucher be sent, although its receipt cannot.
-CREATE FUNCTION check_room() RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-    LOCK filler;
-    INSERT INTO filler SELECT repeat('x', 1000) FROM generate_series(1, 4000);
-    TRUNCATE filler;
-END $$;
-
 -- Returns the outcome if this commit has happened already. A repeat writes too, and so waits for the standby.
 CREATE FUNCTION begin_commit(me int8, confirmed int8, number int8) RETURNS int4[] LANGUAGE plpgsql AS $$
 DECLARE

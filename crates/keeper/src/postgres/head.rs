@@ -3,6 +3,9 @@
 //! Three things show a copy that may be old: it is not where the store was made, it is behind the
 //! position on the ledger, or it lacks a commit that an instance remembers. Whoever finds one of the
 //! last two writes that into the database, so that no other instance uses it either.
+//!
+//! A copy of the server's files may show none of them. So a store that its provider has had the ledger
+//! forget is taken for a backup, unless it is proved to be the original.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{LedgerId, ProviderId, ledger::StorePosition};
@@ -11,6 +14,7 @@ use super::{
     Fault, Result,
     checksum::{damaged, decode, seal, unseal},
     connection::Connection,
+    position,
     signer::Signer,
 };
 
@@ -21,8 +25,10 @@ const FORMAT: i32 = 1;
 const PLACE: &str = "
     SELECT format('%s/%s/%s', system_identifier, d.oid, 'store'::regclass::oid)
     FROM pg_control_system(), pg_database d WHERE datname = current_database()";
-pub const RECORDS: &str =
-    "SELECT records + (SELECT coalesce(sum(records), 0) FROM session)::int8 FROM store";
+/// No copy of the files keeps this: to use one, a server must be started on it or be promoted.
+const SERVER_RUN: &str = "
+    SELECT format('%s/%s', extract(epoch FROM pg_postmaster_start_time()),
+        left(pg_walfile_name(pg_current_wal_lsn()), 8))::bytea";
 
 const MOVED: &str = "it was restored from a dump, or upgraded, so it may be an old copy. If it has \
                      every commit of the store, run `meterline adopt-store`. If not, run `meterline \
@@ -81,7 +87,11 @@ impl Head {
                 head.refusal = head.refuse_if_behind(db, last).await?;
             }
         }
-        if !may_make || found.as_ref().is_some_and(|head| head.objection().is_none()) {
+        let is_sound = match &found {
+            Some(head) if head.objection().is_none() => last.is_none() || is_original(db).await?,
+            _ => false,
+        };
+        if !may_make || is_sound {
             return Ok(found);
         }
         // Of instances that start together, only the first finds it unchanged.
@@ -141,7 +151,8 @@ impl Head {
         db: &Connection,
         last: Option<StorePosition>,
     ) -> Result<Option<String>> {
-        if !is_behind(self.position(db.query(RECORDS, &[]).await?[0].try_get(0)?), last) {
+        let (ours, leap) = position::read(self, &db.query(position::READ, &[]).await?)?;
+        if !leap.shows_another_copy(ours, last) {
             return Ok(None);
         }
         let why = old_copy("the ledger shows that another copy has come further");
@@ -154,12 +165,8 @@ impl Head {
             return Err(Fault::Refused(why.clone()));
         }
         let owner = Owner { generation: self.owner.generation + 1, ..self.owner };
-        if self.home == self.place { Ok(()) } else { set_owner(db, &owner).await }
+        if self.home == self.place { note_original(db).await } else { set_owner(db, &owner).await }
     }
-}
-
-pub fn is_behind(position: StorePosition, last: Option<StorePosition>) -> bool {
-    last.is_some_and(|last| last.store == position.store && position < last)
 }
 
 /// Stops every instance from taking payments on this database.
@@ -193,7 +200,23 @@ async fn place(db: &Connection) -> Result<String> {
 
 async fn set_owner(db: &Connection, owner: &Owner) -> Result<()> {
     let body = seal(FORMAT, &(owner, place(db).await?));
-    db.query("UPDATE store SET body = $1, refusal = NULL", &[&body]).await.map(drop)
+    db.query("UPDATE store SET body = $1, refusal = NULL", &[&body]).await?;
+    note_original(db).await
+}
+
+async fn server_run(db: &Connection) -> Result<Vec<u8>> {
+    Ok(db.query(SERVER_RUN, &[]).await?[0].try_get(0)?)
+}
+
+async fn note_original(db: &Connection) -> Result<()> {
+    let sql = "INSERT INTO record VALUES ('server run', 1, $1) ON CONFLICT (name) DO UPDATE SET body = $1";
+    db.query(sql, &[&server_run(db).await?]).await.map(drop)
+}
+
+/// Whether the server has run without a break since the store was made, restored or adopted on it.
+async fn is_original(db: &Connection) -> Result<bool> {
+    let sql = "SELECT FROM record WHERE (name, body) = ('server run', $1)";
+    Ok(!db.query(sql, &[&server_run(db).await?]).await?.is_empty())
 }
 
 /// Makes a new store of an old copy.

@@ -64,7 +64,11 @@ impl meterline_payments::Store for Database {
             let sql = "SELECT body FROM answer WHERE (call, signer) = ($1, $2)";
             let rows = self.shared.records.query(sql, &[&encode(&call), &encode(&signer)]).await?;
             let Some(row) = rows.first() else { return Ok(None) };
-            Ok(Some(unseal::<Vec<u8>>("answer", (signer, call), row.try_get(0)?)?.into()))
+            // As in a file, a damaged answer counts as dropped. No sum of money rests on it.
+            let answer = unseal::<Vec<u8>>("answer", (signer, call), row.try_get(0)?);
+            let warn =
+                |_: &_| tracing::warn!(%call, "a stored answer is damaged, and is not served");
+            Ok(answer.inspect_err(warn).ok().map(Bytes::from))
         };
         Ok(self.shared.checked(read).await?)
     }

@@ -119,9 +119,6 @@ CREATE TABLE record (
     written timestamptz NOT NULL DEFAULT now()
 );
 
--- It is always empty. `check_room` uses it.
-CREATE UNLOGGED TABLE filler (body text);
-
 -- A day is counted from 1 January 1970, in UTC. A sale that is of no model has '' for it.
 CREATE TABLE sale (
     day int4,

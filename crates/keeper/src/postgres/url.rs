@@ -1,24 +1,35 @@
 //! A database's address, as libpq spells it. Nothing here ever shows its password.
 
-use std::{fmt, net::IpAddr, str::FromStr, sync::Arc};
+use std::{fmt, net::IpAddr, path::Path, str::FromStr, sync::Arc};
 
+use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use tokio_postgres::{Config, config::Host};
 
 use super::{
-    describe,
+    describe, libpq,
     tls::{Mode, TlsOptions},
 };
 
 const SCHEMES: [&str; 2] = ["postgres://", "postgresql://"];
 
 /// `postgres://user:password@host:port,host:port/database?sslmode=...`. What it leaves out is taken
-/// from `PGPASSWORD`, `PGSSLMODE`, `PGSSLROOTCERT`, `PGSSLCERT` and `PGSSLKEY`.
-#[derive(Clone, PartialEq, Eq)]
+/// from `PGPASSWORD`, a password file, `PGSSLMODE`, `PGSSLROOTCERT`, `PGSSLCERT` and `PGSSLKEY`.
+#[derive(Clone)]
 pub struct Url {
     shown: Arc<str>,
     pub(super) servers: Arc<[Server]>,
+    /// Of the primaries that have been found there. Clones share it.
+    pub(super) latest_timeline: Arc<Mutex<Option<String>>>,
 }
+
+impl PartialEq for Url {
+    fn eq(&self, other: &Self) -> bool {
+        self.servers == other.servers
+    }
+}
+
+impl Eq for Url {}
 
 /// One of a URL's hosts.
 #[derive(PartialEq, Eq)]
@@ -39,13 +50,24 @@ impl Url {
         let (rest, query) = rest.split_once('?').unwrap_or((rest, ""));
         let (hosts, database) = rest.split_once('/').unwrap_or((rest, ""));
         let mut options = Vec::from_iter(query.split('&').filter(|it| !it.is_empty()));
-        let tls = TlsOptions::read(|name| {
+        let mut take = |name: &str| {
             let prefix = format!("{name}=");
             let given = options.extract_if(.., |it| it.starts_with(&prefix)).last();
             let decode = |it: &str| percent_decode_str(it).decode_utf8_lossy().into_owned();
             let given = given.map(|it| decode(&it[prefix.len()..]));
             given.or_else(|| environment(&format!("PG{}", name.to_uppercase())))
-        })?;
+        };
+        let (password_file, tls) = (take("passfile"), TlsOptions::read(take)?);
+        let password_for = |config: &Config| match (environment("PGPASSWORD"), &password_file) {
+            (Some(password), _) => Ok(Some(password)),
+            (None, Some(file)) => libpq::password_in(file.as_ref(), config),
+            // As in libpq, a file that nobody named is left out if it cannot be used.
+            (None, None) => Ok(environment("HOME").and_then(|home| {
+                libpq::password_in(&Path::new(&home).join(".pgpass"), config).ok()?
+            })),
+        };
+        let options = options.into_iter().filter_map(|it| libpq::translate(it).transpose());
+        let options = options.collect::<Result<Vec<_>, _>>()?;
         let at = if login.is_empty() { "" } else { "@" };
         let (login, query) = (login.replace('@', "%40"), options.join("&"));
         let server = |host| {
@@ -54,14 +76,17 @@ impl Url {
                 true => "a port or an option is wrong. Write an `&` in the password as %26".into(),
                 false => describe(&error),
             })?;
-            if let (None, Some(password)) = (config.get_password(), environment("PGPASSWORD")) {
+            if config.get_password().is_none()
+                && let Some(password) = password_for(&config)?
+            {
                 config.password(password);
             }
             Server::new(config, tls.clone())
         };
         let servers = hosts.split(',').map(server).collect::<Result<_, _>>()?;
         let user = login.split(':').next().unwrap_or_default();
-        Ok(Self { shown: format!("postgres://{user}{at}{hosts}/{database}").into(), servers })
+        let shown = format!("postgres://{user}{at}{hosts}/{database}").into();
+        Ok(Self { shown, servers, latest_timeline: Arc::default() })
     }
 }
 
@@ -136,6 +161,31 @@ mod tests {
             let why = parse(&format!("postgres://{text}")).unwrap_err();
             assert!(!why.contains("cret"), "{why}");
         }
+    }
+
+    #[test]
+    fn libpqs_options_are_followed_or_refused_with_the_reason() {
+        let url = parse(
+            "postgres://a/db?target_session_attrs=primary&gssencmode=disable&client_encoding=UTF8&\
+             sslsni=1&keepalives_count=3&tcp_user_timeout=9000",
+        );
+        let config = &url.unwrap().servers[0].config;
+        assert_eq!(config.get_keepalives_retries(), Some(3));
+        assert_eq!(config.get_tcp_user_timeout().unwrap().as_secs(), 9);
+        let why = parse("postgres://a/db?target_session_attrs=standby").unwrap_err();
+        assert!(why.contains("needs the primary"), "{why}");
+    }
+
+    #[test]
+    fn each_server_has_its_own_line_of_a_password_file() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let lines =
+            "# Ours\r\n\r\na:5432:other:*:wrong\r\nb:5433:db:shop:se\\:cret\r\n*:*:*:shop:any";
+        std::fs::write(&file, lines).unwrap();
+        let text = format!("postgres://shop@a,b:5433/db?passfile={}", file.path().display());
+        let servers = Url::parse(&text, |_| None).unwrap().servers;
+        let passwords = Vec::from_iter(servers.iter().filter_map(|it| it.config.get_password()));
+        assert_eq!(passwords, ["any", "se:cret"].map(str::as_bytes));
     }
 
     #[test]

@@ -36,6 +36,15 @@ const WRITE: &str = "
     SELECT write_batch($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16),
         now_ms()";
 
+/// It fails unless the disk has 4 MB free. On a full disk some tables still have room, so an attempt
+/// could be saved, and its voucher be sent, although its receipt cannot. No other session ever sees
+/// the table, so this waits for no backup's lock.
+const CHECK_ROOM: &str = "
+    DO $$ BEGIN EXECUTE format(
+        'CREATE UNLOGGED TABLE %1$I AS SELECT repeat(''x'', 1000) FROM generate_series(1, 4000);
+        DROP TABLE %1$I', 'filler_' || pg_backend_pid());
+    END $$";
+
 struct Writer {
     shared: Arc<Shared>,
     /// Those that must be run again come first.
@@ -105,7 +114,7 @@ impl Writer {
             (self.last_commit, self.last_commit_took) = (Instant::now(), began.elapsed());
         }
         if was_down && writes.is_empty() {
-            turn.query("SELECT check_room()", &[]).await?;
+            turn.query(CHECK_ROOM, &[]).await?;
             *shared.outage.lock() = None;
         }
         if renews {

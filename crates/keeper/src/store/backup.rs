@@ -47,6 +47,11 @@ impl Store {
         open_backup(file).is_some()
     }
 
+    /// If the file is a backup, the name of the store that it was made from.
+    pub(crate) fn original_of(file: &Path) -> Option<u64> {
+        Some(Owner::load(&open_backup(file)?).ok()?.instance)
+    }
+
     /// As [`Self::open_newest`], for a caller that only reads. A backup must stay one, so in its
     /// place this opens a private copy, which has no files left once it is open.
     pub(crate) fn open_to_read(

@@ -23,10 +23,7 @@ impl Singleton for Payouts {
 
     /// Only a store that has sold has this record.
     fn load(db: &Connection) -> db::Result<Self> {
-        match db::has(db, Table::Meta, Self::ID)? {
-            true => db::get(db, Table::Meta, Self::ID),
-            false => Ok(Self::default()),
-        }
+        Self::load_or_default(db)
     }
 }
 

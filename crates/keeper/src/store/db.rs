@@ -109,11 +109,21 @@ impl From<rusqlite::Error> for Fault {
 
 /// A record of which the file has exactly one.
 pub trait Singleton: BorshSerialize + BorshDeserialize {
-    /// No two may share one. The modules `convert` and `books` have some too.
+    /// No two may share one. The modules `convert`, `books` and `position` have some too.
     const ID: u64;
 
     fn load(db: &Connection) -> Result<Self> {
         get(db, Table::Meta, Self::ID)
+    }
+
+    fn load_or_default(db: &Connection) -> Result<Self>
+    where
+        Self: Default,
+    {
+        match has(db, Table::Meta, Self::ID)? {
+            true => get(db, Table::Meta, Self::ID),
+            false => Ok(Self::default()),
+        }
     }
 
     fn save(&self, db: &Connection) -> Result<()> {

@@ -67,7 +67,7 @@ impl Store {
         Ok(Export {
             ledger: owner.ledger,
             provider: owner.provider,
-            position: owner.position(head.log_end),
+            position: self.position().await?,
             next_generation: owner.next_generation().restored,
             accounts: state.accounts,
             hubs,

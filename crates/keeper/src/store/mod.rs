@@ -193,9 +193,17 @@ impl Store {
         self.shared.enqueue(|jobs| jobs.deposits.push((deposit, reply)));
         let verdict = self.wait(verdict).await?;
         if verdict.is_taken {
-            self.shared.witness.note_payment();
+            self.note_payment().await?;
         }
         Ok(verdict)
+    }
+
+    async fn note_payment(&self) -> Result<(), Error> {
+        if !self.shared.witness.must_note_payment() {
+            return Ok(());
+        }
+        // It is boxed, or the state of this rare step would be part of every payment.
+        Box::pin(self.blocking(|shared| Ok(shared.witness.note_payment()?))).await
     }
 
     /// Waits until all changes so far would survive a power cut.

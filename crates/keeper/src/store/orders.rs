@@ -222,7 +222,7 @@ impl meterline_payments::Store for Store {
             }
         };
         if reply.received > Amount::ZERO {
-            self.shared.witness.note_payment();
+            self.note_payment().await?;
         }
         Ok(reply)
     }

@@ -14,10 +14,7 @@
 use std::{
     io,
     path::Path,
-    sync::{
-        Once,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
 use meterline_host::memory::Witnessed;
@@ -31,7 +28,7 @@ pub struct Witness {
     /// The highest [`Owner::restored`] of the copies with this name that have taken a payment.
     in_use: Witnessed,
     restored: u64,
-    first_payment: Once,
+    has_noted_payment: AtomicBool,
     /// If there is a doubt, the witness has no files to write to.
     doubt: Option<Doubt>,
 }
@@ -45,8 +42,8 @@ enum Doubt {
 
 impl Default for Witness {
     fn default() -> Self {
-        let (log_end, recorded, in_use) = Default::default();
-        Self { log_end, recorded, in_use, restored: 0, first_payment: Once::new(), doubt: None }
+        let (log_end, recorded, in_use, has_noted_payment) = Default::default();
+        Self { log_end, recorded, in_use, restored: 0, has_noted_payment, doubt: None }
     }
 }
 
@@ -117,14 +114,24 @@ impl Witness {
     /// A record that could not be saved would let an old copy pass, so that ends the store.
     pub fn record(&self, log_end: u64) -> io::Result<()> {
         self.recorded.store(log_end, Relaxed);
-        self.log_end.raise(log_end).and_then(|()| self.log_end.sync()).map_err(|error| {
-            io::Error::other(format!("its record in /dev/shm or /var/tmp was not saved: {error}"))
-        })
+        save(&self.log_end, log_end)
     }
 
-    pub fn note_payment(&self) {
-        self.first_payment.call_once(|| drop(self.in_use.raise(self.restored)));
+    /// Whether there are earlier generations, and this process has yet to make them old.
+    pub fn must_note_payment(&self) -> bool {
+        self.restored > 0 && !self.has_noted_payment.load(Relaxed)
     }
+
+    /// Makes the earlier generations old. A failure ends the store, as in [`Self::record`].
+    pub fn note_payment(&self) -> io::Result<()> {
+        save(&self.in_use, self.restored).map(|()| self.has_noted_payment.store(true, Relaxed))
+    }
+}
+
+fn save(number: &Witnessed, value: u64) -> io::Result<()> {
+    number.raise(value).and_then(|()| number.sync()).map_err(|error| {
+        io::Error::other(format!("its record in /dev/shm or /var/tmp was not saved: {error}"))
+    })
 }
 
 pub fn old_copy(why: &str) -> Fault {

@@ -1,0 +1,101 @@
+"""No copy of a store refunds credit that another has refunded, whether or not its provider knows that it is one."""
+
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from file_systems import records_in
+from fleet import FEE, PRICE, require, until
+
+CALLS = 801
+CREDIT = (CALLS - 1) * PRICE
+REFUNDS = 'refund_key_file = "other.key"'
+
+
+def refund(fleet, gate):
+    return fleet.json(f"refund --to {gate} --key payer.key --account 0/0")["refunded"]
+
+
+def assert_refuses_to_refund(fleet, name, gate):
+    """The gateway must find that it has an old copy, at its start or at the latest before it pays."""
+    before = fleet.balance("payer")
+    until("the gateway", lambda: "old copy" in fleet.log(name) or "listening on" in fleet.log(name))
+    if "listening on" in fleet.log(name):
+        fleet.run(f"refund --to {gate} --key payer.key --account 0/0 --wait-s 0")
+    until("the refund's end", lambda: "old copy" in fleet.log(name) or fleet.balance("payer") > before)
+    fleet.reach(fleet.height() + 2)
+    assert fleet.balance("payer") == before
+
+
+@pytest.mark.parametrize("copy", ["a base backup", "a standby that lagged", "a second primary"])
+def test_a_copy_of_a_database_does_not_refund_again(fleet, shop, copy):
+    fleet.launch()
+    database, url = shop.database, shop.database.url()
+    shop.sell(gate := shop.start(0, REFUNDS), CALLS)
+    if copy == "a base backup":
+        database.snapshot()
+    else:
+        standby = database.standby(fleet.address(), is_synchronous=False)
+        standby.promote()
+        url = url.replace(database.address, standby.address)
+    if copy == "a second primary":
+        # It has more commits than the first will ever have.
+        second = shop.start(1, REFUNDS, url)
+        for _ in range(30):
+            shop.sell(second, 0)
+    require(refund(fleet, gate) == CREDIT)
+    shop.kill(0)
+    if copy == "a base backup":
+        database.roll_back()
+    if copy != "a second primary":
+        shop.spawn(1, REFUNDS, url)
+    assert_refuses_to_refund(fleet, shop.names[1], f"http://{fleet.host}:8403")
+
+
+def test_a_machine_that_is_restored_with_its_file_does_not_refund_again(fleet):
+    fleet.launch()
+    gate = fleet.gate(settings=REFUNDS)
+    fleet.sell(gate, fleet.payment(gate, CALLS * PRICE))
+    fleet.kill("gate", how=signal.SIGTERM)
+    shutil.copytree(data := fleet.folder / "gate-data", snapshot := fleet.folder / "snapshot")
+    records = {
+        file: file.read_bytes()
+        for place in ("/dev/shm", "/var/tmp")
+        for file, folder in records_in(Path(place))
+        if folder.is_relative_to(data.resolve())
+    }
+    require(refund(fleet, fleet.gate(settings=REFUNDS)) == CREDIT)
+    fleet.kill("gate")
+    shutil.rmtree(data)
+    snapshot.rename(data)
+    for file, content in records.items():
+        file.write_bytes(content)
+    fleet.spawn("restored", "gate gate.toml")
+    assert_refuses_to_refund(fleet, "restored", gate)
+    assert "the ledger shows" in fleet.log("restored")
+
+
+@pytest.mark.parametrize("is_backup", [True, False])
+def test_a_forgotten_database_whose_server_has_restarted_is_a_backup_unless_it_is_adopted(fleet, shop, is_backup):
+    """The ledger has no position that could tell."""
+    fleet.launch()
+    shop.sell(gate := shop.start(0, REFUNDS), CALLS + 1)
+    shop.database.snapshot()
+    fleet.sell(gate, used := shop.signer(gate).header(0))
+    shop.kill(0), shop.database.kill()
+    (shop.database.roll_back if is_backup else shop.database.start)()
+    shop.do("forget-store")
+    if not is_backup:
+        shop.do("adopt-store")
+    shop.start(0, REFUNDS)
+    assert (fleet.buy(gate, used)[0], refund(fleet, gate)) == (402, 0 if is_backup else CREDIT)
+
+
+def test_a_refund_needs_no_money_on_the_hot_key(fleet):
+    fleet.launch()
+    gate, before = fleet.gate(settings=REFUNDS), fleet.balance("payer")
+    fleet.do(f"transfer {fleet.balance('shop') - FEE} --to {fleet.keys['owner']} --key shop.key")
+    fleet.sell(gate, fleet.payment(gate, CALLS * PRICE))
+    assert (refund(fleet, gate), fleet.balance("payer")) == (CREDIT, before + CREDIT - FEE)
