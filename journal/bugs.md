@@ -155,6 +155,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [On a starved machine, the test of a validator that spends another's time failed with a voucher that timed out](bug-new-attacker-starves-the-tests-client.md) | None. Only the test changed. |
 | [After an outage, a hub whose replicas all had narrow links needed far longer for its backlog than they could carry it in](bug-new-backlog-on-narrow-links.md) | The messages between replicas change; a leader with a narrow link hands over only to a follower whose link is about twice as wide; while its entries are slow, each follower spends up to a quarter of its link on tests. |
 | [A store that was restored from a backup refunded the same credit again](bug-new-backup-refunds-twice.md) | A backup's credit is refunded only on the provider's word, and cannot be the first payment of a call that is partly prepaid. |
+| [The books said that nothing was missing, because other earnings made up for it](bug-new-books-hide-missing-money.md) | None |
 | [A wallet said that a payment was not taken, although an earlier try had left it pending](bug-new-busy-after-pending.md) | None. |
 | [A byte order mark hid the first customer in `api_key_file`](bug-new-byte-order-mark-hides-a-customer.md) | None. |
 | [A gateway that waited for the ledger at its start held the calls that a load balancer gave it](bug-new-calls-queue-at-a-starting-gateway.md) | A client with no retries that calls a lone gateway during its start is now refused, where it waited. |
@@ -185,6 +186,8 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A `due` whose request was cut off became credit for other calls, and its own call failed](bug-new-cut-due-pays-for-other-calls.md) | If that payer never comes back, its payment is credit only when the answer is dropped. |
 | [A `move` that had been cut short exited with 0 if the target account had any deposit](bug-new-cut-move-passes-for-finished.md) | The ledger's record of an account has one more field. |
 | [A relay told a provider that it was cut off, just after it had passed on the hub's answer](bug-new-cut-off-after-an-answer.md) | None. |
+| [One damaged stored answer stopped every instance until a backup was restored](bug-new-damaged-answer-stops-the-store.md) | None |
+| [A promoted standby was never used if it was far away and the old primary still ran](bug-new-distant-primary-is-never-used.md) | A command, or an instance that starts, waits up to `connect_timeout` for a host that is silent. |
 | [With a very short retry horizon, vouchers that were sent again and refused were answered only a few in each round trip](bug-new-distant-replicas-after-amnesia.md) | An old log could replay to other answers, so the folders' format becomes 13 and the version between replicas 17. During a batch a hub may hold that batch's voids beyond its limit. |
 | [`hub drain` exited with 1 although it had stopped the hub's intake for good](bug-new-drain-fails-although-drained.md) | None. |
 | [An answer that was dropped unpaid was then charged in full from its payer's credit](bug-new-dropped-answer-paid-from-credit.md) | A provider gets no more than a call's funds for an answer that it drops. |
@@ -213,6 +216,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After `forget-store`, a frozen hub's receipts were never presented, and every command exited with 0](bug-new-forget-store-at-a-frozen-hub.md) | During any hub's window, `forget-store` needs the old store or `--lost`. |
 | [`forget-store` hid a receipt in three more ways](bug-new-forget-store-before-a-freeze.md) | While any hub posts no root, `forget-store` needs the old store or `--lost`. |
 | [`forget-store` hid a member's open receipt, and `exit` then said that nothing was unpaid](bug-new-forget-store-hides-a-members-receipt.md) | While a hub posts no root, `forget-store` also needs `--lost` if a member has takings in no root there, or an allowance in hand. |
+| [After a restore, forget-store and exit each asked for the other](bug-new-forget-store-refuses-a-backup.md) | None |
 | [A backup from before its store became a member was counted twice, so later lost answers got no credit](bug-new-former-holders-backup-counted-twice.md) | A backup of the named store cannot join that store's count. |
 | [A relay with little room in its queue carried only that much in each round trip](bug-new-frame-cut-to-fit.md) | A link's queue at a relay can exceed its limit by one frame of 512 vouchers. |
 | [While no validator answered, the watcher began to present 22 s after a freeze](bug-new-freeze-unseen-while-fetching-proofs.md) | While it fetches proofs ahead of a freeze, the watcher looks the hub up each second. |
@@ -242,6 +246,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A gateway that was killed or stopped while it synced a charge kept that charge, though the payer got no answer](bug-new-killed-between-charge-and-answer.md) | Each call makes two small writes to a file in `/dev/shm`, and adds two records to the store's log. Not measured. |
 | [A voucher that landed after its wallet had taken it for lost used up another call's ceiling](bug-new-late-voucher-uses-up-a-ceiling.md) | In one of 40,000 random histories a hostile site got more than before, within the sum of the calls' ceilings. |
 | [A leader whose link was too narrow for the load kept the lead, and vouchers waited up to 25 s](bug-new-leader-behind-a-narrow-link.md) | The entries that are on their way at the handover are sent again. |
+| [URLs that psql takes were refused](bug-new-libpq-url-is-refused.md) | None |
 | [A follower could purge the log that a peer needed, if that peer had only just fallen silent](bug-new-log-purged-for-a-follower-just-gone.md) | A purge waits for the peers' next reports. |
 | [A log line that could not be written aborted a node, and one that blocked hung it](bug-new-log-that-cannot-be-written.md) | One more thread in each process. A process that is killed can lose its last lines of the log. |
 | [An unfinished handshake held more memory than the documents said](bug-new-long-hello.md) | A node closes a caller that sends more than 8 KiB in its TLS handshake. |
@@ -282,6 +287,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A new count forgot a stopped member's open receipts, and `exit` said that nothing was unpaid](bug-new-new-count-forgets-a-members-receipts.md) | The store's format changed. If that member's store is lost, the holder's `exit`, `claim` and `statement` go on reporting the loss at that hub. |
 | [An instance that started during an outage of PostgreSQL closed the other instances' calls](bug-new-new-instance-closes-live-calls.md) | If every instance is replaced at once, the dead ones' calls stay open for the first six seconds of the new ones. |
 | [A newest log file that was emptied or overwritten passed for an unused one, and its receipts were lost](bug-new-newest-log-file-destroyed.md) | One more small write and sync for each log file; a group of one waits for that sync, at its start and once in each 64 MiB of log; the folder's format is now 11, and the replicas' version 15. |
+| [After an outage, an instance sold nothing until a backup had ended](bug-new-no-sales-during-a-backup.md) | The database's user must keep the right to create a table in its schema. |
 | [After a lost reply, a wallet whose limit the call had reached exactly could not fetch the answer that it had paid for](bug-new-no-unit-left-to-fetch-an-answer.md) | None. The fetch used to take a step of 1, and now takes no money. |
 | [Node took a broken answer for a whole one, if the gateway was stopping or had not read the whole upload](bug-new-node-takes-a-cut-answer-for-whole.md) | An answer of unknown length does not announce that its connection will close, so a client's next request on it may fail, uncharged. |
 | [After a reboot, a gateway that was started on an old copy of its folder served from old books](bug-new-old-copy-after-a-reboot.md) | One more write after each of the store's syncs, and two small files in `/var/tmp` for each store. Those of deleted folders are removed only to make room, beyond 1,024 files. |
@@ -339,6 +345,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [The adapter for `requests` paid for an upload from a file or a generator, and sent no body](bug-new-requests-adapter-empty-upload.md) | Such a body is read into memory first, as the other transports do. |
 | [Five reservations used up a payer's fees, so its whole deposit stayed in the pool](bug-new-reservations-use-up-fees.md) | The ledger has one more table, and carries one free transaction for each reserved pair. A refund settles its pairs in turn, one block each. |
 | [A restarted gateway said that it was ready, and then took no payment while the ledger was away](bug-new-restarted-gateway-needs-the-ledger.md) | A gateway lists the hubs once before it listens. |
+| [A database that was restored by the documented steps refunded twice, and served a used header](bug-new-restored-database-refunds-twice.md) | After `forget-store`, a sound database whose server has restarted needs `adopt-store`, or it counts as a backup. |
 | [After a lost reply, a wallet signed a whole `due` again, and could pass its ceiling with the answer paid for](bug-new-retry-signs-the-due-again.md) | One more request if the lost payment turns out not to have been made. |
 | [A change to the voids came with no new version, so an upgraded replica replayed its log differently](bug-new-rule-changed-without-a-version.md) | The folders' format becomes 10, the version between replicas 14, and the protocol's 5. |
 | [After `forget-store`, `exit` said that nothing was unpaid while another store had a receipt](bug-new-sales-that-a-new-count-never-hears-of.md) | A holder stops selling after an hour without the ledger, and a member after an hour without its holder. If a hub's frozen root is older than three hours after a change of store, `exit` exits with 1 there, and so do `claim` and `statement` during its window. A lost member's allowance counts as not reported at such a hub for good. The store's format changed. |
@@ -399,6 +406,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [The check of the promises demanded that a hub know of a deposit that it had not been able to read](bug-new-unconfirmed-deposit-counted-by-the-check.md) | None in the system. After a fault that kept a hub from the ledger, the check allows it up to 10 s to read a deposit that it has not confirmed. |
 | [The books counted a call whose charge was undone](bug-new-undone-charge-stays-counted.md) | None. The count has the same bytes, and is now signed. Counts that were saved too high stay so. |
 | [If a member was killed before it heard a decision, and the count then moved, that payment got no credit](bug-new-unheard-decision-lost-in-a-swap.md) | A former holder sends its decisions and its saved tallies before it joins the next count, in a new message of version 6 between instances. |
+| [A copy of a store that nobody had noticed refunded the same credit again](bug-new-unnoticed-copy-refunds-twice.md) | A block and one fee of the hot key for each round of refunds. Release 0.2.0 takes a file that has refunded since for an old copy. |
 | [`accept --attempt` with no price reported 30 for a step of 10, and refused the next step](bug-new-unpriced-step-takes-a-later-one.md) | None. |
 | [A witness that could not be reached for a moment was removed first](bug-new-unreachable-witness-removed.md) | None. |
 | [With `upstream_drains_bodies`, a junk body still got much of an answer and its price back](bug-new-unread-body-with-draining.md) | An API that resets its connection in a crash, after a request with a body, now earns its price with this setting too. |
