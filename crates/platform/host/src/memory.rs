@@ -119,7 +119,8 @@ fn make_room(directory: &Path) -> io::Result<()> {
         Vec::from_iter(links.iter().filter_map(|link| Some((abandoned_since(link)?, link))));
     abandoned.sort_unstable();
     let surplus = abandoned.len().saturating_sub(FILES_KEPT);
-    abandoned.into_iter().take(surplus).try_for_each(|(_, link)| remove_with_file(link))
+    // It releases no record, since a record that is being made again holds its lock here.
+    abandoned.into_iter().take(surplus).try_for_each(|(_, link)| unlink_with_file(link))
 }
 
 /// A container that shares `/dev/shm` cannot see another's folder, so a file that is in use stays.
@@ -141,9 +142,12 @@ fn links(directory: &Path) -> io::Result<Vec<PathBuf>> {
 }
 
 fn remove_with_file(link: &Path) -> io::Result<()> {
-    let file = link.with_extension("");
-    record::release(&file);
-    remove_if_present(&file)?;
+    record::release(&link.with_extension(""));
+    unlink_with_file(link)
+}
+
+fn unlink_with_file(link: &Path) -> io::Result<()> {
+    remove_if_present(&link.with_extension(""))?;
     remove_if_present(link)
 }
 
@@ -212,6 +216,24 @@ mod tests {
         fs::remove_file(taken).unwrap();
         assert_eq!(open(), first);
         assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn a_removed_record_is_made_again_although_that_must_make_room() {
+        let [place, ours, theirs] = temporary();
+        let place_name = place.path().to_str().unwrap();
+        let record = Record::open(place_name, ours.path(), "ours").unwrap();
+        let directory = private_directory(place_name).unwrap();
+        let oldest = open_in(&directory, theirs.path(), "oldest").unwrap();
+        oldest.set_modified(SystemTime::now() - UNUSED_AFTER * 3).unwrap();
+        plant(&directory, theirs.path());
+        drop(theirs);
+        fs::remove_file(directory.join("ours")).unwrap();
+        let (done, written) = std::sync::mpsc::channel();
+        std::thread::spawn(move || done.send(record.set_len(3)));
+        written.recv_timeout(Duration::from_secs(30)).expect("a deadlock").unwrap();
+        assert_eq!(fs::read(directory.join("ours")).unwrap(), [0; 3]);
+        assert_eq!(oldest.metadata().unwrap().nlink(), 0);
     }
 
     /// Adds as many unused files for `folder` as are kept.
