@@ -15,6 +15,13 @@ groups:
         annotations:
           summary: "No replica of {{ $labels.group }} serves. Each one's /readyz says why."
 
+      - alert: GroupAwaitsOperator
+        expr: max by (group) (meterline_awaits_operator) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "Most disks of {{ $labels.group }} are lost or may be old. It will not go on by itself."
+
       - alert: ReplicaDown
         expr: up{job="meterline", group!~"validator.*"} == 0
         for: 2m

@@ -1,6 +1,6 @@
 # With one of three replicas down, a reboot of a second stops the hub until the first is back
 
-State: limit
+State: open
 Symptom: With one of three replicas down, a reboot of a second stops the hub until the first is back or is declared lost. A group of five rides this out.
 Found by: a search of the project's own records
 
@@ -14,5 +14,8 @@ The 10 s are therefore missed, and the only way to keep them would let an old di
 
 **What was done.** A replica now logs why it does not trust its record, and [a neighbour no longer erases it](bug-new-witness-removed-by-a-neighbour.md). An operator can now [declare the missing replica lost](membership.md). None of these is a fix.
 A fix needs a record that outlives a reboot and is not rewound with the disk, such as a hardware counter. A group of five rides out both faults.
+
+**A record from a clean stop** in `/var/tmp` would let a planned reboot skip the barrier. It was worked through, and not built. A snapshot of the stopped machine holds that record too, and can use it a second time with the peer that was down, which has heard of nothing since.
+One restored machine would then lose receipts, where today it loses none. So the record must name the one peer that may honour it, once, and every later start must wait for that peer, even one that needs no record. That rule has no model yet.
 
 **The test.** `with_one_of_three_down_a_second_is_rebooted_without_waiting_for_it`.

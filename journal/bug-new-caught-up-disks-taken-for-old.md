@@ -1,16 +1,15 @@
-# Old copies that caught up on other machines are taken for old on their first machines, and the group waits
+# Old copies that caught up on other machines are taken for old on their first machines
 
-State: open
-Symptom: A hub waits for an operator if most of its replicas move back to their first machines at once, after running elsewhere from old copies.
+State: fixed
 Found by: a tester of the core
+Cost: A majority that moves back at once still needs `member adopt`, as after any such move.
 
-This is an outage that needs an operator. Nothing is lost, and no answer is wrong.
+One replica at a time moved to a second machine with an earlier copy of its folder, and caught up there. Later a majority moved back at once, each with its current disk.
+Each first machine said that the disk was older than the one it last wrote. The only way on was the unsafe flag. Nothing was lost.
 
-One replica at a time moves to a second machine with an earlier copy of its folder, and catches up there. Later a majority moves back at once, each with its current disk.
-Each first machine says that the disk is older than the one it last wrote, and the group waits as it does after [a lost majority](../docs/operations.md#a-lost-majority).
+**The cause.** The replica caught up without raising its generation. Its log files were numbered on from the copy's, and stayed below the first machine's watermark.
 
-**The cause.** The second machine cannot know that the copy is old, so the replica catches up without raising its generation. Its log files are numbered on from the copy's, and stay below the first machine's watermark until enough new ones have been started.
+**The fix.** A replica raises its generation whenever it passes the barrier on a machine that did not know its disk. That is safe now that [a group of old copies cannot pass](bug-new-old-disks-on-other-machines.md).
+The first machines cannot tell these disks from backups that were taken on the second ones, so the group must still wait for a word. Generations of different machines are ordered by the date, so a clock that is far behind can still make a disk look old.
 
-**No fix was tried.** A replica could raise its generation whenever it was behind at its start. That also happens after most reboots, so more [old copies would look new](bug-new-old-disks-on-other-machines.md), and that loses receipts.
-
-**The test.** `test_disks_that_caught_up_elsewhere_are_not_taken_for_old`.
+**The test.** `test_disks_that_caught_up_elsewhere_are_not_taken_for_old`. It used to demand that the group serve with no word, which would have lost receipts in the other case.

@@ -30,7 +30,7 @@ PROCESS = {
 }
 CONNECTIONS = 'listener_connections{port="public",class="established"}'
 NODE = PROCESS | {CONNECTIONS: 50, 'listener_reserved_connections{port="public",class="established"}': 100}
-REPLICA = NODE | {"serving": 1, "leading": 0, "awaited_replicas": 0}
+REPLICA = NODE | {"serving": 1, "leading": 0, "awaited_replicas": 0, "awaits_operator": 0}
 HUB = REPLICA | {
     "hub_frozen": 0,
     "hub_retirement": 0,
@@ -91,6 +91,11 @@ CASES = {
     "a hub is down": ({"hub0": DOWN}, "GroupNotServing", "ReplicaDown"),
     "a hub does not serve": ({"hub0": {"serving": 0}}, "GroupNotServing", "ReplicaNotServing"),
     "the restart barrier": ({"hub0-1": {"serving": 0, "awaited_replicas": 1}}, "", "ReplicaAtRestartGate"),
+    "a lost majority": (
+        {"hub0": {"serving": 0, "awaits_operator": 1}},
+        "GroupAwaitsOperator GroupNotServing",
+        "ReplicaNotServing",
+    ),
     "a hub is frozen": ({"hub0": FROZEN}, "HubFrozen", ""),
     "a hub is frozen while it drains": ({"hub0": FROZEN | {"hub_retirement": 2}}, "HubFrozen", ""),
     "a foreign root": ({"hub0": {"hub_foreign_root": 1}}, "HubForeignRoot", ""),

@@ -92,7 +92,7 @@ class SampleFleet(Fleet):
 
 
 class OldFleet(SampleFleet):
-    """An unpacked sample, with nothing running, on a machine that has no record of it."""
+    """An unpacked sample, with nothing running, on a machine that knows only its replicas' folders."""
 
     def __init__(self, folder, name):
         super().__init__(folder / name)
@@ -105,16 +105,19 @@ class OldFleet(SampleFleet):
         # Its addresses are on its ledger, and its records go by its ids. So the tests of one sample take turns.
         self.turn = until("another test of this sample to end", self.take_turn, seconds=900)
         self.forget_records()
+        self.restore_records(of_replicas=True)
 
     def take_turn(self):
         with suppress(OSError):
             return socket.create_server((self.host, 11999))
 
-    def restore_records(self):
-        """Makes this the machine that wrote the sample."""
+    def restore_records(self, of_replicas=False):
+        """Makes this the machine that wrote the sample's stores, or its replicas' folders."""
         for place, (directory, prefix) in record_places().items():
             directory.mkdir(mode=0o700, exist_ok=True)
             for name, (folder, content) in self.facts["records"][place].items():
+                if folder.startswith("out/") != of_replicas:
+                    continue
                 (directory / f"{prefix}{name}.folder").symlink_to((self.folder / folder).resolve())
                 (directory / f"{prefix}{name}").write_bytes(bytes.fromhex(content))
 

@@ -1,12 +1,12 @@
 """A machine tells an old disk from a sound one, also after its replica has been rebuilt from an empty folder."""
 
+import re
 import shutil
 import signal
 
-import pytest
-
 from disks import records_of
 from fleet import VALIDATORS, until, within
+from layout import role_of
 
 HUB = [f"hub0-{index}" for index in range(3)]
 
@@ -64,8 +64,21 @@ def records(fleet, node):
     return [file for place in ("/dev/shm", "/var/tmp") for file in records_of(data(fleet, node), place)]
 
 
+def adopt(fleet, node):
+    command = f"{role_of(node)} member adopt --node out/{node}/node.toml"
+    option = until("the start's number", lambda: re.search(r"--start \d+", fleet.run(command).err))
+    fleet.do(f"{command} {option[0]}")
+
+
+def awaits_operator(fleet, nodes):
+    return all("waits for its operator" in fleet.look(node, "/readyz")[1] for node in nodes)
+
+
 def move_away_and_back(fleet, change_disk):
-    """Each replica in turn moves to a second machine. Then all move back at once, with their disks, and must serve."""
+    """Each replica in turn moves to a second machine. Then all move back at once, with their disks.
+
+    Backups from the second machines would look the same, so they serve at the operator's word, with nothing lost.
+    """
     first_machines = {}
 
     def move(node):
@@ -81,6 +94,10 @@ def move_away_and_back(fleet, change_disk):
     for file, content in first_machines.items():
         file.write_bytes(content)
     fleet.start(*HUB)
+    assert within(30, lambda: awaits_operator(fleet, HUB))
+    assert not [node for node in HUB if (data(fleet, node) / "lost-data").exists()]
+    for node in HUB[:2]:
+        adopt(fleet, node)
     assert within(30, lambda: all(map(fleet.is_ready, HUB))), fleet.log(HUB[0]).splitlines()[-1]
     assert int(fleet.spent()) == 100
 
@@ -91,7 +108,6 @@ def test_sound_disks_are_not_taken_for_old_on_machines_that_ran_their_replicas_b
     move_away_and_back(fleet, lambda node: trigger and replace_disk(fleet, node))
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-caught-up-disks-taken-for-old.md")
 def test_disks_that_caught_up_elsewhere_are_not_taken_for_old(fleet, trigger):
     """Trigger: each replica moves to the second machine with an earlier copy of its disk. Else its disk goes along."""
     fleet.launch(replicas=3)

@@ -1,6 +1,6 @@
 //! Accidents: the validators are away, or an operator restores a hub from a backup.
 
-use std::{fs, process::Command, time::Duration};
+use std::{fs, path::Path, process::Command, time::Duration};
 
 use meterline_client::{Outcome, Reason};
 use meterline_cluster::Group;
@@ -87,6 +87,7 @@ async fn a_hub_restored_from_a_backup_stops_and_locks_nothing() {
     let route = shop.fleet.route(HUB);
     let status = async || route.status(0, Duration::from_secs(1)).await;
     until("the restored hub", async || status().await.is_ok()).await;
+    adopt(&hub.config);
     tokio::time::sleep(Duration::from_secs(3)).await;
     shop.fleet.members(Group::Ledger).for_each(|node| node.resume().unwrap());
 
@@ -97,4 +98,13 @@ async fn a_hub_restored_from_a_backup_stops_and_locks_nothing() {
     assert!(matches!(outcome, Outcome::Unknown { .. }), "{outcome:?}");
     shop.freeze().await;
     shop.assert_pays_out(&[100, 700]).await;
+}
+
+/// Gives an operator's word for a replica's folder.
+fn adopt(config: &Path) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_meterline"));
+    command.args(["hub", "member", "adopt", "--node"]).arg(config);
+    let advice = String::from_utf8(command.output().unwrap().stderr).unwrap();
+    let option = advice.split('`').nth(1).expect("the refusal names the start");
+    assert!(command.args(option.split(' ')).output().unwrap().status.success());
 }

@@ -70,6 +70,15 @@ enum Command {
         #[arg(required = true, value_name = "ID")]
         ids: Vec<u8>,
     },
+    /// Vouch that this replica's folder is the last that it wrote, though its machine does not know it
+    ///
+    /// A group needs this only when most of its replicas have moved at once. Never adopt a backup,
+    /// since that loses confirmed data. Read "Moving most replicas at once" in docs/operations.md.
+    Adopt {
+        /// The number of the replica's present start. Without it, the command only prints that number
+        #[arg(long, value_name = "NUMBER")]
+        start: Option<u64>,
+    },
 }
 
 impl Args {
@@ -105,6 +114,7 @@ impl Command {
     fn request(&self) -> admin::Command {
         admin::Command::Change(match self {
             Self::List => return admin::Command::List,
+            Self::Adopt { start } => return admin::Command::Adopt { start: *start },
             Self::DeclareLost { ids } => {
                 return admin::Command::DeclareLost(ids.iter().copied().map(ReplicaId).collect());
             }

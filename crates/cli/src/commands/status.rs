@@ -238,6 +238,9 @@ fn role(replica: u8, leader: Option<u8>, serving: bool, waiting_for: &[u8]) -> S
         (true, _) if leader == Some(replica) => "leader".into(),
         (true, _) => "follower".into(),
         (false, []) => "not serving;".into(),
-        (false, others) => format!("waits for replicas {others:?};"),
+        (false, others) => match meterline_protocol::Awaited::of(replica, others) {
+            Some(awaited) => format!("{awaited};"),
+            None => format!("waits for replicas {others:?};"),
+        },
     }
 }

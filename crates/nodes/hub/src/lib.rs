@@ -177,6 +177,7 @@ pub async fn run_with(
         error = steward::run(&hub, &ledger) => Err(error),
         never = duties::run(&hub, &ledger) => match never {},
         never = hub.report_foreign_root() => match never {},
+        never = hub.replica.confirm_founding(steward::has_no_root(&hub, &ledger)) => match never {},
         never = hub.keep_phase() => match never {},
         never = rates::run(&hub) => match never {},
     };

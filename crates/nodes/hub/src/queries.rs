@@ -116,15 +116,20 @@ async fn pair(hub: &Hub, account: AccountIndex, provider: ProviderId) -> Result<
 }
 
 pub fn status(hub: &Hub) -> Status {
-    let replica = hub.replica.status().borrow().clone();
+    let mut replica = hub.replica.status().borrow().clone();
     let (computed, computed_at_ms) = hub.roots.newest_epoch().unwrap_or((Epoch(0), 0));
     let fees = *hub.fees.lock();
     let head = hub.view.verified_head().clone();
+    let id = hub.config.replica.id;
+    // A ledger that is being founded goes by this, so only a replica that has caught up says it.
+    if replica.serving && head.terms.name.is_none() && head.epochs.posted == Epoch(0) {
+        replica.awaited = Some(meterline_protocol::Awaited::Founding);
+    }
     Status {
-        replica: hub.config.replica.id.0,
+        replica: id.0,
         leader: replica.leader.map(|leader| leader.0),
         serving: *hub.phase.borrow() == Phase::Serving,
-        waiting_for: replica.waiting_for.iter().map(|replica| replica.0).collect(),
+        waiting_for: replica.public_waiting_for(id),
         epoch: head.epochs.open,
         computed,
         posted: head.epochs.posted,

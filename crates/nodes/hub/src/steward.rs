@@ -32,6 +32,23 @@ pub async fn run(hub: &Hub, ledger: &dyn Ledger) -> Error {
     }
 }
 
+/// A hub gives no receipt before its first root is on the ledger (R14), so until then it can be founded.
+pub async fn has_no_root(hub: &Hub, ledger: &dyn Ledger) -> bool {
+    admission(hub, ledger).await.newest.is_none()
+}
+
+/// What the ledger says of this hub, once it says anything.
+async fn admission(hub: &Hub, ledger: &dyn Ledger) -> HubInfo {
+    let id = hub.config.hub;
+    loop {
+        match ledger.hub(id).await {
+            Ok(Some(info)) => return info,
+            Ok(None) => complain(format!("hub {id} is not admitted yet")).await,
+            Err(error) => complain(error).await,
+        }
+    }
+}
+
 /// Every replica says which root it computed, and stops if the majority says otherwise (R8).
 async fn attest(hub: &Hub) -> Error {
     let replica = hub.config.replica.id.0;
@@ -118,12 +135,10 @@ async fn keep_copying_terms(hub: &Hub, ledger: &dyn Ledger) -> Error {
 }
 
 async fn copy_terms(hub: &Hub, ledger: &dyn Ledger) -> Result<(), Error> {
-    let id = hub.config.hub;
     let terms = loop {
-        match tokio::try_join!(biased; ledger.hub(id), ledger.status()) {
-            Ok((Some(info), status)) => break terms(hub, info, status.terms.lease())?,
-            Ok((None, _)) => complain(format!("hub {id} is not admitted yet")).await,
-            Err(error) => complain(error).await,
+        match tokio::join!(biased; admission(hub, ledger), ledger.status()) {
+            (info, Ok(status)) => break terms(hub, info, status.terms.lease())?,
+            (_, Err(error)) => complain(error).await,
         }
     };
     while hub.view.head.borrow().terms != terms {

@@ -13,6 +13,7 @@
 mod config;
 mod connection;
 mod copies;
+mod founding;
 mod intake;
 mod machine;
 mod pacer;
@@ -65,6 +66,7 @@ pub async fn run_with(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     let (machine, view) = Mock::new(Chain::new(&genesis)?);
+    let first_hubs = Vec::from_iter(genesis.hubs.iter().map(|hub| hub.admission.clone()));
     drop(genesis);
     let (id, ledger) = (config.replica.id, view.chain().read(|chain| chain.book().ledger()));
     let addresses = [&*config.listen, &*config.admitted_listen];
@@ -79,11 +81,13 @@ pub async fn run_with(
         Replicated { id, replica: replica.clone(), intake, serving: is_serving.subscribe() }
     });
     let serving = server.start(&host, &view, backends, &probe);
+    let has_never_run = founding::has_never_run(&host, ledger, first_hubs);
     let result = tokio::select! {
         () = shutdown => Ok(()),
         error = replica.failed() => Err(error.into()),
         () = pacer::run(&replica, view, &*host.system) => Ok(()),
         never = replicated::follow_serving(&replica, &is_serving) => match never {},
+        never = replica.confirm_founding(has_never_run) => match never {},
         never = serving => match never {},
     };
     replica.stop().await;

@@ -40,7 +40,7 @@ impl Backend for Replicated {
             replica: self.id.0,
             leader: raft.leader.map(|leader| leader.0),
             serving: raft.serving,
-            waiting_for: raft.waiting_for.iter().map(|replica| replica.0).collect(),
+            waiting_for: raft.public_waiting_for(self.id),
         }
     }
 

@@ -24,6 +24,11 @@ fn key(n: u8) -> SecretKey {
     SecretKey::from_seed([n; 32])
 }
 
+/// Tests run side by side, and a machine knows a replica by its key.
+fn replica_key(address: &str) -> SecretKey {
+    SecretKey::from_seed(meterline_protocol::Hash::of(&[address.as_bytes()]).0)
+}
+
 fn genesis() -> Genesis {
     // Transactions are free here, so that balances show only what was transferred.
     let terms = Terms { fee: Amount::ZERO, ..Terms::default() };
@@ -67,8 +72,9 @@ impl Group {
             Vec::from_iter(ports.iter().map(|p| p.local_addr().unwrap().to_string()));
         let admitted = addresses.split_off(2 * usize::from(size));
         let peers = addresses.split_off(size.into());
-        let member = |(n, at)| format!("{{ address = '{at}', key = '{}' }}", key(n).public());
-        let members = Vec::from_iter((100..).zip(&peers).map(member)).join(", ");
+        let member =
+            |at: &String| format!("{{ address = '{at}', key = '{}' }}", replica_key(at).public());
+        let members = Vec::from_iter(peers.iter().map(member)).join(", ");
         let config = |n: usize| {
             let (folder, listen, peer) = (folder.path().display(), &addresses[n], &peers[n]);
             let admitted = &admitted[n];
@@ -101,7 +107,8 @@ impl Group {
     }
 
     fn run(&mut self, n: usize, host: Host) {
-        let identity = Identity { key: key(99), replica_key: key(100 + n as u8) };
+        let identity =
+            Identity { key: key(99), replica_key: replica_key(&self.configs[n].replica.listen) };
         let (stop, stopped) = oneshot::channel();
         let shutdown = async { drop(stopped.await) };
         let node = run_with(

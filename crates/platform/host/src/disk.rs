@@ -38,6 +38,10 @@ pub trait Disk: Send + Sync {
     fn memory_file(&self, name: &str) -> io::Result<Arc<dyn File>>;
     /// The same, but on the machine's own disk, where it outlasts a reboot.
     fn lasting_file(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Renames the memory file and the lasting file, if an earlier release has left any as `from`.
+    fn rename_machine_files(&self, _from: &str, _to: &str) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Writes and changes of size survive a loss of power only after [`File::sync`].
@@ -136,6 +140,10 @@ impl Disk for Folder {
 
     fn lasting_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         Ok(Arc::new(crate::memory::open_lasting(&self.path, name)?))
+    }
+
+    fn rename_machine_files(&self, from: &str, to: &str) -> io::Result<()> {
+        crate::memory::rename(from, to)
     }
 }
 

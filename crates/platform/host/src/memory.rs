@@ -51,6 +51,21 @@ fn open_in(directory: &Path, folder: &Path, name: &str) -> io::Result<fs::File> 
     fs::File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 
+/// Renames the memory file and the lasting file `from`, where they exist. Neither may be open.
+pub fn rename(from: &str, to: &str) -> io::Result<()> {
+    let rename_in = |place, from: &str, to: &str| {
+        let directory = private_directory(place)?;
+        let from = directory.join(from);
+        if from.try_exists()? {
+            fs::rename(&from, directory.join(to))?;
+            remove_if_present(&from.with_extension(LINK_EXTENSION))?;
+        }
+        Ok(())
+    };
+    let lasting = rename_in(LASTING, from, to);
+    rename_in(MEMORY, &of_this_boot(from)?, &of_this_boot(to)?).and(lasting)
+}
+
 /// Removes the memory file `name`, and no other.
 pub fn remove(name: &str) -> io::Result<()> {
     let path = private_directory(MEMORY)?.join(of_this_boot(name)?);

@@ -3,6 +3,7 @@
 use std::fmt::{self, Debug};
 
 use meterline_protocol::{
+    Awaited,
     hub::{self, Traffic, WAIT_BOUNDS_US},
     ledger,
 };
@@ -49,12 +50,19 @@ impl Role<'_> {
         self.leader == Some(self.replica)
     }
 
+    fn awaited(&self) -> Option<Awaited> {
+        Awaited::of(self.replica, self.waiting_for)
+    }
+
     /// Why it does not serve, if it does not.
     pub fn hindrance(&self) -> Option<String> {
-        (!self.serving).then(|| match (self.waiting_for, self.leader) {
-            ([], None) => "has no leader".into(),
-            ([], Some(_)) => "is catching up, or its hub has no lease (R14)".into(),
-            (others, _) => format!("waits at the restart barrier for replicas {others:?} (R7)"),
+        (!self.serving).then(|| match (self.awaited(), self.waiting_for, self.leader) {
+            (Some(awaited), ..) => awaited.to_string(),
+            (None, [], None) => "has no leader".into(),
+            (None, [], Some(_)) => "is catching up, or its hub has no lease (R14)".into(),
+            (None, others, _) => {
+                format!("waits at the restart barrier for replicas {others:?} (R7)")
+            }
         })
     }
 }
@@ -236,7 +244,12 @@ impl<R: Replica> Vitals for R {
             (
                 "awaited_replicas",
                 "Peers it waits for at the restart barrier",
-                role.waiting_for.len() as f64,
+                if role.awaited().is_some() { 0.0 } else { role.waiting_for.len() as f64 },
+            ),
+            (
+                "awaits_operator",
+                "1 while no majority of its group's disks is known to be current",
+                (role.awaited() == Some(Awaited::Operator)).into(),
             ),
         ])?;
         Replica::measure(self, sheet)
@@ -298,6 +311,8 @@ mod tests {
             (false, None, &[], "no leader"),
             (false, Some(1), &[], "catching up"),
             (false, None, &[2], "restart barrier for replicas [2]"),
+            (false, None, &[0], "waits for its operator"),
+            (false, None, &[255], "waits for the founding"),
         ] {
             let said = Role { replica: 0, leader, serving, waiting_for }.hindrance();
             assert!(said.as_deref().unwrap_or("ready").contains(words), "{said:?}");

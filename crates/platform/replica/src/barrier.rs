@@ -107,14 +107,19 @@ impl<'a> Round<'a> {
     /// Only an intact majority is sure to overlap the majority that confirmed each entry. Half of an
     /// even number will not do, since that entry may be from when there was one voter fewer.
     ///
-    /// A member that is declared lost may be the only one to know that another's disk is old, or that
-    /// the group has changed. So a disk then counts only if its own machine would know that too.
+    /// An old copy looks sound, so a disk counts only if something vouches for it (see `adoption`).
     fn has_intact_majority(&self, declared_lost: &[ReplicaId]) -> bool {
-        let is_unsound =
-            |it: &Report| it.lost_data || (it.is_on_new_machine && !declared_lost.is_empty());
+        let is_unsound = |it: &Report| it.lost_data || it.is_on_new_machine;
         let is_lost =
             |id| self.report_of(id).is_some_and(is_unsound) || declared_lost.contains(&id);
         self.group.is_minority(is_lost)
+    }
+
+    /// Whether most folders are as the founding left them, and none shows that the group has run.
+    pub fn looks_newly_founded(&self) -> bool {
+        let mut reports = self.answers.iter().map(|(_, it)| it).chain([&self.own]);
+        reports.all(|it| it.last <= Some(Position::default()))
+            && self.group.is_minority(|id| self.report_of(id).is_none_or(|it| it.lost_data))
     }
 
     /// Whether an operator may declare these members lost.
@@ -145,7 +150,7 @@ pub enum Step {
     AskLeader(ReplicaId),
     /// Somebody is missing.
     Wait,
-    /// A majority has lost data, so confirmed entries may be gone. An operator must decide.
+    /// No majority is known to be intact, so confirmed entries may be gone. An operator must decide.
     MajorityLost,
 }
 
@@ -181,11 +186,13 @@ impl RestartBarrier {
         }
     }
 
-    /// See [`crate::admin::Command::DeclareLost`].
+    /// Adds to those that are declared lost. See [`crate::admin::Command::DeclareLost`].
     pub fn declare_lost(&mut self, ids: &[ReplicaId]) {
-        if self.declared_lost != ids {
-            self.declared_lost = ids.into();
-            self.boots = None;
+        for id in ids {
+            if !self.declared_lost.contains(id) {
+                self.declared_lost.push(*id);
+                self.boots = None;
+            }
         }
     }
 
@@ -239,6 +246,7 @@ impl RestartBarrier {
         if self.is_reached_by(last) {
             self.is_open = true;
             self.lost_data = false;
+            self.declared_lost.clear();
             self.waiting_for.clear();
         }
         self.is_open
@@ -332,7 +340,12 @@ mod tests {
         for (reports, step, checked) in [
             ([sound, sound, moved, None], Found(floor(3, at(2, 5))), Ok(())),
             ([sound, moved, moved, None], MajorityLost, Err(Refusal::MajorityLost)),
-            ([moved; 4], Found(floor(3, at(2, 5))), Err(Refusal::Running(last[0]))),
+            ([moved; 4], MajorityLost, Err(Refusal::Running(last[0]))),
+            (
+                [sound, sound, moved, moved],
+                Found(floor(3, at(2, 5))),
+                Err(Refusal::Running(last[0])),
+            ),
             ([sound, sound, sound, None], Found(floor(3, at(2, 5))), Ok(())),
             ([sound, sound, lost, None], Found(floor(3, at(2, 5))), Ok(())),
             ([sound, lost, lost, None], MajorityLost, Err(Refusal::MajorityLost)),

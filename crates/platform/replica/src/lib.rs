@@ -17,13 +17,14 @@
 //! - `apply`: the machine's thread.
 //! - `membership`: who is in the group, and how an operator changes that.
 //! - `net`: authenticated links between replicas.
-//! - `barrier`, `rejoin`, `log::witness`, `incarnation`, `watermark`: the restart barrier (R7), which
-//!   keeps a replica with an old disk from voting.
+//! - `barrier`, `rejoin`, `log::witness`, `incarnation`, `watermark`, `adoption`: the restart barrier
+//!   (R7), which keeps a replica with an old disk from voting.
 //! - `confirm`, `audit`: an answer waits until a majority has the same results, and a replica whose
 //!   results differ stops (R8).
 //! - `leadership`, `timeouts`: a leader that makes no progress is replaced.
 //! - `policy`, `monitor`, `trim`: when to serve, checkpoint and purge.
 
+mod adoption;
 mod apply;
 mod audit;
 mod barrier;

@@ -101,7 +101,9 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>, liveness: watch::Send
     let mut votes = node.log.votes();
     loop {
         node.membership();
+        let awaited = node.adoption.lock().awaited();
         let mut status = Status {
+            awaited,
             waiting_for: node.barrier.lock().waiting_for().to_vec(),
             applied: node.progress.applied(),
             ..Status::default()

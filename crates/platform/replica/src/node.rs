@@ -21,12 +21,14 @@ use tokio::{
 
 use crate::{
     Config, Error, Machine, ReplicaId, Status,
+    adoption::Adoption,
     apply::{Applier, Peek, Progress, Worker},
     audit,
     barrier::{DiskState, RestartBarrier},
     checkpoint::{Checkpoints, Folder},
     confirm,
     error::Alarm,
+    format,
     lanes::{
         CommandCheck, Lanes, forward,
         merge::{self, Inlet},
@@ -50,7 +52,7 @@ use crate::{
     recover::{Recovered, recover},
     rejoin, scrub,
     threads::Threads,
-    watermark::Watermark,
+    watermark::{Copier, Watermark},
 };
 
 /// What the tasks of the raft thread share.
@@ -63,7 +65,8 @@ pub struct Node {
     pub log: Log,
     /// The watermark as it was at this start.
     pub watermark: Option<Extent>,
-    watermark_files: Watermark,
+    pub copier: Copier,
+    pub adoption: Arc<Mutex<Adoption>>,
     pub checkpoints: Arc<Checkpoints>,
     pub progress: Arc<Progress>,
     pub peers: Arc<Peers>,
@@ -109,6 +112,7 @@ pub struct Node {
 impl Node {
     pub fn report(&self) -> Report {
         let is_voter = self.barrier.lock().is_open();
+        let is_on_new_machine = self.adoption.lock().is_needed() && !is_voter;
         let incarnations = self.log.witness().incarnations();
         let applied = self.progress.applied();
         let health = self.health.lock();
@@ -122,7 +126,7 @@ impl Node {
             unapplied_bytes: self.log.with_index(|log| log.weight(applied + 1..u64::MAX)),
             checkpointed: self.checkpoints.current().map_or(0, |it| it.header.index()),
             lost_data: self.barrier.lock().lost_data(),
-            is_on_new_machine: self.watermark.is_none() && !is_voter,
+            is_on_new_machine,
             leading: self.log.leader() == Some(self.config.id),
             stranded: self.is_stranded.load(Ordering::Relaxed),
             silence_ms: self.silence().as_millis().try_into().unwrap_or(u64::MAX),
@@ -252,6 +256,7 @@ pub struct Parts<M: Machine> {
     pub barriers: mpsc::Receiver<Barrier>,
     pub status: watch::Sender<Status>,
     pub owner_reports: Arc<Mutex<OwnerReports>>,
+    pub adoption: Arc<Mutex<Adoption>>,
     pub alarm: Alarm,
 }
 
@@ -296,6 +301,9 @@ pub async fn run<M: Machine>(
         }
         if is_orderly {
             let _ = node.log.flush().await;
+            if node.barrier.lock().is_open() {
+                let _ = node.copier.copy_now().await;
+            }
         }
     };
     let _ = timeout(node.config.tuning.patience(), wind_down).await;
@@ -315,8 +323,9 @@ async fn assemble<M: Machine>(
     } = parts;
     let disk = DiskThreads::start(threads, alarm.clone());
     let watermark = Watermark::open(&host, &config);
-    let recalled = watermark.recall();
+    let recalled = recall(&host, &watermark).await;
     let (recovered, machine) = recover_into(machine, &host, &config, &disk, recalled).await?;
+    parts.adoption.lock().is_known_to_machine = recovered.is_known_to_machine;
     // Opening the log adds a file, and a start that fails here may be repeated for days.
     let listener = host.net.listen(&config.listen, &key).await;
     let listener = listener.map_err(|error| Error::Listen(error.to_string()))?;
@@ -324,7 +333,6 @@ async fn assemble<M: Machine>(
     let memory = watermark.memory.clone();
     let (log, checkpoints, disk_state) =
         open_disk(&host, &config, threads, &disk, memory, agreed.subscribe(), recovered).await?;
-    watermark.keep_copying(threads, log.clone());
 
     let (applier, mut jobs) = Applier::new(checkpoints.clone());
     let mut worker = Worker::new(machine, log.clone(), lanes.clone(), progress.clone(), peeks);
@@ -367,7 +375,8 @@ async fn assemble<M: Machine>(
         last_reports: Mutex::default(),
         agreed,
         watermark: recalled,
-        watermark_files: watermark,
+        copier: Copier::start(watermark, threads, log.clone()),
+        adoption: parts.adoption,
         host,
         config,
         disk,
@@ -379,6 +388,12 @@ async fn assemble<M: Machine>(
     node.membership();
     start_tasks(tasks, &node, listener, lanes, applier, barriers, liveness);
     Ok(node)
+}
+
+async fn recall(host: &Host, watermark: &Watermark) -> Option<Extent> {
+    let first = watermark.memory.as_deref().and_then(|it| format::v8::watermark(&*host.disk, it));
+    watermark.copy(|| first).await;
+    watermark.recall().await.or(first)
 }
 
 async fn recover_into<M: Machine>(
@@ -403,7 +418,7 @@ async fn open_disk(
     disk: &DiskThreads,
     memory: Option<Arc<dyn File>>,
     agreed: watch::Receiver<u64>,
-    Recovered { log, checkpoint, lost_data }: Recovered,
+    Recovered { log, checkpoint, lost_data, .. }: Recovered,
 ) -> Result<(Log, Arc<Checkpoints>, DiskState), Error> {
     let log =
         Log::open(host, &config.tuning, threads, disk.clone(), log, memory, lost_data).await?;
@@ -473,7 +488,7 @@ async fn take_part(
     let shortcut = move |node, peer| shortcut::run(node, own_raft.clone(), peer);
     tasks.spawn(for_each_peer(node.clone(), shortcut));
     rejoin::catch_up(node, raft).await?;
-    node.watermark_files.update_copy();
+    node.copier.copy_now().await?;
     tasks.join_all().await;
     Ok(())
 }

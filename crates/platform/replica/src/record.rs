@@ -43,10 +43,15 @@ pub fn body(bytes: &[u8], salt: u64) -> Option<&[u8]> {
 ///
 /// Each such record ends with a generation. Earlier programs wrote none, and that reads as 0.
 pub fn read_file<T: BorshDeserialize>(file: &dyn File) -> Option<T> {
+    let body = read_body(file).filter(|body| !crate::format::v8::is_witness(body))?;
+    T::deserialize_reader(&mut io::Read::chain(&body[..], &[0; 16][..])).ok()
+}
+
+/// The same record's bytes.
+pub fn read_body(file: &dyn File) -> Option<Vec<u8>> {
     let mut bytes = vec![0; file.size().ok()? as usize];
     file.read_at(&mut bytes, 0).ok()?;
-    let body = body(&bytes, 0).filter(|body| !crate::format::v8::is_witness(body))?;
-    T::deserialize_reader(&mut io::Read::chain(body, &[0; 16][..])).ok()
+    body(&bytes, 0).map(Vec::from)
 }
 
 /// The length of the record at `offset`, which must end by `end`.

@@ -40,11 +40,12 @@ pub async fn create(host: &Host, config: &Config) -> Result<(), Error> {
         return Err(Error::AlreadyCreated);
     }
     identity::check(config, &names, false)?;
-    Watermark::open(host, config).erase().await?;
     format::mark(&*host.disk, &names)?;
     identity::mark(&*host.disk, config, &names)?;
     host.disk.sync().await?;
-    Ok(log::found(host, founders).await?)
+    log::found(host, founders).await?;
+    let end = log::scan(&*host.disk)?.extent();
+    Ok(Watermark::open(host, config).begin(end).await?)
 }
 
 pub struct Recovered {
@@ -52,6 +53,8 @@ pub struct Recovered {
     /// The machine has restored it.
     pub checkpoint: Option<Arc<Checkpoint>>,
     pub lost_data: bool,
+    /// Whether this machine was the last to run the replica, as far as the folder shows.
+    pub is_known_to_machine: bool,
 }
 
 /// `machine` must have applied nothing yet.
@@ -91,7 +94,7 @@ pub async fn recover<M: Machine>(
     check_members(config, &log, checkpoint.as_deref())?;
 
     let no_log = log.is_empty().then(|| "there is no log".into());
-    let is_old = log.extent().zip(watermark).is_some_and(|(found, mark)| found.is_before(mark));
+    let is_old = watermark.is_some_and(|mark| log.is_older_than(mark));
     // A larger group applies the override at the barrier.
     let is_overridden = config.unsafe_skip_restart_barrier && config.is_alone();
     let old_copy = (is_old && !is_overridden)
@@ -124,7 +127,10 @@ pub async fn recover<M: Machine>(
             remove_note(disk, note).await?;
         }
     }
-    Ok(Recovered { log, checkpoint, lost_data })
+    let marks = log.extent().zip(watermark);
+    let is_known_to_machine =
+        marks.is_some_and(|(found, mark)| found.generation <= mark.generation);
+    Ok(Recovered { log, checkpoint, lost_data, is_known_to_machine })
 }
 
 /// Restoring is also the check of the layers, so that gigabytes are read only once.

@@ -4,6 +4,7 @@ use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use meterline_host::note_rare;
+use meterline_protocol::Awaited;
 use openraft::raft::VoteRequest;
 use tokio::time::{Instant, sleep};
 
@@ -66,12 +67,14 @@ pub async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Error> {
         last = reached => last,
         Err(error) = renew_floor(node, raft) => return Err(error.into()),
     };
-    // In either case the log may have gone on from an earlier place than the watermark.
-    if lost_data || node.config.unsafe_skip_restart_barrier {
+    // In each case the log may have gone on from an earlier place than some machine's watermark.
+    let has_moved = !node.adoption.lock().is_known_to_machine;
+    if lost_data || has_moved || node.config.unsafe_skip_restart_barrier {
         let (host, watermark) = (node.host.clone(), node.watermark);
         let raise = async move { generation::raise(&host, watermark).await };
         let generation = node.disk.chores.run(raise).await?;
         node.log.witness().set_generation(generation)?;
+        node.copier.copy_now().await?;
     }
     // The note goes first, so that a replica which has served is never again counted as damaged.
     if lost_data {
@@ -82,6 +85,7 @@ pub async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Error> {
     }
     node.log.barrier_passed()?;
     let is_open = node.barrier.lock().synced(last);
+    node.adoption.lock().lacks_majority = false;
     // In a larger group `leadership::election` decides when to stand.
     raft.runtime_config().elect(is_open && node.config.is_alone());
     Ok(())
@@ -195,6 +199,11 @@ async fn find_floor(node: &Node) -> io::Result<Floor> {
         let round = Round::of_surveys(&node.config, &own, &answers);
         let step = node.barrier.lock().polled(&round);
         let step = if fence_predecessors(node, &round) { step } else { Step::Wait };
+        {
+            let mut adoption = node.adoption.lock();
+            adoption.lacks_majority = step == Step::MajorityLost;
+            adoption.looks_newly_founded = round.looks_newly_founded();
+        }
         match step {
             Step::Found(floor) => {
                 if node.config.unsafe_skip_restart_barrier || is_loss_possible(node, &round) {
@@ -212,7 +221,7 @@ async fn find_floor(node: &Node) -> io::Result<Floor> {
             Step::Wait | Step::MajorityLost => {}
         }
         if Instant::now() >= complain_at {
-            complain(node, step);
+            complain(node);
             complain_at = Instant::now() + COMPLAIN_EVERY;
         }
         sleep(node.config.tuning.heartbeats(1)).await;
@@ -227,14 +236,21 @@ fn is_loss_possible(node: &Node, round: &Round) -> bool {
         && quarantine::is_loss_possible(&reports, lost_data, round.group.majority())
 }
 
-fn complain(node: &Node, step: Step) {
+fn complain(node: &Node) {
+    let awaited = node.adoption.lock().awaited();
     let barrier = node.barrier.lock();
     let missing: Vec<_> = barrier.waiting_for().iter().map(|id| id.0).collect();
-    if step == Step::MajorityLost {
+    if awaited == Some(Awaited::Founding) {
+        tracing::warn!(
+            "these folders were founded on another machine, and may have run before. A new hub \
+             waits to hear from the ledger, and a new ledger from a hub of its genesis: start those"
+        );
+    } else if awaited == Some(Awaited::Operator) {
         tracing::error!(
-            "most replicas have an empty, old or damaged disk, so confirmed data may be gone. \
-             Files that could not be used are kept as damaged-*. Bring back a disk, or restart \
-             with --unsafe-skip-restart-barrier to carry on with what is left"
+            "most replicas have an empty, old or damaged disk, or one that their machine does not \
+             know, so confirmed data may be gone. Files that could not be used are kept as \
+             damaged-*. If the newest disks were only moved, run `member adopt` at each. \
+             Otherwise see \"A lost majority\" in docs/operations.md"
         );
     } else if !missing.is_empty() {
         tracing::warn!(

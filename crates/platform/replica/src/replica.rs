@@ -1,10 +1,10 @@
 //! The handle through which a node uses its replica.
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use meterline_host::{Host, Priority};
-use meterline_protocol::SecretKey;
+use meterline_protocol::{Awaited, SecretKey};
 use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -13,6 +13,7 @@ use tokio::{
 
 use crate::{
     Config, Duty, Error, Lane, Machine, ReplicaId, Unknown,
+    adoption::Adoption,
     apply::{Peek, Progress},
     error::Alarm,
     lanes::{Lanes, Origin},
@@ -35,8 +36,18 @@ pub struct Status {
     pub starting: bool,
     /// Those whose silence keeps this replica behind the restart barrier.
     pub waiting_for: Vec<ReplicaId>,
+    /// Whose word it needs, if all have answered and that was not enough.
+    pub awaited: Option<Awaited>,
     /// The index of the last log entry applied here.
     pub applied: u64,
+}
+
+impl Status {
+    /// All that replica `me` waits for, as its clients are told.
+    pub fn public_waiting_for(&self, me: ReplicaId) -> Vec<u8> {
+        let peers = || self.waiting_for.iter().map(|replica| replica.0).collect();
+        self.awaited.map_or_else(peers, |awaited| awaited.as_waiting_for(me.0).into())
+    }
 }
 
 /// Cheap to clone, and usable from any thread's runtime. Dropping the last one stops the replica
@@ -53,6 +64,7 @@ struct Inner<M: Machine> {
     status: watch::Sender<Status>,
     alarm: Alarm,
     owner_reports: Arc<Mutex<OwnerReports>>,
+    adoption: Arc<Mutex<Adoption>>,
     stop: watch::Sender<()>,
 }
 
@@ -86,10 +98,12 @@ impl<M: Machine> Replica<M> {
             status: watch::Sender::default(),
             alarm: Alarm::default(),
             owner_reports: Arc::default(),
+            adoption: Arc::default(),
             stop: watch::Sender::default(),
         };
         let parts = Parts {
             owner_reports: inner.owner_reports.clone(),
+            adoption: inner.adoption.clone(),
             host: host.clone(),
             config,
             members: inner.members.clone(),
@@ -175,6 +189,19 @@ impl<M: Machine> Replica<M> {
     /// Call this at least once in every grace period. An older report counts as `false`.
     pub fn report(&self, duty: Duty, is_able: bool) {
         self.0.owner_reports.lock().record(Instant::now(), duty, is_able);
+    }
+
+    /// Founding folders that were made on another machine look the same at their second use. If this
+    /// replica has one, it asks a witness outside the group whether the group `has_never_run`.
+    pub async fn confirm_founding(&self, has_never_run: impl Future<Output = bool>) -> Infallible {
+        let is_founding = |status: &Status| status.awaited == Some(Awaited::Founding);
+        if self.status().wait_for(is_founding).await.is_ok() {
+            let is_confirmed = has_never_run.await;
+            let mut adoption = self.0.adoption.lock();
+            adoption.is_adopted |= is_confirmed;
+            adoption.is_founding_denied = !is_confirmed;
+        }
+        std::future::pending().await
     }
 
     /// Hands over leadership, lets commands in flight finish, and waits for every thread to end.

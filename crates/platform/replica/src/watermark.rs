@@ -2,20 +2,21 @@
 //!
 //! The witness can prove that a disk is current. The watermark can prove that it is old, and such a
 //! disk counts as one that has lost data. It is the witness's record while the machine has one.
-//! A copy on the machine's own disk outlasts a reboot. That copy may lag, so it vouches for nothing.
+//! A copy on the machine's own disk outlasts a reboot. That copy may lag, so it lets no replica skip
+//! the barrier. But a disk for which the machine has no watermark needs an `adoption`.
 //!
 //! The watermark never falls, since a log that is repaired begins a new `log::generation`.
 
 use std::{io, sync::Arc, time::Duration};
 
 use meterline_host::{File, Host, Priority};
-use tokio::time::sleep;
+use tokio::{sync::Mutex, time::sleep};
 
 use crate::{
     Config,
     log::{Log, generation::Extent, witness},
     record,
-    threads::Threads,
+    threads::{Helper, Threads},
 };
 
 const COPY_EVERY: Duration = Duration::from_secs(1);
@@ -25,69 +26,107 @@ const COPY_EVERY: Duration = Duration::from_secs(1);
 pub struct Watermark {
     pub memory: Option<Arc<dyn File>>,
     lasting: Option<Arc<dyn File>>,
+    /// How the last write of the copy ended. Writers take turns by this lock.
+    copied: Arc<Mutex<Option<Result<Extent, io::ErrorKind>>>>,
 }
 
 impl Watermark {
-    /// The files are named after the replica's key and not its folder. If an operator moves the
-    /// replica to a new folder and later back, the old folder must not find a record that matches it.
-    ///
-    /// The name also depends on the address, since two clusters on one machine can have the same keys.
+    /// The files are named after the replica's key and group, and not its folder or address. If an
+    /// operator changes those and later changes them back, an old disk must not find a record that
+    /// matches it.
     pub fn open(host: &Host, config: &Config) -> Self {
         let key = config.own_endpoint().key;
-        let name = format!("{key}-{:08x}", crc32fast::hash(config.listen.as_bytes()));
+        let name_by = |text: &str| format!("{key}-{:08x}", crc32fast::hash(text.as_bytes()));
+        let name = name_by(&config.group);
+        // Releases up to 0.2.0 named them after the address.
+        if let Err(error) = host.disk.rename_machine_files(&name_by(&config.listen), &name) {
+            tracing::warn!(%error, "cannot take over the records of an earlier release");
+        }
         let memory = host.disk.memory_file(&name).inspect_err(|error| {
             tracing::warn!(%error, "cannot keep a record in memory: every start will wait for peers");
         });
-        let lasting = host.disk.lasting_file(&name).inspect_err(|error| {
-            tracing::info!(%error, "after a reboot, this machine will not notice an old disk");
-        });
-        Self { memory: memory.ok(), lasting: lasting.ok() }
+        let lasting = host.disk.lasting_file(&name).inspect_err(warn_of_no_copy);
+        Self { memory: memory.ok(), lasting: lasting.ok(), copied: Arc::default() }
     }
 
     /// Call it at a start. That may erase the witness's record, so the copy is brought up to date.
-    pub fn recall(&self) -> Option<Extent> {
-        self.update_copy().or_else(|| record::read_file(self.lasting.as_deref()?))
-    }
-
-    /// Returns the witness's record, if there is one.
-    pub fn update_copy(&self) -> Option<Extent> {
+    pub async fn recall(&self) -> Option<Extent> {
         let recorded = self.memory.as_deref().and_then(witness::extent);
-        if let Some((file, end)) = self.lasting.as_deref().zip(recorded) {
-            let _ = write(file, end);
-        }
-        recorded
+        self.copy(|| recorded).await;
+        recorded.or_else(|| record::read_file(self.lasting.as_deref()?))
     }
 
-    /// For a group that is founded again with the same keys.
-    pub async fn erase(&self) -> io::Result<()> {
+    /// Makes the copy say, durably, that the log reaches `end`.
+    pub async fn copy(&self, end: impl FnOnce() -> Option<Extent>) {
+        let mut copied = self.copied.lock().await;
+        let Some((file, end)) = self.lasting.as_deref().zip(end()) else { return };
+        if *copied == Some(Ok(end)) {
+            return;
+        }
+        let written = write(file, end).await;
+        if let Err(error) = &written {
+            // A copy that fell ever further behind would let ever older disks pass.
+            let erased = file.resize(0);
+            if !matches!(*copied, Some(Err(_))) {
+                warn_of_no_copy(error);
+                if let Err(error) = erased {
+                    tracing::error!(%error, "the record in /var/tmp is outdated: remove it");
+                }
+            }
+        }
+        *copied = Some(written.map(|()| end).map_err(|error| error.kind()));
+    }
+
+    /// For a folder that has just been founded, perhaps with keys that this machine has seen before.
+    pub async fn begin(&self, end: Option<Extent>) -> io::Result<()> {
         self.memory.iter().try_for_each(|file| file.resize(0))?;
-        match &self.lasting {
-            Some(file) if file.size()? > 0 => {
-                file.resize(0)?;
-                file.sync().await
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Keeps the copy up to date. It syncs nothing, since any earlier value is true too.
-    /// It has its own thread, so that trouble with the machine's own disk holds nothing else up.
-    pub fn keep_copying(&self, threads: &Threads, log: Log) {
-        let Some(file) = self.lasting.clone() else { return };
-        threads.spawn("watermark", Priority::Background, async move {
-            let mut copied = None;
-            loop {
-                sleep(COPY_EVERY).await;
-                let end = log.witness().extent();
-                let Some(end) = end.filter(|end| Some(*end) != copied) else { continue };
-                copied = write(&*file, end).is_ok().then_some(end);
-            }
-        });
+        self.copy(|| end).await;
+        Ok(())
     }
 }
 
-fn write(file: &dyn File, end: Extent) -> io::Result<()> {
+/// Keeps the copy up to date. It has its own thread, so that trouble with the machine's own disk
+/// holds up no replica that is past the barrier.
+pub struct Copier {
+    watermark: Watermark,
+    log: Log,
+    thread: Helper,
+}
+
+impl Copier {
+    pub fn start(watermark: Watermark, threads: &Threads, log: Log) -> Self {
+        let thread = threads.helper("watermark", Priority::Normal);
+        let this = Self { watermark: watermark.clone(), log: log.clone(), thread };
+        this.thread.spawn(async move {
+            loop {
+                sleep(COPY_EVERY).await;
+                watermark.copy(|| log.witness().extent()).await;
+            }
+        });
+        this
+    }
+
+    /// Copies at once. The log must hold all that this replica has ever acknowledged.
+    pub async fn copy_now(&self) -> io::Result<()> {
+        let (watermark, log) = (self.watermark.clone(), self.log.clone());
+        let copy = async move {
+            watermark.copy(|| log.witness().synced_extent()).await;
+            Ok(())
+        };
+        self.thread.run(copy).await
+    }
+}
+
+async fn write(file: &dyn File, end: Extent) -> io::Result<()> {
     let mut bytes = Vec::new();
     record::put(&mut bytes, 0, &end, &[]);
-    file.write_at(&bytes, 0)
+    file.write_at(&bytes, 0)?;
+    file.sync().await
+}
+
+fn warn_of_no_copy(error: &io::Error) {
+    tracing::warn!(
+        %error,
+        "cannot keep a record in /var/tmp: after a reboot, this machine will not vouch for its disk"
+    );
 }

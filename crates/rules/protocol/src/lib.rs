@@ -8,6 +8,7 @@
 extern crate alloc;
 
 mod amount;
+mod awaited;
 mod certificate;
 #[cfg(not(target_arch = "bpf"))]
 mod delegation;
@@ -29,6 +30,7 @@ mod voucher;
 
 use alloc::vec::Vec;
 pub use amount::Amount;
+pub use awaited::Awaited;
 pub use certificate::{Attestation, Certificate};
 #[cfg(not(target_arch = "bpf"))]
 pub use delegation::{Delegation, ProvenProviders};

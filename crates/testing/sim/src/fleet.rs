@@ -93,7 +93,7 @@ impl Fleet {
             let drive = &world.machine(node.machine).drive;
             drive.trouble(|disk| disk.sync_ms = settings.sync_ms);
             if settings.declares_losses {
-                drive.offer_lasting_files();
+                drive.keep_lasting_files_apart();
             }
             world.network.lock().paths(node.machine).distance = settings.distance;
         }

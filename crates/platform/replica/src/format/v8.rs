@@ -8,7 +8,7 @@
 use std::io;
 
 use bytes::Bytes;
-use meterline_host::Disk;
+use meterline_host::{Disk, File};
 
 use crate::{
     ChunkReader, Config, Error, Machine,
@@ -18,7 +18,9 @@ use crate::{
     lanes::Item,
     log::{
         self,
+        generation::Extent,
         segment::{self, Record},
+        witness::LogEnd,
     },
     raft::{self, Head, Kind},
     record,
@@ -61,9 +63,23 @@ pub async fn convert<M: Machine>(
     Ok(disk.list()?)
 }
 
-/// Whether this is a witness's record of that release. It has no segment's number, so it is not used.
+/// That release's record: the synced segment's salt and length, the next one's salt, and incarnations.
+type Witness = (Option<[u64; 2]>, Option<u64>, u64, [Option<u64>; 5]);
+
+/// Whether this is a witness's record of that release. It has no segment's number, so it is no watermark.
 pub fn is_witness(body: &[u8]) -> bool {
-    borsh::from_slice::<(Option<[u64; 2]>, Option<u64>, u64, [Option<u64>; 5])>(body).is_ok()
+    borsh::from_slice::<Witness>(body).is_ok()
+}
+
+/// A first watermark, if such a record shows the folder to be the one that this machine last wrote.
+/// It is the start of the last segment, since the conversion changes lengths.
+pub fn watermark(disk: &dyn Disk, memory: &dyn File) -> Option<Extent> {
+    let (synced, next, ..): Witness = borsh::from_slice(&record::read_body(memory)?).ok()?;
+    let found = log::scan(disk).ok()?.extent()?;
+    let reaches =
+        |[segment, bytes]: [u64; 2]| found.end.reaches(LogEnd { segment, bytes, ..found.end });
+    (synced.is_some_and(reaches) || next == Some(found.end.segment))
+        .then_some(Extent { end: LogEnd { bytes: 0, ..found.end }, ..found })
 }
 
 fn for_each_new_file(

@@ -1,7 +1,8 @@
 //! A folder's generation, which orders the logs that one replica has had.
 //!
 //! The numbers of segments rise only within one log. After a repair they go on from an earlier
-//! number, or from 0, so an old copy of the folder can have higher ones. The generation rises then.
+//! number, or from 0, so an old copy of the folder can have higher ones. The generation rises then,
+//! and when the replica moves, so that a machine which it has left no longer vouches for the folder.
 //! It is the name of an empty file, and is 0 in a folder that has no such file.
 
 use std::io;

@@ -36,6 +36,8 @@ pub struct Found {
     tail: (u64, Vec<u8>),
     /// The length of the last segment's sound records, without its [`Record::End`].
     bytes_before_end: u64,
+    /// The same for each sound segment.
+    ends: Vec<LogEnd>,
     /// The index of the last truncation. If no entry is found, those below it were in older segments.
     truncated_from: u64,
     /// Whether the last segment lacks its [`Record::End`].
@@ -130,6 +132,7 @@ impl Found {
         self.is_continued = bytes[offset..].starts_with(&segment::mark(segment.salt));
         self.tail = (marked as u64, bytes[marked..offset].to_vec());
         self.segments.push(Filled { segment, below });
+        self.ends.extend(self.end());
         if self.unfinished { &bytes[offset..] } else { &[] }
     }
 
@@ -164,6 +167,15 @@ impl Found {
 
     pub fn extent(&self) -> Option<Extent> {
         Some(Extent { end: self.end()?, generation: self.generation })
+    }
+
+    /// Whether it lacks a part of the log that reached `mark`. Each start adds a segment, even one that
+    /// never passes the barrier, so an old copy may have higher numbers and yet have branched off.
+    pub fn is_older_than(&self, mark: Extent) -> bool {
+        let namesake = self.ends.iter().find(|end| end.number == mark.end.number);
+        let branches_off = namesake.is_some_and(|end| !end.reaches(mark.end));
+        self.extent().is_some_and(|found| found.is_before(mark))
+            || (self.generation == mark.generation && branches_off)
     }
 
     /// Puts in quarantine all that [`Found::close`] would otherwise cut off.

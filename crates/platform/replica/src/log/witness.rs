@@ -149,7 +149,11 @@ impl WitnessFile {
 
     /// It is `None` until the replica is past the barrier.
     pub fn extent(&self) -> Option<Extent> {
-        Some(Extent { end: self.witness.record()?.synced?, generation: self.generation })
+        self.synced_extent().filter(|_| self.disk_is_current())
+    }
+
+    pub fn synced_extent(&self) -> Option<Extent> {
+        Some(Extent { end: self.witness.latest.synced?, generation: self.generation })
     }
 
     /// The folder must have it durably, or a sound disk could be taken for an old one.

@@ -38,6 +38,11 @@ pub enum Command {
     /// The replicas that now wait at the restart barrier go on without these, which must have stopped.
     /// They count as replicas with empty disks.
     DeclareLost(Vec<ReplicaId>),
+    /// The operator's word that this replica's disk is the last that it wrote, on whatever machine.
+    /// It names the present start, so that it cannot be left in a script. A refusal tells that name.
+    Adopt {
+        start: Option<u64>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -142,13 +147,35 @@ pub(crate) async fn serve(node: &Node, mut link: Link) -> io::Result<()> {
 
 async fn carry_out(node: &Node, command: &Command) -> Result<Listing, Refusal> {
     match command {
-        Command::Change(change) => return ask_leader(node, Some(change)).await,
+        Command::Change(change) => return make_change(node, change).await,
         Command::DeclareLost(lost) => declare_lost(node, lost).await?,
+        Command::Adopt { start } => adopt(node, *start)?,
         Command::List => {}
     }
     match timeout(GRACE, ask_leader(node, None)).await {
         Ok(listing) => listing,
         Err(_) => Ok(Listing::new(node, &node.membership(), &leader::poll_all(node).await, None)),
+    }
+}
+
+/// A refusal never leaves a member staging, since the restart barrier would wait for it. A promotion
+/// that stops halfway is undone. A removal is tried until the deadline, and its outcome is then unknown.
+async fn make_change(node: &Node, change: &Change) -> Result<Listing, Refusal> {
+    loop {
+        let outcome = ask_leader(node, Some(change)).await;
+        let is_halfway = match (&outcome, change) {
+            (Err(Refusal::NotReady(_) | Refusal::NoMajority), &Change::Promote(id)) => {
+                ask_leader(node, Some(&Change::Unstage(id))).await.is_err()
+            }
+            (Err(_), &Change::Remove(id)) => {
+                let members = node.membership();
+                members.is_awaited(id) && !members.is_voter(id)
+            }
+            _ => false,
+        };
+        if !is_halfway {
+            return outcome;
+        }
     }
 }
 
@@ -178,10 +205,33 @@ async fn propose(node: &Node, proposal: Proposal) -> Outcome {
     }
 }
 
-async fn declare_lost(node: &Node, lost: &[ReplicaId]) -> Result<(), Refusal> {
+fn adopt(node: &Node, start: Option<u64>) -> Result<(), Refusal> {
+    let report = node.report();
+    if report.lost_data {
+        return Err(Refusal::LostData);
+    }
+    if report.is_on_new_machine {
+        let entry = report.last.unwrap_or_default().index;
+        if start != Some(node.boot) {
+            return Err(Refusal::NameTheStart { entry, start: node.boot });
+        }
+        tracing::warn!(
+            entry,
+            "an operator says that this disk is the last that this replica wrote"
+        );
+        node.adoption.lock().is_adopted = true;
+    }
+    Ok(())
+}
+
+async fn declare_lost(node: &Node, named: &[ReplicaId]) -> Result<(), Refusal> {
     loop {
         let (answers, own) = (discovery::survey_all(node).await, Survey::of(node));
-        Round::of_surveys(&node.config, &own, &answers).check_declaration(lost)?;
+        let round = Round::of_surveys(&node.config, &own, &answers);
+        let earlier = node.barrier.lock().declared_lost().to_vec();
+        let still_lost = round.silent().filter(|id| earlier.contains(id) && !named.contains(id));
+        let lost = &Vec::from_iter(still_lost.chain(named.iter().copied()))[..];
+        round.check_declaration(lost)?;
         accept_declaration(node, lost);
         let tell = async |(peer, survey): &(ReplicaId, Survey)| {
             let call = Call::DeclareLost { boot: survey.report.boot, lost: lost.into() };

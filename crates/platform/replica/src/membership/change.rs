@@ -18,6 +18,8 @@ pub enum Change {
         address: String,
     },
     Remove(ReplicaId),
+    /// Makes a learner again of a member whose promotion has stopped halfway.
+    Unstage(ReplicaId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -53,6 +55,17 @@ pub enum Refusal {
          lacks confirmed data: start the other members"
     )]
     Outdated,
+    #[error(
+        "this replica's disk is empty, damaged or known to be old, so it cannot be adopted: see \
+         \"A lost majority\" in docs/operations.md"
+    )]
+    LostData,
+    #[error(
+        "this replica's log ends at entry {entry}. If its folder is a backup, or has been used \
+         elsewhere since it was copied, adopting it loses confirmed data. Only if it is the last \
+         that this replica wrote, repeat the command with `--start {start}`"
+    )]
+    NameTheStart { entry: u64, start: u64 },
 }
 
 /// What the leader knows when it plans a step.
@@ -76,6 +89,11 @@ impl Planner<'_> {
             Change::Promote(id) => self.promote(&mut next, *id)?,
             Change::Move { id, address } => self.relocate(&mut next, *id, address)?,
             Change::Remove(id) => remove(&mut next, *id)?,
+            Change::Unstage(id) => {
+                if let role @ Role::Staging = &mut seat_of(&mut next, *id)?.role {
+                    *role = Role::Learner;
+                }
+            }
         }
         if next == *self.membership {
             return Ok(None);
@@ -197,6 +215,8 @@ mod tests {
             ("VVvL", Promote(id(3)), Ok(Some("vvvs"))),
             ("VVvS", Promote(id(3)), Ok(Some("vvvv"))),
             ("VVvVS", Promote(id(4)), Err(NotReady(id(2)))),
+            ("VVVs", Unstage(id(3)), Ok(Some("vvvl"))),
+            ("VVVv", Unstage(id(3)), Ok(None)),
             ("VVVv", Promote(id(3)), Ok(None)),
             ("VVVl", Promote(id(3)), Err(NotReady(id(3)))),
             ("VVvVL", Promote(id(4)), Err(NotReady(id(2)))),

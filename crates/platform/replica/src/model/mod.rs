@@ -54,6 +54,10 @@ enum Fault {
     Wipe,
     /// The disk is an old copy, and looks sound. The record stays.
     Rewind,
+    /// An old copy starts on a machine that knows nothing of this replica.
+    Restore,
+    /// So does the current disk, for which an operator may then vouch.
+    Move,
 }
 
 /// A mistake in the use of the barrier. The checker must find each, or it proves little.
@@ -62,6 +66,8 @@ enum Bug {
     /// A majority of lost disks is ignored if some peer says that it leads.
     TrustsDeposedLeader,
     VotesBelowFloor,
+    /// A disk counts as intact although its machine could not tell an old copy.
+    TrustsNewMachines,
     VoteNotStored,
     /// Any record in memory counts as proof, whether or not the disk matches it.
     TrustsAnyRecord,
@@ -88,6 +94,7 @@ enum Action {
     BeginPolling { id: usize },
     AnswerPoll { peer: usize },
     AdoptLeadersFloor { id: usize },
+    AdoptDisk { id: usize },
     Change { leader: usize },
     GoOnWithout { id: usize, lost: usize },
 }
@@ -156,7 +163,7 @@ impl Group {
             replica.backup = Disk::default();
             replica.disk.end = Some(FIRST_END);
             replica.witness = first_witness();
-            replica.has_forgotten &= !is_operator_done;
+            replica.has_forgotten &= !is_operator_done || replica.is_on_new_machine;
         }
     }
 
@@ -205,7 +212,7 @@ impl Group {
         }
         let outcomes = self.outcomes_of_polling(state, id).into_iter();
         actions.extend(outcomes.map(|step| Action::Polled { id, step }));
-        actions.push(Action::AdoptLeadersFloor { id });
+        actions.extend([Action::AdoptLeadersFloor { id }, Action::AdoptDisk { id }]);
         if self.scope.declares_lost {
             actions.extend((0..self.size()).map(|lost| Action::GoOnWithout { id, lost }));
         }
@@ -243,6 +250,7 @@ impl Model for Group {
             witness: first_witness(),
             rejoining: Rejoining::default(),
             has_forgotten: false,
+            is_on_new_machine: false,
             is_declared_lost: false,
             roles: 0,
             has_committed: 0,
@@ -280,6 +288,7 @@ impl Model for Group {
             Action::Replicate { leader, to, len } => self.replicate(state, leader, to, len),
             Action::Change { leader } => self.change(state, leader),
             Action::GoOnWithout { id, lost } => self.go_on_without(state, id, lost),
+            Action::AdoptDisk { id } => self.adopt_disk(state, id),
             Action::BackUp { id } => self.back_up(state, id),
             Action::Restart { id, fault } => self.restart(state, id, fault),
             Action::Polled { id, step } => self.take_step(state, id, step),

@@ -36,8 +36,11 @@ impl Group {
             Fault::PowerLoss => record = None,
             Fault::Wipe => replica.disk = Disk { lost_data: true, ..Disk::default() },
             Fault::Rewind => replica.disk = replica.backup,
+            Fault::Restore => (replica.disk, record) = (replica.backup, None),
+            Fault::Move => record = None,
         }
-        replica.has_forgotten |= matches!(fault, Fault::Wipe | Fault::Rewind);
+        replica.is_on_new_machine |= matches!(fault, Fault::Restore | Fault::Move);
+        replica.has_forgotten |= matches!(fault, Fault::Wipe | Fault::Rewind | Fault::Restore);
 
         replica.boot += 1;
         // A real salt is unique. Here it need only differ from the one in the backup.
@@ -58,8 +61,14 @@ impl Group {
         self.is_assumed(state).then_some(())
     }
 
-    /// R7 promises safety if a minority has forgotten something, or if all who have know it. During a
-    /// change, that is a minority of the voters both before and after it.
+    /// An operator vouches for a disk, and is right.
+    pub(super) fn adopt_disk(&self, state: &mut State, id: usize) -> Option<()> {
+        let replica = &mut state.replicas[id];
+        (!replica.has_forgotten).then(|| replica.is_on_new_machine = false)
+    }
+
+    /// R7 promises safety if a minority has forgotten something, or if all who have either know it or
+    /// are on new machines. During a change, that is a minority of the voters both before and after it.
     pub(super) fn is_assumed(&self, state: &State) -> bool {
         let is_lost = |id: ReplicaId| {
             let replica = &state.replicas[usize::from(id.0)];
@@ -67,7 +76,10 @@ impl Group {
         };
         let stages = state.history.committed.stage()..=state.history.newest_stage.into();
         self.stages[stages].iter().all(|(membership, _)| membership.is_minority(is_lost))
-            || state.replicas.iter().all(|it| !it.has_forgotten || it.disk.lost_data)
+            || state
+                .replicas
+                .iter()
+                .all(|it| !it.has_forgotten || it.disk.lost_data || it.is_on_new_machine)
     }
 
     /// Each thing that the barrier can say after two rounds of polls with no step in between, for
@@ -146,6 +158,7 @@ impl Group {
         let has_leader = answers.iter().any(|(_, it)| it.leading && Some(it.term) == highest);
         for (_, answer) in &mut answers {
             answer.lost_data &= !(self.has(Bug::TrustsDeposedLeader) && has_leader);
+            answer.is_on_new_machine &= !self.has(Bug::TrustsNewMachines);
             if self.has(Bug::TrustsOwnMembership) {
                 answer.stage = own.stage;
             }
@@ -191,6 +204,7 @@ impl Group {
                 }
                 replica.disk.lost_data = false;
                 replica.has_forgotten = false;
+                replica.is_on_new_machine = false;
                 replica.is_declared_lost = false;
                 replica.witness.barrier_passed();
                 // All open barriers behave alike, so we keep one value for them.

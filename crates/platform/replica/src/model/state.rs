@@ -103,14 +103,16 @@ pub struct Answer {
     pub term: Term,
     pub last: Option<Position>,
     pub lost_data: bool,
+    pub is_on_new_machine: bool,
     pub leading: bool,
     pub stage: u8,
 }
 
 impl From<Answer> for Report {
-    fn from(Answer { boot, term, last, lost_data, leading, .. }: Answer) -> Self {
-        let boot = boot.into();
-        Self { boot, ballot: ballot(term), last, lost_data, leading, ..Self::default() }
+    fn from(answer: Answer) -> Self {
+        let Answer { last, lost_data, is_on_new_machine, leading, .. } = answer;
+        let (boot, ballot) = (answer.boot.into(), ballot(answer.term));
+        Self { boot, ballot, last, lost_data, is_on_new_machine, leading, ..Self::default() }
     }
 }
 
@@ -133,6 +135,8 @@ pub struct Replica {
     pub has_forgotten: bool,
     /// The same, if an operator has only said so.
     pub is_declared_lost: bool,
+    /// Neither its machine nor an operator vouches for its disk.
+    pub is_on_new_machine: bool,
     /// See `Group::roles_of`.
     pub roles: u16,
     /// How many entries it has committed as the leader, while there are changes for it to make.
@@ -157,6 +161,7 @@ impl Replica {
             term: self.term(),
             last: self.log.last(),
             lost_data: self.barrier.lost_data(),
+            is_on_new_machine: self.is_on_new_machine,
             leading: self.role == Role::Leader,
             stage: self.log.stage() as u8,
         }

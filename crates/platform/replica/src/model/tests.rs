@@ -102,6 +102,14 @@ fn going_on_without_a_replica_that_is_declared_lost_is_safe() {
     assert_safe(Scope { declares_lost: true, ..THREE });
 }
 
+#[test]
+fn any_number_of_old_disks_on_new_machines_is_safe() {
+    let budget = Budget { restarts: 3, ..THREE.budget };
+    let scope = Scope { budget, faults: &[Wipe, Restore, Move], ..THREE };
+    assert_safe(scope);
+    assert_found(Bug::TrustsNewMachines, scope);
+}
+
 fn assert_found(bug: Bug, scope: Scope) {
     // A breadth-first search finds a short counterexample.
     let checked = checker(scope, Some(bug)).spawn_bfs().join();

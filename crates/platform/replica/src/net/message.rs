@@ -143,7 +143,7 @@ pub struct Report {
     pub checkpointed: u64,
     /// Its disk was wiped or damaged, and it has not yet been made whole.
     pub lost_data: bool,
-    /// It is behind its barrier, on a machine that has no watermark by which to notice an old disk.
+    /// It is behind its barrier, with a disk for which neither its machine nor an `adoption` vouches.
     pub is_on_new_machine: bool,
     pub leading: bool,
     /// Leading, but not heard by a majority.

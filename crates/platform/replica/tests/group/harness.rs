@@ -22,6 +22,7 @@ use tokio::{task::JoinHandle, time::sleep};
 use crate::{
     faults::{Faults, Faulty},
     machine::{Tape, command},
+    restart::watermark,
 };
 
 /// Only there to end a test that hangs.
@@ -69,6 +70,15 @@ pub struct Node {
     replica: Option<Replica<Tape>>,
 }
 
+impl Node {
+    async fn host(&self) -> Host {
+        let real = until("a free folder", async || Host::os(&self.folder).ok()).await;
+        let net = Arc::new(Faulty(Tls::default(), self.faults.clone()));
+        let disk = Arc::new(Faulty(real.disk, self.faults.clone()));
+        Host { net, disk, system: Arc::new(Faulty(Os, self.faults.clone())) }
+    }
+}
+
 pub struct Group {
     pub nodes: Vec<Node>,
     root: TempDir,
@@ -96,9 +106,10 @@ impl Group {
                 ..Tuning::default()
             };
             let folder = root.path().join(id.to_string());
-            meterline_replica::create(&Host::os(&folder).unwrap(), &config).await.unwrap();
             let (faults, glitch, apply_ms) = Default::default();
-            nodes.push(Node { config, key, folder, faults, glitch, apply_ms, replica: None });
+            let node = Node { config, key, folder, faults, glitch, apply_ms, replica: None };
+            meterline_replica::create(&node.host().await, &node.config).await.unwrap();
+            nodes.push(node);
         }
         Self { nodes, root }
     }
@@ -147,10 +158,7 @@ impl Group {
 
     pub async fn try_start(&mut self, id: usize) -> Result<(), Error> {
         let node = &mut self.nodes[id];
-        let real = until("a free folder", async || Host::os(&node.folder).ok()).await;
-        let net = Arc::new(Faulty(Tls::default(), node.faults.clone()));
-        let disk = Arc::new(Faulty(real.disk, node.faults.clone()));
-        let host = Host { net, disk, system: Arc::new(Faulty(Os, node.faults.clone())) };
+        let host = node.host().await;
         let mut tape = Tape::default();
         tape.glitch = node.glitch.clone();
         tape.apply_ms = node.apply_ms.clone();
@@ -247,11 +255,13 @@ impl Group {
         copy(&self.nodes[id].folder, &self.root.path().join(format!("{id}-old")));
     }
 
-    /// Replaces the log and the checkpoint of one stopped replica with those of another. It moves to
-    /// another machine, since its own could take them for an old copy.
+    /// Replaces the log and the checkpoint of one stopped replica with those of another. It gets that
+    /// one's watermark too, since its own could show them to be old.
     pub fn copy_state(&self, from: usize, to: usize) {
-        self.nodes[to].faults.machine.fetch_add(1, Relaxed);
-        for prefix in ["log-", "checkpoint"] {
+        self.lose_memory(to);
+        let file = self.nodes[to].faults.lasting_file.lock().clone().unwrap();
+        file.write_at(&watermark(self, from), 0).unwrap();
+        for prefix in ["log-", "checkpoint", "generation-"] {
             self.files(to, prefix).iter().for_each(|file| fs::remove_file(file).unwrap());
             for file in self.files(from, prefix) {
                 fs::copy(&file, self.nodes[to].folder.join(file.file_name().unwrap())).unwrap();

@@ -1,5 +1,6 @@
 //! Groups of replicas on loopback sockets and real folders.
 
+mod adoption;
 mod audit;
 mod checkpoints;
 mod deltas;

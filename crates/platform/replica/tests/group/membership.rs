@@ -18,7 +18,7 @@ fn id(id: usize) -> ReplicaId {
     ReplicaId(id as u8)
 }
 
-async fn ask(group: &Group, through: usize, command: &Command) -> Result<Listing, Refusal> {
+pub async fn ask(group: &Group, through: usize, command: &Command) -> Result<Listing, Refusal> {
     let (node, net) = (&group.nodes[through], Tls::default());
     let outcome = async || match admin::send(&net, &node.config, &node.key, command).await {
         Ok(listing) => Some(Ok(listing)),
@@ -53,7 +53,7 @@ async fn grow(group: &mut Group, through: usize) {
     change(group, through, Change::Promote(id(new))).await;
 }
 
-async fn assert_unanswered(group: &Group, through: usize) {
+pub async fn assert_unanswered(group: &Group, through: usize) {
     let read = timeout(A_WHILE, group.replica(through).read(|tape| tape.of(1).len())).await;
     assert!(!matches!(read, Ok(Ok(_))), "replica {through} answered: {read:?}");
 }
@@ -248,4 +248,59 @@ async fn four_of_five_go_on_after_a_power_cut_once_the_fifth_is_declared_lost() 
     group.write(2, 1, 5..10).await;
     group.start([4]).await;
     group.expect(&[(1, 10)]).await;
+}
+
+#[tokio::test]
+async fn members_are_declared_lost_one_at_a_time_while_they_are_a_minority() {
+    let mut group = Group::keeping_its_log(5).await;
+    group.write(0, 1, 0..5).await;
+    group.kill(group.all()).await;
+    group.all().for_each(|id| group.lose_memory(id));
+    let declare = |lost| Command::DeclareLost(vec![id(lost)]);
+    group.start(0..3).await;
+    for each in 0..3 {
+        group.until_status(each, "waiting", |status| status.waiting_for == [3, 4].map(id)).await;
+    }
+    ask(&group, 0, &declare(3)).await.unwrap();
+    ask(&group, 1, &declare(4)).await.unwrap();
+    group.expect(&[(1, 5)]).await;
+
+    group.kill(0..3).await;
+    group.lose_memory(0);
+    group.start([0]).await;
+    ask(&group, 0, &Command::DeclareLost(vec![id(3), id(4)])).await.unwrap();
+    assert_eq!(ask(&group, 0, &declare(2)).await, Err(Refusal::MajorityLost));
+}
+
+#[tokio::test]
+async fn nobody_waits_for_a_learner_that_died_halfway_through_its_promotion() {
+    let mut group = Group::keeping_its_log(3).await;
+    loop {
+        let leader = group.leader().await;
+        let learner = add(&mut group, leader).await;
+        group.start([learner]).await;
+        group.until_status(learner, "serving", |status| status.serving).await;
+        group.expect(&[]).await;
+        // It seems ready for the first step, and cannot store that.
+        group.nodes[learner].faults.full_disk.store(true, Relaxed);
+        match ask(&group, leader, &Command::Change(Change::Promote(id(learner)))).await {
+            Err(refusal) => break assert_eq!(refusal, Refusal::NotReady(id(learner))),
+            Ok(_) => change(&group, leader, Change::Remove(id(learner))).await,
+        };
+    }
+    group.kill(group.all()).await;
+    (0..3).for_each(|id| group.lose_memory(id));
+    group.start(0..3).await;
+    group.write(0, 1, 0..1).await;
+}
+
+#[tokio::test]
+#[ignore = "known bug: journal/bug-new-hub-restored-with-its-machines.md"]
+async fn a_restored_machine_and_a_laggard_with_old_files_do_not_go_on_without_a_removed_member() {
+    let mut group = stopped_with_an_old_disk_and_a_laggard(false).await;
+    group.start([0, 2]).await;
+    for through in [0, 2] {
+        let _ = ask(&group, through, &Command::DeclareLost(vec![id(1)])).await;
+    }
+    assert_unanswered(&group, 2).await;
 }

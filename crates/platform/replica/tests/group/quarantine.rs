@@ -1,12 +1,11 @@
 //! When the files that recovery has set aside are removed, and when they are kept.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use tokio::time::sleep;
 
 use crate::{
     harness::{A_WHILE, Group, until},
     repair::flip,
+    restart::save_watermark,
 };
 
 async fn group_with_commands(size: u8) -> Group {
@@ -60,18 +59,20 @@ async fn an_override_keeps_the_files_of_its_own_time_and_no_later_ones() {
     }
 }
 
-/// Other machines cannot see that an old disk has lost anything, so the group goes on without an operator.
+/// Machines that are restored whole cannot see that an old disk has lost anything, so the group goes on without an operator.
 #[tokio::test]
 async fn damaged_files_are_kept_if_the_peers_disks_may_be_old() {
     let group = Group::created(3).await;
     group.back_up(0);
     group.back_up(1);
+    let snapshots = [0, 1].map(|id| (id, save_watermark(&group, id)));
     let mut group = group.started().await;
     group.write(2, 1, 0..5).await;
     group.kill(group.all()).await;
-    for id in [0, 1] {
+    for (id, put_back) in snapshots {
         group.rewind(id);
-        group.nodes[id].faults.machine.store(1, Relaxed);
+        group.lose_memory(id);
+        put_back();
     }
     flip(&group.files(2, "log-")[0], 20);
     let last_copy = std::fs::read(&group.files(2, "log-")[0]).unwrap();

@@ -50,15 +50,16 @@ async fn a_replica_that_cannot_prove_its_disk_current_waits_however_often_it_res
 
 /// Stops a group that has confirmed five commands since each replica's backup. If `is_rebooted`,
 /// the machines then lose their memory.
-async fn stopped_with_backups(size: u8, is_rebooted: bool) -> Group {
+pub async fn stopped_with_backups(size: u8, is_rebooted: bool) -> Group {
     let group = Group::created(size).await;
     group.all().for_each(|id| group.back_up(id));
+    let at_founding = Vec::from_iter(group.all().map(|id| watermark(&group, id)));
     let mut group = group.started().await;
     group.write(0, 1, 0..5).await;
     group.expect(&[(1, 5)]).await;
-    for node in group.nodes.iter().filter(|_| is_rebooted) {
-        let file = node.faults.lasting_file.lock().clone().unwrap();
-        until("a watermark", async || (file.size().unwrap() > 0).then_some(())).await;
+    for id in group.all().filter(|_| is_rebooted) {
+        until("a watermark", async || (watermark(&group, id) != at_founding[id]).then_some(()))
+            .await;
     }
     group.kill(group.all()).await;
     group.all().filter(|_| is_rebooted).for_each(|id| group.lose_memory(id));
@@ -178,11 +179,17 @@ async fn a_copy_from_before_a_repair_is_known_to_be_old() {
     }
 }
 
-/// Returns a way to undo later writes to the watermark's copy, as a loss of power may.
-pub fn save_watermark(group: &Group, id: usize) -> impl FnOnce() + use<> {
+pub fn watermark(group: &Group, id: usize) -> Vec<u8> {
     let file = group.nodes[id].faults.lasting_file.lock().clone().unwrap();
     let mut bytes = vec![0; file.size().unwrap() as usize];
     file.read_at(&mut bytes, 0).unwrap();
+    bytes
+}
+
+/// Returns a way to undo later writes to the watermark's copy.
+pub fn save_watermark(group: &Group, id: usize) -> impl FnOnce() + use<> {
+    let file = group.nodes[id].faults.lasting_file.lock().clone().unwrap();
+    let bytes = watermark(group, id);
     move || file.write_at(&bytes, 0).unwrap()
 }
 
@@ -214,10 +221,11 @@ async fn a_group_of_one_needs_the_flag_only_once_although_its_machine_loses_powe
         group = group.started().await;
         group.kill([0]).await;
     }
-    let put_back = save_watermark(&group, 0);
     group.rewind(0);
     group.nodes[0].config.unsafe_skip_restart_barrier = true;
     group = group.started().await;
+    // The copy is synced before the replica serves, so only later writes can be lost.
+    let put_back = save_watermark(&group, 0);
     group.write(0, 2, 0..1).await;
     group.kill([0]).await;
     put_back();
@@ -227,7 +235,6 @@ async fn a_group_of_one_needs_the_flag_only_once_although_its_machine_loses_powe
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-old-disks-on-other-machines.md"]
 async fn a_group_that_is_restored_onto_other_machines_does_not_serve() {
     let mut group = stopped_with_backups(3, false).await;
     for id in group.all() {

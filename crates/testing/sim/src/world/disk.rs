@@ -41,6 +41,14 @@ pub struct Image {
     /// The folder after each change since its last sync, by the change's number.
     unsynced_names: Vec<(u64, Names)>,
     inodes: Vec<Inode>,
+    /// The machine's lasting files when this image was taken.
+    lasting: MachineFiles,
+}
+
+type MachineFiles = BTreeMap<String, Arc<MemoryFile>>;
+
+fn copy_of(files: &MachineFiles) -> MachineFiles {
+    files.iter().map(|(name, file)| (name.clone(), Arc::new(file.copy()))).collect()
 }
 
 type Names = BTreeMap<String, usize>;
@@ -87,9 +95,10 @@ impl Change {
 struct State {
     image: Image,
     /// The machine's memory files. They stay when the disk is replaced, and go with the power.
-    memory: BTreeMap<String, Arc<MemoryFile>>,
-    /// The files on the machine's own disk, if it has one beside this.
-    lasting: Option<BTreeMap<String, Arc<MemoryFile>>>,
+    memory: MachineFiles,
+    lasting: MachineFiles,
+    /// Without a second disk, the lasting files are replaced with this one, so an old one looks sound.
+    has_second_disk: bool,
     changes: u64,
     trouble: Trouble,
     /// Whether a call has failed lately.
@@ -107,9 +116,7 @@ impl State {
     fn stamp(&mut self) -> u64 {
         if self.fuse == Some(0) {
             self.blown = Some(self.image.clone());
-            for file in self.lasting.iter_mut().flat_map(BTreeMap::values_mut) {
-                *file = Arc::new(file.copy());
-            }
+            self.lasting = copy_of(&self.lasting);
             (self.silence)();
         }
         self.fuse = self.fuse.and_then(|left| left.checked_sub(1));
@@ -150,7 +157,8 @@ impl Drive {
         let state = State {
             image,
             memory: BTreeMap::new(),
-            lasting: None,
+            lasting: BTreeMap::new(),
+            has_second_disk: false,
             changes: 0,
             trouble,
             failed_a_call: false,
@@ -166,8 +174,8 @@ impl Drive {
         change(&mut self.0.lock().trouble);
     }
 
-    pub fn offer_lasting_files(&self) {
-        self.0.lock().lasting.get_or_insert_default();
+    pub fn keep_lasting_files_apart(&self) {
+        self.0.lock().has_second_disk = true;
     }
 
     pub fn has_failed_a_call(&self) -> bool {
@@ -179,12 +187,17 @@ impl Drive {
     }
 
     pub fn image(&self) -> Image {
-        self.0.lock().image.clone()
+        let state = self.0.lock();
+        Image { lasting: copy_of(&state.lasting), ..state.image.clone() }
     }
 
     /// Swaps in an old or empty disk. No process may be running.
     pub fn replace(&self, image: Image) {
-        self.0.lock().image = image;
+        let mut state = self.0.lock();
+        if !state.has_second_disk {
+            state.lasting = copy_of(&image.lasting);
+        }
+        state.image = image;
     }
 
     /// Makes the power fail after this many more changes: between any two calls, that is, and not
@@ -326,10 +339,7 @@ impl Disk for Drive {
     }
 
     fn lasting_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        match &mut self.0.lock().lasting {
-            Some(files) => Ok(files.entry(name.into()).or_default().clone()),
-            None => Err(io::Error::new(ErrorKind::Unsupported, "this machine has only one disk")),
-        }
+        Ok(self.0.lock().lasting.entry(name.into()).or_default().clone())
     }
 }
 

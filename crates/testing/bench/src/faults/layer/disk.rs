@@ -113,6 +113,10 @@ impl host::Disk for Disk {
     fn lasting_file(&self, name: &str) -> io::Result<Arc<dyn host::File>> {
         self.inner.lasting_file(name)
     }
+
+    fn rename_machine_files(&self, from: &str, to: &str) -> io::Result<()> {
+        self.inner.rename_machine_files(from, to)
+    }
 }
 
 struct File {

@@ -1,0 +1,38 @@
+//! Tells a ledger's first start from a second use of its founding folders, by asking its first hubs.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use meterline_client::Route;
+use meterline_host::Host;
+use meterline_protocol::{Awaited, Epoch, HubId, LedgerId, ledger::Admission};
+use tokio::time::sleep;
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+const ASK_EVERY: Duration = Duration::from_millis(250);
+
+/// It has run if any hub has posted a root. Otherwise it is new once some hub says that it has never
+/// heard from it. Silence shows neither, and without a hub nobody can tell.
+pub async fn has_never_run(host: &Host, ledger: LedgerId, hubs: Vec<Admission>) -> bool {
+    let mut replicas = Vec::new();
+    for (id, Admission { key, addresses, .. }) in (0..).map(HubId).zip(hubs) {
+        let places = 0..addresses.len();
+        let route = Route::new(host.net.clone(), host.system.clone(), ledger, id, key, addresses);
+        replicas.extend(places.map(|place| (route.clone(), place)));
+    }
+    if replicas.is_empty() {
+        return false;
+    }
+    loop {
+        let asked = replicas.iter().map(|(route, place)| route.status(*place, ANSWER_TIMEOUT));
+        let answers = Vec::from_iter(join_all(asked).await.into_iter().flatten());
+        if answers.iter().any(|it| it.posted > Epoch(0)) {
+            return false;
+        }
+        let mut awaited = answers.iter().map(|it| Awaited::of(it.replica, &it.waiting_for));
+        if awaited.any(|it| it == Some(Awaited::Founding)) {
+            return true;
+        }
+        sleep(ASK_EVERY).await;
+    }
+}

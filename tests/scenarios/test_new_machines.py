@@ -1,0 +1,101 @@
+"""Groups on machines that have no record of their folders: a founding, a move, and a mistaken restore."""
+
+import shutil
+
+import pytest
+
+from fleet import VALIDATORS, until, within
+from test_replaced_disks import HUB, adopt, awaits_operator, data, records, restart
+
+REPLICAS = ["ledger-0", *HUB]
+
+
+def change_machine(fleet, node, copy=None):
+    for record in records(fleet, node):
+        record.unlink()
+        record.with_suffix(".folder").unlink()
+    if copy:
+        shutil.rmtree(data(fleet, node))
+        shutil.copytree(fleet.folder / f"{node}-{copy}", data(fleet, node))
+
+
+def launch_elsewhere(fleet):
+    """Launches on other machines than the one that wrote the folders, and keeps copies of those."""
+    start_folders = fleet.start_folders
+
+    def deploy(folders):
+        for node in REPLICAS:
+            shutil.copytree(data(fleet, node), fleet.folder / f"{node}-founding")
+            assert records(fleet, node)
+            change_machine(fleet, node)
+        start_folders(folders)
+
+    fleet.start_folders = deploy
+    fleet.launch(replicas=3)
+    fleet.accept(10)
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-fleet-founded-twice.md")
+def test_a_fleet_that_is_founded_twice_does_not_take_the_first_ones_vouchers(fleet, trigger):
+    """Trigger: every node starts again from its first folder, on a new machine. Else only the hub does."""
+    launch_elsewhere(fleet)
+    voucher, founded = fleet.voucher(5), REPLICAS if trigger else HUB
+    fleet.kill(*founded, *VALIDATORS)
+    for node in founded:
+        change_machine(fleet, node, "founding")
+    for node in VALIDATORS:
+        shutil.rmtree(data(fleet, node))
+    fleet.start(*founded, *VALIDATORS)
+    until("the hub to decide", lambda: awaits_operator(fleet, HUB) or all(map(fleet.is_ready, HUB)))
+    if not awaits_operator(fleet, HUB):
+        fleet.do(f"register --key shop.key --payee {fleet.keys['payee']}")
+        shutil.copy(fleet.folder / "payer.key", fleet.folder / "same.key")
+        fleet.do("deposit 1000000 --hub 0 --key same.key")
+        assert fleet.run(f"accept {voucher} --key shop.key --receipts second.receipts").code != 0
+
+
+def test_founding_folders_serve_on_other_machines_only_once(fleet):
+    launch_elsewhere(fleet)
+    fleet.kill("ledger-0")
+    shutil.copytree(data(fleet, "ledger-0"), fleet.folder / "ledger-0-newest")
+    change_machine(fleet, "ledger-0", "founding")
+    fleet.start("ledger-0")
+    assert within(30, lambda: awaits_operator(fleet, ["ledger-0"]))
+
+    fleet.kill("ledger-0")
+    change_machine(fleet, "ledger-0", "newest")
+    fleet.start("ledger-0")
+    adopt(fleet, "ledger-0")
+    fleet.accept(5)
+
+    fleet.kill(*HUB)
+    for node in HUB:
+        change_machine(fleet, node, "founding")
+    fleet.start(*HUB)
+    assert within(30, lambda: awaits_operator(fleet, HUB))
+
+
+def test_a_hub_that_is_restored_onto_other_machines_stops_and_says_why(fleet):
+    fleet.launch(replicas=3)
+    fleet.accept(10)
+    fleet.kill(*VALIDATORS)  # So that no root shows the copies to be old.
+    for node in HUB:
+        restart(fleet, node, lambda node=node: shutil.copytree(data(fleet, node), fleet.folder / f"{node}-backup"))
+    fleet.accept(90)
+    fleet.kill(*HUB)
+    for node in HUB:
+        change_machine(fleet, node, "backup")
+    fleet.start(*HUB)
+    assert within(30, lambda: awaits_operator(fleet, HUB))
+    assert [fleet.metrics(node)["awaits_operator"] for node in HUB] == [1, 1, 1]
+    assert "waits for its operator" in fleet.run("status").out
+
+
+def test_replicas_with_empty_disks_say_that_the_majority_is_lost(fleet):
+    fleet.launch(replicas=3)
+    until("the hub", lambda: all(map(fleet.is_ready, HUB)))
+    fleet.kill(*HUB[1:])
+    for node in HUB[1:]:
+        shutil.rmtree(data(fleet, node))
+    fleet.start(*HUB[1:])
+    assert within(30, lambda: awaits_operator(fleet, HUB[1:]))
