@@ -159,6 +159,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A wallet said that a payment was not taken, although an earlier try had left it pending](bug-new-busy-after-pending.md) | None. |
 | [A byte order mark hid the first customer in `api_key_file`](bug-new-byte-order-mark-hides-a-customer.md) | None. |
 | [A gateway that waited for the ledger at its start held the calls that a load balancer gave it](bug-new-calls-queue-at-a-starting-gateway.md) | A client with no retries that calls a lone gateway during its start is now refused, where it waited. |
+| [Old copies that caught up on other machines are taken for old on their first machines](bug-new-caught-up-disks-taken-for-old.md) | A majority that moves back at once still needs `member adopt`, as after any such move. |
 | [After a top-up, parallel calls of a wallet that had lived on credit failed as over its ceiling](bug-new-ceiling-after-a-top-up.md) | None. |
 | [A call within its ceiling failed as `over_ceiling` when its answer was due, and had paid for nothing](bug-new-ceiling-after-the-first-payment.md) | A wallet's first call at a provider takes one more request if the call's highest possible cost is near or above a limit. |
 | [A wallet that had used its five tries left an answer that it had paid for](bug-new-challenge-at-the-last-try.md) | A site that keeps refusing challenges can hold a call for 60 s, as it already could by calling a payment early. |
@@ -254,6 +255,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A lost answer hid a stopped member's receipt, and the holder's `exit` said that nothing was unpaid](bug-new-lost-answer-hides-a-members-receipt.md) | At a frozen hub, the holder fetches a proof for each pair of a member that has open receipts. If a member was killed between a report and its next tally, those sales count as not reported there. |
 | [A step whose answer was lost could hide a root that left another receipt out](bug-new-lost-answer-hides-a-short-root.md) | A store keeps one more receipt for each pair, about 500 bytes, which each compaction rewrites. Compaction also rebuilds every receipt in the log; that was not measured. An instance fetches a proof for each pair that has paid since its last comparison: when a sum is short, before it answers in a round of recovery, and during a frozen hub's window, where the holder does so for its members' pairs too. While a member is away without having left, or was stopped with open attempts, the others compare with each root. The store's format is 9. |
 | [A lost answer gets no credit for as long as a member has an open attempt for another payer's replay](bug-new-lost-answer-waits-for-a-replay.md) | Several instances need PostgreSQL, and none sells while it is down. |
+| [A lost majority is reported as a fault of the network](bug-new-lost-majority-told-as-no-leader.md) | One more metric and alert. `waiting_for` in a status has two special values. |
 | [The benchmark counted a voucher as unserved if its refusal for want of funds was lost](bug-new-lost-refusal-counted-as-unserved.md) | None in the hub. While a short payer's top-up lands, the benchmark no longer notices that one of its resent vouchers was overtaken. |
 | [A payer whose reply was lost never got that payment's receipt](bug-new-lost-reply-loses-its-receipt.md) | A call's later order asks the hub one question, if it carries the pair's newest voucher. An attempt's id has 48 random bits, where it had 64. |
 | [A `due` that credit had lowered got only one try](bug-new-lowered-due-gets-one-try.md) | None. |
@@ -294,6 +296,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [`exit` refused a member's files once its backup had sold, and their receipts were lost](bug-new-old-copy-cannot-exit.md) | None. |
 | [An old copy of a holder's folder passed if only its members had sold since](bug-new-old-copy-of-a-holder.md) | Each grant, saved tally and round of recovery adds an empty record to the holder's log. |
 | [On another machine, a gateway that was started on an old copy of its folder served from old books](bug-new-old-copy-on-another-machine.md) | A store that moves to another machine, or to a container without the host's `/var/tmp`, waits for `adopt-store`. Each commit syncs one more file, beside the mark. A provider that sells pays a fee every ten minutes. The ledger has a new action, so the protocol's version is 6, and the folders' format 12. |
+| [A group whose disks are mostly old copies serves from them on other machines](bug-new-old-disks-on-other-machines.md) | A group needs `member adopt` when half or more of it moves at once, and after a power cut if its machines keep no `/var/tmp`. A ledger that was founded on another machine waits for a hub. Each replica syncs 40 bytes a second there, off the vouchers' way. |
 | [A group served from old disks, although its machines had just proved them old](bug-new-old-disks-on-their-own-machines.md) | Each replica has one more thread, and writes a few bytes to `/var/tmp` each second, so its service may not have a private one. A group with a majority of old disks now waits for an operator, even if the rest could have repaired it. |
 | [A replica exited if a log file that it no longer needed had been removed](bug-new-old-log-file-removed.md) | None. |
 | [After `forget-store`, a member's older backup cost a later lost answer its credit](bug-new-older-backup-in-a-new-count.md) | None. |
@@ -324,11 +327,13 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A redirect showed payers the key in `upstream`'s query](bug-new-redirect-shows-the-apis-key.md) | None. |
 | [`status --key` showed a refunded account as still having its money](bug-new-refunded-account-shown-as-available.md) | For an account at a frozen hub, `status` no longer shows what is spent. `statement` does. |
 | [After 4,096 refused calls, a funded payer's parallel calls expired](bug-new-refused-calls-lock-a-payer-out.md) | After 2,048 refused calls within ten minutes, a signer's unused ids expire sooner than before. Wallets then take a new id, at no charge. |
+| [After a refused promotion and a power cut, the voters wait for a dead learner](bug-new-refused-promotion-blocks-a-restart.md) | none |
 | [A payment that was refused at one instance could be charged later by another that had it in flight](bug-new-refused-then-charged-by-another-instance.md) | A refusal that may pass takes one more round trip to the hub, and one void. A payment whose request has gone may now end uncharged where it became credit. Not measured. |
 | [A gateway that was killed just after a refusal sent the refused voucher again, and the payer was charged](bug-new-refused-voucher-sent-again.md) | A hub's refusal waits for one more sync before it is passed on. Not measured. |
 | [A redirect to another priced route was charged if its `Location` was relative, so one answer cost twice its price](bug-new-relative-redirect.md) | None. |
 | [After a reload, a charged call's retry got 404 or ran again](bug-new-reload-hides-an-answer.md) | A payment header on a free route now has its signature checked, and a retry there reads the store. |
 | [After a reload, a call that had accepted 250 was charged 9,000](bug-new-reload-overcharges.md) | None. |
+| [A process hangs while it makes a removed record again, if the machine has many abandoned ones](bug-new-removed-record-deadlocks.md) | none |
 | [If a member's backup takes a new name and then joins its old holder, a lost answer can get no credit](bug-new-renamed-backup-counts-twice.md) | Several instances need PostgreSQL, and none sells while it is down. |
 | [A restarted leader never repaired the damaged checkpoint that its only peer needed](bug-new-repair-after-a-restart.md) | None. |
 | [A wallet reported a `due` as refused although it was charged, if a proxy had repeated it](bug-new-repeated-due-called-refused.md) | A `due` that is a replay of another call's voucher is reported as unknown too. |
@@ -351,6 +356,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After `forget-store`, `exit` said that nothing was unpaid while another store had a receipt](bug-new-sales-that-a-new-count-never-hears-of.md) | A holder stops selling after an hour without the ledger, and a member after an hour without its holder. If a hub's frozen root is older than three hours after a change of store, `exit` exits with 1 there, and so do `claim` and `statement` during its window. A lost member's allowance counts as not reported at such a hub for good. The store's format changed. |
 | [Three scenarios could kill `accept` before it had sent its voucher](bug-new-scenario-kills-accept-too-early.md) | None. |
 | [A running replica did not notice that one of its files was gone, so its next restart lost data](bug-new-scrub-misses-a-missing-file.md) | None. |
+| [A second `declare-lost` undoes the first](bug-new-second-declaration-undoes-the-first.md) | none |
 | [While the ledger was away, a payer was served as another account](bug-new-served-as-another-account.md) | While the ledger is away, an account that has never paid this provider cannot spend its key's credit unless it pays something. It gets `meterline_busy`. |
 | [The watcher spent the whole hot key on settling, and then could not present at another hub](bug-new-settling-empties-the-hot-key.md) | With 50 fees or fewer on the hot key, reserved receipts wait until it is given more, or until their payers take their refunds. |
 | [If every replica of five had a cut link, the clients of one follower could wait for the whole cut](bug-new-several-cut-links.md) | While a link is cut, a third replica carries that follower's log and commands too. The protocol between replicas has two more kinds of stream, and a replica takes a peer's word for whose stream it passes on. |
