@@ -27,7 +27,7 @@ The Python client shows "Server returned an error response" for any error that i
 | Every answer with status 200 | It charges for a call that the server refused. |
 | **Hold the head until the first message, and decide by that** | Chosen. A refusal always comes first. Most answers are one message, and so leave whole after their charge. That matters, since the Python client hangs up at the response. |
 
-A timeout and a status of 500 are charged, because a payer can cause both, by a cancellation or by ending its session. An honest payer therefore pays for a server that hangs.
+A timeout and a status of 500 are charged, because a payer can cause both, by a cancellation or by ending its session. An honest payer therefore paid for a server that hangs, until [that rule was replaced](bug-new-tool-is-charged-with-no-response.md).
 So that a server which cannot be reached is not taken for one that hangs, connecting may take only nine tenths of `upstream_timeout_s`.
 
 ## What is left

@@ -1,4 +1,4 @@
-//! Prices a client's message to an MCP server, and tells from the answer whether a tool has begun.
+//! Prices a client's message to an MCP server.
 //!
 //! A server must not read a message otherwise than the gateway did. So one that parsers disagree on
 //! is refused, and the rest are written anew.
@@ -12,11 +12,7 @@ use serde_json::{
     value::{RawValue, to_raw_value},
 };
 
-use super::{
-    events::{self, Splitter},
-    json::Unambiguous,
-    money::Money,
-};
+use super::{json::Unambiguous, money::Money};
 
 const CALL: &str = "tools/call";
 const CANCEL: &str = "notifications/cancelled";
@@ -36,6 +32,9 @@ const PARSE_ERROR: i64 = -32700;
 const INVALID_REQUEST: i64 = -32600;
 const METHOD_NOT_FOUND: i64 = -32601;
 const INVALID_PARAMS: i64 = -32602;
+/// The errors by which a server says that it has not run a call.
+pub(super) const REFUSALS: [i64; 4] =
+    [PARSE_ERROR, INVALID_REQUEST, METHOD_NOT_FOUND, INVALID_PARAMS];
 /// JSON-RPC leaves this one to servers. MCP's clients use those down to -32002 for their own faults.
 const SERVER_ERROR: i64 = -32003;
 
@@ -238,48 +237,6 @@ fn rewrite(body: &[u8], method: &str, name: &str, price: Amount) -> serde_json::
     serde_json::to_vec(&fields)
 }
 
-/// What the first message of a server's answer to a call is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FirstMessage {
-    /// The server has not run the call.
-    Refusal,
-    /// A result with `isError`.
-    ToolError,
-    /// Any other result or error.
-    Response,
-    /// Progress, a log line or a question for the client.
-    Interim,
-}
-
-impl FirstMessage {
-    /// It is `None` if the answer's `start` has no whole message yet.
-    pub fn of(start: &[u8], is_event_stream: bool) -> Option<Self> {
-        if !is_event_stream {
-            return serde_json::from_slice::<IgnoredAny>(start).ok().map(|_| Self::read(start));
-        }
-        let mut splitter = Splitter::default();
-        splitter.push(start).ok()?;
-        loop {
-            let data = events::data(splitter.next()?);
-            if !data.is_empty() {
-                return Some(Self::read(&data));
-            }
-        }
-    }
-
-    fn read(json: &[u8]) -> Self {
-        let message: Value = serde_json::from_slice(json).unwrap_or_default();
-        match message["error"]["code"].as_i64() {
-            Some(PARSE_ERROR | INVALID_REQUEST | METHOD_NOT_FOUND | INVALID_PARAMS) => {
-                Self::Refusal
-            }
-            None if message["result"]["isError"] == true => Self::ToolError,
-            None if message.get("result").is_none() => Self::Interim,
-            _ => Self::Response,
-        }
-    }
-}
-
 /// What a wallet reads of a JSON-RPC request, since one URL has a price for each method and tool.
 #[derive(Deserialize)]
 pub struct RpcRequest {
@@ -372,20 +329,5 @@ mod tests {
             "{'id':1,'jsonrpc':'2.0','method':'tools/call','params':\
              {'arguments':{'z':12345678901234567890123,'a':1.10},'name':'dear'}}"
         );
-    }
-
-    #[test]
-    fn only_the_first_message_of_an_answer_counts() {
-        let refusal = "data: {\"error\":{\"code\":-32602}}\r\n\r\n";
-        let cases = [
-            (format!("id: 1\ndata:\n\n: ping\n\n{refusal}"), Some(FirstMessage::Refusal)),
-            (format!("data: {{\"method\":\"m\"}}\n\n{refusal}"), Some(FirstMessage::Interim)),
-            ("data: {\"error\":{\"code\":0}}\n\n".into(), Some(FirstMessage::Response)),
-            ("data: {\"result\":{\"isError\":true}}\n\n".into(), Some(FirstMessage::ToolError)),
-            (refusal.trim_end().into(), None),
-        ];
-        for (start, expected) in cases {
-            assert_eq!(FirstMessage::of(start.as_bytes(), true), expected, "{start}");
-        }
     }
 }

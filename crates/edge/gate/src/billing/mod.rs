@@ -15,6 +15,7 @@ mod counts;
 mod events;
 mod json;
 mod mcp;
+mod mcp_answer;
 mod meter;
 mod model;
 mod money;
@@ -27,7 +28,7 @@ mod skim;
 
 pub use self::{
     events::{Splitter, data as event_data},
-    mcp::{FirstMessage, MAX_ID_BYTES, Message, RpcError, RpcRequest, ToolPrices},
+    mcp::{MAX_ID_BYTES, Message, RpcError, RpcRequest, ToolPrices},
     meter::{End, MAX_BUFFERED, Meter},
     model::{Model, Usage},
     money::{CostUnit, Money, dollars},
@@ -36,6 +37,7 @@ pub use self::{
     request::{BadRequest, Call, Endpoint, PriceTable, Priced},
     server::{Format, Server},
 };
+pub use mcp_answer::{AnswerReader, Said};
 
 /// How each of the gateway's notes in a stream begins. To other clients a note is a comment.
 pub const NOTE_PREFIX: &str = ": meterline ";

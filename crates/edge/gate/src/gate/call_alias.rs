@@ -3,7 +3,11 @@
 //! A server sends a response to whichever request of the session last used its id. So under its payer's
 //! id, a paid call could get a free one's error, and be credited, while a third took its result.
 
-use std::{collections::HashMap, mem::take, sync::Arc};
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    mem::take,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use hyper::header::HeaderValue;
@@ -19,37 +23,64 @@ const NONCE_BYTES: usize = 8;
 const MAX_ALIAS: usize = PREFIX.len() + 2 * (NONCE_BYTES + crate::billing::MAX_ID_BYTES) + 2;
 const KEY: [u8; 5] = *b"\"id\":";
 
-/// A session, and a payer's id as JSON.
-type Name = (HeaderValue, String);
-
-/// The aliases of the calls that run at this instance, which their cancellations need.
+/// The calls that run at this instance, by their sessions and their aliases.
 #[derive(Clone, Default)]
-pub struct Aliases(Arc<Mutex<HashMap<Name, String>>>);
+pub struct Aliases(Arc<Mutex<HashMap<HeaderValue, HashMap<String, Listed>>>>);
+
+struct Listed {
+    /// The payer's own id.
+    id: Value,
+    is_given_up: bool,
+}
 
 /// It is listed until it is dropped.
 pub struct Alias {
     pub text: String,
-    name: Option<Name>,
+    session: Option<HeaderValue>,
     list: Aliases,
 }
 
 impl Aliases {
     pub fn add(&self, session: Option<&HeaderValue>, id: &Value) -> Alias {
         let text = format!("{PREFIX}{:016x}{}", Os.random(), hex::encode(id.to_string()));
-        let name = session.map(|session| (session.clone(), id.to_string()));
-        self.0.lock().extend(name.clone().map(|name| (name, text.clone())));
-        Alias { text, name, list: self.clone() }
+        if let Some(session) = session {
+            let call = Listed { id: id.clone(), is_given_up: false };
+            self.0.lock().entry(session.clone()).or_default().insert(text.clone(), call);
+        }
+        Alias { text, session: session.cloned(), list: self.clone() }
     }
 
-    pub fn find(&self, session: Option<&HeaderValue>, id: &Value) -> Option<String> {
-        self.0.lock().get(&(session?.clone(), id.to_string())).cloned()
+    /// Notes that a payer cancels its call with this `id`, and returns that call's alias.
+    pub fn cancel(&self, session: Option<&HeaderValue>, id: &Value) -> Option<String> {
+        let mut sessions = self.0.lock();
+        let (alias, call) = sessions.get_mut(session?)?.iter_mut().find(|it| it.1.id == *id)?;
+        call.is_given_up = true;
+        Some(alias.clone())
+    }
+
+    pub fn end_session(&self, session: &HeaderValue) {
+        if let Some(calls) = self.0.lock().get_mut(session) {
+            calls.values_mut().for_each(|call| call.is_given_up = true);
+        }
+    }
+}
+
+impl Alias {
+    /// Whether the payer has cancelled the call or ended its session, at this instance.
+    pub fn is_given_up(&self) -> bool {
+        self.session.as_ref().is_some_and(|it| self.list.0.lock()[it][&self.text].is_given_up)
     }
 }
 
 impl Drop for Alias {
     fn drop(&mut self) {
-        if let Some(name) = &self.name {
-            self.list.0.lock().remove(name);
+        if let Some(session) = self.session.take()
+            && let Entry::Occupied(mut calls) = self.list.0.lock().entry(session)
+        {
+            calls.get_mut().remove(&self.text);
+            if calls.get().is_empty() {
+                calls.remove();
+            }
         }
     }
 }
@@ -61,15 +92,9 @@ pub struct IdRestorer {
     recent: [u8; KEY.len()],
     /// The start of an id that may be an alias.
     held: Vec<u8>,
-    _alias: Option<Alias>,
 }
 
 impl IdRestorer {
-    /// It keeps the `alias` listed for as long as the answer lasts.
-    pub fn new(alias: Option<Alias>) -> Self {
-        Self { _alias: alias, ..Self::default() }
-    }
-
     pub fn held_bytes(&self) -> u64 {
         self.held.len() as u64
     }

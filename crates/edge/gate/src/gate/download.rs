@@ -15,14 +15,14 @@ use futures_util::FutureExt;
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Frame, SizeHint};
 use meterline_protocol::Amount;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use super::{
     lines::{Answer, is_orderly_close},
     pieces::{self, Piece},
     spool::Spool,
+    tool_charge::{Stop, ToolCall},
     upload::Progress,
-    upstream::Silence,
     whole_answer::MAX_STORED_BYTES,
 };
 use crate::http::End;
@@ -52,6 +52,8 @@ pub struct Download {
     released_bytes: u64,
     /// The time for which the API has waited for the payer, less what reading has made up for.
     stall: Duration,
+    /// If this is a tool's answer, its messages decide the charge.
+    tool: Option<Box<ToolCall>>,
 }
 
 impl Download {
@@ -77,45 +79,55 @@ impl Download {
             received_bytes: 0,
             released_bytes: 0,
             stall: Duration::ZERO,
+            tool: None,
         }
     }
 
     /// What the API has said of the whole body's length.
     pub fn length(&self) -> SizeHint {
-        let rest = self.answer.size_hint().exact();
+        let rest = self.answer.size_hint().exact().filter(|_| self.tool.is_none());
         rest.map_or_else(SizeHint::new, |rest| SizeHint::with_exact(self.received_bytes + rest))
     }
 
-    /// Reads until `find` finds something in the body's start, and releases nothing. It gives `None`
-    /// if the body or its first piece ends before that.
-    pub async fn peek<T>(
+    /// Reads a tool's answer until it has a whole message, or fills the spool, and releases nothing.
+    /// Says why, if no more of it will be read.
+    pub async fn read_first_message(
         &mut self,
+        call: Box<ToolCall>,
         patience: Duration,
-        find: impl Fn(&[u8]) -> Option<T>,
-    ) -> Result<Option<T>, Silence> {
-        let (is_unframed, deadline) = (self.answer.is_unframed(), Instant::now() + patience);
-        while self.end.is_none() && self.spool.pieces() <= 1 {
-            let frame = timeout_at(deadline, self.answer.frame()).await;
-            self.receive(frame.map_err(|_| Silence::TimedOut)?);
-            if let Some(found) = self.spool.only_piece().and_then(&find) {
-                return Ok(Some(found));
+    ) -> (&ToolCall, Option<Stop>) {
+        (self.tool, self.is_firm) = (Some(call), false);
+        let reading = async {
+            while self.end.is_none()
+                && self.tool.as_ref().is_some_and(|it| it.answer.interim == 0)
+                && self.spool.make_room()
+            {
+                let frame = self.answer.frame().await;
+                self.receive(frame);
             }
+        };
+        let is_late = timeout(patience, reading).await.is_err();
+        let call = self.tool.as_ref().expect("it has been set");
+        if is_late && call.answer.response.is_some() {
+            self.end = Some(End::Whole);
         }
-        match self.end {
-            Some(End::Broken) => Err(Silence::Failed),
-            Some(End::Whole) if is_unframed => Err(Silence::Unframed),
-            _ => Ok(None),
-        }
+        (call, self.stop().or(is_late.then_some(Stop::TimedOut)))
     }
 
-    /// Takes what has been read for the whole body.
-    pub fn end_here(&mut self) {
-        self.end = Some(End::Whole);
+    fn stop(&self) -> Option<Stop> {
+        self.end.map(|end| if end == End::Whole { Stop::Ended } else { Stop::BrokeOff })
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.end == Some(End::Whole)
     }
 
     /// All of the body, if it has come already and is one piece.
     pub fn short_body(&mut self) -> Option<Bytes> {
-        self.read_what_has_come();
+        // A tool's price so far rests on what has been read.
+        if self.tool.is_none() {
+            self.read_what_has_come();
+        }
         self.has_only_last_piece().then(|| self.spool.pop().unwrap_or_default())
     }
 
@@ -127,12 +139,20 @@ impl Download {
         patience: Duration,
     ) -> bool {
         if self.pass_on(payer).await.is_err() {
-            if !self.is_earned_after_hang_up(patience).await {
+            if self.tool.is_none() && !self.is_earned_after_hang_up(patience).await {
                 return false;
             }
             let _ = timeout(READ_ON, self.read_on()).await;
         }
-        self.is_earned()
+        let Some(call) = self.tool.take() else { return self.is_earned() };
+        let stop = self.stop().unwrap_or(Stop::HungUp);
+        let is_unanswered = call.answer.response.is_none();
+        let is_charged = (is_unanswered && self.is_firm) || call.is_charged(stop).await;
+        if is_unanswered && !is_charged {
+            // The head has named the price, so the answer must not pass for whole.
+            self.end = Some(End::Broken);
+        }
+        is_charged
     }
 
     /// The body, if it came whole and can be stored.
@@ -260,6 +280,10 @@ impl Download {
     fn receive(&mut self, frame: Option<hyper::Result<Frame<Bytes>>>) {
         match frame {
             None => self.end = Some(End::Whole),
+            Some(Err(_)) if self.tool.is_some() => {
+                let is_answered = self.tool.as_ref().is_some_and(|it| it.answer.response.is_some());
+                self.end = Some(if is_answered { End::Whole } else { End::Broken });
+            }
             Some(Err(error)) => {
                 // A sound API that closes with a body unread resets the connection, which drops the end
                 // of its answer. One that crashes after it has read its request closes in good order.
@@ -277,7 +301,10 @@ impl Download {
                 self.has_begun = true;
                 // What is still to come of its request, the payer can choose with the work in hand.
                 self.is_firm |= self.upload.end.get() != Some(&End::Whole);
-                self.end = self.answer.is_end_stream().then_some(End::Whole);
+                self.tool.iter_mut().for_each(|call| call.answer.push(&bytes));
+                // Clients hang up at a tool's response, so it must be among the last bytes, which follow the charge.
+                let is_over = self.tool.as_ref().is_some_and(|call| call.answer.is_over);
+                self.end = (is_over || self.answer.is_end_stream()).then_some(End::Whole);
             }
         }
     }

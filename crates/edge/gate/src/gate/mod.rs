@@ -29,6 +29,7 @@ mod served;
 mod spool;
 mod stream;
 mod tool_call;
+mod tool_charge;
 mod turns;
 mod upload;
 mod upstream;

@@ -234,7 +234,7 @@ impl PricedRequest {
             Err(_) if is_ahead && !payer.is_closed() => released.raise_to(cost),
             Err(_) => return released.raise_to(owed_anyway),
         }
-        if is_earned {
+        if is_earned || download.is_whole() {
             download.send_the_end(payer).await;
         }
     }

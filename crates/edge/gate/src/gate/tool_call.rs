@@ -1,7 +1,4 @@
 //! Stands before an MCP server's Streamable HTTP endpoint, and sells each call of a tool.
-//!
-//! A tool that has begun is charged, whatever it returns. Its payer can make it fail, hang or end
-//! early, and may have had its effect or its progress by then.
 
 use std::sync::Arc;
 
@@ -28,16 +25,17 @@ use super::{
     priced_request::PricedRequest,
     routes::{Price, RequestPrice},
     served::Served,
+    tool_charge::{Stop, ToolCall},
     upload::Progress,
     upstream::{Silence, passed_on},
     whole_answer::WholeAnswer,
 };
 use crate::{
-    billing::{FirstMessage, Message, RpcError, ToolPrices, dollars},
+    billing::{AnswerReader, Message, RpcError, ToolPrices, dollars},
     http::{self, RequestBody, Response},
 };
 
-const SESSION: &str = "mcp-session-id";
+pub const SESSION: &str = "mcp-session-id";
 
 impl Gate {
     /// `path` is the route's own spelling, which is what the server gets.
@@ -67,7 +65,7 @@ impl Gate {
             };
             if message.price == Amount::ZERO {
                 let session = head.headers.get(SESSION);
-                let alias = message.cancelled.and_then(|id| self.aliases.find(session, &id));
+                let alias = message.cancelled.and_then(|id| self.aliases.cancel(session, &id));
                 let body = alias.map_or(body, |alias| Message::cancellation_of(&alias));
                 return Err(passed_on(
                     self.send_message(head.clone(), path, body.into(), None).await,
@@ -120,8 +118,11 @@ impl Gate {
             let message = "an MCP endpoint takes POST, GET and DELETE";
             return http::error(StatusCode::METHOD_NOT_ALLOWED, "no_route", message);
         }
+        if let (&Method::DELETE, Some(session)) = (&head.method, head.headers.get(SESSION)) {
+            self.aliases.end_session(session);
+        }
         let answer = self.send_message(head, path, Bytes::new(), None).await;
-        let restore = |body: Answer| body.restore_ids(IdRestorer::new(None));
+        let restore = |body: Answer| body.restore_ids(IdRestorer::default());
         let mut response = passed_on(answer.map(|answer| answer.map(restore)));
         // A stream that is resumed has a paid call's result.
         make_private(response.headers_mut());
@@ -144,7 +145,7 @@ impl Gate {
         Ok(message)
     }
 
-    async fn send_message(
+    pub(super) async fn send_message(
         &self,
         mut head: Parts,
         path: &str,
@@ -162,7 +163,7 @@ impl Gate {
 }
 
 impl PricedRequest {
-    /// Nothing leaves before the answer's first message, which decides the charge.
+    /// Nothing leaves before the answer's first message, so that the head can say what most calls cost.
     async fn call_tool(
         mut self,
         head: Parts,
@@ -173,46 +174,71 @@ impl PricedRequest {
     ) -> Served {
         let (gate, price) = (self.gate.clone(), self.price.amount);
         self.funds.running.begin();
+        let (has_free_errors, answer) = (message.has_free_errors, AnswerReader::default());
+        let request = (head.clone(), path.to_owned());
+        let mut call =
+            Box::new(ToolCall { gate: gate.clone(), request, alias, has_free_errors, answer });
         let answer = gate.send_message(head, path, body, Some(self.funds.payer)).await;
         let (mut head, body) = match answer {
             Ok(answer) => answer.into_parts(),
-            Err(silence) => return self.fail_tool(message, silence).await,
+            Err(silence) => return self.fail_tool(message, &call, silence).await,
         };
-        let kind = head.headers.get(header::CONTENT_TYPE);
-        let has_events = kind.is_some_and(|it| it.as_bytes().starts_with(b"text/event-stream"));
-        let body = body.restore_ids(IdRestorer::new(Some(alias)));
+        let body = body.restore_ids(IdRestorer::default());
         let mut download = self.download(body, Progress::of_whole_body());
-        let first = download.peek(gate.upstream.patience, |it| FirstMessage::of(it, has_events));
-        let first = match first.await {
-            Ok(first) => first,
-            Err(silence) => return self.fail_tool(message, silence).await,
-        };
-        // Servers answer 500 when a call's session is ended while it runs.
-        let may_have_begun =
-            head.status.is_success() || head.status == StatusCode::INTERNAL_SERVER_ERROR;
-        let is_free = match first {
-            Some(FirstMessage::Refusal) => true,
-            Some(FirstMessage::ToolError) => message.has_free_errors,
-            _ => !may_have_begun,
-        };
-        // Clients hang up at the response, so it must be among the last bytes, which follow the charge.
-        if first.is_some_and(|it| it != FirstMessage::Interim) {
+        let is_encoded =
+            head.headers.get(header::CONTENT_ENCODING).is_some_and(|it| it != "identity");
+        let is_charged = if head.status == StatusCode::INTERNAL_SERVER_ERROR {
+            // Servers also answer so when a call's session is ended while it runs.
+            call.is_charged(Stop::Ended).await
+        } else if is_encoded || !head.status.is_success() {
+            head.status.is_success()
+        } else {
+            let kind =
+                head.headers.get(header::CONTENT_TYPE).map(|it| it.as_bytes().to_ascii_lowercase());
+            call.answer =
+                AnswerReader::new(kind.is_some_and(|it| it.starts_with(b"text/event-stream")));
+            // The answer ends with its response, whatever follows that.
             head.headers.remove(header::CONTENT_LENGTH);
-            download.end_here();
-        }
-        let cost = if is_free { Amount::ZERO } else { price };
+            match download.read_first_message(call, gate.upstream.patience).await {
+                (_, None) => true,
+                (call, Some(Stop::Ended)) if call.is_charged(Stop::Ended).await => true,
+                (call, Some(Stop::Ended)) if call.answer.response.is_some() => false,
+                (_, Some(Stop::Ended)) => {
+                    return self.send_failure(message, Silence::Failed, false).await;
+                }
+                (call, Some(Stop::TimedOut)) => {
+                    return self.fail_tool(message, call, Silence::TimedOut).await;
+                }
+                (call, Some(_)) => return self.fail_tool(message, call, Silence::Failed).await,
+            }
+        };
+        let cost = if is_charged { price } else { Amount::ZERO };
         self.deliver(WholeAnswer::new(head, Bytes::new()), cost, download, place, caller).await
     }
 
-    /// Some servers never answer a call that was cancelled, so a timeout is charged.
-    async fn fail_tool(self, message: &Message, silence: Silence) -> Served {
-        let (status, code, why, cost) = if silence.is_timeout() {
-            let why = "the tool did not answer in time; it had begun, so it is charged";
-            (StatusCode::GATEWAY_TIMEOUT, "upstream_timeout", why, self.price.amount)
-        } else {
-            let why = "the MCP server did not answer; the payment is now credit";
-            (StatusCode::BAD_GATEWAY, "upstream_failed", why, Amount::ZERO)
+    async fn fail_tool(self, message: &Message, call: &ToolCall, silence: Silence) -> Served {
+        let stop = if silence.is_timeout() { Stop::TimedOut } else { Stop::BrokeOff };
+        let is_charged = call.is_charged(stop).await;
+        if silence.is_timeout() {
+            call.cancel().await;
+        }
+        self.send_failure(message, silence, is_charged).await
+    }
+
+    async fn send_failure(self, message: &Message, silence: Silence, is_charged: bool) -> Served {
+        let (status, code, what) = match silence.is_timeout() {
+            true => {
+                (StatusCode::GATEWAY_TIMEOUT, "upstream_timeout", "the tool did not answer in time")
+            }
+            false => (StatusCode::BAD_GATEWAY, "upstream_failed", "the MCP server did not answer"),
         };
+        let (cost, outcome) = match is_charged {
+            true => {
+                (self.price.amount, "the call was cancelled or its session ended, so it is charged")
+            }
+            false => (Amount::ZERO, "the payment is now credit"),
+        };
+        let why = &format!("{what}; {outcome}");
         let error = RpcError::new(message.id.clone(), code, why).to_json();
         self.fail(http::json(status, &error), cost).await
     }

@@ -1,0 +1,186 @@
+//! Reads what an MCP server's answer to a call holds, as its bytes pass. A message may have any size,
+//! and its payer chooses much of it, so only a member in the right place counts.
+
+use std::mem::take;
+
+use super::mcp::REFUSALS;
+
+/// No field's name, key or value that matters is longer.
+const MAX_WORD_BYTES: usize = 16;
+
+/// What one message of the answer is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Said {
+    /// Progress, a log line or a question for the client.
+    #[default]
+    Interim,
+    /// Any result or error but the next two.
+    Response,
+    /// A result with `isError`.
+    ToolError,
+    /// The server has not run the call.
+    Refusal,
+}
+
+#[derive(Default)]
+pub struct AnswerReader {
+    /// It is `None` if the answer is one JSON message, and no stream of events.
+    line: Option<Line>,
+    is_after_cr: bool,
+    message: MessageReader,
+    /// How many messages came before the response.
+    pub interim: usize,
+    pub response: Option<Said>,
+    /// Whether the event that holds the response has ended too.
+    pub is_over: bool,
+    /// Whether an event had an `id`, with which a client can ask the server for the rest.
+    pub is_resumable: bool,
+}
+
+enum Line {
+    /// The name of its field, so far.
+    Name(Vec<u8>),
+    Data,
+    Other,
+}
+
+impl AnswerReader {
+    pub fn new(is_event_stream: bool) -> Self {
+        Self { line: is_event_stream.then(|| Line::Name(Vec::new())), ..Self::default() }
+    }
+
+    pub fn push(&mut self, bytes: &[u8]) {
+        for &byte in bytes {
+            let is_after_cr = std::mem::replace(&mut self.is_after_cr, byte == b'\r');
+            match (&mut self.line, byte) {
+                (Some(_), b'\n') if is_after_cr => {}
+                (Some(line), b'\r' | b'\n') => {
+                    if matches!(line, Line::Name(name) if name.is_empty()) {
+                        (self.is_over, self.message) =
+                            (self.response.is_some(), Default::default());
+                    }
+                    *line = Line::Name(Vec::new());
+                }
+                (Some(Line::Name(name)), b':') => {
+                    let name = name.strip_prefix("\u{feff}".as_bytes()).unwrap_or(name);
+                    self.is_resumable |= name == b"id";
+                    self.line = Some(if name == b"data" { Line::Data } else { Line::Other });
+                }
+                (Some(Line::Name(name)), _) => keep(name, byte),
+                (None | Some(Line::Data), _) if self.response.is_none() => {
+                    match self.message.read(byte) {
+                        Some(Said::Interim) => self.interim += 1,
+                        said => self.response = said,
+                    }
+                    self.is_over = self.line.is_none() && self.response.is_some();
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct MessageReader {
+    depth: usize,
+    is_in_string: bool,
+    is_escaped: bool,
+    /// The key or the plain value that is being read, with any quotes.
+    word: Vec<u8>,
+    /// The keys of the two outermost members that are open.
+    keys: [Vec<u8>; 2],
+    said: Said,
+}
+
+impl MessageReader {
+    /// Returns what the message is, at its last byte.
+    fn read(&mut self, byte: u8) -> Option<Said> {
+        if self.is_in_string {
+            self.is_in_string = self.is_escaped || byte != b'"';
+            self.is_escaped = !self.is_escaped && byte == b'\\';
+            keep(&mut self.word, byte);
+            return None;
+        }
+        match byte {
+            b':' if matches!(self.depth, 1 | 2) => {
+                self.keys[self.depth - 1] = take(&mut self.word);
+            }
+            b'{' | b'[' => {
+                self.word.clear();
+                self.depth += 1;
+            }
+            b',' | b'}' | b']' if self.depth > 0 => {
+                self.said = self.said.max(self.said_by_value());
+                self.word.clear();
+                self.depth -= usize::from(byte != b',');
+                return (self.depth == 0).then(|| take(self).said);
+            }
+            _ if byte.is_ascii_whitespace() => {}
+            _ => {
+                self.is_in_string = byte == b'"';
+                keep(&mut self.word, byte);
+            }
+        }
+        None
+    }
+
+    fn said_by_value(&self) -> Said {
+        match (self.depth, &self.keys[0][..], &self.keys[1][..]) {
+            (1, b"\"result\"" | b"\"error\"", _) => Said::Response,
+            (2, b"\"result\"", b"\"isError\"") if self.word == b"true" => Said::ToolError,
+            (2, b"\"error\"", b"\"code\"")
+                if REFUSALS.iter().any(|code| code.to_string().as_bytes() == self.word) =>
+            {
+                Said::Refusal
+            }
+            _ => Said::Interim,
+        }
+    }
+}
+
+fn keep(word: &mut Vec<u8>, byte: u8) {
+    if word.len() < MAX_WORD_BYTES {
+        word.push(byte);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_response_and_what_came_before_it_are_found_however_the_bytes_arrive() {
+        let refusal = "data: {'error':{'code':-32602}}\r\n\r\n";
+        let long = "x".repeat(100_000);
+        let cases = [
+            (format!("id: 1\ndata:\n\n: ping\n\n{refusal}"), 0, Some(Said::Refusal)),
+            (format!("data: {{'method':'m'}}\n\n{refusal}"), 1, Some(Said::Refusal)),
+            ("data: {'error':{'code':0}}\n\n".into(), 0, Some(Said::Response)),
+            ("data: {'result':{'isError':true}}\n\n".into(), 0, Some(Said::ToolError)),
+            (refusal.trim_end().into(), 0, None),
+            (
+                format!("data:{{'result':{{'a':'{long}',\rdata: 'isError' : true}}}}\r\r"),
+                0,
+                Some(Said::ToolError),
+            ),
+            (
+                "data: {'result':{'a':{'isError':true},'isError':'true'}}\n\n".into(),
+                0,
+                Some(Said::Response),
+            ),
+            (
+                "data: {'result':{'a':'\\',\\'isError\\':true}\\\\'}}\n\n".into(),
+                0,
+                Some(Said::Response),
+            ),
+            (": {'result':1}\ndata: {'params':{'result':1}}\n\n".into(), 1, None),
+        ];
+        for (answer, interim, response) in cases {
+            let mut reader = AnswerReader::new(true);
+            answer.replace('\'', "\"").bytes().for_each(|byte| reader.push(&[byte]));
+            let found = (reader.interim, reader.response.filter(|_| reader.is_over));
+            assert_eq!(found, (interim, response), "{answer:.80}");
+            assert_eq!(reader.is_resumable, answer.starts_with("id"));
+        }
+    }
+}
