@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use meterline_host::secrets;
 use tracing_subscriber::{
     EnvFilter,
     field::RecordFields,
@@ -100,7 +101,8 @@ pub fn start_writing() {
             let waited = CHANGED.wait_while(lock(), |queue| queue.bytes.is_empty());
             let empty = Queue { bytes: Vec::new(), dropped: 0, is_writing: true };
             let taken = std::mem::replace(&mut *waited.expect("a panic aborts"), empty);
-            let _ = io::stderr().write_all(&taken.bytes);
+            let lines = String::from_utf8_lossy(&taken.bytes);
+            let _ = io::stderr().write_all(secrets::mask(&lines).as_bytes());
             if taken.dropped > 0 {
                 tracing::warn!(
                     lines = taken.dropped,

@@ -1,5 +1,6 @@
 //! The `meterline` program. Results go to standard output, and all else to standard error.
 
+mod arguments;
 mod commands;
 #[cfg(feature = "devtools")]
 mod demo;
@@ -202,7 +203,7 @@ impl<T: clap::Args> Reported<T> {
 
 fn main() -> ExitCode {
     meterline_host::abort_on_panic();
-    let cli = Cli::parse();
+    let cli: Cli = arguments::parse();
     let serves_http =
         matches!(cli.command, Command::Gate(_) | Command::Facilitator(_) | Command::Proxy(_));
     let is_node = match cli.command {

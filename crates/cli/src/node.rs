@@ -205,8 +205,8 @@ fn follow_private_addresses(file: &Path, addresses: &PrivateAddresses) {
 
 pub fn read<C: DeserializeOwned>(file: &Path) -> Result<C> {
     let shown = file.display();
-    let text = fs::read_to_string(file).with_context(|| format!("cannot read {shown}"))?;
-    toml::from_str(&text).with_context(|| format!("correct {shown}"))
+    let bytes = fs::read(file).with_context(|| format!("cannot read {shown}"))?;
+    meterline_host::settings::parse(&bytes, &["rpc"]).with_context(|| format!("correct {shown}"))
 }
 
 /// Reads a node's configuration, and moves to the folder that holds it.

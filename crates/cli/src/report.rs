@@ -44,7 +44,7 @@ impl Report {
             || error.is::<Unfinished>()
             || matches!(error.downcast_ref(), Some(meterline_mirror::solana::Error::Undecided(_)))
             || error.downcast_ref().is_some_and(meterline_client::Error::is_unknown);
-        let mut message = format!("{error:#}");
+        let mut message = meterline_host::secrets::mask(&format!("{error:#}")).into_owned();
         if let Some(transaction) = undecided.map(|undecided| &undecided.transaction) {
             let encoded = hex::encode(encode(transaction));
             message += &if is_safe_to_repeat(&transaction.body.action) {

@@ -33,7 +33,7 @@ impl FromStr for Origin {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let wrong = format!("`{text}` is not an origin such as https://api.example.com");
+        let wrong = String::from("it is not an origin such as https://api.example.com");
         let url = Url::parse(text).map_err(|why| format!("{wrong}: {why}"))?;
         let is_origin = matches!(url.scheme(), "http" | "https")
             && url.path() == "/"

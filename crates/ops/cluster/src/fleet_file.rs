@@ -6,7 +6,9 @@
 use std::{fs, path::Path};
 
 use anyhow::{Context, Result};
+use meterline_host::{settings, text};
 use meterline_protocol::PublicKey;
+use serde::de::IgnoredAny;
 use toml_edit::{DocumentMut, value};
 
 use crate::{Group, NodeId, founding::write_synced};
@@ -16,9 +18,10 @@ pub struct FleetFile(DocumentMut);
 
 impl FleetFile {
     pub fn read(path: &Path) -> Result<Self> {
-        let text =
-            fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(Self(text.parse()?))
+        let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        // The editor's own errors would quote the file.
+        settings::parse::<IgnoredAny>(&bytes, &["rpc"])?;
+        Ok(Self(text::decode(&bytes).parse()?))
     }
 
     /// Gives the line of a validator or a relay its `key`. The file must have that line.

@@ -146,8 +146,9 @@ impl HubPlan {
 impl Plan {
     pub fn read(path: &Path) -> Result<Self> {
         let shown = path.display();
-        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {shown}"))?;
-        let plan: Self = toml::from_str(&text).with_context(|| format!("correct {shown}"))?;
+        let bytes = std::fs::read(path).with_context(|| format!("cannot read {shown}"))?;
+        let plan: Self = meterline_host::settings::parse(&bytes, &["rpc"])
+            .with_context(|| format!("correct {shown}"))?;
         plan.check().with_context(|| format!("correct {shown}"))?;
         Ok(plan)
     }

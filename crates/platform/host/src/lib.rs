@@ -19,6 +19,8 @@ pub mod patience;
 mod prefetch;
 mod probe;
 pub mod ready;
+pub mod secrets;
+pub mod settings;
 mod system;
 pub mod text;
 pub mod thread;

@@ -4,7 +4,7 @@
 mod remote;
 mod session;
 
-use std::{fs, io, path::Path};
+use std::{io, path::Path};
 
 use async_trait::async_trait;
 use meterline_host::address::check_dialable;
@@ -38,7 +38,7 @@ pub struct Network {
 impl Network {
     /// Reads a `network.toml`.
     pub fn read(path: impl AsRef<Path>) -> io::Result<Self> {
-        let read = || toml::from_str(&fs::read_to_string(&path)?).map_err(io::Error::other);
+        let read = || meterline_host::settings::parse(&std::fs::read(&path)?, &[]);
         read().map_err(|error: io::Error| {
             let path = path.as_ref().display();
             io::Error::new(error.kind(), format!("network file {path}: {error}"))

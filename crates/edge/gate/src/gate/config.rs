@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use meterline_host::settings;
 use meterline_protocol::Amount;
 use serde::{Deserialize, de::IgnoredAny};
 
@@ -26,6 +27,8 @@ use crate::{
 /// The settings that a reload may change.
 const RELOADED: [&str; 6] =
     ["model", "route", "server", "api_key_file", "next_key_file", "price_grace_s"];
+
+const FOR_SECRETS: [&str; 3] = ["store", "upstream", "upstream_headers"];
 
 /// `docs/providers.md` describes each field.
 #[derive(Deserialize)]
@@ -118,7 +121,7 @@ fn ask_ahead_tokens() -> u64 {
 impl Config {
     /// Reads the file, and makes its paths relative to its folder.
     pub fn read(path: &Path) -> Result<Self> {
-        let read = || Self::parse(&fs::read_to_string(path)?);
+        let read = || Self::parse(&fs::read(path)?);
         let mut config = read().with_context(|| format!("gate file {}", path.display()))?;
         let files = [&mut config.network_file, &mut config.key_file];
         let optional = [
@@ -133,8 +136,9 @@ impl Config {
         Ok(config)
     }
 
-    fn parse(text: &str) -> Result<Self> {
-        let config = Self { written: toml::from_str(text)?, ..toml::from_str(text)? };
+    fn parse(file: &[u8]) -> Result<Self> {
+        let written = settings::parse(file, &FOR_SECRETS)?;
+        let config = Self { written, ..settings::parse(file, &FOR_SECRETS)? };
         ensure!(
             config.ask_ahead_tokens < STEP_TOKENS,
             "`ask_ahead_tokens` must be below {STEP_TOKENS}"
@@ -312,8 +316,10 @@ mod tests {
         for (rest, advice) in
             others.map(|(rest, advice)| (rest.to_string(), advice)).into_iter().chain(models)
         {
-            let error =
-                format!("{:#}", Config::parse(&format!("{head}{rest}")).err().expect(&rest));
+            let error = format!(
+                "{:#}",
+                Config::parse(format!("{head}{rest}").as_bytes()).err().expect(&rest)
+            );
             assert!(error.contains(advice), "{rest}: {error}");
         }
     }

@@ -101,8 +101,13 @@ impl Upstream {
         // A timeout may be charged, so an API that cannot be reached must fail before that.
         let connector = connector(&base.origin, Some(patience.mul_f32(0.9)))?;
         let header = |(name, value): (&String, &String)| {
-            let header = name.parse::<HeaderName>().ok().zip(value.parse::<HeaderValue>().ok());
-            header.with_context(|| format!("`upstream_headers`: {name} is not a lawful header"))
+            // A name that is not lawful may be a whole header, with its key.
+            let name: HeaderName =
+                name.parse().context("`upstream_headers`: write each as name = \"value\"")?;
+            let value = value.parse::<HeaderValue>();
+            let value = value
+                .with_context(|| format!("`upstream_headers`: {name} is not a lawful header"))?;
+            Ok((name, value))
         };
         let mut headers: HeaderMap = headers.iter().map(header).collect::<Result<_>>()?;
         let host = base.origin.authority().expect("an origin has a host");

@@ -1,0 +1,67 @@
+//! Keeps secrets out of messages and file names, wherever someone has typed them by mistake.
+
+use std::{borrow::Cow, sync::LazyLock};
+
+use regex_lite::Regex;
+
+const HIDDEN: &str = "***";
+
+/// The forms by which a secret shows itself. What the groups match is kept.
+static SECRET: LazyLock<Regex> = LazyLock::new(|| {
+    let forms = [
+        // A URL's password, with and without the scheme.
+        r#"(://[^\s:/"]*:)[^\s"]*(@)"#,
+        r#"(\w:)[^\s"/][^\s"]*(@(?:localhost|[\w-]+[./]|[\w-]+:\d+\b))"#,
+        // A setting of libpq's, a variable, or a parameter of a query.
+        r#"((?:password|secret\w*|[?&][\w-]*(?:key|token)) ?= ?)(?:'[^'"]*'|[^\s"&\\]+)"#,
+        r"(\bbearer )[\w.~+/=-]{12,}",
+        r"(\bsk[-_])[\w-]{16,}",
+    ];
+    Regex::new(&format!("(?i){}", forms.join("|"))).expect("it is a constant")
+});
+
+/// A key as its file has it: in hex, in base 58, or as Solana's list of bytes.
+static KEY: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^\s*([[:alnum:]]{64,}|\[[\d,\s]{64,}\]?)\s*$").expect("it is a constant")
+});
+
+/// Hides whatever has the form of a password or an API key. JSON stays valid.
+pub fn mask(text: &str) -> Cow<'_, str> {
+    SECRET.replace_all(text, format!("${{1}}${{3}}${{5}}${{6}}${{7}}{HIDDEN}${{2}}${{4}}"))
+}
+
+pub fn holds_secret(text: &str) -> bool {
+    SECRET.is_match(text)
+}
+
+/// Whether a text that was given as a path is more likely the secret that the file should hold.
+pub fn is_no_path(text: &str) -> bool {
+    holds_secret(text) || text.contains("://") || KEY.is_match(text)
+}
+
+/// Hides `value` where a parser's message quotes it. A value that was not understood could be anything.
+pub fn unquote(message: &str, value: &str) -> String {
+    let quoted = [format!("{value:?}"), format!("'{value}'"), format!("`{value}`")];
+    quoted.iter().fold(message.into(), |message, it| message.replace(it, HIDDEN))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn secrets_are_masked_and_nothing_else_is() {
+        for (text, masked) in [
+            ("at postgres://u:p@s/s@h/db: no", "at postgres://u:***@h/db: no"),
+            ("u:pass@db:5432/x", "u:***@db:5432/x"),
+            ("host=h password='a b' user=u", "host=h password=*** user=u"),
+            (r#"{"a":"\"http://h/?api-key=1\""}"#, r#"{"a":"\"http://h/?api-key=***\""}"#),
+            ("Bearer 0123456789abc, sk-0123456789abcdef", "Bearer ***, sk-***"),
+        ] {
+            assert_eq!(mask(text), masked);
+        }
+        for text in ["postgres://user@host:5432/db", "tokens=5 key=ab12", "llama3:8b@sha256:1f"] {
+            assert_eq!(mask(text), text);
+        }
+    }
+}

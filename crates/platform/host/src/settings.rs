@@ -1,0 +1,68 @@
+//! Reads files of settings. No error quotes a line or a value, since any of them may be a secret.
+
+use std::{io, ops::Range};
+
+use serde::de::DeserializeOwned;
+use toml::{
+    Spanned,
+    de::{DeTable, DeValue},
+};
+
+use crate::{secrets, text};
+
+/// Only the settings named in `for_secrets` may hold a password or an API key. Any other could
+/// become a file's name, or be shown to others.
+pub fn parse<T: DeserializeOwned>(file: &[u8], for_secrets: &[&str]) -> io::Result<T> {
+    let text = &*text::decode(file);
+    let table = DeTable::parse(text).map_err(|error| at(text, error.span(), error.message()))?;
+    let root = Spanned::new(table.span(), DeValue::Table(table.into_inner()));
+    let is_misplaced = |Leaf { name, value, .. }: &Leaf| {
+        let is_path = name.ends_with("file") || matches!(*name, "folder" | "data");
+        value.is_some_and(if is_path { secrets::is_no_path } else { secrets::holds_secret })
+    };
+    if let Some(leaf) = leaves("", &root, for_secrets).into_iter().find(is_misplaced) {
+        let why = "this looks like a secret or its URL, which does not belong in this setting";
+        return Err(at(text, Some(leaf.span), why));
+    }
+    toml::from_str(text).map_err(|error| {
+        let wrong = error.span().unwrap_or(0..text.len());
+        let values = leaves("", &root, &[]).into_iter().filter(|it| wrong.contains(&it.span.start));
+        let message = values.fold(error.message().to_owned(), |message, leaf| {
+            secrets::unquote(&message, leaf.value.unwrap_or(&text[leaf.span]))
+        });
+        at(text, error.span(), &message)
+    })
+}
+
+/// A value that is neither a table nor a list.
+struct Leaf<'a> {
+    name: &'a str,
+    /// It is `None` unless the value is a string.
+    value: Option<&'a str>,
+    span: Range<usize>,
+}
+
+fn leaves<'a>(name: &'a str, value: &'a Spanned<DeValue>, except: &[&str]) -> Vec<Leaf<'a>> {
+    match value.get_ref() {
+        _ if except.contains(&name) => Vec::new(),
+        DeValue::Table(table) => {
+            table.iter().flat_map(|(name, it)| leaves(name.get_ref(), it, except)).collect()
+        }
+        DeValue::Array(list) => list.iter().flat_map(|it| leaves(name, it, except)).collect(),
+        other => vec![Leaf { name, value: other.as_str(), span: value.span() }],
+    }
+}
+
+/// An error that gives its line and column, and the setting with which that line begins.
+fn at(text: &str, span: Option<Range<usize>>, why: &str) -> io::Error {
+    let why = secrets::mask(why);
+    let Some(before) = span.filter(|it| it.end > 0).and_then(|it| text.get(..it.start)) else {
+        return io::Error::other(why);
+    };
+    let start = before.rsplit('\n').next().unwrap_or_default();
+    let (line, column) = (before.split('\n').count(), start.chars().count() + 1);
+    let name = start.split_once('=').map(|(name, _)| name.trim());
+    let name = name.filter(|it| it.bytes().all(|byte| byte.is_ascii_lowercase() || byte == b'_'));
+    let setting = name.map(|name| format!(", in `{name}`")).unwrap_or_default();
+    io::Error::other(format!("TOML parse error at line {line}, column {column}{setting}: {why}"))
+}
