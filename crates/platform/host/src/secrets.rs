@@ -25,6 +25,12 @@ static KEY: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"^\s*([[:alnum:]]{64,}|\[[\d,\s]{64,}\]?)\s*$").expect("it is a constant")
 });
 
+/// A host with at most a scheme and a port.
+static ADDRESS: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^\s*([a-z]+://)?(localhost|[a-z\d-]+(\.[a-z\d-]+)+)(:\d+)?\s*$")
+        .expect("it is a constant")
+});
+
 /// Hides whatever has the form of a password or an API key. JSON stays valid.
 pub fn mask(text: &str) -> Cow<'_, str> {
     SECRET.replace_all(text, format!("${{1}}${{3}}${{5}}${{6}}${{7}}{HIDDEN}${{2}}${{4}}"))
@@ -39,8 +45,12 @@ pub fn is_no_path(text: &str) -> bool {
     holds_secret(text) || text.contains("://") || KEY.is_match(text)
 }
 
-/// Hides `value` where a parser's message quotes it. A value that was not understood could be anything.
+/// Hides `value` where a parser's message quotes it, unless it is plainly an address. Any other value
+/// that was not understood could be a secret.
 pub fn unquote(message: &str, value: &str) -> String {
+    if ADDRESS.is_match(value) {
+        return message.into();
+    }
     let quoted = [format!("{value:?}"), format!("'{value}'"), format!("`{value}`")];
     quoted.iter().fold(message.into(), |message, it| message.replace(it, HIDDEN))
 }

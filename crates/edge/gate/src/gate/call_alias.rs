@@ -51,9 +51,11 @@ impl Aliases {
     }
 
     /// Notes that a payer cancels its call with this `id`, and returns that call's alias.
+    /// A tool may have told it the alias itself.
     pub fn cancel(&self, session: Option<&HeaderValue>, id: &Value) -> Option<String> {
         let mut sessions = self.0.lock();
-        let (alias, call) = sessions.get_mut(session?)?.iter_mut().find(|it| it.1.id == *id)?;
+        let (alias, call) =
+            sessions.get_mut(session?)?.iter_mut().find(|it| it.1.id == *id || it.0 == id)?;
         call.is_given_up = true;
         Some(alias.clone())
     }
