@@ -250,6 +250,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [URLs that psql takes were refused](bug-new-libpq-url-is-refused.md) | None |
 | [A follower could purge the log that a peer needed, if that peer had only just fallen silent](bug-new-log-purged-for-a-follower-just-gone.md) | A purge waits for the peers' next reports. |
 | [A log line that could not be written aborted a node, and one that blocked hung it](bug-new-log-that-cannot-be-written.md) | One more thread in each process. A process that is killed can lose its last lines of the log. |
+| [A long error of a `free_errors` tool was charged](bug-new-long-free-error-is-charged.md) | Each byte of a tool's answer is scanned, and a first message of up to 32 MiB is read before the head leaves. |
 | [An unfinished handshake held more memory than the documents said](bug-new-long-hello.md) | A node closes a caller that sends more than 8 KiB in its TLS handshake. |
 | [While one of three instances had no store, some calls took over 10 s](bug-new-long-pauses-after-one-instances-outage.md) | When the whole store goes down, each call sends two or three more requests in its first seconds. |
 | [A lost answer hid a stopped member's receipt, and the holder's `exit` said that nothing was unpaid](bug-new-lost-answer-hides-a-members-receipt.md) | At a frozen hub, the holder fetches a proof for each pair of a member that has open receipts. If a member was killed between a report and its next tally, those sales count as not reported there. |
@@ -306,6 +307,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A call that had paid could be told that it was short, beside an overtaken one](bug-new-overtaken-order-takes-anothers-credit.md) | An order whose voucher was overtaken now asks its hub one more question even when it has credit. |
 | [If two wallets pay from one account at once, a call can reach its limits and pay for no answer](bug-new-overtaken-vouchers-use-up-a-ceiling.md) | A call with no room under its ceiling takes one more request for each payment. |
 | [Paid prompts that the model server had not read were in no memory budget](bug-new-paid-prompts-unbounded.md) | While 256 MiB of large prompts are unread, another gets 503 and its payment is credit. |
+| [A typing mistake in gate.toml printed the database's password](bug-new-password-in-an-error.md) | An error names a wrong value's place, and no longer shows it. |
 | [One pause of the gateway lengthened all of a stream's later waits for money](bug-new-pause-lengthens-later-waits.md) | None. |
 | [A gateway that was paused dropped the answer of a payer that had paid at once, and kept its first payment](bug-new-paused-gateway-drops-answers.md) | While the store is stalled, unpaid calls keep their places for longer than `payment_timeout_s`. |
 | [`move` and `deposit` went to a hub that had paused new accounts](bug-new-paused-hub-chosen-for-an-account.md) | None known. |
@@ -399,6 +401,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [The time to pay ran out while the gateway itself held the payment](bug-new-time-runs-out-during-a-payment.md) | A payer that sends early payments on purpose can keep its call's place for up to 14 s longer. |
 | [Behind `https`, an answer with no length was free if the API closed without `close_notify`](bug-new-tls-close-delimited.md) | An API that crashes during such an answer earns its price, as it does over plain HTTP. |
 | [A crash of the API looked like the end of its answer, because the gateway had told it to close](bug-new-told-to-close-for-every-body.md) | A paid request with a body of up to 64 KiB waits for that body, for at most a second, before it is passed on. |
+| [An MCP call was charged although its server gave no response](bug-new-tool-is-charged-with-no-response.md) | A call with no response can end 0.5 s later, after a `ping`. A payer whose arguments make a tool crash or time out keeps its progress for nothing, as on any other route. |
 | [An MCP tool whose header had an underscore could not be called](bug-new-tools-header-is-dropped.md) | None. |
 | [A top-up refilled an agent that had been cut off](bug-new-top-up-refills-a-withdrawn-account.md) | A new action on the ledger. |
 | [A trial of a member's backup gave one payer's credit to a replay](bug-new-trial-of-a-members-backup.md) | If a member was killed and its backup is started, lost answers wait until that backup has had a payment, or until `forget-store`. |
