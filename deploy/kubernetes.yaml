@@ -64,7 +64,7 @@ spec:
             - { name: metrics, containerPort: 9402 }
           readinessProbe:
             httpGet: { path: /readyz, port: metrics }
-            periodSeconds: 2
+            periodSeconds: 1
           lifecycle:
             preStop:
               exec: { command: [sleep, "5"] }

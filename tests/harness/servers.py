@@ -11,6 +11,7 @@ import fcntl
 import json
 import os
 import pwd
+import re
 import shutil
 import signal
 import socket
@@ -241,14 +242,21 @@ class Postgres(Server):
         self.start()
 
 
+def nginx_site(address, instances):
+    """deploy/nginx.conf with these addresses, and without TLS."""
+    site = (Path(__file__).parents[2] / "deploy/nginx.conf").read_text()
+    site, instances = re.sub(r".*(ssl_certificate|:841[23] ).*", "", site), list(instances)
+    site = re.sub(r"server \S+:8411 (.*)", lambda line: "".join(f"server {it} {line[1]}" for it in instances), site)
+    return site.replace("443 ssl", address)
+
+
 class Nginx(Server):
-    """A load balancer, set as in docs/postgres.md. It starts at once. `X-Tried` lists where a request went."""
+    """The load balancer of deploy/nginx.conf. It starts at once. `X-Tried` lists where a request went."""
 
     def __init__(self, address, instances):
         super().__init__(address)
         self.url = f"http://{address}"
         folders = "".join(f"{it}_temp_path {it};" for it in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
-        servers = "".join(f"server {it} fail_timeout=1s;" for it in instances)
         (self.folder / "nginx.conf").write_text(f"""
             daemon off;
             master_process off;
@@ -256,22 +264,9 @@ class Nginx(Server):
             events {{ worker_connections 4096; }}
             http {{
                 access_log off;
+                add_header X-Tried $upstream_addr always;
                 {folders}
-                upstream gateways {{ {servers} }}
-                server {{
-                    listen {address};
-                    location / {{
-                        proxy_pass http://gateways;
-                        proxy_http_version 1.1;
-                        proxy_set_header Host $http_host;
-                        proxy_buffering off;
-                        proxy_buffer_size 8k;
-                        proxy_connect_timeout 2s;
-                        proxy_read_timeout 1h;
-                        client_max_body_size 0;
-                        add_header X-Tried $upstream_addr always;
-                    }}
-                }}
+                {nginx_site(address, instances)}
             }}""")
         self.spawn(program("nginx"), "-p", self.folder, "-c", "nginx.conf", "-e", "stderr")
 

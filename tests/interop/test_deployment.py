@@ -22,6 +22,7 @@ from market import Handler, Market
 from meterline import Wallet, paying_client
 from processes import PATIENCE_S, Process, reserve_port, until
 from receipts import decode
+from servers import nginx_site
 from world import HERE, PROGRAM, Agent, numbered, scrape
 
 DEPLOY = HERE.parents[1] / "deploy"
@@ -88,9 +89,7 @@ class Shop:
         assert self.gates[index].url
 
     def start_nginx(self) -> None:
-        site = re.sub(r".*ssl_certificate.*", "", (DEPLOY / "nginx.conf").read_text())
-        site = re.sub(r":841(\d);", lambda it: f":{self.ports[int(it[1]) - 1]};", site)
-        site = site.replace("443 ssl", self.url.removeprefix("http://"))
+        site = nginx_site(self.url.removeprefix("http://"), [f"127.0.0.1:{port}" for port in self.ports])
         folders = "".join(f"{it}_temp_path nginx;" for it in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
         head = "daemon off; master_process off; pid nginx.pid; error_log stderr notice; events {}"
         (self.market.folder / "nginx.conf").write_text(f"{head} http {{ access_log off; {folders}\n{site} }}")

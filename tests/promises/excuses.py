@@ -57,7 +57,7 @@ class Excuses:
         # Before its first order, a call may have asked for the price.
         requests = [(call.began, orders[0].began if orders else call.at), *((it.began, it.at) for it in orders)]
         for fault in self.lost_instances(call):
-            if end := fault.silent_until:  # a load balancer with no health check waits for a silent instance
+            if end := fault.silent_until:  # a load balancer cannot take a request back from a silent instance
                 held = [(call.began, call.at)] if fault.nodes[0] in workers else requests
                 yield from ((max(began, fault.began), end) for began, ended in held if began < end <= ended)
             elif fault.fault in ("cut_from_store", "lose_commits") and fault.nodes[0] in workers:

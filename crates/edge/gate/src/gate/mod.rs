@@ -21,6 +21,7 @@ mod orders;
 mod paid_answer;
 mod pieces;
 mod priced_request;
+mod readiness;
 mod refund;
 mod reload;
 mod request_cost;
@@ -225,6 +226,9 @@ impl Gate {
         }
         if self.instance.is_stopping() {
             return busy("the gateway is stopping");
+        }
+        if head.uri.path() == readiness::PATH {
+            return self.answer_readiness();
         }
         if refund::is_in_query(&head.uri) {
             return Box::pin(self.answer_refund(&head)).await;

@@ -1,7 +1,11 @@
 //! The response to an order that the store has acted on.
 
-use hyper::StatusCode;
+use hyper::{
+    StatusCode,
+    header::{CONNECTION, HeaderValue},
+};
 use meterline_orders::Standing;
+use meterline_payments::Refused;
 use meterline_protocol::Amount;
 
 use crate::{
@@ -48,5 +52,10 @@ impl From<Failure> for Served {
 }
 
 pub fn error_response(failure: &Failure) -> Response {
-    http::error(failure.status(), failure.code(), &failure.to_string())
+    let mut response = http::error(failure.status(), failure.code(), &failure.to_string());
+    if matches!(failure, Failure::Refused(Refused::Store(_))) {
+        // A balancer of connections would bring each retry back here, whatever its health check says.
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    response
 }

@@ -1,0 +1,65 @@
+"""Behind deploy/nginx.conf, an instance that cannot sell keeps no call from those that can."""
+
+import signal
+import socket
+
+import pytest
+
+from fleet import PRICE, until
+from proxies import Proxy
+from web import get
+
+
+def start_three(fleet, shop):
+    """Returns the balancer's origin, and the first instance's link to the store."""
+    fleet.launch()
+    origin, link = shop.nginx(3), Proxy(address := fleet.address(), shop.database.address)
+    settings = f'origins = ["{origin}"]'
+    shop.start(0, settings, shop.database.url().replace(shop.database.address, address))
+    shop.start(1, settings), shop.start(2, settings)
+    shop.sell(origin, 1)
+    until("all to be ready", lambda: all(shop.readiness(n)[0] == 200 for n in range(3)))
+    return origin, link
+
+
+@pytest.mark.parametrize("fault", ["no store", "paused"])
+def test_no_request_goes_to_an_instance_that_cannot_sell(fleet, shop, trigger, fault):
+    """Trigger: one of three instances loses its store's answers, or is paused. The payer never retries."""
+    origin, link = start_three(fleet, shop)
+    signer = shop.signer(origin)
+    if trigger and fault == "paused":
+        shop.kill(0, how=signal.SIGSTOP)
+    elif trigger:
+        link.mutes_after = 0
+        until("the outage", lambda: "cannot use its store" in shop.readiness(0)[1])
+    for total in range(2, 11):
+        assert fleet.get(f"{origin}/work", signer.header(total * PRICE), timeout=10) == (200, "work")
+
+
+def test_while_no_instance_has_a_store_payers_are_told_so_and_must_connect_again(fleet, shop):
+    origin, _ = start_three(fleet, shop)
+    shop.database.kill()
+    until("the outage", lambda: all("cannot use its store" in shop.readiness(n)[1] for n in range(3)))
+    shop.kill(0, how=signal.SIGSTOP)
+    payment = shop.signer(origin).header(2 * PRICE)
+    for _ in range(3):
+        status, body = fleet.get(f"{origin}/work", payment, timeout=10)
+        assert status == 503 and "meterline_busy" in body
+    assert get(f"http://{fleet.host}:8403/.meterline-ready").status == 503
+    with socket.create_connection((fleet.host, 8403), timeout=10) as kept:
+        kept.sendall(b"GET /work HTTP/1.1\r\nhost: a\r\npayment-signature: %s\r\n\r\n" % payment)
+        assert b"meterline_busy" in kept.makefile("rb").read()
+
+
+def test_a_request_passes_over_an_instance_that_ends_during_its_upload(fleet, shop):
+    origin, _ = start_three(fleet, shop)
+    host, port = origin.removeprefix("http://").split(":")
+    uploads = [socket.create_connection((host, int(port)), timeout=30).makefile("rwb", 0) for _ in range(3)]
+    for upload in uploads:
+        upload.write(b"GET /work HTTP/1.1\r\nhost: a\r\ncontent-length: 1\r\nexpect: 100-continue\r\n\r\n")
+        assert b" 100 " in upload.readline() + upload.readline()
+    shop.kill(0, 1)
+    for upload in uploads:
+        with upload:
+            upload.write(b"x")
+            assert b" 402 " in upload.readline()
