@@ -5,7 +5,7 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::{Context, Error, Result};
+use anyhow::{Context, Result};
 use meterline_client::Client;
 use meterline_gate::{Origin, shared::dollars};
 use meterline_protocol::{AccountId, Amount, PublicKey};
@@ -84,8 +84,8 @@ impl Args {
         let wallet = proxy.wallet();
         proxy.serve(listener, shutdown).await?;
         if self.refund_on_stop {
-            let (method, url) = wallet.paid_route().unwrap_or((String::new(), to.to_string()));
-            let route = RefundRoute::new(input::url(&url).map_err(Error::msg)?, method == "POST")?;
+            let (method, path) = wallet.paid_route().unwrap_or((Default::default(), "/".into()));
+            let route = RefundRoute::new((to.clone(), path), method == "POST")?;
             let state = route.request(signer, account).send().await;
             let pending = state.context("the credit stays: try `meterline refund`")?.pending;
             let _ = writeln!(io::stdout(), "{to} will refund {}.", dollars(pending.0));

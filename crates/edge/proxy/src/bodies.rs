@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::stream;
-use http_body_util::{BodyExt, StreamBody};
+use futures_util::{StreamExt, stream};
+use http_body_util::{BodyExt, BodyStream, StreamBody};
 use hyper::body::Frame;
 use meterline_gate::{shared::Answer, x402::StreamError};
 use meterline_http::{Body, BodyError, boxed, full};
@@ -22,9 +22,12 @@ pub fn deliver(call: Call<Forwarder>, content: Content<Answer>, delivery: Delive
             body_of(Metered { call, body: open(content), reader, payment: None, failure: None })
         }
         (_, Content::Whole(bytes)) => full(bytes),
-        (_, content) => {
-            let progress = (delivery == Delivery::Paid).then(AnswerProgress::default);
-            body_of(Download { call, body: open(content), progress })
+        (Delivery::Paid, content) => {
+            let progress = Some(AnswerProgress::default());
+            body_of(Download { call, body: open_paid(content), progress })
+        }
+        (Delivery::Unpaid, content) => {
+            body_of(Download { call, body: open(content), progress: None })
         }
     }
 }
@@ -47,7 +50,18 @@ fn open(content: Content<Answer>) -> Body {
     }
 }
 
-async fn read(body: &mut Body) -> Result<Option<Bytes>, BodyError> {
+/// An answer with neither a length nor chunks never shows that it is whole, so its end is a break.
+fn open_paid(content: Content<Answer>) -> Body {
+    match content {
+        Content::Arriving(answer) if answer.is_unframed() => {
+            let end = stream::iter([Err("the answer ended with its connection".into())]);
+            StreamBody::new(BodyStream::new(boxed(answer)).chain(end)).boxed_unsync()
+        }
+        content => open(content),
+    }
+}
+
+pub async fn read(body: &mut Body) -> Result<Option<Bytes>, BodyError> {
     let frame = timeout(ANSWER_TIMEOUT, body.frame()).await?.transpose()?;
     Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
 }
@@ -70,7 +84,7 @@ impl Source for Download {
                 },
                 Ok(None) if progress.is_level() => return Ok(None),
                 Err(_) if progress.restart() => match self.call.fetch_again().await {
-                    Some(response) => self.body = open(response.into_body()),
+                    Some(response) => self.body = open_paid(response.into_body()),
                     None => break,
                 },
                 _ => break,

@@ -12,6 +12,8 @@ mod access;
 mod api_keys;
 mod bodies;
 pub mod input;
+mod lengths;
+mod redirects;
 mod refund;
 mod server;
 mod state;

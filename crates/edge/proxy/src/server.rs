@@ -15,8 +15,8 @@ use tokio::{net::TcpListener, sync::Semaphore};
 
 use crate::{
     ApiKeys,
-    access::Access,
-    bodies,
+    access::{Access, Admitted},
+    bodies, lengths, redirects,
     state::{Log, Writer},
     upstream::{Forwarder, Upstream},
 };
@@ -49,6 +49,7 @@ struct Handler {
     log: Arc<Log>,
     upstream: Arc<Upstream>,
     body_bytes: Arc<Semaphore>,
+    held_bytes: Arc<Semaphore>,
 }
 
 impl Proxy {
@@ -60,7 +61,9 @@ impl Proxy {
         let upstream = Upstream::new(to, UPSTREAM_PER_CALL * MAX_CONNECTIONS)?.into();
         let access = Access { keys: api_keys, is_on_loopback: address.ip().is_loopback() };
         let body_bytes = Semaphore::new(BODIES_BYTES).into();
-        Ok(Self { handler: Handler { access, wallet, log, upstream, body_bytes }.into(), writer })
+        let held_bytes = Semaphore::new(lengths::HELD_BYTES).into();
+        let handler = Handler { access, wallet, log, upstream, body_bytes, held_bytes };
+        Ok(Self { handler: handler.into(), writer })
     }
 
     pub fn wallet(&self) -> Arc<Wallet> {
@@ -91,8 +94,8 @@ impl Proxy {
 impl Handler {
     async fn answer(self: Arc<Self>, request: Request) -> Response {
         let (mut head, body) = request.into_parts();
-        let spender = match self.access.admit(&mut head) {
-            Ok(spender) => spender,
+        let Admitted { spender, key_follows_redirects } = match self.access.admit(&mut head) {
+            Ok(admitted) => admitted,
             Err((status, code, message)) => return error(status, code, message),
         };
         let protection = head.extensions.get().map(Connection::protect);
@@ -107,6 +110,7 @@ impl Handler {
         if let Some(response) = self.log_failure() {
             return response;
         }
+        let may_miss_a_break = lengths::may_miss_a_break(&head.headers);
         self.upstream.prepare_request(&mut head.headers, &body);
         let request = meterline_wallet::Request {
             method: head.method.clone(),
@@ -121,12 +125,31 @@ impl Handler {
         match call.start().await {
             Ok((mut response, delivery)) => {
                 self.upstream.prepare_response(response.headers_mut());
+                if key_follows_redirects && response.status().is_redirection() {
+                    redirects::withhold_if_leaving(response.headers_mut());
+                }
                 if delivery == Delivery::Metered {
                     // The gateway's notes are taken out.
                     response.headers_mut().remove(CONTENT_LENGTH);
                 }
                 *response.version_mut() = Version::HTTP_11;
-                response.map(|content| bodies::deliver(call, content, delivery))
+                let (head, content) = response.into_parts();
+                // All of a redirect's answer is in its head.
+                let is_redirect = delivery == Delivery::Paid && head.status.is_redirection();
+                let delivery = if is_redirect { Delivery::Unpaid } else { delivery };
+                let body = bodies::deliver(call, content, delivery);
+                if !(may_miss_a_break
+                    && delivery == Delivery::Paid
+                    && lengths::lacks_length(&head.headers))
+                {
+                    return Response::from_parts(head, body);
+                }
+                match lengths::with_length(body, &self.held_bytes).await {
+                    Ok(body) => Response::from_parts(head, body),
+                    Err(why) => {
+                        refusal(&PaymentError::new("meterline_closed", why.to_string()), &sent)
+                    }
+                }
             }
             Err(failure) => self.log_failure().unwrap_or_else(|| refusal(&failure, &sent)),
         }

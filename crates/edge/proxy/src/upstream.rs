@@ -20,7 +20,7 @@ use meterline_http::{Body, Protection, full};
 use meterline_wallet::{Content, Lost, Response, Target, Transport, names_terms};
 use tokio::{sync::OwnedSemaphorePermit, time::timeout};
 
-use crate::state::Log;
+use crate::{redirects, state::Log};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A server may wait 25 s for a hub's failover.
@@ -78,13 +78,7 @@ impl Upstream {
     pub fn prepare_response(&self, headers: &mut HeaderMap) {
         strip_hop(headers);
         remove_if(headers, |name| name.starts_with("access-control-") || name == "alt-svc");
-        // A client that followed this to the provider itself would bring its API key, and no payment.
-        let location = headers.get(header::LOCATION).and_then(|it| it.to_str().ok());
-        let path = location.and_then(|it| it.strip_prefix(&self.origin.to_string()));
-        let path = path.filter(|it| it.starts_with('/') && !it.starts_with("//"));
-        if let Some(path) = path.and_then(|it| it.parse().ok()) {
-            headers.insert(header::LOCATION, path);
-        }
+        redirects::lead_back(headers, &self.origin);
     }
 }
 

@@ -13,7 +13,7 @@ use meterline_protocol::{
     AccountId, Amount, LedgerId, ProviderId, Signature, Statement,
     ledger::{MAX_MOVES, SignedMove},
 };
-use serde_json::Value;
+use serde_json::{Map, Value, json};
 
 use crate::{Lost, PairId, Units, units, wallet::Payee};
 
@@ -99,7 +99,8 @@ impl Need {
     /// Only the id is the site's to choose, so a payment cannot be led to another path or origin.
     pub(crate) fn parse(need: Option<&x402::Need>) -> Result<Self, PaymentError> {
         let parsed = need.filter(|it| it.limit.0 > Amount::ZERO).and_then(|need| {
-            let call = need.url.split_once('?')?.1.strip_prefix(x402::CALL_QUERY)?;
+            let query = need.url.strip_prefix('/')?.split_once('?')?.1;
+            let call = query.strip_prefix(x402::CALL_QUERY)?;
             Some(Self { call: call.parse().ok()?, limit: need.limit.0 })
         });
         let message = "the provider asks for more money, without a valid path and limit";
@@ -139,7 +140,7 @@ pub(crate) struct Settlement {
 impl Settlement {
     pub fn parse(header: &HeaderValue) -> Option<Self> {
         let x402::Settlement { success, error_reason, error_message, amount, extra, .. } =
-            x402::from_header(header).ok()?;
+            x402::from_header(header).ok().or_else(|| without_malformed_fields(header))?;
         let code = error_reason.unwrap_or_default();
         let lacks_funds = !success && matches!(&*code, "meterline_short" | "insufficient_funds");
         let number = |text: Option<Text<Amount>>| text.map(|it| units(it.0));
@@ -169,6 +170,17 @@ impl Settlement {
     pub fn code(&self) -> Option<&str> {
         self.error.as_ref().map(|error| &*error.code)
     }
+}
+
+/// One field that cannot be read must not hide that the call was charged.
+fn without_malformed_fields(header: &HeaderValue) -> Option<x402::Settlement> {
+    let read = |fields: Value| serde_json::from_value::<x402::Settlement>(fields).ok();
+    let mut fields: Map<String, Value> = x402::from_header(header).ok()?;
+    if let Some(Value::Object(extra)) = fields.get_mut("extra") {
+        extra.retain(|name, it| read(json!({"success": true, "extra": {name: it}})).is_some());
+    }
+    fields.retain(|name, it| read(json!({"success": true, name: it})).is_some());
+    read(fields.into())
 }
 
 /// A middleware that loses its facilitator gives its own error in place of the binding's, or none.

@@ -3,6 +3,7 @@
 use std::{hash::Hash, sync::Arc, time::Duration};
 
 use foldhash::{HashMap, HashSet};
+use hyper::Method;
 use meterline_gate::Origin;
 use meterline_protocol::{AccountId, Amount, LedgerId, ProviderId, PublicKey, SecretKey};
 use parking_lot::{Mutex, RwLock};
@@ -91,6 +92,7 @@ pub struct Wallet {
     pub(crate) shared: Mutex<Shared>,
     /// By a route's method and URL.
     offers: RwLock<HashMap<String, Arc<Offer>>>,
+    paid_route: Mutex<Option<(Method, String)>>,
     /// The origins that have sent a false bill, and what was wrong with it.
     blocked: RwLock<Vec<(Origin, String)>>,
 }
@@ -164,8 +166,8 @@ impl Wallet {
                 units(signed.amount);
         }
         let shared = Mutex::new(Shared { books, ..shared });
-        let (offers, blocked) = Default::default();
-        Self { signer, account, options, environment, shared, offers, blocked }
+        let (offers, paid_route, blocked) = Default::default();
+        Self { signer, account, options, environment, shared, offers, paid_route, blocked }
     }
 
     pub fn books(&self) -> Books {
@@ -192,10 +194,13 @@ impl Wallet {
         }
     }
 
-    /// The method and the URL of some route that has named its terms.
-    pub fn paid_route(&self) -> Option<(String, String)> {
-        let offers = self.offers.read();
-        offers.keys().min()?.split_once(' ').map(|(method, url)| (method.into(), url.into()))
+    /// The method and the path of the last route that named its terms.
+    pub fn paid_route(&self) -> Option<(Method, String)> {
+        self.paid_route.lock().clone()
+    }
+
+    pub(crate) fn note_paid_route(&self, method: &Method, path: &str) {
+        *self.paid_route.lock() = Some((method.clone(), path.into()));
     }
 
     pub(crate) fn offer(&self, route: &str) -> Option<Arc<Offer>> {

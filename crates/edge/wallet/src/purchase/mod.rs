@@ -164,7 +164,9 @@ impl<'a> Purchase<'a> {
     /// The most that it can have used of its ceiling.
     pub fn used(&self) -> Units {
         let signed = self.spent_here() - self.spent_at_start;
-        self.used_elsewhere + signed.min(self.highest_limit + self.extra)
+        // Credit can pay for a call that has signed nothing.
+        let charged = if self.has_begun || self.is_in_doubt { self.highest_limit } else { 0 };
+        self.used_elsewhere + signed.min(self.highest_limit + self.extra).max(charged)
     }
 
     /// The next order's total is a guess at what funds the limit, or else is free.

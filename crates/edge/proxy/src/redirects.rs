@@ -1,0 +1,38 @@
+//! Keeps a client that follows a redirect from taking its API key anywhere else.
+
+use hyper::{
+    HeaderMap,
+    header::{HeaderValue, LOCATION},
+};
+use meterline_gate::Origin;
+
+/// Where a redirect's target is put if no client may follow it by itself.
+const WITHHELD: &str = "meterline-location";
+
+/// Makes a `Location` at the provider lead back to the proxy, which alone can pay there.
+pub fn lead_back(headers: &mut HeaderMap, provider: &Origin) {
+    let location = headers.get(LOCATION).and_then(|it| it.to_str().ok());
+    let path = location.and_then(|it| it.strip_prefix(&provider.to_string()));
+    let path = path.filter(|it| it.starts_with('/')).and_then(|it| it.parse().ok());
+    if let Some(path) = path.filter(stays_here) {
+        headers.insert(LOCATION, path);
+    }
+}
+
+/// For a client whose key is in a header that it would send to another origin too.
+pub fn withhold_if_leaving(headers: &mut HeaderMap) {
+    if !headers.get_all(LOCATION).iter().all(stays_here)
+        && let Some(target) = headers.remove(LOCATION)
+    {
+        headers.insert(WITHHELD, target);
+    }
+}
+
+/// Whether it names neither a scheme nor a host. Clients skip tabs, and take a backslash for a slash.
+fn stays_here(location: &HeaderValue) -> bool {
+    let location = location.as_bytes().trim_ascii();
+    let first_mark = location.iter().find(|byte| b":/?#".contains(byte));
+    first_mark != Some(&b':')
+        && !location.starts_with(b"//")
+        && !location.iter().any(|byte| b"\t\\".contains(byte))
+}

@@ -1,0 +1,107 @@
+"""What the paying proxy makes of answers that break off, lead elsewhere or are malformed. It needs no cluster."""
+
+import subprocess
+
+import httpx
+import pytest
+
+import test_proxy_guards
+from processes import PATIENCE_S, Process
+from proxies import API_KEY
+from receipts import decode, encode
+
+site, proxy = test_proxy_guards.site, test_proxy_guards.proxy
+TERMS = {"scheme": "batch-settlement", "network": test_proxy_guards.NETWORK, "asset": "meterline", "payTo": "0"}
+PAID, CLOSED = encode({"success": True}), encode({"success": False, "errorReason": "meterline_closed"})
+NODE = """
+const response = await fetch(process.argv[1], { headers: { "x-api-key": process.argv[2], connection: "close" } });
+console.log(response.ok ? await response.text() : response.status);
+"""
+
+
+def sell(site, answer):
+    """`answer` is given each paid request, and its order."""
+
+    def handle(request):
+        if payment := request.headers["payment-signature"]:
+            answer(request, decode(payment)["payload"]["order"])
+        else:
+            request.reply({}, 402, payment_required=encode({"accepts": [{**TERMS, "amount": "5"}]}))
+
+    site.answer = handle
+
+
+def break_off(site, start, **headers):
+    """Only `/kept` gives its answer again."""
+
+    def answer(request, order):
+        if order["seq"] == 1:
+            request.protocol_version = "HTTP/1.1"
+            request.reply(start, content_length=None, connection="close", payment_response=PAID, **headers)
+        elif request.path == "/kept":
+            request.reply(b"work", payment_response=PAID)
+        else:
+            request.reply({}, 410, payment_response=CLOSED)
+
+    sell(site, answer)
+
+
+def test_the_end_of_a_connection_is_never_the_end_of_a_paid_answer(proxy, site):
+    break_off(site, b"wo")
+    proxy.start()
+    assert proxy.get("/kept").text == "work"
+    with pytest.raises(httpx.TransportError):
+        proxy.get("/lost")
+
+
+def test_node_learns_of_a_break_although_its_connection_is_to_close(proxy, site):
+    break_off(site, b"2\r\nwo\r\n", transfer_encoding="chunked")
+    proxy.start()
+    for path, expected in ("/kept", "work"), ("/lost", "502"):
+        command = ["node", "--input-type=module", "--eval", NODE, proxy.url + path, API_KEY]
+        assert subprocess.check_output(command, text=True, timeout=PATIENCE_S).strip() == expected
+
+
+def test_no_redirect_takes_an_api_key_to_another_origin(proxy, site):
+    host = site.url.replace("http://127.0.0.1", "localhost")
+    site.answer = lambda request: request.reply({}, 307, location=request.headers["x-to"])
+    proxy.start()
+
+    def locations(target, **key):
+        headers = proxy.http.get("/", headers={"x-to": target, **(key or {"x-api-key": API_KEY})}).headers
+        return headers.get("location"), headers.get("meterline-location")
+
+    for target in f"http://{host}/a", f"//{host}/a", f"/\\{host}/a", site.url.upper(), f"{site.url}//{host}":
+        assert locations(target) == (None, target)
+        assert locations(target, authorization=f"Bearer {API_KEY}") == (target, None)
+    for target in "/a?b=c:d", "a/b:c", "?a":
+        assert locations(target) == (target, None)
+
+
+@pytest.mark.parametrize("malformed", [{"payer": "0x1"}, {"transaction": None}, {"extra": {"now": "soon"}}])
+def test_one_malformed_field_does_not_hide_a_charge(proxy, site, malformed):
+    sell(site, lambda request, _: request.reply(b"work", payment_response=encode({"success": True, **malformed})))
+    process = proxy.start()
+    assert proxy.get("/paid").text == "work"
+    process.stop()
+    assert [int(it["charged"]) for it in proxy.payments()["calls"]] == [5]
+
+
+def test_a_refund_is_asked_for_at_the_path_of_an_mcp_call(proxy, site):
+    asked = []
+
+    def answer(request, order):
+        asked.append((request.command, request.path))
+        refund = {
+            "success": False,
+            "errorReason": "meterline_inquiry",
+            "extra": {"refund": dict(pending="1", paid="0")},
+        }
+        request.reply({}, payment_response=encode(refund) if order["limit"] == "0" else PAID)
+
+    sell(site, answer)
+    proxy.processes.append(process := Process(proxy.folder / "proxy.log", *proxy.command(), "--refund-on-stop"))
+    call = {"jsonrpc": "2.0", "id": 1, "method": "tools/call", "params": {"name": "search"}}
+    assert httpx.post(f"{process.url}/mcp", json=call, headers={"x-api-key": API_KEY}, timeout=PATIENCE_S).is_success
+    process.child.terminate()
+    assert (process.child.wait(PATIENCE_S), asked[-1]) == (0, ("POST", "/mcp?meterline-refund"))
