@@ -24,6 +24,7 @@ import {
 import type { Offer, OfferCache } from "./offers.js";
 import { type Flow, MAX_TRIES, Payer, type Reply } from "./payment.js";
 import { faultInBill, type Quote, quote } from "./pricing.js";
+import { UNREAD_MS } from "./purchase.js";
 import type { Wallet } from "./wallet.js";
 
 export interface Buyer {
@@ -43,6 +44,7 @@ export class Call {
   /** Why the wallet stopped paying. A stream reports it in place of the gateway's bare `payment_declined`. */
   declined?: PaymentError;
   #declinedLimits: bigint[] = [];
+  #isHandedOver = false;
   readonly #wallet: Wallet;
   readonly #offers: OfferCache;
   readonly #approved?: Terms;
@@ -125,7 +127,15 @@ export class Call {
 
   /** Says whether the program is waiting for more of the stream. */
   noteReading(isReading: boolean): void {
-    this.#payer!.purchase.unreadSince = isReading ? Infinity : performance.now();
+    const { purchase } = this.#payer!;
+    purchase.unreadSince = isReading ? Infinity : performance.now();
+    if (this.#isHandedOver) purchase.mayBeLeftAt = purchase.unreadSince + UNREAD_MS;
+  }
+
+  /** From now on the stream, with its bill, is read only as far as the program reads it. */
+  handOver(): void {
+    this.#isHandedOver = true;
+    this.#payer!.purchase.mayBeLeftAt = -Infinity;
   }
 
   fetchAgain(): Flow<void> {

@@ -8,6 +8,7 @@ import { setImmediate } from "node:timers/promises";
 
 import { AnswerProgress } from "./answer.js";
 import { type Buyer, Call } from "./call.js";
+import { checkEnd } from "./framing.js";
 import { withItems } from "./items.js";
 import { rpcError, rpcRequest } from "./mcp.js";
 import { withMcpPayments } from "./mcp-fetch.js";
@@ -18,6 +19,9 @@ import { discard, type Fetch, PAYMENT_TIMEOUT_MS, refuseToPay, Sender } from "./
 import { errorEvent, StreamReader } from "./stream.js";
 import { ReadAhead } from "./vercel.js";
 import type { Wallet } from "./wallet.js";
+
+/** Ends the call of a stream that its program has let go of. */
+const droppedStreams = new FinalizationRegistry((close: () => unknown) => close());
 
 /** For `new OpenAI({ fetch })` or `new Anthropic({ fetch })`. It pays from `wallet` for what `inner` fetches. */
 export function payingFetch(wallet: Wallet, inner: Fetch = fetch): Fetch {
@@ -77,7 +81,7 @@ function watchedResponse(response: Response, call: Call, sender: Sender, signal?
   // No Response can be made with a higher status, and such an answer is credit anyway.
   if (!response.body || response.status > 599) return response;
   const progress = new AnswerProgress();
-  let source = response.body.getReader();
+  let [current, source] = [response, response.body.getReader()];
   let failure: unknown;
 
   /** The next bytes, of which there is at least one, or undefined at the end. */
@@ -85,7 +89,10 @@ function watchedResponse(response: Response, call: Call, sender: Sender, signal?
     while (!progress.differs) {
       try {
         const chunk = await source.read();
-        if (chunk.done) break;
+        if (chunk.done) {
+          checkEnd(current);
+          break;
+        }
         const part = progress.newPart(chunk.value);
         if (part.length > 0) return part;
       } catch (error) {
@@ -93,7 +100,7 @@ function watchedResponse(response: Response, call: Call, sender: Sender, signal?
         if (signal?.aborted || !progress.restart()) throw error;
         const copy = await sender.run(call.fetchAgain()).catch(() => signal?.throwIfAborted());
         if (!copy?.body) throw error;
-        source = copy.body.getReader();
+        [current, source] = [copy, copy.body.getReader()];
       }
     }
     if (!progress.isLevel) throw failure;
@@ -147,6 +154,7 @@ function meteredResponse(
         if (signal?.aborted) throw error;
         return reader.finish(`${error}`);
       }
+      signal?.throwIfAborted();
       if (chunk.done) return reader.finish();
       for (const event of reader.feed(decoder.decode(chunk.value, { stream: true }))) {
         if (typeof event === "string") {
@@ -162,6 +170,7 @@ function meteredResponse(
   }
 
   async function close(): Promise<void> {
+    signal?.removeEventListener("abort", close);
     call.close();
     await source.cancel().catch(() => {});
     await payment;
@@ -190,5 +199,10 @@ function meteredResponse(
     else controller.enqueue(encoder.encode(next.value));
   }
   // A stream that fails drops whatever it has queued. With no queue, the error event is read before the failure.
-  return new Response(new ReadableStream({ pull, cancel: close }, { highWaterMark: 0 }), response);
+  const body = new ReadableStream({ pull, cancel: close }, { highWaterMark: 0 });
+  call.handOver();
+  droppedStreams.register(body, close);
+  signal?.addEventListener("abort", close);
+  if (signal?.aborted) void close();
+  return new Response(body, response);
 }

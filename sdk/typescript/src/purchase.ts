@@ -25,7 +25,7 @@ const MAX_EXTRA_COSTS = 4n;
 /** After a sign of another wallet, this many calls ask what is needed before they raise the total. */
 const SHARED_FOR_CALLS = 16;
 /** No call waits for a stream that its program has not read for this long. */
-const UNREAD_MS = 1000;
+export const UNREAD_MS = 1000;
 /** How long a provider's word on the deposit lets streams start, and how long it holds one back. */
 const AMPLE_FOR_MS = 60_000;
 const SCARCE_FOR_MS = 2000;
@@ -88,6 +88,9 @@ export class Purchase {
   mayBeQueued = true;
   /** Since when its program has left its stream unread. */
   unreadSince = Infinity;
+  /** From when its stream may have been left for good: at once before its first read, and later after a pause. */
+  mayBeLeftAt = Infinity;
+  #billed = 0n;
   readonly #limits: Limits;
   #signer!: Signer;
   #pair!: Purchases;
@@ -169,7 +172,7 @@ export class Purchase {
   /** The most that it can have used of its ceiling. */
   get used(): bigint {
     const signed = this.#provider.spending.total - this.#spentAtStart;
-    return this.#usedElsewhere + min(this.#highestLimit + this.#extra, signed);
+    return this.#usedElsewhere + max(min(this.#highestLimit + this.#extra, signed), this.#billed);
   }
 
   /** The highest limit that a stream can reach. Any other call is free if its money runs out, and has none. */
@@ -191,7 +194,8 @@ export class Purchase {
     pair.active.add(this);
     const wanted = pair.wanted(this.#standing) ?? 0n;
     const guess = min(wanted - pair.allowed, pair.room);
-    if (rise > 0n && guess > 0n && this.mayGuess(rise) && !this.#overBudget(guess)) this.#count(guess);
+    const mayGuess = rise > 0n && guess > 0n && this.mayGuess(rise) && !this.#mayHaveUnreadBill();
+    if (mayGuess && !this.#overBudget(guess)) this.#count(guess);
     this.total = min(wanted, pair.allowed);
   }
 
@@ -316,7 +320,8 @@ export class Purchase {
     this.#limits.streams.delete(this);
     pair.active.delete(this);
     pair.removeLimit(this.limit);
-    pair.billed += min(charge ?? this.#highestLimit, this.#highestLimit);
+    this.#billed = min(charge ?? this.#highestLimit, this.#highestLimit);
+    pair.billed += this.#billed;
     if (hadFunds) pair.releases++;
     pair.sharedFor = Math.max(0, pair.sharedFor - 1);
     if (charge === undefined) this.#standing.replaceBase();
@@ -408,6 +413,12 @@ export class Purchase {
   /** A guess that another wallet has overtaken is wasted, and still counts. Asking first costs one request. */
   mayGuess(rise: bigint): boolean {
     return this.#limits.exclusive || (!this.#pair.sharedFor && this.canSpare(rise));
+  }
+
+  /** A stream that nobody reads may have ended, and left its limit as credit. */
+  #mayHaveUnreadBill(): boolean {
+    const now = performance.now();
+    return [...this.#pair.active].some((it) => it !== this && it.mayBeLeftAt <= now);
   }
 
   #isUnread(): boolean {

@@ -3,6 +3,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { MAX_KEPT_BYTES } from "./answer.js";
+import { watchEnd } from "./framing.js";
 import { fields, PaymentError } from "./messages.js";
 import { type Flow, Reply, type Send } from "./payment.js";
 
@@ -52,7 +53,8 @@ export class Sender {
     const timer = send.method && setTimeout(() => silence.abort(new Error("no reply came")), PAYMENT_TIMEOUT_MS);
     if (timer) options.signal = follow(silence, options.signal);
     try {
-      const response = await inner(send.path ? this.url.origin + send.path : this.url.href, options);
+      const request = () => inner(send.path ? this.url.origin + send.path : this.url.href, options);
+      const response = await (send.payment ? watchEnd(send.payment, request) : request());
       clearTimeout(timer);
       const { status, headers } = response;
       const reply = new Reply(status, headers);

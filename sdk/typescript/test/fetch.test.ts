@@ -174,3 +174,51 @@ test("another answer is never joined to one that broke off", () => {
     assert.deepEqual([progress.newPart(Buffer.from(other)).length, progress.isLevel], [0, false]);
   }
 });
+
+test("the end of a connection is never the end of a paid answer", async (context) => {
+  const site = await serve(context, (request, response) => {
+    const { seq } = JSON.parse(atob(String(request.headers["payment-signature"]))).payload.order;
+    const closed = { "payment-response": encodeHeader({ success: false, errorReason: "meterline_closed" }) };
+    if (seq > 1) return void (request.url!.includes("kept") ? response : response.writeHead(410, closed)).end("work");
+    response.setHeader("connection", "close");
+    if (request.url!.includes("unframed")) response.removeHeader("transfer-encoding");
+    response.write("wo", () => (request.url!.includes("whole") ? response.end("rk") : request.socket.end()));
+  });
+  const read = async (query: string) => (await newFetch()(`${site}/paid?${query}`)).text();
+  for (const query of ["whole", "kept", "kept&unframed"]) assert.equal(await read(query), "work");
+  for (const query of ["chunked", "unframed"]) await assert.rejects(read(query), TypeError);
+});
+
+/** A model whose answers cost 1, and have ended before their heads arrive. Its first payment is 100. */
+function quickModel(): typeof fetch {
+  let [paid, charged] = [0, 0];
+  return async (_, init) => {
+    const payment = new Headers(init?.headers).get("payment-signature");
+    const required = { "payment-required": encodeHeader({ accepts: [TERMS] }) };
+    if (!payment) return Response.json({ prices: PRICES }, { status: 402, headers: required });
+    const { voucher, order } = JSON.parse(atob(payment)).payload;
+    paid = Math.max(paid, Number(voucher.total));
+    const need = charged + Number(order.limit);
+    const [success, extra] = [paid >= need, { standing: `${charged}`, total: `${paid}`, need: `${need}` }];
+    charged += Number(success);
+    const settlement = encodeHeader({ success, errorReason: success ? undefined : "meterline_short", extra });
+    const headers = { "payment-response": settlement, "content-type": "text/event-stream" };
+    return new Response("data: {}\n\ndata: {}\n\n", { status: success ? 200 : 402, headers });
+  };
+}
+
+for (const ending of ["aborted unread", "aborted between reads", "left unread"]) {
+  test(`streams that are ${ending} leave their credit to the next`, async () => {
+    const wallet = new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 100_000 });
+    const paying = payingFetch(wallet, quickModel());
+    const body = '{"model":"counter","messages":[],"stream":true}';
+    for (let calls = 0; calls < 20; calls++) {
+      const controller = new AbortController();
+      const response = await paying("http://api.example", { method: "POST", body, signal: controller.signal });
+      assert.equal(response.status, 200);
+      if (ending === "aborted between reads") await response.body!.getReader().read();
+      if (ending !== "left unread") controller.abort();
+    }
+    assert.equal(Number(wallet.spent), 119);
+  });
+}

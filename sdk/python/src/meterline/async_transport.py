@@ -58,7 +58,7 @@ class AsyncPayingTransport(TransportBase, httpx2.AsyncBaseTransport):
         if call.is_metered_stream:
             response = self._with_body(response, self._stream(call, request, response))
         elif call.is_paid_answer:
-            response.stream = self._answer(call, request, response.stream)
+            response.stream = self._answer(call, request, response)
         return response
 
     async def run(self, flow: Flow[Any], request: httpx2.Request) -> httpx2.Response:
@@ -100,8 +100,8 @@ class AsyncPayingTransport(TransportBase, httpx2.AsyncBaseTransport):
     def _stream(self, call: Call, request: httpx2.Request, response: httpx2.Response) -> object:
         return AsyncStream(self, call, request, response)
 
-    def _answer(self, call: Call, request: httpx2.Request, body: object) -> Any:
-        return AsyncAnswer(self, call, request, body)
+    def _answer(self, call: Call, request: httpx2.Request, response: httpx2.Response) -> Any:
+        return AsyncAnswer(self, call, request, response)
 
     async def aclose(self) -> None:
         await self._inner.aclose()
@@ -110,11 +110,12 @@ class AsyncPayingTransport(TransportBase, httpx2.AsyncBaseTransport):
 class AsyncAnswer(httpx2.AsyncByteStream):
     """A paid answer's body. If it breaks off it is fetched again, and if that fails its call is told."""
 
-    def __init__(self, transport: AsyncPayingTransport, call: Call, request: httpx2.Request, body: Any) -> None:
+    def __init__(self, transport: AsyncPayingTransport, call: Call, request: httpx2.Request, response: Any) -> None:
         self._transport = transport
         self._call = call
         self._request = request
-        self._body = body
+        self._response = response
+        self._body = response.stream
 
     async def __aiter__(self) -> AsyncIterator[bytes]:
         try:
@@ -130,12 +131,14 @@ class AsyncAnswer(httpx2.AsyncByteStream):
                 yield progress.new_part(chunk)
                 if progress.differs:
                     return
+            self._transport.check_end(self._request, self._response)
         except self._transport.httpx.TransportError as error:
             if isinstance(error, self._transport.httpx.TimeoutException) or not progress.restart():
                 raise
             await self.aclose()
             with suppress(PaymentError):
-                self._body = (await self._transport.run(self._call.fetch_again(), self._request)).stream
+                self._response = await self._transport.run(self._call.fetch_again(), self._request)
+                self._body = self._response.stream
                 async for chunk in self._rest(progress):
                     yield chunk
                 if progress.is_level:
@@ -157,6 +160,7 @@ class AsyncStream(httpx2.AsyncByteStream):
         self._request = request
         self._response = response
         self._reader = StreamReader(call)
+        call.hand_over(self)
         self._payment: asyncio.Task[None] | None = None
 
     async def __aiter__(self) -> AsyncIterator[bytes]:

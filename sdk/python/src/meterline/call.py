@@ -5,12 +5,14 @@ This is the agent's side of docs/x402.md. It does no I/O: payment.py explains it
 
 import math
 import time
+import weakref
 from urllib.parse import urlsplit
 
 from .messages import Json, Need, PaymentError, Terms, decode_header, fields, items, parse_json, whole
 from .offers import Offer, OfferCache, Route
 from .payment import MAX_TRIES, TIME_TO_PAY_S, Flow, Payer, Reply, Send
 from .pricing import Quote, quote
+from .purchase import UNREAD_S
 from .wallet import Wallet
 
 
@@ -40,6 +42,7 @@ class Call:
         #: Why the wallet stopped paying. A stream reports it in place of the gateway's bare `payment_declined`.
         self.declined: PaymentError | None = None
         self._declined_limits: list[int] = []
+        self._is_handed_over = False
         self._wallet = wallet
         self._offers = offers
         self._route = route
@@ -122,6 +125,14 @@ class Call:
         """Says whether the program is waiting for more of the stream."""
         assert self._payer
         self._payer.purchase.unread_since = math.inf if is_reading else time.monotonic()
+        if self._is_handed_over:
+            self._payer.purchase.may_be_left_at = self._payer.purchase.unread_since + UNREAD_S
+
+    def hand_over(self, stream: object) -> None:
+        """From now on the stream is read only as far as the program reads it. The call ends if it lets go of it."""
+        assert self._payer
+        self._is_handed_over, self._payer.purchase.may_be_left_at = True, -math.inf
+        weakref.finalize(stream, self._wallet.dropped.append, self.close)
 
     def fetch_again(self) -> Flow[None]:
         assert self._payer

@@ -7,6 +7,7 @@ import httpx2
 from .mcp import as_headers, first_message, rpc_request, with_payment
 from .messages import Json, Terms, decode_header, items, parse_json
 from .offers import MAX_ROUTES
+from .transport import without
 
 #: The most that is read of an answer before it is passed on.
 MAX_PEEKED_BYTES = 256 << 10
@@ -42,9 +43,9 @@ class McpTransport(httpx2.AsyncBaseTransport):
             if len(self._in_band) >= MAX_ROUTES:
                 self._in_band.clear()
             self._in_band.add(request.url)
-        kept = [it for it in response.headers.multi_items() if it[0] not in ("content-encoding", "content-length")]
+        kept = without(response.headers, b"content-encoding", b"content-length") + httpx2.Headers(headers).raw
         status = 402 if names_terms else 200
-        return httpx2.Response(status, headers=[*kept, *headers.items()], stream=body, extensions=response.extensions)
+        return httpx2.Response(status, headers=kept, stream=body, extensions=response.extensions)
 
     async def aclose(self) -> None:
         await self._inner.aclose()
@@ -52,8 +53,7 @@ class McpTransport(httpx2.AsyncBaseTransport):
 
 def _paying_in_band(request: httpx2.Request, call: Json) -> httpx2.Request:
     body = with_payment(call, request.headers["payment-signature"])
-    stale = ("payment-signature", "content-length", "transfer-encoding")
-    headers = [it for it in request.headers.multi_items() if it[0] not in stale]
+    headers = without(request.headers, b"payment-signature", b"content-length", b"transfer-encoding")
     return httpx2.Request(request.method, request.url, headers=headers, content=body, extensions=request.extensions)
 
 

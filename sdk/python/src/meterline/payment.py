@@ -59,7 +59,7 @@ class Reply:
     error: Exception | None = None
     #: With an error: whether no connection was made.
     is_unsent: bool = False
-    #: With an error: whether the caller's own time limit has passed.
+    #: With an error: whether the caller's own time limit for an answer has passed.
     is_timeout: bool = False
 
     @property
@@ -160,7 +160,7 @@ class Payer:
             if since >= self._breaks[0] + self._patience_s:
                 raise PaymentError("meterline_closed", "every copy of the answer broke off")
             yield _poll_pause(self._breaks[0])
-        while self._is_remembered() and time.monotonic() < running_at + self._patience_s:
+        while self._is_remembered() and time.monotonic() < running_at + TIME_TO_PAY_S:
             reply = yield Send(payment=self._header(self.purchase.sign().payload))
             if reply.settlement and not reply.code:
                 return
@@ -181,7 +181,7 @@ class Payer:
 
     def _pay(self, send: Send) -> Flow[Reply]:
         since, tries, shorts = time.monotonic(), 0, 0
-        deadline, is_cancelling, outages = 0.0, False, 0
+        lost_at, is_cancelling, outages = 0.0, False, 0
         while True:
             reply = yield from self._send_order(send)
             code, settlement = reply.code, reply.settlement
@@ -204,8 +204,9 @@ class Payer:
                 tries += 1
                 if self.has_begun or _is_lost(send, reply) or (settlement and settlement.is_outage):
                     # The answer may be stored, and a client's own retry would be charged as a new call.
-                    deadline = deadline or time.monotonic() + (TIME_TO_PAY_S if self.has_begun else self._patience_s)
-                if tries >= MAX_TRIES and time.monotonic() >= deadline:
+                    lost_at = lost_at or time.monotonic()
+                patience_s = TIME_TO_PAY_S if self.has_begun or self.is_in_doubt else self._patience_s
+                if tries >= MAX_TRIES and not (lost_at and time.monotonic() < lost_at + patience_s):
                     return self._give_up(send, reply)
                 if code == "meterline_expired":
                     self.purchase.renew_id()

@@ -91,6 +91,9 @@ class Purchase:
         self.total = 0
         #: Since when its program has left its stream unread.
         self.unread_since = math.inf
+        #: From when its stream may have been left for good: at once before its first read, and later after a pause.
+        self.may_be_left_at = math.inf
+        self._billed = 0
         self._limits = limits
         self._origin = origin
         self._provider = limits.providers.setdefault(terms.pair, Provider())
@@ -153,9 +156,9 @@ class Purchase:
 
     @property
     def used(self) -> int:
-        """The most that it can have used of its ceiling."""
+        """The most that it can have used of its ceiling. Credit can pay for a call that has signed nothing."""
         signed = self._provider.spending.total - self._spent_at_start
-        return self._used_elsewhere + min(self._highest_limit + self._extra, signed)
+        return self._used_elsewhere + max(min(self._highest_limit + self._extra, signed), self._billed)
 
     @property
     def reserve(self) -> int:
@@ -177,7 +180,8 @@ class Purchase:
             pair.active.add(self)
             wanted = pair.wanted(self._standing) or 0
             guess = min(wanted - pair.allowed, pair.room)
-            if rise > 0 and guess > 0 and self.may_guess(rise) and not self._over_budget(guess):
+            may_guess = rise > 0 and guess > 0 and self.may_guess(rise) and not self._may_have_unread_bill()
+            if may_guess and not self._over_budget(guess):
                 self._count(guess)
             self.total = min(wanted, pair.allowed)
 
@@ -300,7 +304,8 @@ class Purchase:
             self._limits.streams.discard(self)
             pair.active.discard(self)
             pair.remove_limit(self.limit)
-            pair.billed += self._highest_limit if charge is None else min(charge, self._highest_limit)
+            self._billed = self._highest_limit if charge is None else min(charge, self._highest_limit)
+            pair.billed += self._billed
             pair.releases += had_funds
             pair.shared_for = max(0, pair.shared_for - 1)
             if charge is None:
@@ -385,6 +390,11 @@ class Purchase:
     def may_guess(self, rise: int) -> bool:
         """A guess that another wallet has overtaken is wasted, and still counts. Asking first costs one request."""
         return self._limits.exclusive or (not self._pair.shared_for and self.can_spare(rise))
+
+    def _may_have_unread_bill(self) -> bool:
+        """A stream that nobody reads may have ended, and left its limit as credit."""
+        now = time.monotonic()
+        return any(it is not self and it.may_be_left_at <= now for it in self._pair.active)
 
     def _is_unread(self) -> bool:
         return time.monotonic() - self.unread_since > UNREAD_S

@@ -109,7 +109,17 @@ class TransportBase:
 
     def _failure(self, error: Exception) -> Reply:
         is_unsent = isinstance(error, self.httpx.ConnectError | self.httpx.ConnectTimeout | self.httpx.PoolTimeout)
-        return Reply(error=error, is_unsent=is_unsent, is_timeout=isinstance(error, self.httpx.TimeoutException))
+        is_timeout = isinstance(error, self.httpx.TimeoutException) and not is_unsent
+        return Reply(error=error, is_unsent=is_unsent, is_timeout=is_timeout)
+
+    def check_end(self, request: httpx2.Request, response: httpx2.Response) -> None:
+        """Raises if only the end of its connection has ended a paid answer, which a crash would do too."""
+        is_framed = "content-length" in response.headers or "transfer-encoding" in response.headers
+        is_all_head = request.method == "HEAD" or response.status_code == 204 or response.is_redirect
+        is_http_1 = response.extensions.get("http_version", b"").startswith(b"HTTP/1")
+        # A message of JSON-RPC shows by itself whether it is whole.
+        if is_http_1 and not (is_framed or is_all_head or rpc_request(request.content)):
+            raise self.httpx.RemoteProtocolError("the answer ended with its connection, so it may not be whole")
 
     def _reread(self, response: httpx2.Response, raw: bytes) -> Any:
         """The same response, unread, with its body in memory."""
@@ -117,8 +127,7 @@ class TransportBase:
         return self.httpx.Response(response.status_code, stream=self.httpx.ByteStream(raw), **same)
 
     def _with_body(self, response: httpx2.Response, body: object) -> Any:
-        stale = ("content-encoding", "content-length")
-        headers = [(name, value) for name, value in response.headers.multi_items() if name not in stale]
+        headers = without(response.headers, b"content-encoding", b"content-length")
         return self.httpx.Response(response.status_code, headers=headers, stream=body, extensions=response.extensions)
 
 
@@ -145,7 +154,7 @@ class PayingTransport(TransportBase, httpx2.BaseTransport):
         if call.is_metered_stream:
             response = self._with_body(response, _Stream(self, call, request, response))
         elif call.is_paid_answer:
-            response.stream = _Answer(self, call, request, response.stream)
+            response.stream = _Answer(self, call, request, response)
         return response
 
     def run(self, flow: Flow[Any], request: httpx2.Request) -> httpx2.Response:
@@ -191,11 +200,12 @@ class PayingTransport(TransportBase, httpx2.BaseTransport):
 class _Answer(httpx2.SyncByteStream):
     """A paid answer's body. If it breaks off it is fetched again, and if that fails its call is told."""
 
-    def __init__(self, transport: PayingTransport, call: Call, request: httpx2.Request, body: Any) -> None:
+    def __init__(self, transport: PayingTransport, call: Call, request: httpx2.Request, response: Any) -> None:
         self._transport = transport
         self._call = call
         self._request = request
-        self._body = body
+        self._response = response
+        self._body = response.stream
 
     def __iter__(self) -> Iterator[bytes]:
         try:
@@ -210,12 +220,14 @@ class _Answer(httpx2.SyncByteStream):
                 yield progress.new_part(chunk)
                 if progress.differs:
                     return
+            self._transport.check_end(self._request, self._response)
         except httpx2.TransportError as error:
             if isinstance(error, httpx2.TimeoutException) or not progress.restart():
                 raise
             self.close()
             with suppress(PaymentError):
-                self._body = self._transport.run(self._call.fetch_again(), self._request).stream
+                self._response = self._transport.run(self._call.fetch_again(), self._request)
+                self._body = self._response.stream
                 yield from self._rest(progress)
                 if progress.is_level:
                     return
@@ -236,6 +248,7 @@ class _Stream(httpx2.SyncByteStream):
         self._request = request
         self._response = response
         self._reader = StreamReader(call)
+        call.hand_over(self)
         self._payment: threading.Thread | None = None
 
     def __iter__(self) -> Iterator[bytes]:
@@ -284,6 +297,11 @@ class _Stream(httpx2.SyncByteStream):
         self._response.close()
         # This waits for a payment under way, so that `on_payment` has been told of it.
         self._finish_payment()
+
+
+def without(headers: httpx2.Headers, *names: bytes) -> list[tuple[bytes, bytes]]:
+    """They stay bytes, since httpx takes no text but ASCII."""
+    return [(name, value) for name, value in headers.raw if name.lower() not in names]
 
 
 def payment_wait_s(call: Call) -> float:

@@ -83,6 +83,8 @@ class Wallet(Limits):
         self.approve = options.get("approve")
         self.on_payment = options.get("on_payment")
         self._signer = signer if (owner := options.get("owner")) is None else signer.owned_by(owner)
+        #: Each ends the call of a stream that was collected. The collector can interrupt a holder of the lock.
+        self.dropped: list[Callable[[], None]] = []
         #: The origins that have sent a false bill, and what was wrong with it.
         self._blocked: dict[str, str] = {}
 
@@ -131,6 +133,10 @@ class Wallet(Limits):
         if not self.can_pay(terms):
             raise PaymentError("unsupported_terms", f"the provider is on {terms.network}, not {self.network}")
         self.check_origin(origin)
+        with self.lock:
+            dropped = [self.dropped.pop() for _ in range(len(self.dropped))]
+        for close in dropped:
+            close()
         with self.lock:
             return Purchase(self, self._signer, terms, origin, used)
 

@@ -37,8 +37,8 @@ class _PayingTransport(AsyncPayingTransport):
     def _stream(self, call: Call, request: Any, response: Any) -> object:
         return _Stream(self, call, request, response)
 
-    def _answer(self, call: Call, request: Any, body: object) -> Any:
-        return _Answer(self, call, request, body)
+    def _answer(self, call: Call, request: Any, response: Any) -> Any:
+        return _Answer(self, call, request, response)
 
 
 class _Answer(AsyncAnswer, httpx.AsyncByteStream):

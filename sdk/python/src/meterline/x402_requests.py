@@ -33,14 +33,16 @@ class _SigningAdapter(HTTPAdapter):
             return super().send(request, **options)
         del request.headers["payment-signature"]
         network = _Network(partial(super().send, **options))
-        converted = httpx2.Request(request.method, request.url, headers=dict(request.headers), content=request.body)
+        converted = httpx2.Request(
+            request.method, request.url, headers=_as_bytes(request.headers), content=request.body
+        )
         converted.extensions[SIGNED_BEFORE] = signed_before
         try:
             paid = PayingTransport(self.wallet, network, self.offers).pay_for(converted, approved)
         except httpx2.TransportError as error:
             is_own = isinstance(error.__cause__, requests.RequestException)
             raise (is_own and error.__cause__) or requests.ConnectionError(str(error)) from None
-        raw = urllib3.HTTPResponse(headers=dict(paid.headers), status=paid.status_code)
+        raw = urllib3.HTTPResponse(headers=_as_text(paid.headers), status=paid.status_code)
         # This is where `requests` looks for cookies.
         raw._original_response = network.original_response
         response = self.build_response(request, raw)
@@ -68,6 +70,15 @@ class PayingAdapter(x402HTTPAdapter, _SigningAdapter):
         return super().send(request, **options)
 
 
+def _as_bytes(headers: Any) -> list[tuple[bytes, bytes]]:
+    """`requests` reads and writes headers as Latin-1."""
+    return httpx2.Headers(dict(headers), encoding="latin-1").raw
+
+
+def _as_text(headers: httpx2.Headers) -> dict[str, str]:
+    return dict(httpx2.Headers(headers.raw, encoding="latin-1"))
+
+
 def _pieces_of(body: Any) -> Any:
     return [body] if isinstance(body, bytearray | memoryview) else body
 
@@ -81,16 +92,21 @@ class _Network(httpx2.BaseTransport):
         self.original_response: Any = None
 
     def handle_request(self, request: httpx2.Request) -> httpx2.Response:
-        converted = requests.Request(request.method, str(request.url), dict(request.headers), data=request.read())
+        converted = requests.Request(request.method, str(request.url), _as_text(request.headers), data=request.read())
         try:
             response = self._send(converted.prepare())
+        except requests.ConnectTimeout as error:
+            raise httpx2.ConnectTimeout(str(error)) from error
         except requests.Timeout as error:
             raise httpx2.ReadTimeout(str(error)) from error
         except requests.ConnectionError as error:
             raise httpx2.ReadError(str(error)) from error
         if request.extensions.get(SIGNED_BEFORE) is not None:
             self.original_response = getattr(response.raw, "_original_response", None)
-        return httpx2.Response(response.status_code, headers=dict(response.headers), stream=_Body(response))
+        # Before urllib3 2, a body that is shorter than its length passes for a whole one.
+        response.raw.enforce_content_length = True
+        headers, version = _as_bytes(response.headers), {"http_version": b"HTTP/1.1"}
+        return httpx2.Response(response.status_code, headers=headers, stream=_Body(response), extensions=version)
 
 
 class _Body(httpx2.SyncByteStream):
