@@ -96,7 +96,7 @@ def test_an_answer_of_unknown_length_goes_on_where_it_broke_off(site, get):
 
 
 def test_an_answer_is_waited_for_until_the_gateway_has_noticed_its_break(site, get, monkeypatch):
-    monkeypatch.setattr("meterline.transport.TIME_TO_PAY_S", 0.4)
+    monkeypatch.setattr("meterline.payment.TIME_TO_PAY_S", 0.4)
     assert (get(f"{site.url}/running").text, len(site.calls)) == ("work", 1)
 
 
