@@ -159,6 +159,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A wallet said that a payment was not taken, although an earlier try had left it pending](bug-new-busy-after-pending.md) | None. |
 | [A byte order mark hid the first customer in `api_key_file`](bug-new-byte-order-mark-hides-a-customer.md) | None. |
 | [A gateway that waited for the ledger at its start held the calls that a load balancer gave it](bug-new-calls-queue-at-a-starting-gateway.md) | A client with no retries that calls a lone gateway during its start is now refused, where it waited. |
+| [nginx kept giving a call to an instance that had no store, while two others were selling](bug-new-calls-return-to-an-instance-that-cannot-sell.md) | nginx asks a gateway before each request, and opens a new connection for the request itself. Neither was measured. A gateway no longer passes on the path `/.meterline-ready`. |
 | [Old copies that caught up on other machines are taken for old on their first machines](bug-new-caught-up-disks-taken-for-old.md) | A majority that moves back at once still needs `member adopt`, as after any such move. |
 | [After a top-up, parallel calls of a wallet that had lived on credit failed as over its ceiling](bug-new-ceiling-after-a-top-up.md) | None. |
 | [A call within its ceiling failed as `over_ceiling` when its answer was due, and had paid for nothing](bug-new-ceiling-after-the-first-payment.md) | A wallet's first call at a provider takes one more request if the call's highest possible cost is near or above a limit. |
@@ -203,6 +204,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Opening a store whose main file was empty deleted its write-ahead log](bug-new-emptied-store-loses-its-log.md) | None. |
 | [A read-only validator with nothing in its store said that it was ready](bug-new-empty-copy-is-ready.md) | None. |
 | [A `move` that had nothing to move said that money was waiting to be deposited](bug-new-empty-move-loses-a-race.md) | None. |
+| [Half of a paid answer was returned as a whole one](bug-new-end-of-connection-ends-an-answer.md) | A paid answer with neither a length nor chunks is fetched again, and fails if it was not kept. The proxy holds back an answer of unknown length from a Node client whose connection may close. |
 | [A stream that was cut off was charged ten times its whole price, if its prompt was cached](bug-new-estimate-ignores-the-cache.md) | For a call that ends with no report, the provider earns only the cached price of its input. |
 | [The FastAPI example charged twice for one answer if the URL ended in a slash](bug-new-example-charges-without-a-handler.md) | None. |
 | [A hostile site could get a quarter more from parallel calls than the sum of their ceilings](bug-new-exchange-passes-the-ceilings.md) | None. |
@@ -230,6 +232,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After an agent's restart, a dear call that began beside a cheap one guessed, and then paid for no answer](bug-new-guess-behind-a-cheap-call.md) | One inquiry for each dear call that begins before the wallet has learned its total at that provider. |
 | [If a count that began after a hub was retired moved to another store, a lost answer at that hub got no credit](bug-new-handover-at-a-retired-hub.md) | None is known. |
 | [Five wrong answers followed a handover of the count to another store](bug-new-handover-of-the-count.md) | A member sends its whole tally again after each break in its connection to the holder. A member that was started from a store's backup is refused while that store holds the count. |
+| [Python paid, and then raised on a header that was not ASCII](bug-new-header-beyond-ascii-loses-a-paid-answer.md) | None. |
 | [A payment behind a lost voucher had no answer for 22 s while the payer's other calls filled the gap](bug-new-held-behind-a-gap.md) | A voucher that is still early 8 s after it was submitted is refused, uncharged, and must be signed again. After a long outage it therefore hardly waits for its predecessors. |
 | [If a holder was killed within a minute of `forget-store`, `exit` said that nothing was unpaid](bug-new-holder-killed-unnamed.md) | Between `forget-store` and the naming of a new store, `exit`, `claim` and `statement` exit with 1 at a frozen hub, unless they are given the forgotten store. |
 | [A holder that sold after `forget-store` and was stopped within a minute stayed unnamed](bug-new-holder-stops-unnamed.md) | A holder that stops with receipts in no root asks the ledger once, and waits up to 2 s for the answer. |
@@ -247,6 +250,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A gateway that was killed or stopped while it synced a charge kept that charge, though the payer got no answer](bug-new-killed-between-charge-and-answer.md) | Each call makes two small writes to a file in `/dev/shm`, and adds two records to the store's log. Not measured. |
 | [A voucher that landed after its wallet had taken it for lost used up another call's ceiling](bug-new-late-voucher-uses-up-a-ceiling.md) | In one of 40,000 random histories a hostile site got more than before, within the sum of the calls' ceilings. |
 | [A leader whose link was too narrow for the load kept the lead, and vouchers waited up to 25 s](bug-new-leader-behind-a-narrow-link.md) | The entries that are on their way at the handover are sent again. |
+| [Streams that were aborted or left unread used up a wallet's budget](bug-new-left-streams-use-up-the-budget.md) | A call beside an unread stream asks before it pays, which is one more request. |
 | [URLs that psql takes were refused](bug-new-libpq-url-is-refused.md) | None |
 | [A follower could purge the log that a peer needed, if that peer had only just fallen silent](bug-new-log-purged-for-a-follower-just-gone.md) | A purge waits for the peers' next reports. |
 | [A log line that could not be written aborted a node, and one that blocked hung it](bug-new-log-that-cannot-be-written.md) | One more thread in each process. A process that is killed can lose its last lines of the log. |
@@ -260,6 +264,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [The benchmark counted a voucher as unserved if its refusal for want of funds was lost](bug-new-lost-refusal-counted-as-unserved.md) | None in the hub. While a short payer's top-up lands, the benchmark no longer notices that one of its resent vouchers was overtaken. |
 | [A payer whose reply was lost never got that payment's receipt](bug-new-lost-reply-loses-its-receipt.md) | A call's later order asks the hub one question, if it carries the pair's newest voucher. An attempt's id has 48 random bits, where it had 64. |
 | [A `due` that credit had lowered got only one try](bug-new-lowered-due-gets-one-try.md) | None. |
+| [One malformed field in a settlement hid a charge from the proxy](bug-new-malformed-field-hides-a-charge.md) | None. |
 | [Thousands of providers that had each paid themselves once stalled an established provider on a thread](bug-new-many-names-with-a-rate-of-one.md) | An established provider's rate is looked up before each turn too, and one that waits is kept in a second map. While a queue lasts, the lightest callers may wait twice as long. The effect on speed has not been measured. |
 | [A member never joined a new count at a hub that it had retired, so its lost answer was never decided](bug-new-member-at-a-retired-hub.md) | None. |
 | [Far below the cap, a member left one of two parallel payments pending](bug-new-member-at-the-cap-with-room.md) | A payment may ask the holder more than once. |
@@ -290,6 +295,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A new count forgot a stopped member's open receipts, and `exit` said that nothing was unpaid](bug-new-new-count-forgets-a-members-receipts.md) | The store's format changed. If that member's store is lost, the holder's `exit`, `claim` and `statement` go on reporting the loss at that hub. |
 | [An instance that started during an outage of PostgreSQL closed the other instances' calls](bug-new-new-instance-closes-live-calls.md) | If every instance is replaced at once, the dead ones' calls stay open for the first six seconds of the new ones. |
 | [A newest log file that was emptied or overwritten passed for an unused one, and its receipts were lost](bug-new-newest-log-file-destroyed.md) | One more small write and sync for each log file; a group of one waits for that sync, at its start and once in each 64 MiB of log; the folder's format is now 11, and the replicas' version 15. |
+| [After an MCP call, the proxy's `--refund-on-stop` asked for no refund](bug-new-no-refund-on-stop-after-mcp.md) | None. |
 | [After an outage, an instance sold nothing until a backup had ended](bug-new-no-sales-during-a-backup.md) | The database's user must keep the right to create a table in its schema. |
 | [After a lost reply, a wallet whose limit the call had reached exactly could not fetch the answer that it had paid for](bug-new-no-unit-left-to-fetch-an-answer.md) | None. The fetch used to take a step of 1, and now takes no money. |
 | [Node took a broken answer for a whole one, if the gateway was stopping or had not read the whole upload](bug-new-node-takes-a-cut-answer-for-whole.md) | An answer of unknown length does not announce that its connection will close, so a client's next request on it may fail, uncharged. |
@@ -321,12 +327,15 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A wallet paid for a call whose answer a loss of power at the gateway had kept from it](bug-new-power-cut-before-the-answer.md) | After a loss of power, a dishonest payer can take back the price of an answer that left during the last sync. Each payment grows by 60 bytes, and by up to 1.7 KB at an origin where calls have failed. |
 | [The check of the promises reported three sound runs as broken](bug-new-promise-check-misreads-three-cases.md) | None. |
 | [The proxies of the check of the promises split every group at once when a long cut ended](bug-new-proxies-of-the-check-split-every-group.md) | None in the system. The check runs 18 small processes in place of one. |
+| [Python gave up a lost answer after 5 s, so the caller's retry paid again](bug-new-python-gives-up-a-lost-answer-early.md) | A call whose answer was lost can take a minute to fail, whatever its timeouts. |
 | [After one flipped bit, a read returned a signed receipt for a false total](bug-new-read-of-a-damaged-row.md) | Each pair and each account takes 8 more bytes of memory, which is 400 MB for 50 million pairs; an accepted voucher computes four short checksums, and the effect on speed was not measured; a replica that finds a damaged row exits. |
 | [`sales` turned a backup into a store, so its second restore was not noticed](bug-new-reading-restores-a-backup.md) | A command that reads a backup first copies it to the temporary folder. |
 | [A replica with bad memory could give a wrong answer to a read of state that had no checksum](bug-new-reads-of-state-without-a-checksum.md) | A replica of the ledger keeps its state twice, and applies every command and looks up every query twice; its leader's clients hear of a block about one round trip later; a hub takes 16 more bytes for each account and provider, and 8 more in its directory; a `Pair` query that finds nothing reads the account's whole index; the effect on speed was not measured. |
 | [A gateway said that it was ready after a restart beside a dead hub, and after its relay had left a payment unanswered](bug-new-ready-beside-a-silent-hub.md) | A gateway connects to each hub that has paid it when it starts, and not at the first payment. |
 | [A redirect to a priced route was charged if the route was for `PUT`, or the path had a free `GET`](bug-new-redirect-of-other-methods.md) | None. |
 | [A redirect showed payers the key in `upstream`'s query](bug-new-redirect-shows-the-apis-key.md) | None. |
+| [A provider's redirect could take the proxy's API key to another origin](bug-new-redirect-takes-the-api-key.md) | A client whose key is not in `Authorization` must follow such a redirect by hand. |
+| [Redirects that credit paid for passed the ceiling on a call](bug-new-redirects-on-credit-pass-the-ceiling.md) | None. |
 | [`status --key` showed a refunded account as still having its money](bug-new-refunded-account-shown-as-available.md) | For an account at a frozen hub, `status` no longer shows what is spent. `statement` does. |
 | [After 4,096 refused calls, a funded payer's parallel calls expired](bug-new-refused-calls-lock-a-payer-out.md) | After 2,048 refused calls within ten minutes, a signer's unused ids expire sooner than before. Wallets then take a new id, at no charge. |
 | [After a refused promotion and a power cut, the voters wait for a dead learner](bug-new-refused-promotion-blocks-a-restart.md) | none |
