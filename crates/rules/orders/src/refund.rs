@@ -96,15 +96,12 @@ impl Rows {
     pub fn open_refund(&self) -> Option<OpenRefund> {
         let row = self.refunds.as_deref().filter(|_| self.has_open_refund())?;
         let request = row.request.as_ref().filter(|_| row.transfer.is_none());
-        Some(OpenRefund {
-            row: row.clone(),
-            next: request.and_then(|it| self.refundable(it.amount)),
-        })
+        Some(OpenRefund { row: row.clone(), next: request.and_then(|it| self.next_transfer(it)) })
     }
 
     /// When its balance last changed, if it has credit to refund and no open refund.
     pub fn idle_since_s(&self) -> Option<u32> {
-        let has_credit = self.refundable(Amount::MAX).is_some();
+        let has_credit = self.refundable().is_some();
         (has_credit && !self.has_open_refund()).then_some(self.balance.changed_s)
     }
 
@@ -114,13 +111,25 @@ impl Rows {
         [held, due, pledged, reserved].into_iter().fold(unspent, Amount::saturating_sub)
     }
 
+    /// What a request would send back, if that is enough. The least applies to all accounts together.
+    pub(crate) fn refundable(&self) -> Option<Amount> {
+        let paid = self.shares().map(|(share, _)| share).fold(Amount::ZERO, Amount::saturating_add);
+        Some(self.free_credit().min(paid)).filter(|&it| it >= MIN_REFUND)
+    }
+
+    /// It is under the least only if it is all that is left of the request, or of the account's share.
+    fn next_transfer(&self, request: &RefundRequest) -> Option<(AccountId, Amount)> {
+        let (share, account) = self.shares().max()?;
+        let wanted = share.min(request.amount);
+        let amount = self.free_credit().min(wanted);
+        (amount > Amount::ZERO && amount >= MIN_REFUND.min(wanted)).then_some((account, amount))
+    }
+
     /// Anyone can open an account for any signer, so no account gets back more than it has paid.
-    pub(crate) fn refundable(&self, most: Amount) -> Option<(AccountId, Amount)> {
+    pub(crate) fn shares(&self) -> impl Iterator<Item = (Amount, AccountId)> {
         let refunded = |account| self.refunds.as_ref()?.paid.get(account).copied();
-        let net = self.pairs.iter().map(|(account, pair)| {
+        self.pairs.iter().map(move |(account, pair)| {
             (pair.newest.saturating_sub(refunded(account).unwrap_or_default()), *account)
-        });
-        let (net, account) = net.max()?;
-        Some((account, self.free_credit().min(most).min(net))).filter(|it| it.1 >= MIN_REFUND)
+        })
     }
 }

@@ -53,7 +53,7 @@ impl Transaction<'_> {
 
     fn request_refund(&mut self) {
         let must_wait = self.rows.refunds.as_ref().is_some_and(|it| it.has_restored_transfer());
-        if !must_wait && self.rows.refundable(Amount::MAX).is_some() {
+        if !must_wait && self.rows.refundable().is_some() {
             let totals =
                 self.rows.pairs.iter().map(|(account, it)| (*account, it.newest)).collect();
             let (free, row) = (self.rows.free_credit(), self.refunds());
@@ -70,9 +70,12 @@ impl Transaction<'_> {
         row.transfer = None;
         if is_paid {
             *row.paid.entry(transfer.account).or_default() += amount;
-            row.request.take_if(|request| {
+            let is_share_repaid =
+                self.rows.shares().any(|it| it == (Amount::ZERO, transfer.account));
+            let least = if is_share_repaid { Amount(1) } else { MIN_REFUND };
+            self.rows.refunds.get_or_insert_default().request.take_if(|request| {
                 request.amount = request.amount.saturating_sub(amount);
-                request.amount < MIN_REFUND
+                request.amount < least
             });
             self.record_refund(&transfer, 0, 1);
         } else {

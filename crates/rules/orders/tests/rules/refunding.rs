@@ -174,3 +174,20 @@ fn a_charge_that_is_undone_does_not_turn_a_backups_credit_into_cash() {
     ask(&mut store);
     assert_eq!((store.credit(), next(&store)), (500_000, None));
 }
+
+#[test]
+fn the_least_refund_is_for_all_of_a_signers_accounts_together() {
+    let mut store = paid(80_000, 70_000);
+    ask(&mut store);
+    assert_eq!(next(&store), None);
+    let pair = Pair { newest: Amount(70_000), ..*store.rows.pairs[&ACCOUNT].clone() };
+    store.rows.pairs.insert("1/0".parse().unwrap(), pair.into());
+    ask(&mut store);
+    for share in [80_000, 70_000] {
+        assert_eq!(next(&store), Some(share));
+        let (begin, end) = transfer(&store, share);
+        store.run(begin);
+        store.run(end(true));
+    }
+    assert_eq!((store.credit(), store.rows.has_open_refund()), (0, false));
+}
