@@ -4,7 +4,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_client::{Outcome, Reason};
-use meterline_protocol::{Amount, AttemptId, Submission};
+use meterline_protocol::{Amount, AttemptId, Hash, Submission};
 
 use crate::{Error, Keeper};
 
@@ -13,7 +13,8 @@ use crate::{Error, Keeper};
 pub struct Request {
     /// How many runs began before it was refused. Only those may send its voucher.
     runs: u8,
-    /// The first refusal, in the caller's own encoding.
+    /// The first refusal, in the caller's own encoding. In the record under a request's
+    /// [name](Keeper::attempt_of_request), it is that name and the request's attempt.
     pub refusal: Option<Vec<u8>>,
 }
 
@@ -25,6 +26,16 @@ impl Request {
 }
 
 impl Keeper {
+    /// The attempt of the request with this name, which is the one that its first run proposed.
+    pub async fn attempt_of_request(&self, name: Hash, new: AttemptId) -> Result<AttemptId, Error> {
+        self.store().check_newest()?;
+        let key = AttemptId(*name.0.first_chunk().expect("a hash is longer than an id"));
+        let first = self.refuse_request(key, [&name.0[..], &new.0].concat()).await?;
+        // A payer that chooses names can make two share a record, but never an attempt.
+        let saved = first.strip_prefix(&name.0).and_then(|it| it.try_into().ok());
+        Ok(saved.map_or(new, AttemptId))
+    }
+
     /// Begins a run of the request that has this attempt. If it has a refusal, do not send its voucher.
     pub async fn begin_request(&self, attempt: AttemptId) -> Result<Request, Error> {
         self.store().check_newest()?;

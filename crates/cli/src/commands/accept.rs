@@ -2,7 +2,7 @@
 
 use std::{process::ExitCode, time::Duration};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use clap::builder::NonEmptyStringValueParser;
 use meterline_client::{Client, Error as ClientError, Outcome, Reason};
 use meterline_keeper::{Error, Keeper, Policy, Request};
@@ -15,13 +15,14 @@ use tokio::time::sleep;
 use super::{ProviderFiles, positive, report_outcome, report_unknown};
 use crate::{
     process,
-    report::{Report, units},
+    report::{Report, Unfinished, units},
 };
 
 /// A recovery waits for a root, and then for a round. This is for both, after the hub's epoch ends.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 /// How long a verdict is still waited for after a signal to stop.
 const SIGNAL_GRACE: Duration = Duration::from_secs(3);
+const ASK_AGAIN: Unfinished = Unfinished("the outcome is unknown, so run the same command again");
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -59,17 +60,20 @@ impl Args {
             .map(|it| format!(" --receipts '{it}'"));
         let options = &String::from_iter(store.chain(cap.map(|cap| format!(" --cap {cap}"))));
         let keeper = files.open(client, Policy { cap, ..Policy::default() }).await;
-        let of_request =
-            |request| anyhow::Ok(attempt_for(&files.key.read()?, request, voucher, price));
-        let (keeper, submission) =
-            match attempt.or(request.as_deref().map(of_request).transpose()?) {
-                Some(attempt) => (keeper, Submission { voucher, attempt, price }),
-                None => {
-                    let keeper = keeper?;
-                    let submission = keeper.provider().attempt(voucher, price);
-                    (Ok(keeper), submission)
-                }
-            };
+        let (keeper, submission) = match (attempt, &request) {
+            (Some(attempt), _) => (keeper, Submission { voucher, attempt, price }),
+            (None, Some(request)) => {
+                let (name, new) = name_request(&files.key.read()?, request, voucher, price);
+                let keeper = keeper.context(ASK_AGAIN)?;
+                let attempt = keeper.attempt_of_request(name, new).await.context(ASK_AGAIN)?;
+                (Ok(keeper), Submission { voucher, attempt, price })
+            }
+            (None, None) => {
+                let keeper = keeper?;
+                let submission = keeper.provider().attempt(voucher, price);
+                (Ok(keeper), submission)
+            }
+        };
         // Once this try or an earlier one may have been charged, no error is a failure.
         let mut may_be_charged = attempt.is_some() || request.is_some();
         let interrupted = process::interrupted()?;
@@ -114,17 +118,17 @@ impl Args {
     }
 }
 
-/// Every run for one request makes the same attempt, which the hub and the store each take once.
-/// The key keeps a payer who can choose request ids from finding two that give one attempt.
-fn attempt_for(
+/// A request's name, and an attempt for its first run. Every run makes that attempt, which the hub and
+/// the store each take once. The key keeps a payer who can choose ids from finding two that give one.
+fn name_request(
     key: &SecretKey,
     request: &str,
     voucher: Voucher,
     price: Option<Amount>,
-) -> AttemptId {
+) -> (Hash, AttemptId) {
     let message = encode(&("accept --request", request, voucher.account, voucher.total, price));
-    let hash = Hash::of(&[key.expose_seed(), &message]);
-    AttemptId(*hash.0.first_chunk().expect("a hash is longer than an id"))
+    let keyed = Hash::of(&[key.expose_seed(), &message]);
+    (Hash::of(&[&message]), AttemptId(*keyed.0.first_chunk().expect("a hash is longer than an id")))
 }
 
 /// Reports an outcome. If the hub can no longer tell, it finds out from the hub's root.
