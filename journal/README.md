@@ -8,7 +8,7 @@ chose and why, and where we guessed wrong. Entries say what was true when they w
 kind of machine. They cannot be rerun from this repository. Nor can those from a
 "throw-away driver" or an experimental build. All other figures can.
 
-Each bug has an entry named `bug-*.md`. [bugs.md](bugs.md) lists the fixed ones, and [docs/limitations.md](../docs/limitations.md) the rest.
+Each bug has an entry named `bug-*.md`. [bugs.md](bugs.md) lists the fixed ones, [the README](../README.md#known-issues) the open ones, and [docs/limitations.md](../docs/limitations.md) the limits.
 
 ## Decisions that still hold
 

@@ -184,6 +184,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A gateway's crash pledged the price of an answer that it had not sent](bug-new-crash-pledges-a-due-answer.md) | None. |
 | [If an API leaves out chunked encoding when told to close, its crash can look like the end of its answer](bug-new-crash-without-framing.md) | An API that sends neither a length nor chunks works unpaid, and its payers get 502, until it sends one or its route has `allow_unframed`. |
 | [After a lost store, a voucher that the hub never accepted got credit, and the provider gave more than it was paid](bug-new-credit-for-an-unaccepted-step.md) | The store's format is 10, and the version between instances is 6. A store and a tally take 9 more bytes for each pair. In each round of recovery an instance reads the leaves of all pairs with open attempts. A lost answer now waits while the surplus that it needs may belong to such an attempt, so [a stream of replays can delay it](../journal/bug-new-lost-answer-waits-for-a-replay.md). The effect on speed was not measured. |
+| [Credit that two accounts had paid was never refunded](bug-new-credit-of-two-accounts-stays.md) | Such a refund is one transfer, and one fee, for each account. |
 | [A shared cache gave a customer's answer to strangers](bug-new-customers-answer-is-cached.md) | None. |
 | [A `due` whose request was cut off became credit for other calls, and its own call failed](bug-new-cut-due-pays-for-other-calls.md) | If that payer never comes back, its payment is credit only when the answer is dropped. |
 | [A `move` that had been cut short exited with 0 if the target account had any deposit](bug-new-cut-move-passes-for-finished.md) | The ledger's record of an account has one more field. |
@@ -294,6 +295,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A stream of new connections could keep all waiting ones from their turns, so one validator stopped a hub's roots](bug-new-new-connections-overtake-the-woken.md) | A class may spend up to twice its credit in one round, and repays that in the next. The effect on speed has not been measured. |
 | [A new count forgot a stopped member's open receipts, and `exit` said that nothing was unpaid](bug-new-new-count-forgets-a-members-receipts.md) | The store's format changed. If that member's store is lost, the holder's `exit`, `claim` and `statement` go on reporting the loss at that hub. |
 | [An instance that started during an outage of PostgreSQL closed the other instances' calls](bug-new-new-instance-closes-live-calls.md) | If every instance is replaced at once, the dead ones' calls stay open for the first six seconds of the new ones. |
+| [A new hot key changed the verdicts of `accept --request`](bug-new-new-key-forgets-requests.md) | One more sync for each run with `--request`. If the store cannot be opened, the command still exits with 3, but names no attempt. |
 | [A newest log file that was emptied or overwritten passed for an unused one, and its receipts were lost](bug-new-newest-log-file-destroyed.md) | One more small write and sync for each log file; a group of one waits for that sync, at its start and once in each 64 MiB of log; the folder's format is now 11, and the replicas' version 15. |
 | [After an MCP call, the proxy's `--refund-on-stop` asked for no refund](bug-new-no-refund-on-stop-after-mcp.md) | None. |
 | [After an outage, an instance sold nothing until a backup had ended](bug-new-no-sales-during-a-backup.md) | The database's user must keep the right to create a table in its schema. |

@@ -374,3 +374,14 @@ A tester who wrote none of these changes read every change to an existing test s
 
 `test_a_lost_answer_does_not_wait_for_another_payers_replay` failed in one whole run of three. It waited until `till_owed` was one price, which is also true while a sale is under way. By the logs it went on within 0.2 s of the hub's answer, and perhaps before it.
 It now also waits for the store's own books to show eight prices received and seven charged. Its 45 s and its last assertion are unchanged.
+
+That left a narrower race. The commit that credits the lost payment also starts its abandoned call, and the next one frees the funds. Between them both the books and the metric are as the test wanted, and the payer has nothing to spend. The test now waits for that payer's own balance too.
+
+## Tests that could pass without testing
+
+| Test | Before | Now |
+|---|---|---|
+| `test_a_retry_that_is_turned_away_for_memory_keeps_its_refund` | It skipped itself if the retry was not turned away | It sets up another call, and fails if none of ten is |
+| The cap, in the check of the promises | Every reading counted as `held` | Only those within a tenth of the cap count, so a run that never met it says `not exercised` |
+| Solana's `commands.sh` | A deployment could end during a slow look, before its kill | It is stopped during each look |
+| Any step of `./check` | It passed if it skipped a part | It fails in CI |

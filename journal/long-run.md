@@ -1,6 +1,6 @@
 # A long run of the simulation
 
-This is a record of past runs. The seeds that it calls open were replayed at 73de72d and passed, two of them only by the 20 s that a short lease is allowed. [docs/limitations.md](../docs/limitations.md#open-bugs) has what is open now.
+This is a record of past runs. The seeds that it calls open were replayed at 73de72d and passed, two of them only by the 20 s that a short lease is allowed. [docs/limitations.md](../README.md#known-issues) has what is open now.
 
 Commit 8cc73ee ran **20,630 fresh seeds**, from 920,344,061 up, in one block of seeds for each of six machines. Of every 500, 200 were `faults`, 70 each `gray` and `amnesia`,
 30 each `busy`, `validators`, `dead-hub` and `retire`, and 20 each `theft` and `restore`. **Six failed.** None lost data or gave a wrong answer.

@@ -5,6 +5,7 @@
   ./check STEP...      these steps or stages, after the build and the installs that they need
 
 A step that fails does not stop the others, and the last lines repeat every failure.
+If CI is set, a step also fails if this machine cannot run a part of it.
 Each step's whole output is in target/check/STEP.log.
 """
 
@@ -74,9 +75,10 @@ def run_stage(schedule: Schedule) -> None:
                 continue
             step, process, began = jobs.pop(pid)
             process.returncode = os.waitstatus_to_exitcode(status)
-            schedule.end(step, status == 0)
+            has_passed = status == 0 and not (os.environ.get("CI") and report.left_out(read_log(step.name)))
+            schedule.end(step, has_passed)
             spent = f"{time.monotonic() - began:5.0f} s, {usage.ru_utime + usage.ru_stime:5.0f} s of CPU"
-            print(f"{'FAILED' if status else 'ok':6} {step.name:22} {spent}")
+            print(f"{'ok' if has_passed else 'FAILED':6} {step.name:22} {spent}")
             for line in report.totals(read_log(step.name)):
                 print(line)
     finally:

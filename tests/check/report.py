@@ -19,7 +19,7 @@ def totals(log: str) -> list[str]:
 
 def left_out(log: str) -> list[str]:
     """What a step says that it could not run on this machine."""
-    return [it for it in log.splitlines() if it.startswith("NOT RUN: ")]
+    return [it for it in log.splitlines() if it.startswith(("NOT RUN: ", "SKIPPED ["))]
 
 
 def reasons(log: str) -> list[str]:

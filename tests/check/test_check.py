@@ -56,6 +56,16 @@ def test_a_failure_stops_only_the_steps_that_need_it(tmp_path, monkeypatch):
     assert not main.has_run("child")
 
 
+@pytest.mark.parametrize("ci", ["", "true"])
+@pytest.mark.parametrize("line", ["NOT RUN: a tool is missing", "SKIPPED [2] a.py:3: it may not mount"])
+def test_a_step_that_leaves_something_out_fails_in_ci(tmp_path, monkeypatch, ci, line):
+    monkeypatch.setattr(main, "LOGS", tmp_path)
+    monkeypatch.setenv("CI", ci)
+    schedule = Schedule([Step("partial", f"echo '{line}'", needs=())], sorted(os.sched_getaffinity(0)), False, {})
+    main.run_stage(schedule)
+    assert schedule.passed == {"partial": not ci}
+
+
 def test_times_are_read_from_both_runners():
     log = "        PASS [  12.500s] ( 3/20) meterline::e2e pays\n2.25s call     tests/a.py::test_b\n"
     assert report.times(log) == {(12.5, "meterline::e2e pays"), (2.25, "tests/a.py::test_b")}

@@ -158,8 +158,10 @@ def earnings_at(h: History, hub: int) -> Rising:
 def cap_holds(h):
     """By docs/claiming.md, the cap bounds all that was taken, less what the newest root and presenting have paid."""
     for hub in sorted({int(account[0]) for (account, provider), it in h.chains.items() if provider == "capped" and it}):
-        yield any(it.hub == hub for it in h.of["taken"]) or f"the books never showed takings at hub {hub}"
+        if not any(it.hub == hub for it in h.of["taken"]):
+            yield f"the books never showed takings at hub {hub}"
         earned = earnings_at(h, hub)
         for at, taken in takings_at(h, hub):
-            exposed = taken - earned.by(at)
-            yield exposed <= h.run.cap or f"{exposed} was at risk at hub {hub}, {h.when(at, at)}"
+            # Only a reading near the cap shows anything about it.
+            if (exposed := taken - earned.by(at)) >= 0.9 * h.run.cap:
+                yield exposed <= h.run.cap or f"{exposed} was at risk at hub {hub}, {h.when(at, at)}"

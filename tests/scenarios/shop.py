@@ -1,11 +1,14 @@
 """A provider whose instances share one store in PostgreSQL."""
 
+import base64
+import json
 import signal
 from contextlib import suppress
 
 from callers import Signer
 from fleet import PRICE, require, until, within
 from servers import Nginx, Postgres
+from web import get
 
 
 class Shop:
@@ -105,6 +108,10 @@ class Shop:
     def buy(self, gate, total, payer="payer"):
         """It will not retry, and so keeps no place in the queue if it is short."""
         return self.fleet.buy(gate, self.signer(gate, payer).header(total * PRICE, seq=0))
+
+    def credit(self, gate, payer="payer"):
+        answer = get(f"{gate}/work", self.signer(gate, payer).header(0, 0), 60)
+        return int(json.loads(base64.b64decode(answer.headers["payment-response"]))["extra"]["credit"])
 
     def spend_credit(self, gate, payer="payer"):
         """Returns how many calls the payer gets without paying more."""

@@ -161,14 +161,18 @@ def is_turned_away(call: Call, other: NarrowCall) -> bool:
 
 def test_a_retry_that_is_turned_away_for_memory_keeps_its_refund(fleet: Fleet, shop: Shop) -> None:
     gate, sql = shop.start(0), shop.database.sql
-    other, call = NarrowCall(fleet, gate), Call(fleet, gate)
-    call.total *= 2
-    for count, lost in enumerate([other, call], 1):
+
+    def lose_answer(lost: Call, count: int) -> Call:
+        lost.total *= count
         lost.start_and_hang_up()
         lost.answer(head(16 * MIB), bytes(16 * MIB), None)
-        until("the answer", lambda count=count: sql("SELECT count(*) FROM meterline.answer") == str(count))
-    if not is_turned_away(call, other):
-        pytest.skip("the machine held a reader up, so the retry had its room")
+        until("the answer", lambda: sql("SELECT count(*) FROM meterline.answer") == str(count))
+        return lost
+
+    other = lose_answer(NarrowCall(fleet, gate), 1)
+    # If the machine holds a reader up, the retry gets its room and its answer. Another call then takes its place.
+    calls = (lose_answer(Call(fleet, gate), count) for count in range(2, 12))
+    call = next(it for it in calls if is_turned_away(it, other))
     # A gateway that stops tells the store of every delivery first.
     shop.stop(0)
     sql("DELETE FROM meterline.answer")

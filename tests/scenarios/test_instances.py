@@ -199,8 +199,9 @@ def test_a_lost_answer_does_not_wait_for_another_payers_replay(fleet, shop, trig
     proxy.muted = proxy.muted[1:]
 
     def has_credit():
-        # The metric is sampled, so alone it could show the funds of one of the sales above.
-        return shop.books() == (8 * PRICE, 7 * PRICE) and shop.metrics(0)["till_owed"] == PRICE
+        is_owed = shop.books() == (8 * PRICE, 7 * PRICE) and shop.metrics(0)["till_owed"] == PRICE
+        # The abandoned call holds that money for one more commit, which only the payer's own balance shows.
+        return is_owed and shop.credit(first) == PRICE
 
     assert within(45, has_credit), "the lost answer has no credit"
     assert [shop.spend_credit(first, it) for it in ("payer", "other")] == [1, 0]

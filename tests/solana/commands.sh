@@ -37,7 +37,8 @@ deploy=(solana deploy fleet.toml out --mint "$mint" "$@")
 interrupt_deploy() {
     "$METERLINE" "${deploy[@]}" &
     until METERLINE_PROGRAM=$(grep -sPo '^program = "\K\w+' out/ledger-0/mirror.toml) && "$@" 2>/dev/null; do
-        kill -0 $!
+        # It stands still during each look, so that it cannot end while a slow one is under way.
+        kill -CONT $! && sleep 0.1 && kill -STOP $! || false
     done
     kill -9 $!
     wait $! 2>/dev/null || true
