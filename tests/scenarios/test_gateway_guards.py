@@ -2,9 +2,13 @@
 
 import signal
 
+import httpx
+from x402.http import CreateHeadersAuthProvider, FacilitatorConfig, HTTPFacilitatorClientSync
+
 from fleet import require, until, within
 from gateways import Gateway
 from meterline import new_call_id
+from meterline.x402 import FacilitatorSync
 
 WORK = 'route = [{ path = "/work", per_request = 250 }, { path = "/mcp", tools = { free = 0 } }]'
 KEY = "sk-0123456789abcdef"
@@ -64,3 +68,27 @@ def test_a_stop_waits_for_a_call_whose_connection_is_lost(fleet):
     until("the stop", gate.has_ended)
     retry = gate.start(settings).send("/work", signer.header(250, call=call, seq=2))
     assert (retry.status, retry.read()) == (200, b"run 1")
+
+
+def test_a_parameter_cannot_turn_a_free_route_into_a_priced_one(fleet):
+    fleet.launch()
+    routes = '{ path = "/work", method = "PUT", per_request = 250 }, { path = "/*", method = "GET", per_request = 0 }'
+    gate = Gateway(fleet).start(f"route = [{routes}]")
+    targets = ["/work?_method=PUT", "/work?a&%5Fmethod=put", "/work?_method=GET", "/other?_method=PUT"]
+    assert [gate.send(it).status for it in targets] == [400, 400, 200, 200]
+
+
+def test_a_facilitator_that_others_can_reach_needs_a_token(fleet):
+    fleet.launch()
+    line = "facilitator --origin https://shop.example"
+    assert "--token-file" in fleet.run(f"{line} --key none.key --listen 0.0.0.0:0").err
+    fleet.new_key("token")
+    token, address = (fleet.folder / "token.key").read_text().strip(), fleet.address()
+    fleet.spawn("facilitator", f"{line} --key shop.key --listen {address} --token-file token.key")
+    until("the facilitator", lambda: "listening on" in fleet.log("facilitator"))
+    with httpx.Client(base_url=f"http://{address}", trust_env=False, timeout=60) as client:
+        for headers in {}, {"authorization": f"Bearer {token[1:]}"}:
+            assert client.post("/settle", headers=headers).status_code == 401
+        auth = CreateHeadersAuthProvider(lambda: {"supported": {"Authorization": f"Bearer {token}"}})
+        config = FacilitatorConfig(f"http://{address}", http_client=client, auth_provider=auth)
+        assert FacilitatorSync(HTTPFacilitatorClientSync(config)).get_supported().kinds

@@ -22,6 +22,8 @@ use crate::{commands::KeyFile, process};
 
 /// Room for a thousand agents that connect at once.
 const BACKLOG: u32 = 4096;
+/// A shorter token could be guessed.
+const MIN_TOKEN_BYTES: usize = 16;
 const FACILITATOR_DRAIN: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -103,6 +105,10 @@ pub struct FacilitatorArgs {
     /// Keep it private: only your own service needs to reach it
     #[arg(long, default_value = "127.0.0.1:8403", value_name = "ADDRESS")]
     listen: String,
+    /// A file with the token that your service sends as `Authorization: Bearer TOKEN`. It is needed
+    /// unless --listen is on loopback
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
     /// An origin at which agents reach your service, such as https://api.example.com. Repeat it
     /// for each one. Payments that are bound to any other origin are refused
     #[arg(long = "origin", value_name = "URL", required = true)]
@@ -140,6 +146,13 @@ impl FacilitatorArgs {
             self.count_listen.is_empty(),
             "remove --count-listen and --count-address; {SHARED_COUNT_UPGRADE}"
         );
+        let token = self.token_file.as_deref().map(read_token).transpose()?;
+        ensure!(
+            token.is_some() || port.address.ip().is_loopback(),
+            "whoever reaches {} could settle your payers' orders: make a token with `meterline keys new \
+             facilitator.token`, give that as --token-file, and have your service send it",
+            port.address
+        );
         let settings = Settings {
             key: self.key.read()?,
             next_key: None,
@@ -153,13 +166,26 @@ impl FacilitatorArgs {
             refund_key: self.refund_key.as_deref().map(keyfile::read).transpose()?,
             refund_after: Duration::from_secs(self.refund_after_s.into()),
         };
-        let facilitator = Facilitator::open(client, settings).await?;
+        let mut facilitator = Facilitator::open(client, settings).await?;
+        if let Some(token) = token {
+            facilitator.demand_token(&token);
+        }
         let listener = port.listen()?;
         let vitals = facilitator.vitals();
         probe.attach(move || vitals.clone());
         let shutdown = ready(&listener)?;
         facilitator.serve(listener, shutdown).await
     }
+}
+
+fn read_token(file: &Path) -> Result<String> {
+    let text = keyfile::read_private(file).context("cannot read --token-file")?;
+    let token = text.trim();
+    ensure!(
+        token.len() >= MIN_TOKEN_BYTES && token.bytes().all(|it| it.is_ascii_graphic()),
+        "--token-file must hold one word of at least {MIN_TOKEN_BYTES} ASCII characters"
+    );
+    Ok(token.into())
 }
 
 #[derive(clap::Args)]

@@ -4,13 +4,14 @@ use std::{future::pending, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use hex::FromHex;
-use hyper::{Method, StatusCode};
+use hyper::{Method, StatusCode, header};
 use meterline_client::Client;
 use meterline_orders::{Item, Order, Purpose, Token};
 use meterline_payments::{Accepted, Refused};
 use meterline_protocol::Amount;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use sha2::{Digest, Sha256};
 use tokio::{net::TcpListener, sync::oneshot, time::sleep};
 
 use crate::{
@@ -31,6 +32,8 @@ pub struct Facilitator {
     instance: Arc<Instance>,
     /// What its sales are recorded as. The middleware does not say which route was bought.
     item: Item,
+    /// The hash of the token that each request must bear, so that no comparison's time tells of it.
+    token: Option<[u8; 32]>,
 }
 
 /// The body of `/verify` and `/settle`.
@@ -73,7 +76,20 @@ impl Call {
 impl Facilitator {
     pub async fn open(client: Client, settings: Settings<'_>) -> Result<Self> {
         let instance = Instance::open(client, settings).await?;
-        Ok(Self { instance, item: Item::new("facilitator", None) })
+        Ok(Self { instance, item: Item::new("facilitator", None), token: None })
+    }
+
+    /// Serves only the requests that have `Authorization: Bearer` with this token.
+    pub fn demand_token(&mut self, token: &str) {
+        self.token = Some(Sha256::digest(token).into());
+    }
+
+    fn admits(&self, request: &Request) -> bool {
+        let header = request.headers().get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
+        let given = header
+            .and_then(|it| it.split_once(' '))
+            .filter(|it| it.0.eq_ignore_ascii_case("bearer"));
+        self.token.is_none() || self.token == given.map(|it| Sha256::digest(it.1.trim()).into())
     }
 
     pub fn vitals(&self) -> Vitals {
@@ -88,6 +104,10 @@ impl Facilitator {
     }
 
     async fn answer(self: Arc<Self>, request: Request) -> Response {
+        if !self.admits(&request) {
+            let message = "send the facilitator's token as `Authorization: Bearer TOKEN`";
+            return http::error(StatusCode::UNAUTHORIZED, "invalid_api_key", message);
+        }
         let is_settling = match (request.method(), request.uri().path()) {
             (&Method::GET, "/supported") => return self.supported(),
             (&Method::POST, "/verify") => false,

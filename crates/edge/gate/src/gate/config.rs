@@ -28,6 +28,8 @@ use crate::{
 const RELOADED: [&str; 6] =
     ["model", "route", "server", "api_key_file", "next_key_file", "price_grace_s"];
 
+/// These let a request raise its cost beyond its bound, or hide its usage.
+const UNSAFE_FIELDS: [&str; 3] = ["n_predict", "best_of", "background"];
 const FOR_SECRETS: [&str; 3] = ["store", "upstream", "upstream_headers"];
 
 /// `docs/providers.md` describes each field.
@@ -180,6 +182,12 @@ impl Config {
             model.upstream.is_some() || model.upstream_headers.is_empty(),
             "its `upstream_headers` need an `upstream` of its own"
         );
+        for field in UNSAFE_FIELDS {
+            ensure!(
+                !model.allows(field),
+                "remove `{field}` from `allow_fields`: it lets payers have work unpaid"
+            );
+        }
         let has_same_prices =
             |other: &Model| other.rates() == model.rates() && other.fee == model.fee;
         let address = |it: &Model| {
@@ -286,6 +294,7 @@ mod tests {
         let models = [
             (model("vlm", ""), "`llama.cpp`"),
             (model("vllm", ",output='$2'"), "$0.60 / 1M"),
+            (model("vllm", ",allow_fields=['best_of']"), "remove `best_of`"),
             (model("vllm", ",prepay_percent=101"), "at most 100"),
             (model("vllm", "},{name='m',input=1"), "twice"),
             (model("vllm", "},{name='',input=1"), "`name` may not be empty"),

@@ -238,6 +238,10 @@ impl Gate {
             Ok(route) => route.map(|route| (&*catalogs.current, route)),
             Err(why) => return http::error(StatusCode::BAD_REQUEST, "ambiguous_path", why),
         };
+        if catalogs.current.routes.is_overridden(&head.method, &head.uri) {
+            let why = "`_method` names a route with another price: use that method itself";
+            return http::error(StatusCode::BAD_REQUEST, "ambiguous_path", why);
+        }
         let is_free = current.is_some_and(|(_, route)| matches!(route.price, Price::Free(_)));
         let customer = catalogs.current.customers.find(&head.headers).filter(|_| !is_free);
         let must_pay = !is_free && customer.is_none();

@@ -161,6 +161,17 @@ impl Routes {
             route.matches_method(method) && !(is_catch_all && is_priced)
         }))
     }
+
+    /// Whether the query has a `_method` that names another priced route. Some frameworks obey that
+    /// parameter, and PHP takes a dot in a name for an underscore.
+    pub fn is_overridden(&self, method: &Method, target: &hyper::Uri) -> bool {
+        let find = |method: &Method| self.find(method, target.path()).ok().flatten();
+        url::form_urlencoded::parse(target.query().unwrap_or_default().as_bytes())
+            .filter(|(name, _)| name.trim_start().strip_prefix(['_', '.']) == Some("method"))
+            .filter_map(|(_, other)| find(&other.trim().to_uppercase().parse().ok()?))
+            .filter(|other| !matches!(other.price, Price::Free(_)))
+            .any(|other| !find(method).is_some_and(|own| std::ptr::eq(own, other)))
+    }
 }
 
 impl RouteConfig {
