@@ -8,6 +8,7 @@ The TOML parser's message quotes the line, and often the value again. The same h
 
 No list of forms can recognize every password, so the first defence needs none: an error in a file or on the command line never repeats what it did not understand. All files of settings have one reader for that.
 A value that is understood can still be misplaced. So a path that has the form of a key or a URL is refused, as is a password in a setting that takes none. Last, the log and every command's error are masked where they are written.
+The first forms were too wide, and refused a route `/sk-company-register` and a model `llama3:8b@v1.2`.
 A bare word that is given as a path cannot be told from a file's name, and is shown as one.
 
 The tests are in `tests/scenarios/test_secrets.py`.

@@ -10,6 +10,7 @@ The gateway decided by the first message alone, and charged every ending that a 
 
 Two cases need the server's word, which a `ping` in the call's session gives. A stream that can be resumed may have been ended on purpose, and its response is then still to be had. And a session may have been ended at another gateway.
 To make both free would have given tools away. To record sessions in the store would have let anyone write to it for nothing.
+The first fix asked only before the `ping` whether the payer had left, so one that fetched its response and ended its session in that half second paid nothing.
 
 What is left: with a shared database, a server that loses a session and is up again at once, or is one of several behind a balancer, looks as if the payer had ended it. A client that gives up on a hung tool before the gateway does looks like one that cancels a sound tool.
 

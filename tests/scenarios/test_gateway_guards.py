@@ -6,7 +6,7 @@ import httpx
 from x402.http import CreateHeadersAuthProvider, FacilitatorConfig, HTTPFacilitatorClientSync
 
 from fleet import require, until, within
-from gateways import Gateway
+from gateways import Api, Gateway
 from meterline import new_call_id
 from meterline.x402 import FacilitatorSync
 
@@ -92,3 +92,16 @@ def test_a_facilitator_that_others_can_reach_needs_a_token(fleet):
         auth = CreateHeadersAuthProvider(lambda: {"supported": {"Authorization": f"Bearer {token}"}})
         config = FacilitatorConfig(f"http://{address}", http_client=client, auth_provider=auth)
         assert FacilitatorSync(HTTPFacilitatorClientSync(config)).get_supported().kinds
+
+
+def test_the_body_of_a_redirect_does_not_show_the_providers_key(fleet):
+    class Redirecting(Api):
+        def do_GET(self):
+            self.send(f"Moved to {self.path}", 302, location=self.path)
+
+    fleet.launch()
+    routes = 'route = [{ path = "/work", per_request = 250 }, { path = "/free", per_request = 0 }]'
+    gate = Gateway(fleet, Redirecting, query="?key=secret").start(routes)
+    for path, payment in ("/free", None), ("/work", gate.signer("/work").header(250)):
+        answer = gate.send(path, payment)
+        assert (answer.status, answer.headers["location"], answer.read()) == (302, path, b"")

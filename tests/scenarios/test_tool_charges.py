@@ -31,6 +31,7 @@ ROWS = [
     ("a", "events progress", False),
     ("a", "events wait", False),
     ("a", "events id end", True),
+    ("a", "events id progress end leave", True),
     ("a", "events id stop end", False),
 ]
 
@@ -46,6 +47,8 @@ class Tools(Api):
         session, sessions = self.headers["mcp-session-id"], self.server.sessions
         if asked["method"] == "notifications/cancelled":
             sessions[session] = 202
+        if asked["method"] == "ping" and "leave" in session:
+            self.server.gate.send("/mcp", headers={"mcp-session-id": session}, method="DELETE")
         if asked["method"] != "tools/call":
             return self.send("", sessions[session])
         sessions[session], text, self.close_connection = 200, "", True
@@ -92,7 +95,7 @@ def cost_of(gate, tool, steps):
 def test_a_tool_is_charged_only_if_its_payer_has_its_response(fleet):
     fleet.launch()
     gate = Gateway(fleet, Tools).start(SETTINGS % ["lenient"])
-    gate.api.sessions = {}
+    gate.api.sessions, gate.api.gate = {}, gate
     assert [(tool, steps) for tool, steps, is_paid in ROWS if cost_of(gate, tool, steps) != PRICE * is_paid] == []
 
 

@@ -11,11 +11,12 @@ static SECRET: LazyLock<Regex> = LazyLock::new(|| {
     let forms = [
         // A URL's password, with and without the scheme.
         r#"(://[^\s:/"]*:)[^\s"]*(@)"#,
-        r#"(\w:)[^\s"/][^\s"]*(@(?:localhost|[\w-]+[./]|[\w-]+:\d+\b))"#,
+        r#"(\w:)[^\s"/][^\s"]*(@(?:localhost|[\w.-]+(?:/|:\d+\b|\.[a-z]{2})))"#,
         // A setting of libpq's, a variable, or a parameter of a query.
         r#"((?:password|secret\w*|[?&][\w-]*(?:key|token)) ?= ?)(?:'[^'"]*'|[^\s"&\\]+)"#,
         r"(\bbearer )[\w.~+/=-]{12,}",
-        r"(\bsk[-_])[\w-]{16,}",
+        // A key has a long run with a digit, which a name that happens to begin so lacks.
+        r"(\bsk[-_])[\w-]*(?:\d[a-z\d]{15}|[a-z\d]{15}\d)[\w-]*",
     ];
     Regex::new(&format!("(?i){}", forms.join("|"))).expect("it is a constant")
 });
@@ -70,7 +71,13 @@ mod tests {
         ] {
             assert_eq!(mask(text), masked);
         }
-        for text in ["postgres://user@host:5432/db", "tokens=5 key=ab12", "llama3:8b@sha256:1f"] {
+        for text in [
+            "postgres://user@host:5432/db",
+            "tokens=5 key=ab12",
+            "llama3:8b@sha256:1f",
+            "llama3:8b@v1.2",
+            "https://sk-gateway-production.example.com/sk_summarize_document_v2",
+        ] {
             assert_eq!(mask(text), text);
         }
     }

@@ -67,14 +67,17 @@ impl BaseUrl {
 
     /// Removes the provider's parameters, which may hold its key, from the URLs in an answer's headers.
     /// An API repeats its request's query in a redirect or a link, or inside one parameter of it.
-    pub fn hide_query(&self, headers: &mut HeaderMap) {
-        if self.query.is_empty() {
-            return;
+    /// Returns whether there were any.
+    pub fn hide_query(&self, headers: &mut HeaderMap) -> bool {
+        let mut has_changed = false;
+        if !self.query.is_empty() {
+            for (_, value) in headers.iter_mut().filter(|(name, _)| has_urls(name.as_str())) {
+                let kept = self.without_query(value.as_bytes());
+                has_changed |= kept != value.as_bytes();
+                *value = kept.try_into().expect("it is parts of a header");
+            }
         }
-        for (_, value) in headers.iter_mut().filter(|(name, _)| has_urls(name.as_str())) {
-            *value =
-                self.without_query(value.as_bytes()).try_into().expect("it is parts of a header");
-        }
+        has_changed
     }
 
     fn without_query(&self, mut rest: &[u8]) -> Vec<u8> {
@@ -83,7 +86,12 @@ impl BaseUrl {
             kept.extend(&rest[..start]);
             let query =
                 rest[start + 1..].split(|it| b"#> ".contains(it)).next().unwrap_or_default();
-            let pairs = query.split(|it| *it == b'&').filter(|pair| !self.is_repeated_in(pair));
+            let url = rest[..start].rsplit(|it| b"< ".contains(it)).next().unwrap_or_default();
+            let host =
+                Uri::try_from(url).ok().and_then(|it| it.scheme().and(it.authority()).cloned());
+            let is_foreign = host.is_some_and(|it| Some(&it) != self.origin.authority());
+            let pairs =
+                query.split(|it| *it == b'&').filter(|pair| !self.is_repeated_in(pair, is_foreign));
             for (index, pair) in pairs.enumerate() {
                 kept.push(if index == 0 { b'?' } else { b'&' });
                 kept.extend(pair);
@@ -93,9 +101,13 @@ impl BaseUrl {
         [&kept, rest].concat()
     }
 
-    fn is_repeated_in(&self, pair: &[u8]) -> bool {
+    /// A link to another host may be signed, and need a plain parameter such as an API's version.
+    fn is_repeated_in(&self, pair: &[u8], is_foreign: bool) -> bool {
         let has_ours = |text: &[u8]| {
-            let mut pairs = text.split(|it| *it == b'?').flat_map(form_urlencoded::parse);
+            let mut pairs = text
+                .split(|it| *it == b'?')
+                .flat_map(form_urlencoded::parse)
+                .filter(|(name, value)| !is_foreign || may_be_secret(name, value));
             pairs.any(|it| form_urlencoded::parse(self.query.as_bytes()).any(|ours| ours == it))
         };
         has_ours(pair) || form_urlencoded::parse(pair).any(|(_, value)| has_ours(value.as_bytes()))
@@ -115,6 +127,14 @@ impl BaseUrl {
         let query = Vec::from_iter(theirs.chain([&*self.query])).join("&");
         format!("{base}{}?{query}", request.path())
     }
+}
+
+fn may_be_secret(name: &str, value: &str) -> bool {
+    let name = name.to_lowercase();
+    value.len() >= 20
+        || ["key", "token", "secret", "pass", "auth", "sig", "code"]
+            .iter()
+            .any(|it| name.contains(it))
 }
 
 fn has_urls(header: &str) -> bool {
@@ -146,12 +166,14 @@ mod tests {
 
     #[test]
     fn no_url_in_an_answer_repeats_the_providers_query() {
-        let base: BaseUrl = "http://a?key=s%2B1".parse().unwrap();
+        let base: BaseUrl = "http://a?v=1&key=s%2B1".parse().unwrap();
         for (sent, expected) in [
             ("/b/?key=s%2b1", "/b/"),
             ("http://c/?key=s%2B1&q=%20#top", "http://c/?q=%20#top"),
             ("</b?p=2&key=s%2B1>; rel=next, </b?key=s%2B1>", "</b?p=2>; rel=next, </b>"),
             ("/login?next=%2Fb%3Fkey%3Ds%252B1&a", "/login?a"),
+            ("http://c/signed?v=1&sig=a", "http://c/signed?v=1&sig=a"),
+            ("http://a/b?v=1", "http://a/b"),
             ("http://c/signed?key=other", "http://c/signed?key=other"),
         ] {
             assert_eq!(base.without_query(sent.as_bytes()), expected.as_bytes(), "{sent}");

@@ -204,6 +204,11 @@ impl Answer {
         self.gzip = Some(MultiGzDecoder::new(Vec::new()).into());
     }
 
+    /// Makes it empty, and leaves the API's bytes unread.
+    pub(super) fn discard(&mut self) {
+        self.whole = Some(Bytes::new());
+    }
+
     pub(super) fn restore_ids(mut self, restorer: IdRestorer) -> Self {
         self.ids = Some(restorer.into());
         self
@@ -247,6 +252,9 @@ impl hyper::body::Body for Answer {
     }
 
     fn size_hint(&self) -> SizeHint {
+        if self.whole.as_ref().is_some_and(Bytes::is_empty) {
+            return SizeHint::with_exact(0);
+        }
         let held = self.ids.as_ref().map_or(0, |ids| ids.held_bytes());
         let rest = self.body.size_hint().exact().filter(|_| self.gzip.is_none());
         rest.map_or_else(SizeHint::new, |rest| SizeHint::with_exact(rest + held))

@@ -54,6 +54,8 @@ impl ToolCall {
                     && self.gate.instance.keeper.orders().is_shared();
                 (may_resume || may_be_ended_elsewhere)
                     && match self.ping().await {
+                        // It may have fetched the response meanwhile, and left.
+                        _ if self.alias.is_given_up() => true,
                         Some(StatusCode::NOT_FOUND) => may_be_ended_elsewhere,
                         status => may_resume && status.is_some_and(|it| !it.is_server_error()),
                     }

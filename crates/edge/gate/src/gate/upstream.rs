@@ -229,7 +229,12 @@ impl Upstream {
             .map_err(|late| silence(Silence::TimedOut, late.into()))?
             .map_err(|error| silence(Silence::Failed, error))?;
         strip_hop(response.headers_mut());
-        self.base.hide_query(response.headers_mut());
+        if self.base.hide_query(response.headers_mut()) && response.status().is_redirection() {
+            // Frameworks repeat a redirect's URL in its body.
+            response.body_mut().discard();
+            response.headers_mut().remove(header::CONTENT_LENGTH);
+            response.headers_mut().remove(header::CONTENT_ENCODING);
+        }
         *response.version_mut() = Version::HTTP_11;
         Ok(response)
     }
