@@ -211,6 +211,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A hostile site could get a quarter more from parallel calls than the sum of their ceilings](bug-new-exchange-passes-the-ceilings.md) | None. |
 | [A provider's `exit` exited with 1, and its receipts were then presented and paid](bug-new-exit-fails-although-it-presented.md) | None. |
 | [`exit` did not present a hidden receipt from a replaced store, and after the window said that it was paid](bug-new-exit-overlooks-a-covered-receipt.md) | After the window too, `exit`, `claim`, `statement` and `forget-store` fetch a proof for each pair with a covered receipt, until the watcher retires the hub. For that they and the watcher need a validator, even if the hub has paid out. |
+| [A facilitator served anyone who could reach it](bug-new-facilitator-serves-anyone.md) | A facilitator that is not on loopback needs `--token-file`, and its service must send the token. |
 | [Each start that could not listen left a log file, until the replica could not start at all](bug-new-failed-starts-add-log-files.md) | None. |
 | [In an overload, senders on a crowded intake thread starved while another thread's had plenty](bug-new-few-links-share-a-thread.md) | A connection that moves to another thread's queue waits for one commit, and from then on its vouchers cross between two threads. On a relay's link in an overload, receipts share shorter proofs. Neither was measured on real processes. |
 | [The check of the promises demanded that a new store find a hub without the ledger](bug-new-first-payment-without-the-ledger-counted.md) | None in the system. The check excuses a gateway that has no ledger at a hub where its store has yet to take a payment. |
