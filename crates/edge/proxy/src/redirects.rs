@@ -5,18 +5,25 @@ use hyper::{
     header::{HeaderValue, LOCATION},
 };
 use meterline_gate::Origin;
+use url::{Position, Url};
 
 /// Where a redirect's target is put if no client may follow it by itself.
 const WITHHELD: &str = "meterline-location";
 
 /// Makes a `Location` at the provider lead back to the proxy, which alone can pay there.
 pub fn lead_back(headers: &mut HeaderMap, provider: &Origin) {
-    let location = headers.get(LOCATION).and_then(|it| it.to_str().ok());
-    let path = location.and_then(|it| it.strip_prefix(&provider.to_string()));
-    let path = path.filter(|it| it.starts_with('/')).and_then(|it| it.parse().ok());
-    if let Some(path) = path.filter(stays_here) {
+    let location = headers.get(LOCATION).filter(|it| !stays_here(it));
+    if let Some(path) = location.and_then(|it| path_at(provider, it)).filter(stays_here) {
         headers.insert(LOCATION, path);
     }
+}
+
+/// An API behind TLS often names itself with `http`, so the scheme may differ.
+fn path_at(provider: &Origin, location: &HeaderValue) -> Option<HeaderValue> {
+    let provider = Url::parse(&provider.to_string()).ok()?;
+    let target = provider.join(str::from_utf8(location.as_bytes()).ok()?).ok()?;
+    let is_there = (target.host(), target.port()) == (provider.host(), provider.port());
+    target[Position::BeforePath..].parse().ok().filter(|_| is_there)
 }
 
 /// For a client whose key is in a header that it would send to another origin too.
