@@ -71,9 +71,11 @@ def test_no_redirect_takes_an_api_key_to_another_origin(proxy, site):
         headers = proxy.http.get("/", headers={"x-to": target, **(key or {"x-api-key": API_KEY})}).headers
         return headers.get("location"), headers.get("meterline-location")
 
-    for target in f"http://{host}/a", f"//{host}/a", f"/\\{host}/a", site.url.upper(), f"{site.url}//{host}":
+    for target in f"http://{host}/a", f"//{host}/a", f"/\\{host}/a", f"{site.url}//{host}":
         assert locations(target) == (None, target)
         assert locations(target, authorization=f"Bearer {API_KEY}") == (target, None)
+    for target in site.url, site.url.upper(), site.url.removeprefix("http:"):
+        assert locations(f"{target}?a") == ("/?a", None)
     for target in "/a?b=c:d", "a/b:c", "?a":
         assert locations(target) == (target, None)
 
@@ -105,3 +107,61 @@ def test_a_refund_is_asked_for_at_the_path_of_an_mcp_call(proxy, site):
     assert httpx.post(f"{process.url}/mcp", json=call, headers={"x-api-key": API_KEY}, timeout=PATIENCE_S).is_success
     process.child.terminate()
     assert (process.child.wait(PATIENCE_S), asked[-1]) == (0, ("POST", "/mcp?meterline-refund"))
+
+
+def charges(proxy):
+    proxy.processes[-1].stop()
+    return [(int(it["charged"]), it["known"]) for it in proxy.payments()["calls"]]
+
+
+@pytest.mark.parametrize("is_gateways_own", [False, True])
+def test_an_error_page_in_place_of_a_paid_answer_counts_against_its_key(proxy, site, is_gateways_own):
+    page = {"error": {"type": "payment_error", "code": "no_route"}} if is_gateways_own else b"Not found"
+    sell(site, lambda request, _: request.reply(page, 404))
+    proxy.api_keys.write_text(f"{API_KEY} budget=5")
+    proxy.start()
+    assert [proxy.get("/paid").status_code for _ in range(2)] == [404, 404 if is_gateways_own else 402]
+    assert charges(proxy) == ([] if is_gateways_own else [(5, False)])
+
+
+@pytest.mark.parametrize("length", [4, 1 << 20])
+@pytest.mark.parametrize("charged", [0, 5])
+def test_an_answer_that_broke_off_counts_only_if_it_may_be_charged(proxy, site, length, charged):
+    def answer(request, order):
+        if order["seq"] == 1:
+            return request.reply(b"wo", content_length=length, payment_response=PAID)
+        extra = {"bill": {"charged": str(charged), "credit": "0"}}
+        request.reply({}, 410, payment_response=encode({**decode(CLOSED), "extra": extra}))
+
+    sell(site, answer)
+    proxy.start()
+    with pytest.raises(httpx.HTTPError):
+        proxy.get("/paid").raise_for_status()
+    assert charges(proxy) == ([(5, False)] if charged else [])
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-killed-proxy-pays-again.md")
+def test_a_retry_after_a_kill_of_the_proxy_is_the_same_call(proxy, site):
+    calls = []
+
+    def answer(request, order):
+        calls.append(order["call"])
+        proxy.kill() if len(calls) == 1 else request.reply(b"work", payment_response=PAID)
+
+    sell(site, answer)
+    proxy.start()
+    with pytest.raises(httpx.TransportError):
+        proxy.get("/paid", **{"idempotency-key": "1"})
+    proxy.start()
+    assert (proxy.get("/paid", **{"idempotency-key": "1"}).text, len(set(calls))) == ("work", 1)
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-budget-is-renewed-with-its-records.md")
+def test_a_budget_outlasts_the_loss_of_its_records(proxy, site):
+    sell(site, lambda request, _: request.reply(b"work", payment_response=PAID))
+    proxy.api_keys.write_text(f"{API_KEY} budget=5")
+    proxy.start()
+    assert proxy.get("/paid").text == "work"
+    proxy.kill()
+    proxy.start(state=proxy.state.with_suffix(".elsewhere"))
+    assert proxy.get("/paid").status_code == 402

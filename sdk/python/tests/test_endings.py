@@ -48,7 +48,7 @@ def work():
 
 
 def new_wallet(**options):
-    return Wallet(Signer(bytes(32), "0/0"), budget=100_000, **options)
+    return Wallet(Signer(bytes(32), "0/0"), budget=100_000, origins=[URL], **options)
 
 
 def get(answer):
@@ -132,3 +132,26 @@ def test_headers_that_are_not_ascii_pass_through_requests_unchanged(monkeypatch)
         headers = {"x-name": name, "payment-signature": encode_header({"accepted": {**TERMS, "payTo": "0"}})}
         response = adapter.send(requests.Request("GET", URL, headers).prepare())
         assert (response.text, response.headers["x-name"]) == ("work", name)
+
+
+@pytest.mark.parametrize("has_head", [False, True])
+def test_the_answer_of_a_call_that_took_ten_minutes_is_fetched_again(monkeypatch, has_head):
+    def answer(payload):
+        if (seq := payload["order"]["seq"]) > 1:
+            return work() if seq > 2 else settled(409, code="meterline_running")
+        for clock in time.time, time.monotonic:
+            monkeypatch.setattr(time, clock.__name__, lambda clock=clock: clock() + 600)
+        if has_head:
+            return settled(200, b"wo")
+        raise httpx2.ReadError("reset")
+
+    assert get(answer).text == "work"
+
+
+def test_the_callers_timeout_ends_the_wait_for_a_call_that_is_running(monkeypatch):
+    pauses = []
+    monkeypatch.setattr(time, "sleep", pauses.append)
+    monkeypatch.setattr(time, "monotonic", lambda: 1 + sum(pauses))
+    with pytest.raises(httpx2.ReadTimeout):
+        get(lambda _: settled(409, code="meterline_running"))
+    assert 5 <= sum(pauses) < 7

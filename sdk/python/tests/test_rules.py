@@ -97,7 +97,7 @@ def test_rules(case, monkeypatch):
         now, result = now + 0.001, ""
         match [word for word in command.split() if "=" not in word]:
             case ["wallet", budget]:
-                origins = options.pop("origins").split(",") if "origins" in options else None
+                origins = options.pop("origins").split(",") if "origins" in options else "any"
                 settings = {"origins": origins, "exclusive": bool(options.pop("exclusive", None))}
                 if "owner" in options:
                     settings["owner"] = key_of(options.pop("owner")).public_key().public_bytes_raw().hex()
@@ -149,7 +149,7 @@ def test_rules(case, monkeypatch):
 
 
 def test_one_instance_with_no_store_costs_little_time_and_a_whole_outage_few_requests():
-    caller = Caller(Wallet(SIGNER, budget=1000), "10")
+    caller = Caller(Wallet(SIGNER, budget=1000, origins="any"), "10")
     caller.name_terms()
     busy = encode_header({"success": False, "errorReason": "meterline_busy", "extra": {"outage": "store"}})
 

@@ -8,7 +8,7 @@ import pytest
 import test_rules
 
 from meterline import PaymentError, Signer, Wallet
-from meterline.messages import Terms
+from meterline.messages import Settlement, Terms
 from meterline.pair import Site
 
 SDK = Path(__file__).parents[2]
@@ -47,7 +47,7 @@ def test_no_replies_make_two_wallets_on_one_account_sign_beyond_their_limits(see
             return super().sign(ledger, provider, total)
 
     limits = {"budget": draw.choice([1500, 10**6]), "per_call": 400, "exclusive": seed % 2 == 0}
-    started = {Wallet(Watched(bytes([1] * 32), "2/5"), **limits): 0 for _ in range(2)}
+    started = {Wallet(Watched(bytes([1] * 32), "2/5"), origins="any", **limits): 0 for _ in range(2)}
     callers = []
     for _ in range(200):
         price = str(draw.choice([1, 100, 200, 400]))
@@ -120,3 +120,38 @@ def test_unanswered_calls_take_turns_and_a_full_list_keeps_its_oldest():
     for call in [*calls, "no room"]:
         site.give_up(call)
     assert [call for _ in range(257) for call in site.list_unanswered()] == calls + calls[:64]
+
+
+def test_a_wallet_with_no_origins_pays_only_on_loopback():
+    for origin in "http://localhost", "http://127.0.0.2:8402", "https://[::1]:8402":
+        Wallet(SIGNER, budget=1).check_origin(origin)
+    for origin in "https://api.example", "http://127.0.0.1.example", "http://localhost.example":
+        Wallet(SIGNER, budget=1, origins="any").check_origin(origin)
+        with pytest.raises(PaymentError, match="origin_not_allowed"):
+            Wallet(SIGNER, budget=1).check_origin(origin)
+
+
+@pytest.mark.parametrize("has_moves", [False, True])
+def test_a_site_with_many_providers_cannot_renew_two_wallets_budgets(has_moves):
+    """The wallets share an account. At each provider, the site shows each the other's higher voucher."""
+    first, second = Wallet(SIGNER, budget=1000), Wallet(SIGNER, budget=1000)
+    kept = {}
+    for provider in range(20):
+        for wallet, price in [(first, 900), (second, 901), (first, 1), (first, 1), (second, 1)]:
+            purchase = wallet.open(Terms(f"mline:{LEDGER.hex()}", provider, price, {}), "http://localhost")
+            purchase.set_limit(price)
+            for step in range(4):
+                order = purchase.sign()
+                voucher = order.payload["voucher"]
+                pair = provider, voucher["account"]
+                best = kept[pair] = max(kept.get(pair, voucher), voucher, key=lambda it: int(it["total"]))
+                extra = {"voucher": best, "total": best["total"], "standing": best["total"]}
+                purchase.hear(
+                    order, Settlement.parse({"success": False, "errorReason": "meterline_short", "extra": extra})
+                )
+                if step == 1 and has_moves:
+                    purchase.follow(f"3/{provider}")
+                elif step < 3:
+                    purchase.cover(int(best["total"]) + price, most_extra=10**9)
+            purchase.end(0)
+    assert 1801 < sum(int(voucher["total"]) for voucher in kept.values()) <= first.spent + second.spent <= 2000

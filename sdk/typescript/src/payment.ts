@@ -28,7 +28,7 @@ const OUTAGE_PAUSE_MS = 40;
 const TIME_TO_PAY_MS = 60_000;
 /** How proxies say that they have lost a request. Those from 520 are Cloudflare's. */
 const PROXY_ERRORS = new Set([502, 503, 504, 520, 521, 522, 523, 524, 525, 526, 527]);
-/** A server knows a call for ten minutes, by a clock that may be a minute behind the call's id. */
+/** How long a call whose connection broke waits for work that the server says is still running. */
 const RETRY_FOR_MS = 540_000;
 /** The first pause of a call that asks whether it is its turn. */
 const POLL_MS = 10;
@@ -96,7 +96,6 @@ export class Payer {
   isClosed = false;
   /** Whether the stream has asked for more, which it does only once the last payment has reached it. */
   hasNextNeed = false;
-  readonly #startedAt = Date.now();
   /** When each copy of its answer broke off. */
   readonly #breaks: number[] = [];
   /** The last order that may have paid, while `onPayment` has not been told of it. */
@@ -168,7 +167,7 @@ export class Payer {
       yield pollPause(first);
     }
     let runningAt = since;
-    while (this.#isRemembered() && performance.now() < runningAt + TIME_TO_PAY_MS) {
+    while (performance.now() < Math.min(since + RETRY_FOR_MS, runningAt + TIME_TO_PAY_MS)) {
       const reply = yield { payment: this.#header(this.purchase.sign().payload) };
       if (reply.settlement && !reply.code) return;
       const isUndecided = SEND_AGAIN.has(reply.code) || reply.code === "meterline_running" || isLost({}, reply);
@@ -191,6 +190,7 @@ export class Payer {
 
   async *#pay(send: Send): Flow<Reply> {
     const since = performance.now();
+    let runningSince: number | undefined;
     let [tries, shorts, outages, deadline, isCancelling] = [0, 0, 0, 0, false];
     for (;;) {
       const reply = yield* this.#sendOrder(send);
@@ -205,7 +205,10 @@ export class Payer {
         yield* this.#makeUp(settlement.error, settlement.report, since, shorts++);
       } else if (settlement?.error && code === "meterline_queued") {
         yield* this.#waitForStreams(settlement.error, since);
-      } else if (code === "meterline_running" && this.#isRemembered()) {
+      } else if (
+        code === "meterline_running" &&
+        performance.now() < (runningSince ??= performance.now()) + RETRY_FOR_MS
+      ) {
         yield BACKOFF_MS + pollPause(since);
       } else if (this.#canRepeat(send, reply) || (isCancelling && mayBeCancelled(reply))) {
         // A service that has lost a `success` cancels it, and the call can then be settled again.
@@ -305,13 +308,10 @@ export class Payer {
   }
 
   #canRepeat(send: Send, reply: Reply): boolean {
-    if (reply.code === "meterline_expired") return !this.hasBegun && (this.#isRemembered() || !this.isInDoubt);
+    // The old id may have been served and forgotten, whatever our own clock says.
+    if (reply.code === "meterline_expired") return !this.hasBegun && !this.isInDoubt;
     if (reply.failure && !send.method) return this.isInDoubt && !reply.failure.isTimeout;
     return isLost(send, reply) || SEND_AGAIN.has(reply.code);
-  }
-
-  #isRemembered(): boolean {
-    return Date.now() < this.#startedAt + RETRY_FOR_MS;
   }
 
   #giveUp(send: Send, reply: Reply): Reply {

@@ -31,7 +31,7 @@ export interface WalletOptions {
   perProvider?: bigint | number;
   /** The most that it will sign away for any one call. The default is 1,000,000. */
   perCall?: bigint | number;
-  /** Such as ["https://api.example.com"]. With this, it pays at no other origin. */
+  /** Such as ["https://api.example.com"], or "any". It pays at no other origin, and by default only on loopback. */
   origins?: Iterable<string>;
   /** Such as "mline:6c65646765723031". With this, it signs for no other ledger. */
   network?: string;
@@ -64,6 +64,7 @@ export class Wallet implements Limits {
   readonly approve: WalletOptions["approve"];
   readonly onPayment: WalletOptions["onPayment"];
   readonly #signer: Signer;
+  readonly #paysAnywhere: boolean;
   /** The origins that have sent a false bill, and what was wrong with it. */
   readonly #blocked = new Map<string, string>();
 
@@ -74,7 +75,8 @@ export class Wallet implements Limits {
     this.budget = limit("budget", budget);
     this.perProvider = limit("perProvider", perProvider ?? budget);
     this.perCall = limit("perCall", perCall ?? DEFAULT_CEILING);
-    this.origins = origins == null ? undefined : new Set(Array.from(origins, canonicalOrigin));
+    this.#paysAnywhere = origins === "any";
+    this.origins = origins == null || this.#paysAnywhere ? undefined : new Set(Array.from(origins, canonicalOrigin));
     if (network != null && !isNetwork(network)) {
       throw new RangeError(`network must be "${NETWORK_PREFIX}" and the 16 hex digits of a ledger, not "${network}"`);
     }
@@ -114,7 +116,8 @@ export class Wallet implements Limits {
 
   /** Throws if the wallet will not pay at this origin. */
   checkOrigin(origin: string): void {
-    if (this.origins && !this.origins.has(origin)) {
+    const isListed = this.origins?.has(origin) ?? /^(localhost|\[::1\]|127(\.\d+){3})$/.test(new URL(origin).hostname);
+    if (!isListed && !this.#paysAnywhere) {
       throw new PaymentError("origin_not_allowed", `${origin} asks for payment, and is not in the wallet's origins`);
     }
     const fault = this.#blocked.get(origin);

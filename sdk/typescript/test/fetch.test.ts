@@ -45,7 +45,7 @@ test("a due payment whose reply never comes is sent again while its answer is ke
   ];
   const wallet = new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 1000 });
   const paying = payingFetch(wallet, (_, init) => replies.shift()!(init?.signal));
-  const response = await paying("http://api.example", { method: "POST", body: '{"model":"counter","messages":[]}' });
+  const response = await paying("http://localhost", { method: "POST", body: '{"model":"counter","messages":[]}' });
   assert.deepEqual([response.status, await response.text(), waits], [200, "work", [30_000, 30_000]]);
 });
 
@@ -61,7 +61,7 @@ test("a paid request does not ask to close, and a due that was never paid is pai
     return replies.shift() ?? settled(200, { bill });
   });
   const request = { method: "POST", headers: { connection: "close" }, body: '{"model":"counter","messages":[]}' };
-  assert.equal((await paying("http://api.example", request)).status, 200);
+  assert.equal((await paying("http://localhost", request)).status, 200);
 });
 
 test("a paid answer can be used as one of fetch's own", async () => {
@@ -71,14 +71,14 @@ test("a paid answer can be used as one of fetch's own", async () => {
     for (const [name, value] of Object.entries(fields)) Object.defineProperty(answer, name, { value });
     const replies = [new Response("{}", { status: 402, headers }), answer];
     const wallet = new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 2000 });
-    return payingFetch(wallet, async () => replies.shift()!)("http://api.example");
+    return payingFetch(wallet, async () => replies.shift()!)("http://localhost");
   }
   const reader = (await pay({})).body!.getReader({ mode: "byob" });
   assert.equal((await reader.read(new Uint8Array(9))).value?.length, 4);
   assert((await reader.read(new Uint8Array(9))).done);
-  const answer = await pay({ url: "http://api.example/" });
+  const answer = await pay({ url: "http://localhost/" });
   const clone = answer.clone();
-  assert.deepEqual([clone.url, await clone.text(), await answer.text()], ["http://api.example/", "work", "work"]);
+  assert.deepEqual([clone.url, await clone.text(), await answer.text()], ["http://localhost/", "work", "work"]);
   assert.equal((await pay({ status: 999 })).status, 999);
 });
 
@@ -214,7 +214,7 @@ for (const ending of ["aborted unread", "aborted between reads", "left unread"])
     const body = '{"model":"counter","messages":[],"stream":true}';
     for (let calls = 0; calls < 20; calls++) {
       const controller = new AbortController();
-      const response = await paying("http://api.example", { method: "POST", body, signal: controller.signal });
+      const response = await paying("http://localhost", { method: "POST", body, signal: controller.signal });
       assert.equal(response.status, 200);
       if (ending === "aborted between reads") await response.body!.getReader().read();
       if (ending !== "left unread") controller.abort();

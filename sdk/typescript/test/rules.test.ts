@@ -127,7 +127,7 @@ for (const rules of CASES.trim().split("\n\n").slice(1)) {
         const [perProvider, perCall] = [options.per_provider, options.per_call].map((it) =>
           it ? BigInt(it) : undefined,
         );
-        const settings = { origins: options.origins?.split(","), exclusive: Boolean(options.exclusive) };
+        const settings = { origins: options.origins?.split(",") ?? "any", exclusive: Boolean(options.exclusive) };
         wallet = new Wallet(SIGNER, {
           budget: BigInt(verb),
           perProvider,

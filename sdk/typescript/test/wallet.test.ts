@@ -76,3 +76,13 @@ test("unanswered calls take turns, and a full list keeps its oldest", () => {
   const listed = Array.from({ length: 257 }, () => site.listUnanswered()).flat();
   assert.deepEqual(listed, [...calls, ...calls.slice(0, 64)]);
 });
+
+test("a wallet with no origins pays only on loopback", () => {
+  const wallet = (origins?: string) => new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 1, origins });
+  for (const origin of ["http://localhost", "http://127.0.0.2:8402", "https://[::1]:8402"])
+    wallet().checkOrigin(origin);
+  for (const origin of ["https://api.example", "http://127.0.0.1.example", "http://localhost.example"]) {
+    wallet("any").checkOrigin(origin);
+    assert.throws(() => wallet().checkOrigin(origin), { code: "origin_not_allowed" });
+  }
+});

@@ -162,7 +162,10 @@ impl<T: Transport> Call<T> {
         }
         let response = reply.response?;
         let (Some(payer), Some(settlement)) = (&self.payer, reply.settlement) else {
-            // The route is free, or the request was refused before its payment was looked at.
+            // The route may be free. But an error page can also have replaced a charged answer.
+            if let Some(payer) = self.payer.as_ref().filter(|_| !is_gateways_refusal(&response)) {
+                payer.purchase().is_in_doubt = true;
+            }
             self.wallet.forget(&self.route);
             return Ok((response, Delivery::Unpaid));
         };
@@ -182,6 +185,7 @@ impl<T: Transport> Call<T> {
             (None, None) => {
                 let mut purchase = payer.purchase();
                 let charge = settlement.amount.unwrap_or(purchase.limit);
+                purchase.is_arriving = matches!(response.body(), Content::Arriving(_));
                 purchase.end(Some(charge), true);
             }
             (_, bill) => self.check_bill(bill.as_ref())?,
@@ -331,4 +335,10 @@ impl<T: Transport> Call<T> {
             Some(_) => Ok(reply),
         }
     }
+}
+
+/// Whether a response with no settlement is from a gateway that has not looked at the payment.
+fn is_gateways_refusal<B>(response: &Response<B>) -> bool {
+    let Content::Whole(body) = response.body() else { return false };
+    serde_json::from_slice::<Value>(body).is_ok_and(|it| it["error"]["type"] == "payment_error")
 }

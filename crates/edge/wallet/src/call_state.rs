@@ -38,6 +38,12 @@ pub struct CallState {
     /// Whether the stream has asked for more, which it does only once the last payment has reached it.
     pub has_next_need: bool,
     pub has_ended: bool,
+    /// Whether its answer is still arriving. A break can make it free, so its spender's hold stays.
+    pub is_arriving: bool,
+    /// What its spender will be counted as charged, and whether that is known.
+    pub spenders_charge: Option<(Units, bool)>,
+    /// Whether the server has said that it closed the call uncharged.
+    pub is_free: bool,
     pub id: CallId,
     /// The account that pays, and whether the call has followed a move to it.
     pub account: AccountId,

@@ -28,8 +28,8 @@ const BACKOFF: Duration = Duration::from_millis(250);
 const OUTAGE_PAUSE: Duration = Duration::from_millis(40);
 /// How long a gateway waits for a call's money by default, and so how long a call tries or waits.
 const TIME_TO_PAY: Duration = Duration::from_secs(60);
-/// A server knows a call for ten minutes, by a clock that may be a minute behind the call's id.
-const RETRY_FOR_MS: u64 = 540_000;
+/// How long a call whose connection broke waits for work that the server says is still running.
+const RETRY_FOR: Duration = Duration::from_secs(540);
 /// The first pause of a call that asks whether it is its turn.
 const POLL: Duration = Duration::from_millis(10);
 /// Its longest pause, which is half of the time for which a server keeps its place.
@@ -51,7 +51,6 @@ pub struct Payer {
     wallet: Arc<Wallet>,
     number: u64,
     origin: String,
-    started_ms: u64,
     /// How often its answer has broken off, and when it first did.
     breaks: Mutex<Option<(u32, Duration)>>,
 }
@@ -88,14 +87,7 @@ impl Payer {
     ) -> Result<Self, PaymentError> {
         wallet.check_origin(&request.origin)?;
         let number = Purchase::open(&wallet, request, terms, used)?.number;
-        let started_ms = wallet.environment.unix_ms();
-        Ok(Self {
-            wallet,
-            number,
-            origin: request.origin.to_string(),
-            started_ms,
-            breaks: Mutex::default(),
-        })
+        Ok(Self { wallet, number, origin: request.origin.to_string(), breaks: Mutex::default() })
     }
 
     /// Takes the wallet's lock.
@@ -130,12 +122,17 @@ impl Payer {
                     start = self.purchase().start_stream()?;
                     continue;
                 }
-                Start::LacksBudget => ("budget_spent", "budget"),
+                Start::LacksOwnBudget if self.now() < since + TIME_TO_PAY => {
+                    via.pause(POLL).await;
+                    start = self.purchase().start_stream()?;
+                    continue;
+                }
+                Start::LacksOwnBudget | Start::LacksBudget => ("budget_spent", "budget"),
                 Start::LacksDeposit => ("insufficient_funds", "deposit"),
             };
             let waited = self.wait_until(via, since, true, |it| {
                 start = it.start_stream()?;
-                Ok(matches!(start, Start::Done | Start::Ask))
+                Ok(matches!(start, Start::Done | Start::Ask | Start::LacksOwnBudget))
             });
             if !waited.await? {
                 let message = format!("the streams under way may need the rest of the {money}");
@@ -169,8 +166,10 @@ impl Payer {
             via.pause(self.poll_pause(first_at)).await;
         }
         let mut running_at = since;
-        while self.is_remembered() && self.now() < running_at + TIME_TO_PAY {
+        let latest = since + RETRY_FOR;
+        while self.now() < latest.min(running_at + TIME_TO_PAY) {
             let reply = Reply::new(via.send(Target::Call, Some(self.sign(true).0)).await);
+            self.purchase().note_closing(&reply);
             if reply.is_funded() {
                 return Some(reply);
             }
@@ -205,6 +204,7 @@ impl Payer {
         target: Target,
     ) -> Result<Reply<T::Body>, PaymentError> {
         let (since, mut tries, mut shorts) = (self.now(), 0, 0);
+        let mut running_since = None;
         let (mut deadline, mut is_cancelling, mut outages) = (None, false, 0);
         loop {
             let (reply, is_moot) = self.send_order(via, target).await;
@@ -232,7 +232,9 @@ impl Payer {
                 shorts += 1;
             } else if let (Some(error), Some("meterline_queued")) = (error, code) {
                 self.wait_for_streams(via, error, since).await?;
-            } else if code == Some("meterline_running") && self.is_remembered() {
+            } else if code == Some("meterline_running")
+                && self.now() < *running_since.get_or_insert(self.now()) + RETRY_FOR
+            {
                 via.pause(BACKOFF + self.poll_pause(since)).await;
             } else if self.can_repeat(target, &reply) || (is_cancelling && reply.may_be_cancelled())
             {
@@ -387,7 +389,8 @@ impl Payer {
     fn can_repeat<B>(&self, target: Target, reply: &Reply<B>) -> bool {
         let purchase = self.purchase();
         if reply.code() == Some("meterline_expired") {
-            return !purchase.has_begun && (self.is_remembered() || !purchase.is_in_doubt);
+            // The old id may have been served and forgotten, whatever our own clock says.
+            return !purchase.has_begun && !purchase.is_in_doubt;
         }
         match (&reply.response, target) {
             (Err(Lost::TimedOut), Target::Call) => false,
@@ -425,9 +428,5 @@ impl Payer {
 
     fn poll_pause(&self, since: Duration) -> Duration {
         MAX_POLL.min(POLL + (self.now() - since) / 10)
-    }
-
-    fn is_remembered(&self) -> bool {
-        self.wallet.environment.unix_ms() < self.started_ms + RETRY_FOR_MS
     }
 }

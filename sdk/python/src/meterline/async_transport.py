@@ -11,7 +11,7 @@ from .answer import AnswerProgress
 from .call import Call
 from .mcp_transport import McpTransport
 from .messages import Need, PaymentError, Terms
-from .payment import Flow, Reply, Send
+from .payment import AnswerTimeout, Flow, Reply, Send
 from .stream import StreamReader, error_event
 from .transport import LIMITS, MAX_OFFER_BYTES, SLOW_PAYMENT, TIMEOUT, TransportBase, is_kept, payment_wait_s
 from .wallet import Wallet
@@ -76,6 +76,9 @@ class AsyncPayingTransport(TransportBase, httpx2.AsyncBaseTransport):
                     step = flow.send(reply)
             except StopIteration:
                 return response
+            except AnswerTimeout as error:
+                await response.aclose()
+                raise self.httpx.ReadTimeout(str(error)) from None
             except BaseException:
                 await response.aclose()
                 raise

@@ -32,6 +32,7 @@ class Call:
         approved: Terms | None = None,
         used: int = 0,
         patience_s: float = TIME_TO_PAY_S,
+        timeout_s: float = math.inf,
     ) -> None:
         #: Its later payments go to this path too, so they pass any proxy that has passed the call.
         self.path = urlsplit(url).path or "/"
@@ -52,6 +53,7 @@ class Call:
         self._approved = approved
         self._used_before = used
         self._patience_s = patience_s
+        self._timeout_s = timeout_s
         self._quote: Quote | None = None
         #: It is None until the route has named a price for this request.
         self._payer: Payer | None = None
@@ -213,7 +215,7 @@ class Call:
             self.close()
             purchase = self._wallet.open(terms, self._origin, self.used)
             purchase.note_route(self._route[0], self.path)
-            self._payer = Payer(self._wallet, purchase, self._url, self._patience_s)
+            self._payer = Payer(self._wallet, purchase, self._url, self._patience_s, self._timeout_s)
         payer, purchase = self._payer, self._payer.purchase
         purchase.terms, purchase.most = terms, self._quote.most if self._quote else terms.price
         payer.approve(terms.price if terms.price > purchase.limit else 0)

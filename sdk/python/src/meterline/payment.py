@@ -25,7 +25,7 @@ OUTAGE_PAUSE_S = 0.04
 TIME_TO_PAY_S = 60.0
 #: How proxies say that they have lost a request. Those from 520 are Cloudflare's.
 PROXY_ERRORS = (502, 503, 504, *range(520, 528))
-#: A server knows a call for ten minutes, by a clock that may be a minute behind the call's id.
+#: How long a call whose connection broke waits for work that the server says is still running.
 RETRY_FOR_S = 540
 #: The first pause of a call that asks whether it is its turn.
 POLL_S = 0.01
@@ -79,10 +79,14 @@ Result = TypeVar("Result")
 Flow = Generator[Send | float, Reply, Result]
 
 
-class Payer:
-    """Pays for one call. `patience_s` bounds each wait for the wallet's other calls."""
+class AnswerTimeout(TimeoutError):
+    """The caller's own time limit has passed. A transport raises its client's error in place of this."""
 
-    def __init__(self, wallet: Wallet, purchase: Purchase, url: str, patience_s: float) -> None:
+
+class Payer:
+    """Pays for one call. `patience_s` bounds each wait for the wallet's other calls, and `timeout_s` that for work."""
+
+    def __init__(self, wallet: Wallet, purchase: Purchase, url: str, patience_s: float, timeout_s: float) -> None:
         self.purchase = purchase
         #: Whether the server has said that it started the call.
         self.has_begun = False
@@ -97,7 +101,7 @@ class Payer:
         self._wallet = wallet
         self._url = url
         self._patience_s = patience_s
-        self._started_at = time.time()
+        self._timeout_s = timeout_s
         #: When each copy of its answer broke off.
         self._breaks: list[float] = []
         #: The last order that may have paid, while `on_payment` has not been told of it.
@@ -160,7 +164,7 @@ class Payer:
             if since >= self._breaks[0] + self._patience_s:
                 raise PaymentError("meterline_closed", "every copy of the answer broke off")
             yield _poll_pause(self._breaks[0])
-        while self._is_remembered() and time.monotonic() < running_at + TIME_TO_PAY_S:
+        while time.monotonic() < min(since + RETRY_FOR_S, running_at + TIME_TO_PAY_S):
             reply = yield Send(payment=self._header(self.purchase.sign().payload))
             if reply.settlement and not reply.code:
                 return
@@ -181,11 +185,12 @@ class Payer:
 
     def _pay(self, send: Send) -> Flow[Reply]:
         since, tries, shorts = time.monotonic(), 0, 0
-        lost_at, is_cancelling, outages = 0.0, False, 0
+        lost_at, running_since, is_cancelling, outages = 0.0, 0.0, False, 0
         while True:
             reply = yield from self._send_order(send)
             code, settlement = reply.code, reply.settlement
             outages = outages + 1 if settlement and settlement.is_outage else 0
+            running_since = running_since or (time.monotonic() if code == "meterline_running" else 0)
             if self.is_closed or self.has_next_need or (settlement and not code):
                 return reply
             if settlement and (account := self.purchase.destination(settlement)):
@@ -196,7 +201,9 @@ class Payer:
                 shorts += 1
             elif settlement and settlement.error and code == "meterline_queued":
                 yield from self._wait_for_streams(settlement.error, since)
-            elif code == "meterline_running" and self._is_remembered():
+            elif code == "meterline_running" and time.monotonic() < running_since + RETRY_FOR_S:
+                if time.monotonic() > running_since + self._timeout_s:
+                    raise AnswerTimeout(f"the call is still running after {self._timeout_s} s, and may be charged")
                 yield BACKOFF_S + _poll_pause(since)
             elif self._can_repeat(send, reply) or (is_cancelling and _may_be_cancelled(reply)):
                 # A service that has lost a `success` cancels it, and the call can then be settled again.
@@ -293,13 +300,11 @@ class Payer:
 
     def _can_repeat(self, send: Send, reply: Reply) -> bool:
         if reply.code == "meterline_expired":
-            return not self.has_begun and (self._is_remembered() or not self.is_in_doubt)
+            # The old id may have been served and forgotten, whatever our own clock says.
+            return not (self.has_begun or self.is_in_doubt)
         if reply.error and not send.method:
             return self.is_in_doubt and not reply.is_timeout
         return _is_lost(send, reply) or reply.code in SEND_AGAIN
-
-    def _is_remembered(self) -> bool:
-        return time.time() < self._started_at + RETRY_FOR_S
 
     def _give_up(self, send: Send, reply: Reply) -> Reply:
         if reply.error and send.method:

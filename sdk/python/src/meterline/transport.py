@@ -5,6 +5,7 @@ would take an exception for a network error, and retry. A stream that ends early
 its next read, because some clients ignore the one and some the other.
 """
 
+import math
 import threading
 import time
 from collections.abc import Iterator
@@ -18,7 +19,7 @@ from .call import Call
 from .mcp import rpc_error, rpc_item, rpc_request
 from .messages import Need, PaymentError, Terms, whole
 from .offers import OfferCache
-from .payment import TIME_TO_PAY_S, Flow, Reply, Send
+from .payment import TIME_TO_PAY_S, AnswerTimeout, Flow, Reply, Send
 from .stream import StreamReader, error_event
 from .wallet import Wallet
 
@@ -78,9 +79,10 @@ class TransportBase:
 
     def _begin(self, request: httpx2.Request, approved: Terms | None) -> Call:
         route = (request.method, _origin(request), request.url.path + rpc_item(rpc_request(request.content)))
-        patience_s = min(TIME_TO_PAY_S, request.extensions.get("timeout", {}).get("read") or TIME_TO_PAY_S)
+        timeout_s = request.extensions.get("timeout", {}).get("read") or math.inf
+        patience_s = min(TIME_TO_PAY_S, timeout_s)
         url, used = str(request.url), sum(signed_before(request))
-        return Call(self._wallet, self._offers, route, url, request.content, approved, used, patience_s)
+        return Call(self._wallet, self._offers, route, url, request.content, approved, used, patience_s, timeout_s)
 
     def _end(self, request: httpx2.Request, call: Call, response: httpx2.Response) -> None:
         # No redirect follows a success. If the caller then sends the same request again, that is a new call.
@@ -172,6 +174,9 @@ class PayingTransport(TransportBase, httpx2.BaseTransport):
                     step = flow.send(reply)
             except StopIteration:
                 return response
+            except AnswerTimeout as error:
+                response.close()
+                raise self.httpx.ReadTimeout(str(error)) from None
             except BaseException:
                 response.close()
                 raise

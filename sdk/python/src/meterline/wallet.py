@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import re
 from collections.abc import Callable, Iterable
 from contextlib import nullcontext
 from dataclasses import dataclass
@@ -47,7 +48,7 @@ class WalletOptions(TypedDict):
     per_provider: NotRequired[int | None]
     #: The most that it will sign away for any one call. The default is 1,000,000.
     per_call: NotRequired[int | None]
-    #: Such as ["https://api.example.com"]. With this, it pays at no other origin.
+    #: Such as ["https://api.example.com"], or "any". It pays at no other origin, and by default only on loopback.
     origins: NotRequired[Iterable[str] | None]
     #: Such as "mline:6c65646765723031". With this, it signs for no other ledger.
     network: NotRequired[str | None]
@@ -74,7 +75,8 @@ class Wallet(Limits):
         per_call = _limit("per_call", options.get("per_call"), default=DEFAULT_CEILING)
         super().__init__(budget, per_provider, per_call, exclusive=options.get("exclusive") is True)
         origins = options.get("origins")
-        self.origins = None if origins is None else frozenset(map(_canonical_origin, origins))
+        self._pays_anywhere = origins == "any"
+        self.origins = None if origins is None or self._pays_anywhere else frozenset(map(_canonical_origin, origins))
         self.network = options.get("network")
         if self.network is not None and not is_network(self.network):
             raise ValueError(
@@ -119,7 +121,8 @@ class Wallet(Limits):
 
     def check_origin(self, origin: str) -> None:
         """Raises if the wallet will not pay at this origin."""
-        if self.origins is not None and origin not in self.origins:
+        is_listed = _is_loopback(origin) if self.origins is None else origin in self.origins
+        if not (is_listed or self._pays_anywhere):
             raise PaymentError("origin_not_allowed", f"{origin} asks for payment, and is not in the wallet's origins")
         if fault := self._blocked.get(origin):
             raise PaymentError("false_bill", f"the wallet no longer pays {origin}, which sent a false bill: {fault}")
@@ -164,6 +167,10 @@ def _limit(name: str, value: int | None, default: int | None = None) -> int:
     if type(limit) is not int or limit < 0:
         raise ValueError(f"{name} must be a whole number of millionths, 0 or more, not {limit!r}")
     return limit
+
+
+def _is_loopback(origin: str) -> bool:
+    return bool(re.fullmatch(r"localhost|::1|127(\.[0-9]+){3}", urlsplit(origin).hostname or ""))
 
 
 def _canonical_origin(origin: str) -> str:

@@ -81,6 +81,9 @@ impl<'a> Purchase<'a> {
             may_be_recorded: false,
             has_next_need: false,
             has_ended: false,
+            is_arriving: false,
+            spenders_charge: None,
+            is_free: false,
             id: CallId([0; 16]),
             account,
             has_followed: false,
@@ -118,6 +121,7 @@ impl<'a> Purchase<'a> {
     pub fn remove(mut self) {
         self.tell_unknown();
         self.close();
+        self.charge_spender();
         self.shared.calls.remove(&self.number);
     }
 

@@ -53,6 +53,7 @@ impl Purchase<'_> {
                 self.untold = before.untold;
             }
         }
+        self.note_closing(reply);
         let Some(settlement) = &reply.settlement else { return };
         self.hear(order, settlement, is_proven);
         self.has_begun |= matches!(code, None | Some("meterline_running"));
@@ -68,6 +69,18 @@ impl Purchase<'_> {
             // These speak only of the call. Its voucher may still be waiting at the hub.
             let is_open = matches!(code, None | Some("meterline_closed" | "meterline_running"));
             self.tell(order.amount, if is_open { Status::Unknown } else { Status::Refused });
+        }
+    }
+
+    pub fn note_closing<B>(&mut self, reply: &Reply<B>) {
+        self.is_free = reply.code() == Some("meterline_closed") && !reply.may_be_cancelled();
+    }
+
+    pub(super) fn charge_spender(&mut self) {
+        match self.spenders_charge.take() {
+            Some((_, false)) if self.is_free => self.release(0, true),
+            Some((charge, is_known)) => self.release(charge, is_known),
+            None => {}
         }
     }
 
@@ -103,6 +116,7 @@ impl Purchase<'_> {
     /// Has later orders say that no answer came, so that the server ends the call or takes its charge back.
     pub fn give_up(&mut self) {
         let id = self.id;
+        self.spenders_charge = self.spenders_charge.map(|(charge, _)| (charge, false));
         if !std::mem::replace(&mut self.is_given_up, true) {
             self.site_mut().give_up(id);
         }
@@ -127,7 +141,10 @@ impl Purchase<'_> {
         }
         let (number, limit) = (self.number, self.limit);
         let billed = charge.unwrap_or(Units::MAX).min(self.highest_limit);
-        self.release(billed, charge.is_some());
+        self.spenders_charge = Some((billed, charge.is_some()));
+        if !self.is_arriving {
+            self.charge_spender();
+        }
         self.shared.streams.remove(&number);
         if charge.is_none() {
             self.standing_mut().replace_base(None);

@@ -14,6 +14,8 @@ pub enum Start {
     Done,
     /// The provider must first be asked about the deposit.
     Ask,
+    /// Its spender's own, so no other spender's call need wait behind it.
+    LacksOwnBudget,
     LacksBudget,
     LacksDeposit,
 }
@@ -23,10 +25,10 @@ impl Purchase<'_> {
     pub fn start_stream(&mut self) -> Result<Start, PaymentError> {
         let (price, payee) = (units(self.terms.price), self.terms.payee());
         let [wallet, provider] = self.budgets().map(|(_, budget, spent)| budget - spent);
-        if self.starves(|_| true, wallet)
-            || self.starves(|it| it.terms.payee() == payee, provider)
-            || self.starves_spender()
-            || self.awaits_spender(price)
+        if self.starves_spender() || self.awaits_spender(price) {
+            return Ok(Start::LacksOwnBudget);
+        }
+        if self.starves(|_| true, wallet) || self.starves(|it| it.terms.payee() == payee, provider)
         {
             return Ok(Start::LacksBudget);
         }
