@@ -26,7 +26,7 @@ Now `deploy/nginx.conf` asks the gateways in turn for `/.meterline-ready`, and g
 
 So an instance's fault costs 7 + 1.3 s, and the ledger's 1 + 3 + 3 s. These are sums of the constants. Faults of an instance and of a hub in a row can still add up to more than 10 s.
 
-Two waits are longer, and belong to a request that an instance already holds. One that is inside an instance as it hangs cannot be told from slow work, and nginx must not repeat it. Finished work waits up to 25 s for the store, since the alternative is to throw it away.
+Three waits are longer, and belong to a request that an instance already holds. One that is inside an instance as it hangs cannot be told from slow work, and nginx must not repeat it. Finished work waits up to 25 s for the store, since the alternative is to throw it away. And [a silent connection to a sound database](bug-new-silent-connection-holds-a-call.md) is given 15 s.
 
 ## What we did not do
 

@@ -2,18 +2,20 @@
 
 import signal
 import socket
+import time
 
 import pytest
 
 from fleet import PRICE, until
-from proxies import Proxy
+from meterline import Wallet, paying_client
+from proxies import Delay, Proxy
 from web import get
 
 
-def start_three(fleet, shop):
+def start_three(fleet, shop, kind=Proxy):
     """Returns the balancer's origin, and the first instance's link to the store."""
     fleet.launch()
-    origin, link = shop.nginx(3), Proxy(address := fleet.address(), shop.database.address)
+    origin, link = shop.nginx(3), kind(address := fleet.address(), shop.database.address)
     settings = f'origins = ["{origin}"]'
     shop.start(0, settings, shop.database.url().replace(shop.database.address, address))
     shop.start(1, settings), shop.start(2, settings)
@@ -63,3 +65,16 @@ def test_a_request_passes_over_an_instance_that_ends_during_its_upload(fleet, sh
         with upload:
             upload.write(b"x")
             assert b" 402 " in upload.readline()
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-silent-connection-holds-a-call.md")
+def test_a_connection_that_falls_silent_holds_no_call_for_10_s(fleet, shop, trigger):
+    """Trigger: one instance's connections to the database stall, although new ones work."""
+    origin, link = start_three(fleet, shop, Delay)
+    http = paying_client(Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**6))
+    if trigger:
+        link.stall()
+    for _ in range(3):
+        began = time.monotonic()
+        assert http.get(f"{origin}/work").text == "work"
+        assert time.monotonic() - began < 10
