@@ -158,6 +158,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [The books said that nothing was missing, because other earnings made up for it](bug-new-books-hide-missing-money.md) | None |
 | [A wallet said that a payment was not taken, although an earlier try had left it pending](bug-new-busy-after-pending.md) | None. |
 | [A byte order mark hid the first customer in `api_key_file`](bug-new-byte-order-mark-hides-a-customer.md) | None. |
+| [After a step of the store's clock, a wallet paid twice for a call whose answer was lost](bug-new-call-in-doubt-takes-a-new-id.md) | A wallet whose clock is far off fails a call if its very first order is lost. |
 | [A gateway that waited for the ledger at its start held the calls that a load balancer gave it](bug-new-calls-queue-at-a-starting-gateway.md) | A client with no retries that calls a lone gateway during its start is now refused, where it waited. |
 | [nginx kept giving a call to an instance that had no store, while two others were selling](bug-new-calls-return-to-an-instance-that-cannot-sell.md) | nginx asks a gateway before each request, and opens a new connection for the request itself. Neither was measured. A gateway no longer passes on the path `/.meterline-ready`. |
 | [Old copies that caught up on other machines are taken for old on their first machines](bug-new-caught-up-disks-taken-for-old.md) | A majority that moves back at once still needs `member adopt`, as after any such move. |
@@ -256,6 +257,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [URLs that psql takes were refused](bug-new-libpq-url-is-refused.md) | None |
 | [A follower could purge the log that a peer needed, if that peer had only just fallen silent](bug-new-log-purged-for-a-follower-just-gone.md) | A purge waits for the peers' next reports. |
 | [A log line that could not be written aborted a node, and one that blocked hung it](bug-new-log-that-cannot-be-written.md) | One more thread in each process. A process that is killed can lose its last lines of the log. |
+| [A call that had taken nine minutes did not fetch its stored answer](bug-new-long-call-leaves-its-stored-answer.md) | None. |
 | [A long error of a `free_errors` tool was charged](bug-new-long-free-error-is-charged.md) | Each byte of a tool's answer is scanned, and a first message of up to 32 MiB is read before the head leaves. |
 | [An unfinished handshake held more memory than the documents said](bug-new-long-hello.md) | A node closes a caller that sends more than 8 KiB in its TLS handshake. |
 | [While one of three instances had no store, some calls took over 10 s](bug-new-long-pauses-after-one-instances-outage.md) | When the whole store goes down, each call sends two or three more requests in its first seconds. |
@@ -310,6 +312,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A group served from old disks, although its machines had just proved them old](bug-new-old-disks-on-their-own-machines.md) | Each replica has one more thread, and writes a few bytes to `/var/tmp` each second, so its service may not have a private one. A group with a majority of old disks now waits for an operator, even if the rest could have repaired it. |
 | [A replica exited if a log file that it no longer needed had been removed](bug-new-old-log-file-removed.md) | None. |
 | [After `forget-store`, a member's older backup cost a later lost answer its credit](bug-new-older-backup-in-a-new-count.md) | None. |
+| [At the proxy, a stream waited a minute for another key's budget](bug-new-one-keys-budget-stalls-another.md) | Streams that wait for the same key's budget start in any order. |
 | [One replica with another genesis or hub number made up to half of all calls fail](bug-new-one-misconfigured-replica.md) | A client with a wrong network file hears so only after most replicas have said it. If most are down, it waits out its patience first. |
 | [`OPTIONS` got a priced answer through a free wildcard](bug-new-options-takes-a-free-wildcard.md) | On a path that a route prices, other methods get 404 unless a route names them or that exact path. |
 | [An outage of the database made a prepaid stream's credit unrefundable](bug-new-outage-pledges-a-stream.md) | A stream now waits out an outage of any length, unless its reader leaves. |
@@ -330,7 +333,9 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A wallet paid for a call whose answer a loss of power at the gateway had kept from it](bug-new-power-cut-before-the-answer.md) | After a loss of power, a dishonest payer can take back the price of an answer that left during the last sync. Each payment grows by 60 bytes, and by up to 1.7 KB at an origin where calls have failed. |
 | [The check of the promises reported three sound runs as broken](bug-new-promise-check-misreads-three-cases.md) | None. |
 | [The proxies of the check of the promises split every group at once when a long cut ended](bug-new-proxies-of-the-check-split-every-group.md) | None in the system. The check runs 18 small processes in place of one. |
+| [The proxy counted charged calls as free, and free ones as charged](bug-new-proxy-guesses-a-keys-charge.md) | A call that a balancer turns away after its order has left counts against its key, as does the first call of a route that has become free. |
 | [Python gave up a lost answer after 5 s, so the caller's retry paid again](bug-new-python-gives-up-a-lost-answer-early.md) | A call whose answer was lost can take a minute to fail, whatever its timeouts. |
+| [After a broken connection, Python ignored the caller's timeout](bug-new-python-polls-past-its-timeout.md) | A call that times out so may still be charged, like any other that times out. |
 | [After one flipped bit, a read returned a signed receipt for a false total](bug-new-read-of-a-damaged-row.md) | Each pair and each account takes 8 more bytes of memory, which is 400 MB for 50 million pairs; an accepted voucher computes four short checksums, and the effect on speed was not measured; a replica that finds a damaged row exits. |
 | [`sales` turned a backup into a store, so its second restore was not noticed](bug-new-reading-restores-a-backup.md) | A command that reads a backup first copies it to the temporary folder. |
 | [A replica with bad memory could give a wrong answer to a read of state that had no checksum](bug-new-reads-of-state-without-a-checksum.md) | A replica of the ledger keeps its state twice, and applies every command and looks up every query twice; its leader's clients hear of a block about one round trip later; a hub takes 16 more bytes for each account and provider, and 8 more in its directory; a `Pair` query that finds nothing reads the account's whole index; the effect on speed was not measured. |
@@ -435,6 +440,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [`hub freeze` advised stopping validators that providers still need, and `status` left them out](bug-new-validators-of-a-paid-out-hub-hidden.md) | None. |
 | [If one wallet's vouchers land out of order, a call that is close to its ceiling can pay for no answer](bug-new-vouchers-out-of-order-use-up-a-ceiling.md) | A call whose ceiling has no room for a wasted payment takes one more request for each payment. |
 | [`forget-store` and `accept` took a long epoch for a hub that posts no roots](bug-new-waits-ignore-the-epoch.md) | They may wait for up to two epochs longer, and never for more than the lease. |
+| [By default a wallet paid any site that asked](bug-new-wallet-pays-any-origin.md) | A program that pays beyond loopback must give `origins`, or `origins="any"`. |
 | [A wallet did not follow a move that carried no money](bug-new-wallet-stays-after-an-empty-move.md) | None known. |
 | [After `replace-key`, a running watcher went on claiming, and lost its receipts at a freeze](bug-new-watcher-after-replace-key.md) | A watcher makes one more lookup on the ledger every 10 s. A gateway whose key is replaced stops. |
 | [After a repair, a machine took old disks for new ones, and new disks for old ones](bug-new-watermark-after-a-repair.md) | Each repair syncs the folder once more, and leaves an empty file, `generation-N`. The records in `/dev/shm` and `/var/tmp` are 8 bytes longer. The older ones are still read, so no version was raised. |
