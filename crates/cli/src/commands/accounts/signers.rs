@@ -19,10 +19,16 @@ pub fn parse(bytes: &[u8]) -> Result<Vec<PublicKey>> {
         if words.is_empty() || line.trim_start().starts_with('#') {
             continue;
         }
+        let is_title = keys.is_empty() && !words.iter().copied().any(may_be_part_of_a_key);
         // A line is never quoted, since it may hold a secret key.
         let key = match Vec::from_iter(words.into_iter().filter(|it| it.len() >= KEY_LIKE))[..] {
-            [] if keys.is_empty() => continue,
-            [] => bail!("line {number} has no key: remove it, or begin it with #"),
+            [] if is_title => {
+                eprintln!("Line {number} has no key, and is taken for a title or a header.");
+                continue;
+            }
+            [] => {
+                bail!("line {number} has no whole key: correct it, remove it, or begin it with #")
+            }
             [word] => word.to_lowercase().trim_start_matches("0x").parse::<PublicKey>().ok(),
             _ => bail!("line {number} has several keys: keep only the signer's public key"),
         };
@@ -37,6 +43,13 @@ pub fn parse(bytes: &[u8]) -> Result<Vec<PublicKey>> {
     Ok(keys)
 }
 
+/// Eight hex digits are no word. Without a letter they can be a date, and with its time fourteen.
+fn may_be_part_of_a_key(word: &str) -> bool {
+    let digits = word.trim_start_matches("0x");
+    let least = if digits.bytes().all(|it| it.is_ascii_digit()) { 15 } else { 8 };
+    digits.len() >= least && digits.bytes().all(|it| it.is_ascii_hexdigit())
+}
+
 #[cfg(test)]
 mod tests {
     use meterline_protocol::SecretKey;
@@ -49,6 +62,7 @@ mod tests {
         let (upper, cut) = (b.to_string().to_uppercase(), &a.to_string()[1..]);
         for text in [
             format!("{a}\n{b}\n{a}"),
+            format!("Added on 20270109\n{a}\n{b}"),
             format!("{a}\r# the next\r0x{b}\r"),
             format!("\u{feff}Agents;\r\nname;key\r\n\"x, y\";\"{a}\"\r\n;\r\nz;{upper}\r\n"),
         ] {
@@ -56,6 +70,8 @@ mod tests {
         }
         for text in [
             format!("{cut}\n{b}"),
+            format!("name,key\nann,{}\nbob,{b}", &cut[..44]),
+            format!("{} {}\n{b}", &cut[..32], &cut[32..]),
             format!("{a},{b}"),
             format!("{a}\nz;"),
             "0".repeat(64),
