@@ -115,6 +115,17 @@ def test_overlapping_withdrawals_at_a_silent_hub_do_not_guess_their_parts(fleet,
             assert report["paid"] is not None or report["account_paid"] == 10**6, report
 
 
+def test_overlapping_withdrawals_need_no_record_of_the_hubs_unless_a_deposit_came_between(fleet, trigger):
+    """Trigger: the hub gives no record, as for an account that the first release opened."""
+    fleet.launch()
+    fleet.claim()
+    if trigger:
+        close_the_port(fleet)
+    running = {name: fleet.spawn(name, f"withdraw 800000 {ACCOUNT} --json") for name in ("first", "second")}
+    require([it.wait() for it in running.values()] == [0, 0])
+    assert {json.loads(fleet.log(name).splitlines()[-1])["paid"] for name in running} == {800_000, 200_000}
+
+
 def test_moves_that_find_nothing_and_open_one_account_both_succeed(fleet, trigger):
     """Trigger: two moves of an account that has been moved already wait for one root."""
     fleet.launch(hubs=3)

@@ -104,6 +104,17 @@ impl Client {
         Ok(())
     }
 
+    /// How many requests the account has had, and a block at whose end that was so.
+    async fn count_requests(&self, account: AccountId) -> Result<(u64, Height), Error> {
+        loop {
+            let count = self.account(account).await?.requests;
+            let now = self.ledger().reach(Height(0)).await?;
+            if self.account(account).await?.requests == count {
+                return Ok((count, now));
+            }
+        }
+    }
+
     /// The account's requests, with their blocks, from block `first` to block `last`.
     async fn requests(
         &self,
@@ -223,7 +234,10 @@ impl Client {
             let hub = self.hub(account.hub).await?;
             let mut proven = self.account_leaves(&hub, &[account.index]).await?;
             let found = proven.items.remove(0);
-            let requests = self.requests(account, first, proven.root.seen).await?;
+            let (count, now) = self.count_requests(account).await?;
+            let mut requests = self.requests(account, first, now).await?;
+            let place = requests.len().checked_sub(count.saturating_sub(request) as usize + 1);
+            requests.retain(|&(block, _)| block <= proven.root.seen);
             Ok(Observed {
                 asked: amount,
                 request,
@@ -232,6 +246,7 @@ impl Client {
                 before,
                 after: found.leaf.unwrap_or_default(),
                 requests: requests.into_iter().map(|(_, amount)| amount).collect(),
+                place,
                 releases,
                 // This comes last, so that nothing can fail once the money is paid.
                 collected: self.send_payout(owner, account, proven.root.epoch, found).await?,

@@ -34,6 +34,8 @@ pub struct Observed {
     pub after: AccountLeaf,
     /// What each request between those two roots asked for, in order.
     pub requests: Vec<Amount>,
+    /// This request's place among them.
+    pub place: Option<usize>,
     /// The hub's record, from after the request, if it has given that.
     pub releases: Option<Releases>,
     pub collected: Amount,
@@ -63,8 +65,15 @@ impl Observed {
         if self.account_paid() == Amount::ZERO {
             return Some(Amount::ZERO);
         }
-        let released = after.released.saturating_sub(before?.released);
-        (requests.len() == 1 || released == Amount::ZERO).then_some(released)
+        let before = before?;
+        let released = after.released.saturating_sub(before.released);
+        if requests.len() == 1 || released == Amount::ZERO {
+            return Some(released);
+        }
+        // With no deposit between them, requests are met in full until one empties the account.
+        let earlier =
+            requests.get(..self.place?).filter(|_| before.deposited == after.deposited)?;
+        Some(earlier.iter().copied().fold(released, Amount::saturating_sub).min(asked))
     }
 
     fn recorded_part(&self) -> Option<Amount> {
@@ -103,6 +112,7 @@ mod tests {
         Observed {
             asked: *requests.last().unwrap(),
             request: requests.len() as u64,
+            place: None,
             releases: None,
             deposited,
             withdrawn: Amount::ZERO,
@@ -127,6 +137,18 @@ mod tests {
         ] {
             assert_eq!(observed.conclude().paid, paid.map(Amount), "{name}");
         }
+    }
+
+    #[test]
+    fn the_roots_alone_divide_a_payout_that_no_deposit_came_into() {
+        for (place, paid) in [(0, 800), (1, 100), (2, 0)] {
+            let three =
+                Observed { place: Some(place), ..observed(&[800, ALL, 5], 100, (Some(0), 900)) };
+            let ours = Observed { asked: three.requests[place], ..three };
+            assert_eq!((ours.conclude().paid, ours.needs_the_hub()), (Some(Amount(paid)), false));
+        }
+        let topped_up = Observed { place: Some(1), ..observed(&[5000, ALL], 100, (Some(0), 1400)) };
+        assert_eq!(topped_up.conclude().paid, None);
     }
 
     /// As [`observed`], with the hub's record. Each request comes with what was released for it.
