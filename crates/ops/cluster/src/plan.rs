@@ -160,6 +160,7 @@ impl Plan {
             ensure!([1, 3, 5].contains(&replicas), "a group has 1, 3 or 5 replicas");
         }
         self.check_validator_sets()?;
+        self.check_accounts()?;
         let hubs = self.hubs.iter().flat_map(|hub| &hub.replicas);
         let hubs =
             hubs.flat_map(|site| [&site.clients, &site.peers].into_iter().chain(&site.private));
@@ -175,6 +176,16 @@ impl Plan {
         self.dialled_addresses().into_iter().try_for_each(|it| check_dialable(it))?;
         for store in self.validators.iter().filter_map(|site| site.store.as_ref()) {
             ensure!(taken.insert(store), "two validators share the store {store}");
+        }
+        Ok(())
+    }
+
+    /// The ledger reads its genesis at every start, and would be slow to start if it did this.
+    fn check_accounts(&self) -> Result<()> {
+        let accounts = self.hubs.iter().flat_map(|hub| &hub.accounts);
+        for key in BTreeSet::from_iter(accounts.flat_map(|it| [it.owner, it.signer])) {
+            let is_strong = meterline_verify::Key::prepare(&key.0).is_some();
+            ensure!(is_strong, "an account's key {key} is weak, so anyone could sign for it");
         }
         Ok(())
     }
@@ -350,6 +361,22 @@ mod tests {
         let [first, second] = [0, 1].map(|hub| genesis.hubs[hub].admission.clone());
         assert_eq!((first.validators, first.quorum), (vec![keys[0], keys[2], keys[3]], 2));
         assert_eq!((second.validators, second.quorum), (vec![keys[1]], 1));
+    }
+
+    #[test]
+    fn no_fleet_is_founded_with_an_account_that_anyone_could_sign_for() {
+        let (strong, weak) = (meterline_host::keyfile::generate().public(), PublicKey([0; 32]));
+        for (owner, signer) in [(strong, strong), (strong, weak), (weak, strong)] {
+            let mut plan = Plan::local(1, 1).unwrap();
+            plan.hubs[0].accounts.push(GenesisAccount {
+                owner,
+                signer,
+                deposit: Amount(1),
+                pairs: 1,
+            });
+            let founded = plan.with_keys(|_| meterline_host::keyfile::generate());
+            assert_eq!(founded.is_ok(), owner == signer);
+        }
     }
 
     #[test]
