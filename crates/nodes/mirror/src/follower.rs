@@ -20,6 +20,8 @@ const PAGE: usize = 1000;
 /// Room in the first page for transactions that took no number, and for one that is known.
 const SPARE: usize = 16;
 const FETCHES_AT_ONCE: usize = 16;
+/// The most transactions that are remembered. Most have no instruction, and take about 100 bytes.
+const MOST_FETCHED: usize = 1 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Trouble {
@@ -54,9 +56,14 @@ pub struct Follower<'a> {
     pub rpc: &'a dyn Rpc,
     pub system: &'a dyn System,
     pub replay: &'a mut Replay,
+    pub fetched: &'a mut Fetched,
     /// It is shown each instruction that has been applied.
     pub applied: &'a mut (dyn FnMut(&Step) + Send),
 }
+
+/// What one node has shown of the open slots, by slot and signature. It outlasts a failed call, or a
+/// node that limits its rate would never get the mirror past a long run of transactions.
+pub type Fetched = BTreeMap<(u64, [u8; 64]), Option<Box<Step>>>;
 
 /// Instructions that were fetched before their turn, by number. They are all of one slot.
 type Early = BTreeMap<u64, Step>;
@@ -65,6 +72,15 @@ impl Follower<'_> {
     /// Replays all that is final at the node, and returns its finalized slot. What was applied
     /// before an error stands.
     pub async fn catch_up(&mut self) -> Result<u64, Trouble> {
+        let caught_up = self.read_all().await;
+        // After a gap, the node may have left out a transaction's report, so it is asked again.
+        if !matches!(caught_up, Err(Trouble::Rpc(_))) {
+            self.fetched.clear();
+        }
+        caught_up
+    }
+
+    async fn read_all(&mut self) -> Result<u64, Trouble> {
         let (finalized, head) = look(self.rpc, self.program, self.replay.head()).await?;
         let lacking = head.sequence.checked_sub(self.replay.sequence());
         let lacking = lacking.filter(|_| finalized + 1 >= self.replay.open_slot());
@@ -111,12 +127,26 @@ impl Follower<'_> {
         early: &mut Early,
     ) -> Result<bool, Trouble> {
         page.retain(|listed| !listed.has_failed && listed.slot >= self.replay.open_slot());
-        let rpc = self.rpc;
-        let fetch = move |listed: Listed| rpc.transaction(listed.signature, Finalized);
+        *self.fetched = self.fetched.split_off(&(self.replay.open_slot(), [0; 64]));
+        let (rpc, program) = (self.rpc, self.program);
+        let fetch = |Listed { signature, slot, .. }| {
+            let known = self.fetched.get(&(slot, signature.0)).cloned();
+            async move {
+                let read = |landed| Step::of(program, landed).map(Box::new);
+                let shown = match known {
+                    None => rpc.transaction(signature, Finalized).await?.map(read),
+                    known => known,
+                };
+                Ok::<_, Trouble>(shown.map(|step| ((slot, signature.0), step)))
+            }
+        };
         let fetches = Vec::from_iter(page.into_iter().rev().map(fetch));
-        let mut fetched = stream::iter(fetches).buffered(FETCHES_AT_ONCE);
-        while let Some(landed) = fetched.next().await {
-            let step = landed?.and_then(|landed| Step::of(self.program, landed));
+        let mut answers = stream::iter(fetches).buffered(FETCHES_AT_ONCE);
+        while let Some(answer) = answers.next().await {
+            let Some((place, step)) = answer? else { continue };
+            if self.fetched.len() < MOST_FETCHED {
+                self.fetched.insert(place, step.clone());
+            }
             let Some(step) = step.filter(|it| it.report.sequence > self.replay.sequence()) else {
                 continue;
             };
@@ -124,7 +154,7 @@ impl Follower<'_> {
             if early.values().next().is_some_and(|waiting| waiting.slot < step.slot) {
                 return Err(self.gap());
             }
-            early.insert(step.report.sequence, step);
+            early.insert(step.report.sequence, *step);
             while let Some(next) = early.remove(&(self.replay.sequence() + 1)) {
                 if next.slot > finalized {
                     return Ok(true);

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Error, RETRY,
-    follower::Follower,
+    follower::{Fetched, Follower},
     replay::{Finished, Replay, Step},
     solana::{self, Address, Call, Commitment::Confirmed, Rpc, Setup, Wallet, address_of},
 };
@@ -149,7 +149,9 @@ impl<'a> Founder<'a> {
     ) -> Result<(), Error> {
         wallet.await_block(replay.head(), slot).await?;
         let (began, applied) = (Instant::now(), &mut |step: &Step| self.strike_off(step));
-        let mut follower = Follower { program, rpc: &wallet.rpc, system: &Os, replay, applied };
+        let fetched = &mut Fetched::new();
+        let mut follower =
+            Follower { program, rpc: &wallet.rpc, system: &Os, replay, fetched, applied };
         loop {
             let why = match follower.catch_up().await {
                 Ok(finalized) if finalized >= slot => return Ok(()),

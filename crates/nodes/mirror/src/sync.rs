@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use crate::{
-    follower::{Follower, Trouble, look},
+    follower::{Fetched, Follower, Trouble, look},
     replay::{Diverged, Finished, Replay},
     solana::Rpc,
 };
@@ -143,13 +143,15 @@ impl Syncer {
     ) -> Diverged {
         let mut warned: Option<Instant> = None;
         let mut slots = vec![None; self.nodes.len()];
+        let mut fetched = vec![Fetched::new(); self.nodes.len()];
         for (node, rpc) in self.nodes.iter().enumerate().cycle() {
             let mut moved = Instant::now();
             let trouble = loop {
                 let (began, least) =
                     (Instant::now(), self.highest.load(Relaxed).saturating_sub(MAX_LAG));
-                let (rpc, applied) = (&**rpc, &mut |_: &_| {});
-                let mut follower = Follower { program, rpc, system, replay: &mut replay, applied };
+                let (rpc, fetched, applied) = (&**rpc, &mut fetched[node], &mut |_: &_| {});
+                let mut follower =
+                    Follower { program, rpc, system, replay: &mut replay, fetched, applied };
                 let caught_up = follower.catch_up().await;
                 let caught_up = caught_up
                     .and_then(|slot| (slot >= least).then_some(slot).ok_or(Trouble::Behind));

@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use meterline_host::keyfile;
 use meterline_mirror::{
     Founder,
@@ -128,17 +128,13 @@ impl Solana {
 
     /// Windows count blocks, so faster blocks could end one before a hub's lease does (R14).
     async fn check_pace(&self) -> Result<()> {
-        let mut slots = 0;
-        // A node that was held up makes its slots in a burst, so one look is not enough to refuse.
-        for _ in 0..3 {
-            slots = self.wallet.slots_in(BLOCK_INTERVAL).await?;
-            if slots <= self.slots_per_height.into() {
-                return Ok(());
-            }
-        }
-        bail!(
-            "a block must take {BLOCK_INTERVAL:?}, which is over {slots} slots here: raise --slots-per-block"
-        )
+        let slot = meterline_mirror::solana::slot_time(&self.wallet.rpc).await?;
+        ensure!(
+            slot * self.slots_per_height >= BLOCK_INTERVAL,
+            "a block must take {BLOCK_INTERVAL:?}, and a slot takes at most {} ms here: raise --slots-per-block",
+            slot.as_millis() + 1
+        );
+        Ok(())
     }
 
     /// Writes a mirror's folder, and returns its wallet's address.

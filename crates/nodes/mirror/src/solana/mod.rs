@@ -2,6 +2,7 @@
 
 mod http;
 mod instructions;
+mod slots;
 mod wallet;
 pub mod wire;
 
@@ -12,6 +13,7 @@ pub use meterline_solana_layout::{Address, Call, Head, Seed, Setup};
 pub use self::{
     http::Http,
     instructions::{TokenAccount, token_account_of},
+    slots::{await_finalized, slot_time},
     wallet::Wallet,
 };
 

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     Address, Call,
     Commitment::{Confirmed, Finalized},
-    Error, Head, Http, Landed, Result, Rpc, address_of,
+    Error, Head, Http, Landed, Result, Rpc, address_of, await_finalized,
     instructions::{self, BUFFER_BYTES, LOADER, MINT_BYTES, PROGRAM_BYTES},
     signature_text, token_account_of, wire,
 };
@@ -74,11 +74,7 @@ impl Wallet {
 
     /// Waits until the ledger's block that has `slot` is final.
     pub async fn await_block(&self, head: &Head, slot: u64) -> Result<()> {
-        let is_final = async || {
-            let open = self.rpc.finalized_slot().await.ok()? + 1;
-            (head.height_at(open) > head.height_at(slot)).then_some(())
-        };
-        poll(is_final).await.ok_or_else(|| Error::NoAnswer("it finalizes no blocks".into()))
+        await_finalized(&self.rpc, |last| head.height_at(last + 1) > head.height_at(slot)).await
     }
 
     /// Moves tokens from this wallet into the vault, for the balance of `to`.
@@ -96,20 +92,10 @@ impl Wallet {
         instructions::transfer(self.address(), to, lamports)
     }
 
-    /// How many slots pass in `time`. It errs on the low side, by a slot or by the node's delay.
-    pub async fn slots_in(&self, time: Duration) -> Result<u64> {
-        let (began, first) = (Instant::now(), self.rpc.account(self.address(), Confirmed).await?.0);
-        sleep(time).await;
-        let slots = self.rpc.account(self.address(), Confirmed).await?.0.saturating_sub(first + 1);
-        Ok((slots as f64 * time.div_duration_f64(began.elapsed())) as u64)
-    }
-
     /// Waits until whatever was signed before is final, or can never land.
     pub async fn outwait(&self) -> Result<()> {
         let (now, _) = self.rpc.account(self.address(), Confirmed).await?;
-        let is_over =
-            async || (self.rpc.finalized_slot().await.ok()? > now + BLOCKHASH_SLOTS).then_some(());
-        poll(is_over).await.ok_or_else(|| Error::NoAnswer("it finalizes no blocks".into()))
+        await_finalized(&self.rpc, |last| last > now + BLOCKHASH_SLOTS).await
     }
 
     /// Deploys `code` at the address of `program`, unless it is there. This wallet may upgrade it.

@@ -2,6 +2,8 @@
 
 mod fees;
 mod host;
+mod open_bugs;
+mod pace;
 mod samples;
 mod solana;
 mod wallet;

@@ -129,22 +129,37 @@ pub struct Faults {
     pub lag: u64,
     /// It has no transaction from before this slot.
     pub pruned_to: u64,
+    /// It fails any further request for a transaction in the same second.
+    pub fetches_a_second: Option<u32>,
 }
 
 pub struct Node {
     solana: Arc<Solana>,
     pub faults: Mutex<Faults>,
     rng: Mutex<ChaCha8Rng>,
+    /// A second, and the requests for transactions in it.
+    fetches: Mutex<(u64, u32)>,
 }
 
 impl Node {
     pub fn new(solana: &Arc<Solana>, seed: u64, faults: Faults) -> Arc<Self> {
         let rng = ChaCha8Rng::seed_from_u64(seed).into();
-        Arc::new(Self { solana: solana.clone(), faults: faults.into(), rng })
+        Arc::new(Self {
+            solana: solana.clone(),
+            faults: faults.into(),
+            rng,
+            fetches: Mutex::default(),
+        })
     }
 
     fn happens(&self) -> bool {
         self.rng.lock().random_bool(self.faults.lock().chance)
+    }
+
+    fn count_fetch(&self) -> u32 {
+        let (mut fetches, second) = (self.fetches.lock(), self.solana.born.elapsed().as_secs());
+        *fetches = (second, if fetches.0 == second { fetches.1 + 1 } else { 1 });
+        fetches.1
     }
 
     fn delay(&self, most_ms: u64) -> Duration {
@@ -224,6 +239,9 @@ impl Rpc for Node {
     }
 
     async fn transaction(&self, signature: Signature, at: Commitment) -> Result<Option<Landed>> {
+        if self.faults.lock().fetches_a_second.is_some_and(|most| self.count_fetch() > most) {
+            return Err(Error::NoAnswer("too many requests".into()));
+        }
         let found = self.shown(at, |landed| landed.signature == signature).pop();
         self.answer(found.filter(|_| !self.happens())).await
     }

@@ -7,6 +7,7 @@ mod format;
 mod hubs;
 mod model;
 mod moves;
+mod privacy;
 mod roots;
 mod vectors;
 mod world;
