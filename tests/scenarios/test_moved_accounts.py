@@ -62,6 +62,19 @@ def test_a_wallet_that_knows_its_owner_follows_an_empty_account(fleet, trigger):
         until("a call from the new account", lambda: http.get(f"{gate}/work").is_success)
 
 
+def test_a_wallet_follows_a_move_without_the_old_hub(fleet, trigger):
+    """Trigger: the old hub is gone before the wallet's next call."""
+    fleet.launch(hubs=2)
+    gate = fleet.gate()
+    with paying_client(Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**6)) as http:
+        require(http.get(f"{gate}/work").is_success)
+        fleet.do(f"move --to 1 {OWNER}")
+        if trigger:
+            fleet.kill("hub0-0")
+        until("the new hub", lambda: fleet.json(f"status {OWNER}")["account"].get("available"))
+        assert http.get(f"{gate}/work").is_success
+
+
 def test_a_paused_hub_gets_no_move_and_no_new_account(fleet, trigger):
     """Trigger: the hub is paused, and not closed. The payer's newest account is there."""
     fleet.launch(hubs=2)

@@ -9,24 +9,33 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::cache::Cache;
 
+/// What the ledger has told in time about one account.
+#[derive(Clone, Default)]
+pub struct Trail {
+    /// Whether a move has taken all its money.
+    pub is_vacant: bool,
+    /// The moves that lead on from it, in order.
+    pub moves: Vec<SignedMove>,
+}
+
 #[derive(Default)]
-pub struct Moves(Cache<AccountId, Vec<SignedMove>, 16_384>);
+pub struct Moves(Cache<AccountId, Trail, 16_384>);
 
 impl Moves {
-    /// The moves that lead on from `account`, in order, as far as the ledger tells them in time.
-    pub async fn after(&self, client: &Client, account: AccountId) -> Vec<SignedMove> {
+    pub async fn trail(&self, client: &Client, account: AccountId) -> Trail {
         self.0.get(account, |deadline| look_up(client, account, deadline)).await
     }
 }
 
-async fn look_up(client: &Client, mut account: AccountId, deadline: Instant) -> Vec<SignedMove> {
-    let mut moves = Vec::new();
-    while moves.len() < MAX_MOVES
+async fn look_up(client: &Client, mut account: AccountId, deadline: Instant) -> Trail {
+    let mut trail = Trail::default();
+    while trail.moves.len() < MAX_MOVES
         && let Ok(Ok(record)) = timeout_at(deadline, client.record(account)).await
         && let Some(signed) = record.signed_move()
     {
-        moves.push(signed);
+        trail.is_vacant |= trail.moves.is_empty() && record.is_vacant();
+        trail.moves.push(signed);
         account = signed.to;
     }
-    moves
+    trail
 }

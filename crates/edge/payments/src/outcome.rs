@@ -75,10 +75,10 @@ pub enum Refused {
 }
 
 impl Refused {
-    /// Whether the hub would say this of an account that has been moved.
+    /// Whether an account that has been moved could get this.
     pub fn may_follow_a_move(&self) -> bool {
         use Refusal::{Frozen, OverLimit, Retired};
-        let Self::Voucher { reason, .. } = self else { return false };
+        let Self::Voucher { reason, .. } = self else { return *self == Self::Busy };
         matches!(**reason, Reason::Hub(OverLimit { .. } | Retired { .. } | Frozen))
     }
 }

@@ -40,7 +40,7 @@ pub struct Shared {
     pub exposure: Arc<dyn Exposure>,
     pub lookup: Lookup,
     pub deposits: Deposits,
-    moves: Moves,
+    pub moves: Moves,
     /// The attempts whose answers this instance is waiting for.
     pub in_flight: Mutex<BTreeSet<AttemptKey>>,
     /// The places of the requests that wait for each hub while it is not answering.
@@ -119,7 +119,7 @@ impl Processor {
 
     /// The moves that lead from this account to the one in its place, if its owner has signed any.
     pub async fn moved_to(&self, account: AccountId) -> Option<Vec<SignedMove>> {
-        let moves = self.0.moves.after(self.0.provider.client(), account).await;
+        let moves = self.0.moves.trail(self.0.provider.client(), account).await.moves;
         (!moves.is_empty()).then_some(moves)
     }
 

@@ -188,8 +188,7 @@ impl Request {
         self.shared.in_flight.lock().insert(key);
         self.in_flight = Some(key);
         let (shared, hub) = (self.shared.clone(), self.hub());
-        let is_connected = self.wait_in_line().is_ok()
-            && timeout_at(self.deadline, shared.provider.connect(hub)).await == Ok(Ok(()));
+        let is_connected = self.wait_in_line().is_ok() && self.connect(hub).await;
         if !is_connected {
             self.take.findings.push(Finding::Refused(key));
             return self.note(Sent::Delayed(Refused::Busy));
@@ -327,6 +326,28 @@ impl Request {
         }
     }
 
+    /// Whether a connection came while it was worth waiting for.
+    async fn connect(&self, hub: HubId) -> bool {
+        let in_vain = async {
+            while !self.waits_in_vain().await {
+                sleep(MAX_BACKOFF).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            made = timeout_at(self.deadline, self.shared.provider.connect(hub)) => made == Ok(Ok(())),
+            () = in_vain => false,
+        }
+    }
+
+    /// Whether the hub cannot be reached, and the account's money has moved to another.
+    async fn waits_in_vain(&self) -> bool {
+        let (Shared { provider, moves, .. }, account) =
+            (&*self.shared, self.take.order.voucher.account);
+        provider.is_unreachable(account.hub)
+            && Box::pin(moves.trail(provider.client(), account)).await.is_vacant
+    }
+
     /// Fails if too many requests are waiting for a hub that is not answering.
     fn wait_in_line(&mut self) -> Result<(), Refused> {
         if self.shared.provider.is_answering(self.hub()) { Ok(()) } else { self.take_place() }
@@ -342,7 +363,7 @@ impl Request {
     }
 
     async fn pause(&mut self) -> Result<(), Refused> {
-        if Instant::now() >= self.deadline {
+        if Instant::now() >= self.deadline || self.waits_in_vain().await {
             let pending = || Refused::Pending("an earlier payment is still undecided".into());
             return Err(if self.has_sent { pending() } else { Refused::Busy });
         }
