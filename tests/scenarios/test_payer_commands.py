@@ -358,6 +358,22 @@ def test_commands_after_a_wind_up_say_that_the_money_is_back(fleet, trigger):
     assert "Withdrew 0" in said.out and "spend" not in said.out and "validator" not in said.err, said
 
 
+def test_a_wind_up_reports_the_reserved_receipts_that_it_pays(fleet, trigger):
+    """Trigger: no validator answers when the provider runs `exit`, so it reserves a receipt that no root holds."""
+    fleet.launch("lease_s = 60\npresentation = 35\nbacklog = 2")
+    fleet.accept(10)
+    fleet.claim()
+    fleet.kill(*VALIDATORS[: 4 * trigger])
+    fleet.accept(90)
+    fleet.freeze()
+    fleet.run("exit --hub 0 --key shop.key")
+    fleet.start(*VALIDATORS[: 4 * trigger])
+    due = 100 - fleet.balance("payee")
+    require(due == 90 * trigger, due)
+    paid = fleet.json("hub wind-up --hub 0 --key other.key")
+    assert (paid["claimed"], paid["refunded"], fleet.balance("payee")) == (due, 10**6 - 100, 100)
+
+
 def each(job, items):
     with ThreadPoolExecutor(8) as threads:
         return list(threads.map(job, items))

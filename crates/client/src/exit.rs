@@ -4,20 +4,30 @@
 //! Collecting, freezing and refunding can be repeated, and then pay nothing more. A request for a
 //! withdrawal and a deposit cannot, so look at [`Error::is_unknown`] before beginning again.
 
-use std::{collections::BTreeSet, convert::Infallible, future::pending};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    future::pending,
+};
 
 use meterline_protocol::{
-    AccountId, AccountLeaf, Amount, Epoch, Height, HubId, Proof, SecretKey,
+    AccountId, AccountLeaf, Amount, Epoch, Height, HubId, Proof, ProviderId, SecretKey,
     feed::{Cursor, Event},
     hub::{Finding, Party, Query, Releases},
     ledger::{AccountInfo, Action, BLOCK_INTERVAL, Effect, Failure, Freeze, HubInfo},
 };
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::OnceCell,
+    time::{sleep, timeout},
+};
 
 use crate::{
-    Client, Error, Identity, Inquirer, PATIENCE, ProvenLeaf, Withdrawal, ledger,
+    Client, Error, Identity, Inquirer, PATIENCE, ProvenLeaf, Withdrawal, WoundUp, ledger,
     withdrawal::Observed,
 };
+
+/// The providers that have reserved a receipt of each account.
+pub(crate) type Reservations = BTreeMap<AccountId, Vec<ProviderId>>;
 
 impl Client {
     /// Asks the hub, through the ledger, to release up to `amount`. Returns the request's block.
@@ -299,7 +309,7 @@ impl Client {
         if freeze.root.is_some_and(|root| opened <= root.seen) {
             proof = self.account_leaves(&hub, &[account.index]).await?.items.remove(0).proof;
         }
-        self.send_refund(key, &hub, account, proof).await
+        Ok(self.send_refund(key, &hub, account, proof, &OnceCell::new()).await?.refunded)
     }
 
     /// Sends a refund, and first settles each receipt of the account that a provider has reserved.
@@ -309,52 +319,58 @@ impl Client {
         hub: &HubInfo,
         account: AccountId,
         leaf: Proof<AccountLeaf>,
-    ) -> Result<Amount, Error> {
+        reservations: &OnceCell<Reservations>,
+    ) -> Result<WoundUp, Error> {
+        let mut claimed = Amount::ZERO;
         let refund = Action::Refund { account, proof: leaf.clone() };
         let mut outcome = self.ledger().execute(key, refund.clone()).await;
         if let Err(ledger::Error::Failed(Failure::Reserved { .. })) = outcome {
-            self.settle_all(key, hub, account, &leaf).await?;
+            let all = reservations.get_or_try_init(|| self.reservations(hub.id)).await?;
+            for &provider in all.get(&account).into_iter().flatten() {
+                claimed += self.settle(key, hub, account, provider, &leaf).await?;
+            }
             outcome = self.ledger().execute(key, refund).await;
         }
         match outcome? {
-            Effect::Refunded { paid, .. } => Ok(paid),
+            Effect::Refunded { paid, .. } => Ok(WoundUp { claimed, refunded: paid }),
             _ => Err(ledger::Error::Nonsense.into()),
         }
     }
 
-    /// Settles the account's reservations after the window, which costs its owner nothing. It finds
-    /// them in the feed, because each refund that fails costs a fee.
-    async fn settle_all(
+    /// Finds a hub's open reservations by its feed, because each refund that fails costs a fee.
+    async fn reservations(&self, hub: HubId) -> Result<Reservations, Error> {
+        let freeze = self.ledger().freeze(hub).await?.ok_or(ledger::Error::Nonsense)?;
+        let reserver = |_, event| match event {
+            Event::Reserved { provider, .. } => Some(provider),
+            _ => None,
+        };
+        let providers = self.events(hub, freeze.height, freeze.closes, reserver).await?;
+        let mut reservations = Reservations::new();
+        for provider in BTreeSet::from_iter(providers) {
+            for (account, _) in self.ledger().reserved(hub, provider).await? {
+                reservations.entry(account).or_default().push(provider);
+            }
+        }
+        Ok(reservations)
+    }
+
+    /// Returns what the provider was paid. After the window it costs the account's owner nothing.
+    async fn settle(
         &self,
         key: &SecretKey,
         hub: &HubInfo,
         account: AccountId,
+        provider: ProviderId,
         leaf: &Proof<AccountLeaf>,
-    ) -> Result<(), Error> {
-        let freeze = self.ledger().freeze(hub.id).await?.ok_or(ledger::Error::Nonsense)?;
-        let reserver = |_, event| match event {
-            Event::Reserved { account: index, provider } if index == account.index => {
-                Some(provider)
-            }
-            _ => None,
-        };
-        let providers = self.events(hub.id, freeze.height, freeze.closes, reserver).await?;
-        for provider in BTreeSet::from_iter(providers) {
-            let reserved = self.ledger().reserved(hub.id, provider).await?;
-            if reserved.iter().any(|(it, _)| *it == account) {
-                let mut pairs = self.pair_leaves(hub, provider, key, &[account.index]).await?.items;
-                let pair = pairs.remove(0).proof;
-                let settle = Action::Settle {
-                    account,
-                    provider,
-                    pair,
-                    leaf: leaf.clone(),
-                    keep: Amount::ZERO,
-                };
-                self.ledger().execute(key, settle).await?;
-            }
+    ) -> Result<Amount, Error> {
+        let pair =
+            self.pair_leaves(hub, provider, key, &[account.index]).await?.items.remove(0).proof;
+        let settle =
+            Action::Settle { account, provider, pair, leaf: leaf.clone(), keep: Amount::ZERO };
+        match self.ledger().execute(key, settle).await? {
+            Effect::Presented { paid, .. } => Ok(paid),
+            _ => Err(ledger::Error::Nonsense.into()),
         }
-        Ok(())
     }
 }
 

@@ -4,14 +4,17 @@
 //! root holds every receipt. The owner freezes it, and after the window anyone pays out the rest
 //! of its pool. Closing and freezing are plain ledger actions; the other two steps are here.
 
+use std::iter::Sum;
+
 use futures_util::future::join_all;
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, Height, HubId, Proof, ProviderId, SecretKey,
     hub::{Finding, Party, Query, Retirement},
     ledger::{Action, ClaimRow, Effect, Failure, HubInfo},
 };
+use tokio::sync::OnceCell;
 
-use crate::{Client, Error, Identity, Inquirer, MAX_PROOFS, PATIENCE, ledger};
+use crate::{Client, Error, Identity, Inquirer, MAX_PROOFS, PATIENCE, exit::Reservations, ledger};
 
 /// How many batches of proofs are paid out at once. Their transactions fit into one block.
 const CONCURRENT_BATCHES: usize = 64;
@@ -21,6 +24,15 @@ const CONCURRENT_BATCHES: usize = 64;
 pub struct WoundUp {
     pub claimed: Amount,
     pub refunded: Amount,
+}
+
+impl Sum for WoundUp {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |sum, part| Self {
+            claimed: sum.claimed + part.claimed,
+            refunded: sum.refunded + part.refunded,
+        })
+    }
 }
 
 impl Client {
@@ -65,12 +77,14 @@ impl Client {
             }
         }
         let accounts = Vec::from_iter((0..hub.accounts).map(AccountIndex));
+        let reservations = OnceCell::new();
         for round in accounts.chunks(MAX_PROOFS * CONCURRENT_BATCHES) {
             if is_empty().await? {
                 break;
             }
-            let batches = round.chunks(MAX_PROOFS).map(|it| self.refund_for(key, &hub, it));
-            paid.refunded += total(join_all(batches).await)?;
+            let batches =
+                round.chunks(MAX_PROOFS).map(|it| self.refund_for(key, &hub, it, &reservations));
+            paid = [paid, total(join_all(batches).await)?].into_iter().sum();
         }
         Ok(paid)
     }
@@ -99,7 +113,8 @@ impl Client {
         key: &SecretKey,
         hub: &HubInfo,
         accounts: &[AccountIndex],
-    ) -> Result<Amount, Error> {
+        reservations: &OnceCell<Reservations>,
+    ) -> Result<WoundUp, Error> {
         let mut leaves = Vec::new();
         if hub.newest.is_some() {
             leaves = self.account_leaves(hub, accounts).await?.items;
@@ -113,7 +128,7 @@ impl Client {
             let info = self.account(account).await?;
             if info.deposited.saturating_sub(spent) > info.withdrawn {
                 let proof = found.map_or_else(Proof::default, |it| it.proof);
-                refunds.push(self.send_refund(key, hub, account, proof));
+                refunds.push(self.send_refund(key, hub, account, proof, reservations));
             }
         }
         total(join_all(refunds).await)
@@ -129,7 +144,7 @@ impl Client {
 }
 
 /// Adds up payouts that were sent together. One's failure must not hide another's unknown outcome.
-fn total(payouts: Vec<Result<Amount, Error>>) -> Result<Amount, Error> {
+fn total<T: Sum>(payouts: Vec<Result<T, Error>>) -> Result<T, Error> {
     let errors = payouts.iter().filter_map(|payout| payout.as_ref().err());
     match errors.max_by_key(|error| error.is_unknown()) {
         Some(error) => Err(error.clone()),
