@@ -97,6 +97,16 @@ def test_a_move_whose_hub_closes_midway_is_finished_at_another(fleet, trigger):
     assert pools(fleet) == [0, 0, 10**6]
 
 
+def test_a_deposit_in_an_abandoned_moves_account_starts_no_top_ups(fleet, trigger):
+    """Trigger: the move's empty account gets one unit, as anyone can give it, after the agent was cut off."""
+    fleet.launch(hubs=2)
+    begin_a_move(fleet).kill()
+    fleet.do(f"withdraw --account 0/0 {OWNER}")
+    if trigger:
+        fleet.do(f"deposit 1 --account 1/0 {OWNER}")
+    assert top_up(fleet) == 0
+
+
 def test_a_pending_move_does_not_refill_an_agent_that_was_cut_off(fleet, trigger):
     """Trigger: the withdrawal names the move's new account, and not its old one."""
     fleet.launch(hubs=2)

@@ -142,7 +142,7 @@ impl Client {
     }
 
     /// What `pick` makes of the hub's events in the blocks from `first` to at least `last`.
-    async fn events<T>(
+    pub(crate) async fn events<T>(
         &self,
         hub: HubId,
         first: Height,

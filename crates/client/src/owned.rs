@@ -7,6 +7,7 @@ use std::{
 
 use meterline_protocol::{
     AccountId, Amount, PublicKey,
+    feed::Event,
     ledger::{AccountInfo, AccountRecord, Successor},
 };
 
@@ -14,13 +15,31 @@ use crate::{Client, Error};
 
 pub struct Owned {
     records: BTreeMap<AccountId, AccountRecord>,
+    /// The successors of other accounts.
+    reached: BTreeSet<AccountId>,
     /// Accounts that were opened for a move which has not reached them.
     unused: BTreeSet<AccountId>,
 }
 
 impl Client {
     pub async fn owned(&self, owner: PublicKey) -> Result<Owned, Error> {
-        Ok(Owned::new(&self.ledger().records_of(owner).await?))
+        let mut owned = Owned::new(&self.ledger().records_of(owner).await?);
+        for account in owned.possible_goals() {
+            if self.was_opened_empty(&account).await? {
+                owned.unused.insert(account.id);
+            }
+        }
+        Ok(owned)
+    }
+
+    async fn was_opened_empty(&self, info: &AccountInfo) -> Result<bool, Error> {
+        let opening = |_, event| match event {
+            Event::AccountOpened { account, deposit, .. } if account == info.id.index => {
+                Some(deposit)
+            }
+            _ => None,
+        };
+        Ok(self.events(info.id.hub, info.opened, info.opened, opening).await? == [Amount::ZERO])
     }
 
     pub async fn record(&self, account: AccountId) -> Result<AccountRecord, Error> {
@@ -42,7 +61,25 @@ impl Owned {
         Self {
             unused: unused.map(|it| it.info.id).collect(),
             records: records.iter().map(|it| (it.info.id, *it)).collect(),
+            reached,
         }
+    }
+
+    /// Accounts that have money, and yet may have been opened for a move that has not reached them.
+    /// Anyone can deposit in such an account.
+    fn possible_goals(&self) -> Vec<AccountInfo> {
+        let has_begun = |it: &AccountRecord| it.moves.emptied > Amount::ZERO;
+        let movers =
+            BTreeSet::from_iter(self.iter().filter(|it| has_begun(it)).map(|it| it.info.signer));
+        let may_be_one = |it: &&AccountRecord| {
+            let was_reached =
+                self.reached.contains(&it.info.id) || it.moves.received > Amount::ZERO;
+            movers.contains(&it.info.signer)
+                && self.is_current(it)
+                && !has_begun(it)
+                && !was_reached
+        };
+        self.iter().filter(may_be_one).map(|it| it.info).collect()
     }
 
     /// All of them, by hub.
@@ -80,16 +117,20 @@ impl Owned {
     }
 
     /// Every account whose money a wallet that starts at `account` can reach, at once or when a
-    /// pending move ends.
+    /// pending move ends. After an unrecorded move, that is any account of its signer.
     pub fn within_reach(&self, account: AccountId) -> Vec<AccountRecord> {
         let path = Vec::from_iter(self.path(account).copied());
-        let is_on_its_way = |it: &&AccountRecord| {
+        let is_beside_it = |it: &&AccountRecord| {
             let goal = it.moves.pending.map(|pending| (pending.hub, it.info.signer));
-            path.iter().any(|to| goal == Some((to.info.id.hub, to.info.signer)))
-                && !path.contains(it)
+            let is_linked = |to: &AccountRecord| {
+                goal == Some((to.info.id.hub, to.info.signer))
+                    || (to.moves.successor, to.info.signer)
+                        == (Successor::Unrecorded, it.info.signer)
+            };
+            path.iter().any(is_linked) && !path.contains(it)
         };
         self.iter()
-            .filter(is_on_its_way)
+            .filter(is_beside_it)
             .chain(&path)
             .filter(|it| !it.is_vacant())
             .copied()
@@ -104,5 +145,24 @@ impl Owned {
             *sum = sum.saturating_add(account.new_money());
         }
         given
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use borsh::BorshDeserialize;
+    use meterline_protocol::ledger::Moves;
+
+    use super::*;
+
+    #[test]
+    fn an_unrecorded_move_may_have_led_to_any_account_of_its_signer() {
+        let zeroed = AccountInfo::deserialize(&mut &[0; 256][..]).unwrap();
+        let records = [("0/0", 1, 5), ("1/0", 1, 0), ("1/1", 2, 0)].map(|(id, signer, moved)| {
+            let (id, signer) = (id.parse().unwrap(), PublicKey([signer; 32]));
+            let info = AccountInfo { id, signer, moved: Amount(moved), ..zeroed };
+            AccountRecord { info, moves: Moves::initial(&info) }
+        });
+        assert_eq!(Owned::new(&records).within_reach(records[0].info.id), [records[1], records[0]]);
     }
 }

@@ -38,13 +38,17 @@ impl Args {
         };
         let old = owned.follow(named);
         let hub = client.hub(old.hub).await?;
-        let begun = client.record(old).await?.moves.pending.map(|it| it.hub);
+        let record = client.record(old).await?;
+        let begun = record.moves.pending.map(|it| it.hub);
         let to = self.to.or(begun).or(hub.closed.and_then(|closed| closed.successor));
         if old != named && begun.is_none() && to.is_none_or(|to| to == old.hub) {
             return Ok(report(named, Moved::earlier(old)));
         }
         let to =
             to.with_context(|| format!("hub {} has no successor: name one with --to", hub.id))?;
+        if record.is_cut_off() {
+            eprintln!("Account {old} has had a withdrawal, so its successor will get no top-ups.");
+        }
         match client.ledger().freeze(hub.id).await? {
             Some(freeze) => eprintln!("Waiting for the refund, after block {}...", freeze.closes),
             None => eprintln!("Waiting for a root of hub {} that releases the deposit...", hub.id),

@@ -102,6 +102,17 @@ fn a_withdrawal_ends_top_ups_also_after_a_move() {
 }
 
 #[test]
+#[ignore = "known bug: journal/bug-new-old-moves-pass-for-withdrawals.md"]
+fn the_request_of_an_earlier_releases_move_ends_no_top_ups() {
+    let mut book = with_both_accounts();
+    act(&mut book, OWNER, request(ALL_FOR_A_MOVE)).unwrap();
+    let withdrawals = book.record(OLD).unwrap().withdrawals();
+    act(&mut book, OWNER, begin(withdrawals)).unwrap();
+    finish(&mut book, OLD, NEW, 0).unwrap();
+    assert_eq!(top_up(&mut book, NEW), Ok(()));
+}
+
+#[test]
 fn only_a_withdrawal_of_everything_calls_a_move_off() {
     let mut book = with_both_accounts();
     act(&mut book, OWNER, begin(0)).unwrap();
