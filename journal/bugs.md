@@ -188,9 +188,13 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Credit that two accounts had paid was never refunded](bug-new-credit-of-two-accounts-stays.md) | Such a refund is one transfer, and one fee, for each account. |
 | [A shared cache gave a customer's answer to strangers](bug-new-customers-answer-is-cached.md) | None. |
 | [A `due` whose request was cut off became credit for other calls, and its own call failed](bug-new-cut-due-pays-for-other-calls.md) | If that payer never comes back, its payment is credit only when the answer is dropped. |
+| [`accounts open` left out a signer whose key was cut short, and exited with 0](bug-new-cut-first-key-is-skipped.md) | A title with a long run of hex digits must begin with `#`. |
 | [A `move` that had been cut short exited with 0 if the target account had any deposit](bug-new-cut-move-passes-for-finished.md) | The ledger's record of an account has one more field. |
 | [A relay told a provider that it was cut off, just after it had passed on the hub's answer](bug-new-cut-off-after-an-answer.md) | None. |
+| [After a move by 0.2.0, a withdrawal from the old account cut nobody off](bug-new-cut-off-misses-an-old-move.md) | Such a withdrawal empties all of the signer's accounts. |
 | [One damaged stored answer stopped every instance until a backup was restored](bug-new-damaged-answer-stops-the-store.md) | None |
+| [`solana deploy` accepted blocks of 1.2 s](bug-new-deploy-accepts-short-blocks.md) | A deployment times the slots for 24 s, and not for 2 s. |
+| [An interrupted `solana deploy` could not be resumed if slots were slow](bug-new-deploy-cannot-resume-on-slow-slots.md) | None known. |
 | [A promoted standby was never used if it was far away and the old primary still ran](bug-new-distant-primary-is-never-used.md) | A command, or an instance that starts, waits up to `connect_timeout` for a host that is silent. |
 | [With a very short retry horizon, vouchers that were sent again and refused were answered only a few in each round trip](bug-new-distant-replicas-after-amnesia.md) | An old log could replay to other answers, so the folders' format becomes 13 and the version between replicas 17. During a batch a hub may hold that batch's voids beyond its limit. |
 | [`hub drain` exited with 1 although it had stopped the hub's intake for good](bug-new-drain-fails-although-drained.md) | None. |
@@ -203,6 +207,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A call whose later payment got `meterline_busy` was charged, and had no answer](bug-new-due-meets-a-busy-gateway.md) | The provider earns nothing for a call whose payment it shed, unless some text was released. Each open call may have one undecided payment beyond the bounds. |
 | [A `due` that a proxy repeated was charged in full, and its call got no answer](bug-new-due-repeated-by-a-proxy.md) | None. Such a copy is now refused as `meterline_replay` and not as `meterline_superseded`, and does not go to the hub. |
 | [In TypeScript, a `due` payment whose reply never came was sent again only when its answer was gone](bug-new-due-without-a-timeout.md) | None. |
+| [A stranger's deposit in an abandoned move's account started top-ups there](bug-new-dust-refills-a-cut-off-agent.md) | A command reads one page of the feed for each further funded account of a signer that has moved. |
 | [Opening a store whose main file was empty deleted its write-ahead log](bug-new-emptied-store-loses-its-log.md) | None. |
 | [A read-only validator with nothing in its store said that it was ready](bug-new-empty-copy-is-ready.md) | None. |
 | [A `move` that had nothing to move said that money was waiting to be deposited](bug-new-empty-move-loses-a-race.md) | None. |
@@ -283,6 +288,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A member's backup spent its allowance a second time, and a trial of it locked out the sound store](bug-new-members-backup-spends-again.md) | The store's format is 4. The allowance that a restored member had in hand stays reserved until `forget-store`, even if it was never spent. |
 | [A member's loss was reported as nothing once the hub had paid out](bug-new-members-loss-hidden-after-the-payout.md) | Those commands need a validator while a store has open receipts at a hub that has paid out. |
 | [Behind a middleware, both wallets said `refused` of a voucher that was charged](bug-new-middleware-error-taken-for-a-refusal.md) | A failure with a code that the binding does not have is tried five times before the call fails. |
+| [A mirror never got past 300 empty sweeps at a node that limits its rate](bug-new-mirror-stuck-behind-unnumbered-transactions.md) | While its calls fail, a mirror remembers up to 2^20 transactions for each node. |
 | [The tests could read a garbled address of the model server](bug-new-model-servers-address-garbled.md) | None. |
 | [A further `move` exited with 0 although an earlier one had left a move's money on the key](bug-new-move-forgets-skipped-money.md) | A move of an account that has been moved before exits with 3 if it had by then paid out for several moves, even if all of that was deposited. If the hub is frozen or does not answer, each earlier request and a refund count as such a payout. The move still deposits what it should. |
 | [`move` exited with 0 although a later move's money was on the key](bug-new-move-passes-over-a-later-move.md) | A move also exits with 3 if it leaves money that was paid for a later withdrawal, which takes a top-up while the move runs. |
@@ -290,6 +296,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [`move` deposited the money that an overlapping `withdraw` had reported as withdrawn](bug-new-move-takes-a-withdrawal.md) | A move fetches one more proof, and reads the hub's feed since its newest root. |
 | [A paused `move` was told that another move had deposited its money, which was still on the key](bug-new-move-told-it-was-deposited.md) | Of two moves that wait for one payout, the later exits with 3 and no longer with 1, even if the other has deposited everything. |
 | [`move` did not finish if the hub's public port was out of reach and its epochs were long](bug-new-move-with-a-closed-port.md) | A repeated move that gets no answer from the hub fetches one more proof, and may read the hub's feed since the account opened, for up to 15 s. |
+| [A wallet could not follow a finished move while the old hub was down](bug-new-moved-wallet-waits-for-its-old-hub.md) | While a hub cannot be reached, a gateway asks the ledger about each of its paying accounts every 2 s. So it does for any order that gets `meterline_busy` for want of a hub. |
 | [A mistaken `count_address` on the named store wiped its count](bug-new-named-store-joins-a-count.md) | A member looks the provider up on the ledger when it starts. |
 | [A leader whose link falls to 50 or 100 Mbit/s keeps the lead, although the load needs more](bug-new-narrow-leader-at-a-high-rate.md) | The messages between replicas change. |
 | [A leader with a narrow link waited 5 s in vain before it gave way, so commands could wait over 10 s](bug-new-narrow-leader-drains-in-vain.md) | If every link is too narrow for the load, the first successor sends the entries again; a burst through such links took 28 to 37 s in a test, and 14 to 31 s before. |
@@ -316,6 +323,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [One replica with another genesis or hub number made up to half of all calls fail](bug-new-one-misconfigured-replica.md) | A client with a wrong network file hears so only after most replicas have said it. If most are down, it waits out its patience first. |
 | [`OPTIONS` got a priced answer through a free wildcard](bug-new-options-takes-a-free-wildcard.md) | On a path that a route prices, other methods get 404 unless a route names them or that exact path. |
 | [An outage of the database made a prepaid stream's credit unrefundable](bug-new-outage-pledges-a-stream.md) | A stream now waits out an outage of any length, unless its reader leaves. |
+| [Overlapping withdrawals from a converted account each reported only their sum](bug-new-overlapping-withdrawals-report-their-sum.md) | A withdrawal reads its account twice more. |
 | [A call that had paid could be told that it was short, beside an overtaken one](bug-new-overtaken-order-takes-anothers-credit.md) | An order whose voucher was overtaken now asks its hub one more question even when it has credit. |
 | [If two wallets pay from one account at once, a call can reach its limits and pay for no answer](bug-new-overtaken-vouchers-use-up-a-ceiling.md) | A call with no room under its ceiling takes one more request for each payment. |
 | [Paid prompts that the model server had not read were in no memory budget](bug-new-paid-prompts-unbounded.md) | While 256 MiB of large prompts are unread, another gets 503 and its payment is credit. |
@@ -444,6 +452,8 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A wallet did not follow a move that carried no money](bug-new-wallet-stays-after-an-empty-move.md) | None known. |
 | [After `replace-key`, a running watcher went on claiming, and lost its receipts at a freeze](bug-new-watcher-after-replace-key.md) | A watcher makes one more lookup on the ledger every 10 s. A gateway whose key is replaced stops. |
 | [After a repair, a machine took old disks for new ones, and new disks for old ones](bug-new-watermark-after-a-repair.md) | Each repair syncs the folder once more, and leaves an empty file, `generation-N`. The records in `/dev/shm` and `/var/tmp` are 8 bytes longer. The older ones are still read, so no version was raised. |
+| [A fleet could be founded with an account that anyone could sign for](bug-new-weak-keys-in-a-genesis.md) | Founding takes about one check of a signature for each key of an account. |
+| [`hub wind-up` paid reserved receipts, and said that it had paid providers nothing](bug-new-wind-up-omits-reserved-receipts.md) | None known. |
 | [`withdraw` said "Withdrew 0" while it collected 1,000,000 for an earlier request](bug-new-withdrawal-hides-an-earlier-one.md) | The JSON report has one more field, `account_paid`. |
 | [A `withdraw` that was paused through a whole presentation window reported part of the refund as its own](bug-new-withdrawal-reports-a-refund.md) | A withdrawal that another command collected before the freeze exits with 3 too, if it resumes only after the window. |
 | [Two withdrawals reported 1,600,000 from an account that paid 1,000,000](bug-new-withdrawals-report-too-much.md) | `withdraw` fetches one more proof, and reads the hub's feed since its newest root. |
