@@ -5,7 +5,7 @@ Found by: a review of the documented limits
 Cost: A block and one fee of the hot key for each round of refunds. Release 0.2.0 takes a file that has refunded since for an old copy.
 
 A machine's snapshot, a base backup or a standby that lagged passed as the store if it was newer than the last position on the ledger. It then paid out credit that the store had already refunded.
-Instances also sent any transfer that they could read, although a primary that has restarted shows commits which its standby lacks. That was only read, and has no test of its own.
+Instances also sent any transfer that they could read, although a primary that has restarted shows commits which its standby lacks. An independent test showed that a promotion then paid it again.
 
 Now no transfer is sent until the ledger has a position from after the commit that saved it. A position is read by a statement that also writes, so the standby has all that it counts.
 

@@ -1,8 +1,9 @@
 """The books hide no loss and no fee."""
 
 import json
+import signal
 
-from fleet import PRICE, SHORT_WINDOW
+from fleet import FEE, PRICE, SHORT_WINDOW
 
 
 def test_other_earnings_at_a_hub_do_not_hide_what_it_never_paid(fleet):
@@ -16,3 +17,20 @@ def test_other_earnings_at_a_hub_do_not_hide_what_it_never_paid(fleet):
     said = fleet.run(f"books --receipts {fleet.store()} --json")
     figures = json.loads(said.out)["all_time"]
     assert (said.code, figures["missing"], figures["other_earnings"]) == (1, str(PRICE), "3000")
+
+
+def test_a_top_up_of_the_hot_key_hides_no_fee(fleet):
+    fleet.launch()
+    fleet.sell(fleet.gate())
+    fleet.claim()
+    fleet.kill("gate", how=signal.SIGTERM)
+
+    def fees():
+        return int(fleet.json(f"books --receipts {fleet.store()}")["period"]["fees"])
+
+    before = fees()
+    fleet.do(f"transfer 7 --to {fleet.keys['owner']} --key shop.key")
+    fleet.do(f"transfer 50000 --to {fleet.keys['shop']} --key other.key")
+    assert fees() == before + FEE + 7
+    fleet.gate()
+    assert fees() == before + FEE + 7

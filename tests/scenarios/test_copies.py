@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from disks import slow_syncs
+from file_systems import records_in
 from fleet import PRICE, SHORT_WINDOW, VALIDATORS, require, until
 from test_backups import on_credit, starts
 from test_stores import back_up, lose_an_answer_and_freeze, restore
@@ -176,3 +177,19 @@ def test_a_killed_gateways_store_keeps_its_lost_answer_when_it_is_adopted(fleet,
         said = fleet.run(f"exit --hub 0 --key shop.key --receipts {fleet.store()}")
     require(fleet.balance("payee") >= 3 * PRICE)
     assert said.code == 0, said
+
+
+def test_an_adopted_store_sells_nothing_if_it_cannot_record_that_earlier_copies_are_old(fleet):
+    fleet.launch()
+    gate = fleet.gate()
+    fleet.kill("gate", **TERM)
+    with other_machine(fleet):
+        fleet.do(f"adopt-store --key shop.key --receipts {fleet.store()}")
+        for file, folder in records_in(Path("/var/tmp")):
+            if file.name.endswith("-in-use") and folder.is_relative_to(fleet.folder.resolve()):
+                # A pipe can be opened, and takes no write at an offset.
+                file.unlink(), os.mkfifo(file, 0o600)
+        fleet.gate()
+    with suppress(OSError):
+        assert fleet.buy(gate)[0] != 200
+    until("the reason", lambda: "was not saved" in fleet.log("gate"))

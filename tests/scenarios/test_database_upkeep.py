@@ -1,11 +1,12 @@
 """A backup, a distant standby or a damaged answer does not stop a provider that sells from PostgreSQL."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from fleet import PRICE, until, within
-from meterline import new_call_id
+from fleet import PRICE, require, until, within
+from meterline import Wallet, new_call_id, paying_client
 from processes import Process
 from proxies import OnThread
 from servers import environment
@@ -69,3 +70,46 @@ def test_a_provider_goes_on_from_a_backup_while_a_hub_is_being_retired(fleet, sh
     assert said.code == 0 and "old copy" in said.err, said
     fleet.gate() if is_file else shop.start(0)
     fleet.sell(gate)
+
+
+class HoldsAnswers(OnThread):
+    """It takes a stored answer as slowly as a narrow link would: not at all, until `is_open` is set."""
+
+    is_open, waiting = False, None
+
+    def on_read(self, stream):
+        if not self.is_open and b"BaseHTTP" in stream.held:
+            self.waiting, stream.held = (stream, stream.held), b""
+
+    def on_wake(self):
+        stream, stream.held = self.waiting
+        super().on_wake()
+
+
+def test_an_instance_keeps_its_lease_while_it_sends_an_answer(fleet, shop):
+    fleet.launch()
+    database, link = shop.database, HoldsAnswers(fleet.address(), shop.database.address)
+    gate = shop.start(0, url=database.url().replace(database.address, link.address))
+    with ThreadPoolExecutor() as threads:
+        call = threads.submit(shop.buy, gate, 1)
+        until("the answer", lambda: link.waiting)
+        first = database.sql(lease := "SELECT until_ms FROM meterline.lease")
+        is_renewed = within(10, lambda: database.sql(lease) != first)
+        link.is_open = True
+        link.wake()
+        require(call.result()[0] == 200)
+    assert is_renewed
+
+
+def test_a_name_that_the_databases_encoding_lacks_stops_no_sale(fleet, shop):
+    fleet.launch()
+    shop.database.sql("DROP DATABASE shop", "postgres")
+    shop.database.sql("CREATE DATABASE shop OWNER shop ENCODING 'LATIN1' TEMPLATE template0", "postgres")
+    fleet.start_api()
+    fleet.write_gate_config(settings=f'store = "{shop.database.url()}"')
+    (file := fleet.folder / "gate.toml").write_text(file.read_text().replace("/work", "/\\u901a"))
+    fleet.spawn("gate", "gate gate.toml")
+    until("the gateway", lambda: "listening on" in fleet.log("gate"))
+    with paying_client(Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=PRICE)) as client:
+        assert client.get(f"http://{fleet.host}:8402/%E9%80%9A", timeout=20).text == "work"
+    assert [it["route"] for it in fleet.json(shop.line("sales"))["sold"]] == ["/%E9%80%9A"]

@@ -1,6 +1,12 @@
 """What a refund is paid from, and what it waits for."""
 
-from fleet import FEE, PRICE, Fleet
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+from protocol import Key
+
+from callers import Signer
+from fleet import FEE, PRICE, Fleet, until, within
 
 CREDIT = 200_000
 
@@ -20,3 +26,28 @@ def test_credit_that_only_a_presented_receipt_holds_is_refunded(fleet: Fleet) ->
     fleet.freeze()
     said = fleet.json(f"refund --to {gate} --key payer.key --account 0/0 --wait-s 140")
     assert (said["refunded"], fleet.balance("payer")) == (CREDIT, before + CREDIT - FEE)
+
+
+def test_idle_credit_goes_back_although_a_full_page_of_other_refunds_cannot_be_paid(fleet: Fleet) -> None:
+    """The ledger's fee is more than those signers' credit."""
+    fleet.launch(f"fee = {(fee := CREDIT - 1)}")
+    gate = fleet.gate()
+    keys = sorted((os.urandom(32) for _ in range(2220)), key=lambda seed: Key(seed).public)
+    (fleet.folder / "signers").write_text("\n".join(Key(it).public for it in keys))
+    opened = fleet.do(f"accounts open signers --deposit {2 * CREDIT} --hub 0 --key other.key")
+    accounts = dict(line.split(",")[:2] for line in opened.splitlines())
+    terms = fleet.offer(gate)
+
+    def prepay(index: int) -> None:
+        (file := fleet.folder / f"{index}.key").touch(0o600)
+        file.write_text(keys[index].hex())
+        credit = CREDIT if index >= 2200 else fee
+        signer = Signer(fleet, terms, gate, index, accounts[Key(keys[index]).public].removeprefix("0/"))
+        until("the account", lambda: fleet.buy(gate, signer.header(PRICE + credit))[0] == 200)
+
+    with ThreadPoolExecutor(8) as threads:
+        list(threads.map(prepay, range(len(keys))))
+    fleet.kill("gate")
+    before = fleet.balance("other")
+    fleet.gate(settings='refund_key_file = "payer.key"\nrefund_after_s = 1')
+    assert within(60, lambda: fleet.balance("other") == before + 20)

@@ -5,13 +5,16 @@ use std::{collections::BTreeMap, time::Duration};
 use futures_util::future::try_join_all;
 use meterline_client::{Client, Provider};
 use meterline_host::keyfile;
-use meterline_protocol::{Amount, Height, HubId, ledger::HubInfo};
+use meterline_protocol::{
+    Amount, Height, HubId, PublicKey,
+    ledger::{HubInfo, ProviderInfo},
+};
 use tokio::time::{Instant, sleep};
 
 use crate::{
     Error, Keeper, Location,
     hubs::Hubs,
-    payouts::{Payouts, Reading},
+    payouts::{Movement, Payouts, Reading},
     postgres::Database,
     sales::{Day, Trading},
     store::{HubView, Store},
@@ -21,6 +24,7 @@ use crate::{
 const BALANCE_INTERVAL: Duration = Duration::from_secs(10);
 /// Anyone may claim for a provider, so the payouts are read at least this often.
 const PAYOUTS_INTERVAL: Duration = Duration::from_secs(600);
+const BLOCKS_AT_ONCE: u64 = 64;
 
 pub struct Books {
     pub trading: Trading,
@@ -57,7 +61,7 @@ impl Books {
         for &hub in takings.keys() {
             views.extend(store.view(hub).await?.map(|view| (hub, view)));
         }
-        let reading = hubs.read_payouts().await?;
+        let reading = hubs.read_payouts(&payouts, Height(0)).await?;
         let us = keeper.provider().info().await?;
         let infos = client.ledger().hubs().await?;
         let presented = try_join_all(infos.iter().map(|info| hubs.presented(info))).await?;
@@ -101,26 +105,72 @@ impl Hubs {
     async fn note_payouts(&self, last: &mut Option<(Reading, Instant)>) -> Result<(), Error> {
         if let Some((last, at)) = last
             && at.elapsed() < PAYOUTS_INTERVAL
-            && self.provider.client().ledger().balance(last.key).await? == last.balance
+            && let (height, balance) = self.balance_of(last.key).await?
+            && balance == last.balance
         {
+            last.heights.1 = height;
             return Ok(());
         }
-        let reading = self.read_payouts().await?;
+        let unchanged_at = last.as_ref().map_or(Height(0), |(last, _)| last.heights.1);
+        let reading = self.read_payouts(&self.store.payouts().await?, unchanged_at).await?;
         self.store.note_payouts(Day::today(), reading.clone()).await?;
         *last = Some((reading, Instant::now()));
         Ok(())
     }
 
-    async fn read_payouts(&self) -> Result<Reading, Error> {
+    /// Blocks are read only if something has changed since it was `noted`, and none up to `unchanged_at`.
+    async fn read_payouts(&self, noted: &Payouts, unchanged_at: Height) -> Result<Reading, Error> {
         let ledger = self.provider.client().ledger();
         let first = ledger.reach(Height(0)).await?;
         let us = self.provider.info().await?;
-        let (balance, mut paid) = (ledger.balance(us.key).await?, BTreeMap::new());
+        let mut paid = BTreeMap::new();
         for info in ledger.hubs().await? {
             let sum = us.paid_by(info.id) + self.presented(&info).await?;
             paid.extend((sum > Amount::ZERO).then_some((info.id, sum)));
         }
-        Ok(Reading { heights: (first, ledger.reach(Height(0)).await?), key: us.key, balance, paid })
+        let (height, balance) = self.balance_of(us.key).await?;
+        let mut reading =
+            Reading { heights: (first, height), key: us.key, balance, paid, movements: Vec::new() };
+        if let Some(last) = noted.last().filter(|last| reading.is_news_after(last)) {
+            reading.movements =
+                self.movements(&us, last.heights.1.max(unchanged_at), height).await?;
+        }
+        Ok(reading)
+    }
+
+    /// A key's balance, and the last block that it includes.
+    async fn balance_of(&self, key: PublicKey) -> Result<(Height, Amount), Error> {
+        let ledger = self.provider.client().ledger();
+        let mut height = ledger.reach(Height(0)).await?;
+        let mut balance = ledger.balance(key).await?;
+        // It reads again only once, since a slow link may never fit between two blocks.
+        if ledger.block(Height(height.0 + 1)).await?.is_some() {
+            height = ledger.reach(Height(height.0 + 1)).await?;
+            balance = ledger.balance(key).await?;
+        }
+        Ok((height, balance))
+    }
+
+    /// Ours in the blocks `(after, last]`, back to the oldest that the ledger keeps.
+    async fn movements(
+        &self,
+        us: &ProviderInfo,
+        after: Height,
+        mut last: Height,
+    ) -> Result<Vec<Movement>, Error> {
+        let client = self.provider.client();
+        let (fee, mut movements) = (client.terms().await?.fee, Vec::new());
+        while last > after {
+            let before = last.0.saturating_sub(BLOCKS_AT_ONCE).max(after.0);
+            let reads = (before + 1..=last.0).map(|it| client.ledger().block(Height(it)));
+            let blocks = try_join_all(Vec::from_iter(reads)).await?;
+            for block in blocks.iter().flatten() {
+                let ours = |entry| Movement::of(entry, &block.header, us, fee);
+                movements.extend(block.entries.iter().filter_map(ours));
+            }
+            last = if blocks[0].is_some() { Height(before) } else { after };
+        }
+        Ok(movements)
     }
 
     /// What our presented receipts have been paid.

@@ -66,8 +66,10 @@ async fn move_to_database(provider: &Provider, file: &Path, url: &Url) -> Result
         store.check_position(us.last_store).await?;
         let copy = match earlier {
             Some(copy) => copy,
-            None => import.fill(store.export().await?).await?,
+            None => import.fill(&store).await?,
         };
+        // The transaction may land after this process has ended.
+        store.give_way_to(copy).await?;
         provider.advance_store(copy).await?;
     }
     import.finish().await

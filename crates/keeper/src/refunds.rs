@@ -69,14 +69,21 @@ struct Secured {
     is_final: bool,
 }
 
+/// When and where the search for idle credit goes on. A signer that cannot be paid stays idle.
+struct Search {
+    at: Instant,
+    after: Option<PublicKey>,
+}
+
 impl Keeper {
     /// Pays the refunds that payers ask for, and those of idle credit. The keeper must have been
     /// [opened to sell](Self::open_to_sell). All trouble is logged, and outlasted.
     pub async fn keep_refunding(&self, policy: &RefundPolicy) -> Infallible {
-        let (mut after, mut search_at, mut warn_at) = (None, Instant::now(), Instant::now());
+        let (mut after, mut warn_at) = (None, Instant::now());
+        let mut search = Search { at: Instant::now(), after: None };
         loop {
             let outcomes = [
-                self.request_for_idle(policy.idle, &mut search_at).await,
+                self.request_for_idle(policy.idle, &mut search).await,
                 self.begin_transfers(&policy.key, after).await,
                 self.send_transfers(&policy.key, &mut after).await,
             ];
@@ -112,14 +119,15 @@ impl Keeper {
         self.step(signer, RefundStep::Release).await
     }
 
-    async fn request_for_idle(&self, idle: Duration, search_at: &mut Instant) -> Result {
-        if Instant::now() < *search_at {
+    async fn request_for_idle(&self, idle: Duration, search: &mut Search) -> Result {
+        if Instant::now() < search.at {
             return Ok(());
         }
         let since_s = (Os.unix_ms() / 1000).saturating_sub(idle.as_secs()) as u32;
-        let signers = self.store().idle_signers(since_s, PAGE).await?;
-        if signers.len() < PAGE {
-            *search_at = Instant::now() + idle / SEARCHES_PER_PERIOD;
+        let signers = self.store().idle_signers(since_s, search.after, PAGE).await?;
+        search.after = signers.get(PAGE - 1).copied();
+        if search.after.is_none() {
+            search.at = Instant::now() + idle / SEARCHES_PER_PERIOD;
         }
         all(signers.into_iter().map(|it| self.step(it, RefundStep::RequestIfIdle { since_s })))
             .await

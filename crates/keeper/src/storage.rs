@@ -93,7 +93,7 @@ impl Storage {
                 after: Option<PublicKey>,
                 most: usize,
             ) -> Result<Vec<(PublicKey, OpenRefund)>>;
-            pub(crate) async fn idle_signers(&self, since_s: u32, most: usize) -> Result<Vec<PublicKey>>;
+            pub(crate) async fn idle_signers(&self, since_s: u32, after: Option<PublicKey>, most: usize) -> Result<Vec<PublicKey>>;
             pub(crate) async fn last_leap(&self) -> Result<Leap>;
             pub(crate) async fn leap(&self, last: Leap, next: Leap) -> Result<bool>;
             pub(crate) async fn trading(&self) -> Result<Trading>;

@@ -4,14 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use meterline_orders::{
-    CallId, Change, Command, Context, Effects, InstanceId, RETENTION_MS, Reply, Revenue,
+    CallId, Change, Command, Context, Effects, InstanceId, Item, Reply, Revenue,
 };
 use meterline_protocol::{
     Amount, Epoch, HubId, ProviderId, PublicKey, Receipt, Statement, Voucher,
 };
+use percent_encoding::{CONTROLS, utf8_percent_encode};
 use tokio::sync::oneshot;
 
 use super::{
+    head::Head,
     signer::Signer,
     snapshot::{Snapshot, Wanted},
     writes::{
@@ -24,7 +26,7 @@ use crate::{
     exposure::Takings,
     recovery::PairTakings,
     sales::{Day, Totals},
-    store::{Deposit, Purpose, Verdict, is_step_taken},
+    store::{Deposit, Purpose, Verdict, answer_expiry_ms, is_step_taken},
 };
 
 const HOUR_MS: u64 = 3600 * 1000;
@@ -83,6 +85,7 @@ pub fn wanted(requests: &[Request]) -> Wanted {
 pub struct Batch {
     snapshot: Snapshot,
     provider: ProviderId,
+    takes_any_text: bool,
     instance: InstanceId,
     attempts: BTreeMap<HubId, usize>,
     writes: Writes,
@@ -104,12 +107,13 @@ struct Unit {
 impl Batch {
     pub fn new(
         snapshot: Snapshot,
-        provider: ProviderId,
+        head: &Head,
         instance: InstanceId,
         attempts: BTreeMap<HubId, usize>,
     ) -> Self {
         let (writes, slack) = Default::default();
-        Self { snapshot, provider, instance, attempts, writes, slack }
+        let (provider, takes_any_text) = (head.owner.provider, head.takes_any_text);
+        Self { snapshot, provider, takes_any_text, instance, attempts, writes, slack }
     }
 
     /// Each request's outcome holds once the unit beside it has been saved.
@@ -159,7 +163,7 @@ impl Batch {
             return reply;
         }
         if let (Command::Finish { call, work, .. }, Some(answer)) = (command, answer) {
-            let until_ms = (now_ms + RETENTION_MS).saturating_add(work.time_to_pay_ms);
+            let until_ms = answer_expiry_ms(work, &reply.verdict, now_ms);
             let key = (unit.signer.key, *call);
             self.writes.answers.push(AnswerWrite::new(unit.number, key, answer, until_ms));
         }
@@ -189,12 +193,14 @@ impl Batch {
             self.keep(number, voucher, receipt, is_step_taken(&receipt.statement, &mut revenue));
         }
         for &Revenue { account, amount, .. } in revenue {
-            let takings = PairTakings::up_to(amount, unit.signer.rows.pairs[&account].newest);
+            let newest = unit.signer.rows.pairs.get(&account).map_or(Amount::ZERO, |it| it.newest);
+            let takings = PairTakings::up_to(amount, newest);
             self.writes.pairs.push(PairWrite::new(number, account, Epoch(0), takings));
         }
         for sale in sales {
             let (day, totals) = (Day::of(sale.unix_ms), Totals::from(&sale));
-            self.writes.sales.push(SaleWrite::new(number, day, &sale.item, sale.account, totals));
+            let item = if self.takes_any_text { sale.item } else { in_ascii(&sale.item) };
+            self.writes.sales.push(SaleWrite::new(number, day, &item, sale.account, totals));
         }
     }
 
@@ -247,4 +253,10 @@ impl Batch {
         }
         result
     }
+}
+
+/// A character that the database's encoding lacks would fail the whole batch.
+fn in_ascii(item: &Item) -> Item {
+    let escape = |name| utf8_percent_encode(name, CONTROLS).to_string();
+    Item::new(&escape(&item.route), item.model.as_deref().map(escape).as_deref())
 }

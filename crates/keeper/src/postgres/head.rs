@@ -64,6 +64,8 @@ pub struct Head {
     home: String,
     place: String,
     refusal: Option<String>,
+    /// Whether its encoding has every character.
+    pub takes_any_text: bool,
 }
 
 impl Head {
@@ -111,7 +113,9 @@ impl Head {
         if db.query(find, &[]).await?.is_empty() {
             return Ok(None);
         }
-        let rows = db.query("SELECT format, body, refusal FROM meterline.store", &[]).await?;
+        let sql = "SELECT format, body, refusal, getdatabaseencoding() IN ('UTF8', 'SQL_ASCII')
+                   FROM meterline.store";
+        let rows = db.query(sql, &[]).await?;
         let [row] = &rows[..] else { return Err(damaged("store")) };
         let format: i32 = row.try_get(0)?;
         if format != FORMAT {
@@ -120,7 +124,13 @@ impl Head {
             )));
         }
         let (owner, home) = unseal("store", format, row.try_get(1)?)?;
-        Ok(Some(Self { owner, home, place: place(db).await?, refusal: row.try_get(2)? }))
+        Ok(Some(Self {
+            owner,
+            home,
+            place: place(db).await?,
+            refusal: row.try_get(2)?,
+            takes_any_text: row.try_get(3)?,
+        }))
     }
 
     /// Why it may take no payments, if so.

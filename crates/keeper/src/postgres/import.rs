@@ -13,9 +13,12 @@ use super::{
     hubs,
     recovery::{ADD_ATTEMPT, attempt_key, bare_pairs_name, request_name},
     signer::{self, Signer},
-    writes::{PairWrite, ReceiptWrite, ReceivedWrite, SaleWrite, StepWrite},
+    writes::{AnswerWrite, PairWrite, ReceiptWrite, ReceivedWrite, SaleWrite, StepWrite},
 };
-use crate::{Error, store::Export};
+use crate::{
+    Error,
+    store::{Export, Store},
+};
 
 const UNFINISHED: &str = "its migration was not finished: run `meterline migrate-store` again";
 /// The record that says which file, at which position, the database was filled from.
@@ -49,7 +52,8 @@ impl Import {
     }
 
     /// It is one transaction. Returns the copy's first position.
-    pub async fn fill(&self, contents: Export) -> Result<StorePosition, Error> {
+    pub async fn fill(&self, store: &Store) -> Result<StorePosition, Error> {
+        let contents = store.export().await?;
         let Export { ledger, provider, position, next_generation: generation, .. } = contents;
         let (db, owner) = (&self.db, Owner { ledger, provider, name: position.store, generation });
         self.run(async {
@@ -60,11 +64,21 @@ impl Import {
             write_evidence(db, &contents).await?;
             write_bare_vouchers(db, &contents).await?;
             write_sales(db, &contents).await?;
-            write_signers(db, contents).await?;
-            db.script("COMMIT").await?;
-            Ok(StorePosition { generation, ..position })
+            write_signers(db, contents).await
         })
-        .await
+        .await?;
+        let mut after = 0;
+        while let answers = store.answers_after(after).await?
+            && let Some(last) = answers.last()
+        {
+            after = last.id;
+            let sql = "INSERT INTO answer SELECT call, signer, body, until_ms FROM unnest($1::answer_write[])
+                       ON CONFLICT DO NOTHING";
+            let rows = answers.iter().map(|it| AnswerWrite::new(0, it.key, &it.body, it.until_ms));
+            self.run(insert(db, sql, &Vec::from_iter(rows))).await?;
+        }
+        self.run(db.script("COMMIT")).await?;
+        Ok(StorePosition { generation, ..position })
     }
 
     /// Lets the copy take payments.

@@ -73,6 +73,8 @@ struct Shared {
     /// The writer's. Its id is also this instance's.
     orders: Session,
     records: Session,
+    /// It renews the lease while the writer is held up.
+    renewals: Session,
     /// For statements that can take long.
     scans: Session,
     /// Whether this process keeps a lease.
@@ -88,10 +90,21 @@ struct Shared {
 impl Shared {
     fn new(url: Url, head: Head) -> Self {
         let target = Arc::new(Target { url, head, timeline: Mutex::default() });
-        let [orders, records, scans] = [PATIENCE, PATIENCE, SCAN_PATIENCE]
+        let [orders, records, renewals, scans] = [PATIENCE, PATIENCE, PATIENCE, SCAN_PATIENCE]
             .map(|patience| Session::new(target.clone(), patience));
         let (is_selling, lease, figures, outage, failure) = Default::default();
-        Self { target, orders, records, scans, is_selling, lease, figures, outage, failure }
+        Self {
+            target,
+            orders,
+            records,
+            renewals,
+            scans,
+            is_selling,
+            lease,
+            figures,
+            outage,
+            failure,
+        }
     }
 
     fn check(&self) -> Result<(), Error> {

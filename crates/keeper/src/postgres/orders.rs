@@ -26,7 +26,7 @@ const SURVEY: &str = "
     UNION ALL (SELECT signer, id, NULL, 0 FROM call WHERE deadline_ms <= (SELECT now_ms())
         ORDER BY deadline_ms LIMIT $1)
     UNION ALL (SELECT signer, id, NULL, 0 FROM call WHERE instance <> $2
-        AND instance <> ALL (ARRAY(SELECT instance FROM lease WHERE until_ms + $3 > now_ms())) LIMIT $1)";
+        AND instance <> ALL (ARRAY(SELECT instance FROM lease WHERE until_ms > least($3, now_ms()))) LIMIT $1)";
 const SUMS: &str =
     "SELECT coalesce(sum(unspent), 0)::int8, coalesce(sum(calls), 0)::int8, count(*) FROM signer";
 
@@ -104,11 +104,14 @@ impl Database {
     pub(crate) async fn idle_signers(
         &self,
         since_s: u32,
+        after: Option<PublicKey>,
         most: usize,
     ) -> Result<Vec<PublicKey>, Error> {
-        let sql = "SELECT key FROM signer WHERE idle_since_s <= $1 LIMIT $2";
+        let sql =
+            "SELECT key FROM signer WHERE idle_since_s <= $1 AND key > $2 ORDER BY key LIMIT $3";
+        let (after, most) = (after.as_ref().map(encode).unwrap_or_default(), most as i64);
         let read = async {
-            let rows = self.shared.scans.query(sql, &[&i64::from(since_s), &(most as i64)]).await?;
+            let rows = self.shared.scans.query(sql, &[&i64::from(since_s), &after, &most]).await?;
             rows.iter().map(|row| decode("signer", row.try_get(0)?)).collect()
         };
         self.shared.checked(read).await
@@ -118,9 +121,9 @@ impl Database {
 impl Shared {
     async fn survey(&self) -> Result<Survey> {
         let mut survey = Survey::default();
-        let grace_ms = self.lease.lock().grace(Instant::now()).as_millis() as i64;
+        let horizon_ms = self.lease.lock().horizon_ms(Instant::now());
         let (most, us) = (Survey::MAX_CALLS as i64, self.orders.id());
-        for row in self.records.query(SURVEY, &[&most, &us, &grace_ms]).await? {
+        for row in self.records.query(SURVEY, &[&most, &us, &horizon_ms]).await? {
             let Some(signer) = row.try_get(0)? else { continue };
             let signer = decode("signer", signer)?;
             if let Some(call) = row.try_get(1)? {

@@ -143,6 +143,11 @@ impl Turn<'_> {
         Ok(rows[0].try_get(0)?)
     }
 
+    /// The database's time at the last commit.
+    pub fn confirmed_ms(&self) -> i64 {
+        self.state.confirmed_ms
+    }
+
     async fn try_query(
         &mut self,
         sql: &'static str,

@@ -1,9 +1,6 @@
 //! All that one batch needs from the database, read by one statement.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use meterline_orders::{CallId, InstanceId, Rows};
 use meterline_protocol::{HubId, PublicKey};
@@ -21,7 +18,7 @@ use crate::{exposure::Takings, store::Step};
 
 const READ: &str = "
     SELECT 'now', NULL::bytea, NULL::bytea, checked_now_ms(), NULL::int4
-    UNION ALL SELECT 'lease', NULL, NULL, instance, NULL FROM lease WHERE until_ms + $1 > now_ms()
+    UNION ALL SELECT 'lease', NULL, NULL, instance, NULL FROM lease WHERE until_ms > least($1, now_ms())
     UNION ALL SELECT 'signer', key, body, version, NULL FROM signer WHERE key = ANY ($2)
     UNION ALL SELECT 'call', signer || id, body, NULL, NULL
         FROM unnest($3::bytea[], $4::bytea[]) AS wanted (signer, id) JOIN call USING (signer, id)
@@ -48,14 +45,13 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    /// `grace` is added to every lease.
-    pub async fn read(turn: &mut Turn<'_>, wanted: Wanted, grace: Duration) -> Result<Self> {
+    /// The horizon is that of the [leases](super::lease::Lease::horizon_ms).
+    pub async fn read(turn: &mut Turn<'_>, wanted: Wanted, horizon_ms: i64) -> Result<Self> {
         let signers = Vec::from_iter(wanted.signers.iter().map(encode));
         let (callers, calls): (Vec<_>, Vec<_>) =
             wanted.calls.iter().map(|(signer, call)| (encode(signer), encode(call))).unzip();
         let hubs = Vec::from_iter(wanted.hubs.iter().map(|hub| i32::from(hub.0)));
         let steps = Vec::from_iter(wanted.steps.into_iter().map(StepWrite::key));
-        let grace_ms = grace.as_millis() as i64;
         let new_signer = |key| (key, Signer::new(key, Rows::default()));
         let mut snapshot = Self {
             signers: wanted.signers.into_iter().map(new_signer).collect(),
@@ -63,7 +59,7 @@ impl Snapshot {
             ..Self::default()
         };
         let mut rows =
-            turn.query(READ, &[&grace_ms, &signers, &callers, &calls, &hubs, &steps]).await?;
+            turn.query(READ, &[&horizon_ms, &signers, &callers, &calls, &hubs, &steps]).await?;
         rows.sort_by_key(|row| row.get::<_, &str>(0) == "call");
         rows.iter().try_for_each(|row| snapshot.add(row))?;
         Ok(snapshot)

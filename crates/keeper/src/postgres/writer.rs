@@ -3,6 +3,7 @@
 
 use std::{
     collections::VecDeque,
+    convert::Infallible,
     sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
 };
@@ -11,7 +12,7 @@ use meterline_host::{Os, System};
 use meterline_orders::InstanceId;
 use tokio::{
     sync::mpsc,
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_postgres::types::ToSql;
 
@@ -97,20 +98,23 @@ impl Writer {
         let mut turn = shared.orders.turn().await?;
         let (count, renews) = (pick_batch(&mut self.waiting, Request::answer_len), renews());
         let requests = &self.waiting.make_contiguous()[..count];
-        let grace = shared.lease.lock().grace(began);
-        let snapshot = Snapshot::read(&mut turn, batch::wanted(requests), grace).await?;
+        let horizon_ms = shared.lease.lock().horizon_ms(began);
+        let snapshot = Snapshot::read(&mut turn, batch::wanted(requests), horizon_ms).await?;
         let instance = InstanceId(shared.orders.id().cast_unsigned());
         let attempts = {
             let mut figures = shared.figures.lock();
             figures.taken.extend(snapshot.takings.iter().map(|(hub, it)| (*hub, it.total)));
             figures.attempts.clone()
         };
-        let batch = Batch::new(snapshot, shared.target.head.owner.provider, instance, attempts);
+        let batch = Batch::new(snapshot, &shared.target.head, instance, attempts);
         let (writes, outcomes) = batch.run(requests);
 
         let mut lost = Vec::new();
         if renews || is_probe || !writes.is_empty() {
-            lost = self.write(&mut turn, &writes, renews).await?;
+            lost = tokio::select! {
+                lost = self.write(&mut turn, &writes, renews) => lost?,
+                never = keep_lease(&shared), if !writes.answers.is_empty() => match never {},
+            };
             (self.last_commit, self.last_commit_took) = (Instant::now(), began.elapsed());
         }
         if was_down && writes.is_empty() {
@@ -118,7 +122,7 @@ impl Writer {
             *shared.outage.lock() = None;
         }
         if renews {
-            shared.lease.lock().note_renewal(Instant::now());
+            shared.lease.lock().note_renewal(Instant::now(), turn.confirmed_ms());
         }
         for (mut request, (unit, outcome)) in
             Vec::from_iter(self.waiting.drain(..count)).into_iter().zip(outcomes)
@@ -154,6 +158,19 @@ impl Writer {
             [signers, calls, answers, sales, bounds, revenue, received, receipts, pairs, steps];
         turn.commit(WRITE, &[&[&version as _, &lease_ms as _, &turn_ms as _][..], &rows].concat())
             .await
+    }
+}
+
+/// Large answers can take longer to send than the lease lasts.
+async fn keep_lease(shared: &Shared) -> Infallible {
+    let sql = "UPDATE lease SET until_ms = now_ms() + $2 WHERE instance = $1 RETURNING now_ms()";
+    let (instance, lease_ms) = (shared.orders.id(), LEASE.as_millis() as i64);
+    loop {
+        sleep(RENEWAL_INTERVAL).await;
+        // The commit itself reports an outage.
+        if let Ok([row]) = shared.renewals.query(sql, &[&instance, &lease_ms]).await.as_deref() {
+            shared.lease.lock().note_renewal(Instant::now(), row.get(0));
+        }
     }
 }
 

@@ -17,8 +17,16 @@ pub const MAX_BYTES: u64 = 1 << 30;
 const DISK_PARTS: u64 = 4;
 /// What an answer counts for besides its body. This bounds their number, and so the index.
 const ROW_BYTES: u64 = 512;
+const PAGE_BYTES: u64 = 4 << 20;
 
 pub type Key = (PublicKey, CallId);
+
+pub struct Answer {
+    pub id: i64,
+    pub key: Key,
+    pub body: Vec<u8>,
+    pub until_ms: u64,
+}
 
 /// An index of the table, in the selling process's memory. One on disk would cost a page an answer.
 pub struct Answers {
@@ -113,6 +121,23 @@ pub fn read(db: &Connection, key: Key, id: i64) -> Result<Option<Vec<u8>>> {
         return Ok(None);
     }
     Ok(Some(body))
+}
+
+pub fn read_after(db: &Connection, id: i64) -> Result<Vec<Answer>> {
+    let mut select =
+        db.prepare("SELECT id, call, until_ms FROM answers WHERE id > ? ORDER BY id")?;
+    let (mut rows, mut page, mut bytes) = (select.query([id])?, Vec::new(), 0);
+    while bytes < PAGE_BYTES
+        && let Some(row) = rows.next()?
+    {
+        let (id, key, until_ms) = <(i64, Vec<u8>, i64)>::try_from(row)?;
+        let key = db::decode(&key)?;
+        if let Some(body) = read(db, key, id)? {
+            bytes += body.len() as u64 + ROW_BYTES;
+            page.push(Answer { id, key, body, until_ms: until_ms.cast_unsigned() });
+        }
+    }
+    Ok(page)
 }
 
 fn checksum((signer, call): Key, body: &[u8]) -> u32 {

@@ -10,6 +10,7 @@ use rusqlite::Connection;
 
 use super::{
     Accounts, HubView, Store,
+    answers::{self, Answer},
     db::{self, DueSince, Singleton, Table},
     retries::{self, Step},
     state::{self, Kept, Loaded},
@@ -22,7 +23,7 @@ use crate::{
     sales::{Day, Sales},
 };
 
-/// All of a store but its stored answers, which any store may drop.
+/// All of a store but its stored answers.
 pub(crate) struct Export {
     pub ledger: LedgerId,
     pub provider: ProviderId,
@@ -46,6 +47,11 @@ pub(crate) struct Export {
 }
 
 impl Store {
+    /// The next few stored answers. All of them together may not fit in memory.
+    pub(crate) async fn answers_after(&self, id: i64) -> Result<Vec<Answer>, Error> {
+        self.read(move |db| answers::read_after(db, id)).await
+    }
+
     /// The caller has the store [to itself](Self::prepare_to_move).
     pub(crate) async fn export(&self) -> Result<Export, Error> {
         let read =

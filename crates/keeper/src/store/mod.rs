@@ -56,7 +56,7 @@ pub(crate) use self::{
     convert::Merger,
     export::Export,
     hubs::HubView,
-    output::is_step_taken,
+    output::{answer_expiry_ms, is_step_taken},
     retries::Step,
     state::{Kept, keep_higher},
 };
@@ -429,6 +429,9 @@ fn open_checked(
     let mut witness = Witness::default();
     if old_copy != OldCopy::Ignore {
         witness = Witness::open(file, owner, || Ok(Head::load(&db)?.log_end))?;
+        if position::Successor::of(&db, owner)?.is_some() {
+            witness = witness.while_migrating();
+        }
     }
     if old_copy == OldCopy::Refuse {
         witness.check()?;

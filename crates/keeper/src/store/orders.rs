@@ -160,15 +160,18 @@ impl Store {
         Ok(signers.into_iter().filter_map(|it| Some((it, shards.open_refund(it)?))).collect())
     }
 
-    /// Up to `most` of the signers that have had credit to refund, and no change to it, since then.
+    /// The next `most` signers that have had credit to refund, and no change to it, since then.
     pub(crate) async fn idle_signers(
         &self,
         since_s: u32,
+        after: Option<PublicKey>,
         most: usize,
     ) -> std::result::Result<Vec<PublicKey>, Error> {
         self.blocking(move |shared| {
             let Some(Seller { shards, .. }) = shared.seller.get() else { return Ok(Vec::new()) };
-            Ok(shards.find(most, |table| table.idle_since(since_s).take(most).collect()))
+            Ok(shards.find(most, |table| {
+                table.idle_since(since_s).filter(|it| Some(*it) > after).collect()
+            }))
         })
         .await
     }

@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use meterline_orders::{Command, Effects, Item, RETENTION_MS, Reply, Revenue, Table, Verdict};
+use meterline_orders::{
+    Command, Effects, Item, RETENTION_MS, Reply, Revenue, Table, Verdict, Work,
+};
 use meterline_protocol::{AccountId, Amount, HubId, PublicKey, Receipt, Statement};
 use tokio::sync::oneshot;
 
@@ -79,12 +81,16 @@ impl Output {
         if let (Some(answer), Command::Finish { call, work, .. }) =
             (request.answer.clone(), &request.command)
         {
-            let is_due = matches!(verdict, Verdict::Due { .. });
-            let wait_ms = if is_due { work.time_to_pay_ms } else { 0 };
-            let until_ms = (now_ms + RETENTION_MS).saturating_add(wait_ms);
+            let until_ms = answer_expiry_ms(work, verdict, now_ms);
             self.answers.push(((request.signer, *call), answer, until_ms));
         }
     }
+}
+
+/// Until when a finished call's answer is kept.
+pub fn answer_expiry_ms(work: &Work, verdict: &Verdict, now_ms: u64) -> u64 {
+    let wait_ms = if matches!(verdict, Verdict::Due { .. }) { work.time_to_pay_ms } else { 0 };
+    (now_ms + RETENTION_MS).saturating_add(wait_ms)
 }
 
 /// Whether a command's revenue is just the step of this receipt. If so, it is removed.

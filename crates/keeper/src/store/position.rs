@@ -8,7 +8,7 @@ use rusqlite::Connection;
 
 use super::{
     Shared, Store,
-    db::{self, Fault, Head, Singleton},
+    db::{self, Fault, Head, Owner, Singleton},
     explain,
     witness::{Witness, old_copy},
 };
@@ -30,6 +30,22 @@ impl Singleton for Leaps {
     /// Only a store that has refunded has this record.
     fn load(db: &Connection) -> db::Result<Self> {
         Self::load_or_default(db)
+    }
+}
+
+/// The first position of the copy in PostgreSQL that is to take the file's place.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Successor(Option<StorePosition>);
+
+impl Singleton for Successor {
+    const ID: u64 = 9;
+}
+
+impl Successor {
+    /// Its generation, unless the file has been adopted or restored since.
+    pub fn of(db: &Connection, owner: Owner) -> db::Result<Option<u64>> {
+        let ours = Self::load_or_default(db)?.0.filter(|it| it.store == owner.instance);
+        Ok(ours.map(|it| it.generation).filter(|it| *it > owner.restored))
     }
 }
 
@@ -69,24 +85,33 @@ impl Store {
     /// Keeps other processes out for as long as the store is open. It refuses a copy that this machine
     /// knows to be old.
     pub(crate) async fn prepare_to_move(&self) -> Result<(), Error> {
-        if !self.shared.witness.is_missing() {
+        if !self.shared.witness.needs_word() {
             self.check_newest()?;
         }
         self.blocking(Shared::exclude_others).await?;
         self.synced().await
     }
 
+    /// Keeps the file from selling again, before the ledger is asked to put `copy` in its place.
+    pub(crate) async fn give_way_to(&self, copy: StorePosition) -> Result<(), Error> {
+        let save = move |db: &Connection, _: &mut Head| Successor(Some(copy)).save(db);
+        self.blocking(move |shared| db::commit(&mut shared.writer.lock(), save)).await?;
+        self.synced().await
+    }
+
     /// Gives a store from another machine a new generation, and a witness here. It must then be
     /// opened again. Any other store is left as it is.
     pub(crate) async fn adopt(self) -> Result<(), Error> {
-        if !self.shared.witness.is_missing() {
+        if !self.shared.witness.needs_word() {
             return Ok(());
         }
         self.blocking(|shared| {
             // The new generation would make an old copy of the store for whoever is using it.
             shared.exclude_others()?;
             shared.presence.lock_shared()?;
-            let owner = shared.owner.next_generation();
+            let successor = Successor::of(&shared.writer.lock(), shared.owner)?;
+            let restored = successor.unwrap_or(shared.owner.restored);
+            let owner = Owner { restored, ..shared.owner }.next_generation();
             Witness::create(&shared.file, owner);
             db::commit(&mut shared.writer.lock(), |db, _| owner.save(db))
         })

@@ -36,6 +36,7 @@ pub struct Witness {
 /// Why a store may not be the newest copy.
 enum Doubt {
     Unknown,
+    Migrating,
     Replaced,
     Behind { witnessed: u64, found: u64 },
 }
@@ -81,9 +82,19 @@ impl Witness {
         Ok(Self { doubt: Some(doubt), ..Self::default() })
     }
 
-    /// Whether this machine has no record of the store.
-    pub fn is_missing(&self) -> bool {
-        matches!(self.doubt, Some(Doubt::Unknown))
+    /// For a store whose move into PostgreSQL has begun.
+    pub fn while_migrating(self) -> Self {
+        match self.doubt {
+            None | Some(Doubt::Unknown) => {
+                Self { doubt: Some(Doubt::Migrating), ..Self::default() }
+            }
+            Some(_) => self,
+        }
+    }
+
+    /// Whether only its provider can say that the store is the newest copy.
+    pub fn needs_word(&self) -> bool {
+        matches!(self.doubt, Some(Doubt::Unknown | Doubt::Migrating))
     }
 
     /// Fails unless the store is the newest copy.
@@ -95,6 +106,11 @@ impl Witness {
                  /dev/shm or /var/tmp. Run this as its gateway's user, and in that gateway's \
                  container. Only if the gateway has moved here, and these are its newest files, \
                  run `meterline adopt-store` here (docs/store.md)"
+                    .into(),
+            ),
+            Some(Doubt::Migrating) => Fault::Other(
+                "it is an old copy: it was moved into PostgreSQL. If that was interrupted, run \
+                 `meterline migrate-store --to` again, or `meterline adopt-store` to keep the file"
                     .into(),
             ),
             Some(Doubt::Replaced) => {

@@ -124,7 +124,7 @@ impl Merger {
         if !old.is_backup {
             position::check(old.owner.position(old.log_end), &Leap::default(), self.position)?;
             let witness = Witness::open(file, old.owner, || Ok(old.log_end))?;
-            if !witness.is_missing() {
+            if !witness.needs_word() {
                 witness.check()?;
             }
         }

@@ -1,0 +1,44 @@
+"""A move from a file into PostgreSQL keeps everything, and never leaves two stores or none."""
+
+import signal
+
+import pytest
+
+from fleet import FEE, PRICE, require
+from meterline import new_call_id
+from test_backups import on_credit, starts
+
+
+def migration(fleet, shop):
+    return f"migrate-store --key shop.key --receipts {fleet.store()} --to {shop.database.url()}"
+
+
+@pytest.mark.parametrize("keeps_the_file", [False, True])
+def test_a_file_does_not_sell_while_the_ledger_may_yet_record_its_move(fleet, shop, keeps_the_file):
+    """The command stops for want of a fee, just where an interruption would leave its transaction under way."""
+    fleet.launch()
+    shop.sell(gate := fleet.gate(), 2)
+    fleet.kill("gate", how=signal.SIGTERM)
+    fleet.do(f"transfer {fleet.balance('shop') - FEE} --to {fleet.keys['other']} --key shop.key")
+    require(fleet.run(migration(fleet, shop)).code != 0)
+    fleet.do(f"transfer 1000000 --to {fleet.keys['shop']} --key other.key")
+    assert not starts(fleet, "gate") and "migrate-store" in fleet.log("gate")
+    if keeps_the_file:
+        fleet.do(f"adopt-store --key shop.key --receipts {fleet.store()}")
+        assert "migrate-store" in shop.refusal()
+        fleet.gate()
+    else:
+        fleet.do(migration(fleet, shop))
+        shop.start(0)
+    assert [fleet.buy(gate, on_credit(fleet, gate))[0] for _ in range(2)] == [200, 402]
+
+
+def test_a_stored_answer_can_be_fetched_after_the_move(fleet, shop):
+    fleet.launch()
+    gate, call = fleet.gate(), new_call_id()
+    fleet.sell(gate, shop.signer(gate).header(PRICE, call=call, seq=1))
+    fleet.kill("gate", how=signal.SIGTERM)
+    fleet.do(migration(fleet, shop))
+    shop.start(0)
+    assert fleet.buy(gate, shop.signer(gate).header(PRICE, call=call, seq=2)) == (200, "work")
+    assert shop.books() == (PRICE, PRICE)
