@@ -2,7 +2,7 @@
 
 State: fixed
 Found by: a review of the documented limits
-Cost: A block and one fee of the hot key for each round of refunds. Release 0.2.0 takes a file that has refunded since for an old copy.
+Cost: Two blocks and two fees of the hot key for each round of refunds. Of two copies that both run, the first to refund makes the other old, even if that has more sales. Release 0.2.0 takes a file that has refunded since for an old copy.
 
 A machine's snapshot, a base backup or a standby that lagged passed as the store if it was newer than the last position on the ledger. It then paid out credit that the store had already refunded.
 Instances also sent any transfer that they could read, although a primary that has restarted shows commits which its standby lacks. An independent test showed that a promotion then paid it again.
@@ -16,7 +16,7 @@ Now no transfer is sent until the ledger has a position from after the commit th
 | Keep a list of the positions that this copy has recorded | An instance of the earlier release would record one that is not listed, and so condemn its own store. |
 | **Leap ahead by a random distance of over 2^32, and record that** | Chosen. No traffic catches up. A copy that leaps too finds the other's position above its own, or among those that it skipped. |
 
-The ledger keeps the higher position and compares nothing. So two copies that both run can still both refund, if one's position is on its way to the ledger for all the time that the other takes to record its own and read it back.
-The ledger also keeps only the last store's position. A machine's old snapshot therefore passes again if its provider names another store, and then runs `forget-store` for the snapshot.
+An independent test broke the first version twice. With one leap, a second primary whose link to the ledger stalled for 6 s landed its position late, hid the first one's, and refunded again in three runs of four. So there are now two leaps.
+And a restored database kept its last leap while its position went back, so it took itself for an old copy. A restore now drops that record. [Two cases](bug-new-old-copy-refunds-after-two-faults.md) are still open.
 
-Tests: `test_a_copy_of_a_database_does_not_refund_again`, `test_a_machine_that_is_restored_with_its_file_does_not_refund_again`, `test_a_refund_needs_no_money_on_the_hot_key` and `two_copies_that_leap_each_notice_the_other_and_not_themselves`.
+Tests: `test_a_copy_of_a_database_does_not_refund_again`, `test_a_machine_that_is_restored_with_its_file_does_not_refund_again`, `test_a_restored_database_that_had_refunded_refunds_new_credit`, `test_a_refund_needs_no_money_on_the_hot_key` and `two_copies_that_leap_each_notice_the_other_and_not_themselves`.

@@ -73,17 +73,14 @@ def test_a_provider_goes_on_from_a_backup_while_a_hub_is_being_retired(fleet, sh
 
 
 class HoldsAnswers(OnThread):
-    """It takes a stored answer as slowly as a narrow link would: not at all, until `is_open` is set."""
+    """A commit with an answer waits here until `is_open` is set, as if the link were narrow."""
 
-    is_open, waiting = False, None
+    is_open = has_held = False
 
-    def on_read(self, stream):
-        if not self.is_open and b"BaseHTTP" in stream.held:
-            self.waiting, stream.held = (stream, stream.held), b""
-
-    def on_wake(self):
-        stream, stream.held = self.waiting
-        super().on_wake()
+    def holds_back(self, stream):
+        holds = not self.is_open and b"BaseHTTP" in stream.held
+        self.has_held |= holds
+        return holds
 
 
 def test_an_instance_keeps_its_lease_while_it_sends_an_answer(fleet, shop):
@@ -92,7 +89,7 @@ def test_an_instance_keeps_its_lease_while_it_sends_an_answer(fleet, shop):
     gate = shop.start(0, url=database.url().replace(database.address, link.address))
     with ThreadPoolExecutor() as threads:
         call = threads.submit(shop.buy, gate, 1)
-        until("the answer", lambda: link.waiting)
+        until("the answer", lambda: link.has_held)
         first = database.sql(lease := "SELECT until_ms FROM meterline.lease")
         is_renewed = within(10, lambda: database.sql(lease) != first)
         link.is_open = True

@@ -8,6 +8,7 @@ import pytest
 
 from file_systems import records_in
 from fleet import FEE, PRICE, require, until
+from test_stores import back_up, restore
 
 CALLS = 801
 CREDIT = (CALLS - 1) * PRICE
@@ -54,7 +55,7 @@ def test_a_copy_of_a_database_does_not_refund_again(fleet, shop, copy):
     assert_refuses_to_refund(fleet, shop.names[1], f"http://{fleet.host}:8403")
 
 
-def test_a_machine_that_is_restored_with_its_file_does_not_refund_again(fleet):
+def refund_and_restore_the_machine(fleet):
     fleet.launch()
     gate = fleet.gate(settings=REFUNDS)
     fleet.sell(gate, fleet.payment(gate, CALLS * PRICE))
@@ -72,6 +73,11 @@ def test_a_machine_that_is_restored_with_its_file_does_not_refund_again(fleet):
     snapshot.rename(data)
     for file, content in records.items():
         file.write_bytes(content)
+    return gate
+
+
+def test_a_machine_that_is_restored_with_its_file_does_not_refund_again(fleet):
+    gate = refund_and_restore_the_machine(fleet)
     fleet.spawn("restored", "gate gate.toml")
     assert_refuses_to_refund(fleet, "restored", gate)
     assert "the ledger shows" in fleet.log("restored")
@@ -99,3 +105,36 @@ def test_a_refund_needs_no_money_on_the_hot_key(fleet):
     fleet.do(f"transfer {fleet.balance('shop') - FEE} --to {fleet.keys['owner']} --key shop.key")
     fleet.sell(gate, fleet.payment(gate, CALLS * PRICE))
     assert (refund(fleet, gate), fleet.balance("payer")) == (CREDIT, before + CREDIT - FEE)
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-old-copy-refunds-after-two-faults.md")
+def test_a_machines_snapshot_that_is_named_after_another_store_does_not_refund_again(fleet, trigger):
+    """Trigger: its file is named as it is. Else a backup of it."""
+    refund_and_restore_the_machine(fleet)
+    fleet.do("forget-store --key shop.key")
+    fleet.gate("next"), fleet.kill("next")
+    if not trigger:
+        back_up(fleet, "gate"), restore(fleet, "gate")
+    fleet.do("forget-store --key shop.key")
+    assert refund(fleet, fleet.gate(settings=REFUNDS)) == 0
+
+
+def test_a_restored_database_that_had_refunded_refunds_new_credit(fleet, shop):
+    fleet.launch()
+    shop.sell(gate := shop.start(0, REFUNDS), CALLS)
+    for total in range(1, 31):
+        shop.sell(gate, CALLS + total)
+    require(refund(fleet, gate) == CREDIT)
+    shop.kill(0), shop.database.dump(), shop.database.restore()
+    shop.do("forget-store")
+    shop.sell(shop.start(0, REFUNDS), 2 * CALLS + 30)
+    assert refund(fleet, gate) == CREDIT
+
+
+def test_a_sound_database_of_the_earlier_release_keeps_its_credit_when_it_is_forgotten(fleet, shop):
+    fleet.launch()
+    shop.sell(shop.start(0), CALLS)
+    shop.database.sql("DELETE FROM meterline.record WHERE name = 'server run'")
+    shop.start(1), shop.kill(0, 1)
+    shop.do("forget-store")
+    assert refund(fleet, shop.start(0, REFUNDS)) == CREDIT

@@ -3,6 +3,9 @@
 //! A position counts commits, so a copy that runs beside its store could simply catch up. Before a
 //! refund is sent, the position therefore leaps ahead, by a random distance that no traffic covers.
 //! Any other copy then finds the ledger's position above its own, or among those that it has skipped.
+//!
+//! The ledger keeps the higher position, so one that arrives late could hide another copy's. Each refund
+//! therefore waits for two leaps, which together are longer than any one.
 
 use std::ops::Range;
 
@@ -27,6 +30,8 @@ pub struct Leap {
     pub height: Height,
     /// The store held these before it leapt. The newest come first.
     transfers: Vec<TransactionId>,
+    /// Those of the leap before it.
+    covered: Vec<TransactionId>,
 }
 
 impl Leap {
@@ -42,11 +47,11 @@ impl Leap {
         let skipped = from.records + MIN_DISTANCE / 2..from.records + distance;
         let earlier = self.transfers.iter().filter(|it| !transfers.contains(it));
         let transfers = transfers.iter().chain(earlier).copied().take(MAX_TRANSFERS).collect();
-        Self { distance, skipped, height, transfers }
+        Self { distance, skipped, height, transfers, covered: self.transfers.clone() }
     }
 
     pub fn covers(&self, transfer: &TransactionId) -> bool {
-        self.transfers.contains(transfer)
+        self.covered.contains(transfer)
     }
 
     /// Whether the ledger's `last` position is from after this leap.
@@ -70,6 +75,18 @@ mod tests {
 
     fn at(records: u64) -> StorePosition {
         StorePosition { store: 7, generation: 0, records }
+    }
+
+    #[test]
+    fn a_transfer_is_covered_only_beyond_the_reach_of_another_copys_late_leap() {
+        let transfer = [borsh::from_slice(&[1; size_of::<TransactionId>()]).unwrap()];
+        let (mut leap, mut ours) = (Leap::default(), at(10));
+        let late = at(10 + leap.next(ours, u64::MAX, Height(1), &transfer).distance);
+        while !leap.covers(&transfer[0]) {
+            leap = leap.next(ours, 0, Height(1), &transfer);
+            ours.records += leap.distance;
+        }
+        assert!(ours > late);
     }
 
     #[test]

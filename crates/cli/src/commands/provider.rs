@@ -126,6 +126,10 @@ impl ForgetStore {
             );
         }
         provider.name_store(None).await?;
+        eprintln!(
+            "A store in PostgreSQL may now count as a backup, whose credit is not refunded. If it \
+             is the newest copy, run `meterline adopt-store` on it before you start an instance."
+        );
         Ok(Report::new(
             format!("The next store to take a payment will count for provider {}.", provider.id()),
             json!({ "provider": provider.id() }),

@@ -223,6 +223,14 @@ async fn note_original(db: &Connection) -> Result<()> {
     db.query(sql, &[&server_run(db).await?]).await.map(drop)
 }
 
+/// Release 0.2.0 noted no run. Its store is taken for the original where it is first found in use.
+pub async fn note_first_run(db: &Connection) -> Result<()> {
+    if db.query("SELECT FROM record WHERE name = 'server run'", &[]).await?.is_empty() {
+        note_original(db).await?;
+    }
+    Ok(())
+}
+
 /// Whether the server has run without a break since the store was made, restored or adopted on it.
 async fn is_original(db: &Connection) -> Result<bool> {
     let sql = "SELECT FROM record WHERE (name, body) = ('server run', $1)";
@@ -233,6 +241,8 @@ async fn is_original(db: &Connection) -> Result<bool> {
 async fn restore(db: &Connection, owner: &Owner) -> Result<()> {
     tracing::warn!("restoring a backup, without its calls and its undecided payments");
     db.script("DELETE FROM session; DELETE FROM lease; TRUNCATE call, answer").await?;
+    // The position has just gone back, perhaps to one that the old store had skipped.
+    db.script("DELETE FROM record WHERE name = 'leap'").await?;
     let page = "SELECT key, body, now_ms() FROM signer WHERE key > $1 ORDER BY key LIMIT 4096";
     let mut last = Vec::<u8>::new();
     loop {
