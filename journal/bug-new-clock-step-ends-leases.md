@@ -2,7 +2,7 @@
 
 State: fixed
 Found by: an independent test under faults
-Cost: After such a step, a dead instance's calls are closed up to 6 s later.
+Cost: None
 
 PostgreSQL's date stepped forward by 10 s. Two sound instances closed each other's calls, and two streams were cut and charged for their part.
 

@@ -64,7 +64,7 @@ mod tests {
             lease.note_renewal(now, (1000 * second + step_ms) as i64);
             lease.horizon_ms(now) >= 19_000 + LEASE.as_millis() as i64
         };
-        assert_eq!((0..30).find(|second| is_over_at(*second)), Some(26));
+        assert_eq!((0..30).find(|second| is_over_at(*second)), Some(19 + LEASE.as_secs()));
     }
 
     #[test]

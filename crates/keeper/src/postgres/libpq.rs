@@ -18,11 +18,6 @@ pub fn translate(option: &str) -> Result<Option<String>, String> {
         | ("krbsrvname" | "gsslib" | "gssdelegation", _) => Ok(None),
         ("keepalives_count", "0") => Ok(None),
         ("keepalives_count", _) => Ok(Some(format!("keepalives_retries={value}"))),
-        // libpq counts milliseconds, and tokio-postgres seconds.
-        ("tcp_user_timeout", _) => match value.parse::<u64>() {
-            Ok(ms) => Ok(Some(format!("{name}={}", ms.div_ceil(1000)))),
-            Err(_) => refuse("it is not a number"),
-        },
         ("target_session_attrs", _) => refuse("a store needs the primary"),
         ("gssencmode", _) => refuse("only TLS is used to encrypt"),
         ("ssl_min_protocol_version" | "ssl_max_protocol_version", _) => {
