@@ -59,12 +59,15 @@ impl Url {
         };
         let (password_file, tls) = (take("passfile"), TlsOptions::read(take)?);
         let password_for = |config: &Config| match (environment("PGPASSWORD"), &password_file) {
-            (Some(password), _) => Ok(Some(password)),
-            (None, Some(file)) => libpq::password_in(file.as_ref(), config),
-            // As in libpq, a file that nobody named is left out if it cannot be used.
-            (None, None) => Ok(environment("HOME").and_then(|home| {
-                libpq::password_in(&Path::new(&home).join(".pgpass"), config).ok()?
-            })),
+            (Some(password), _) => Some(password),
+            // As in libpq, a file that cannot be used is left out. The server may need no password.
+            (None, Some(file)) => libpq::password_in(file.as_ref(), config)
+                .inspect_err(|why| tracing::warn!("{why}"))
+                .ok()?,
+            (None, None) => {
+                libpq::password_in(&Path::new(&environment("HOME")?).join(".pgpass"), config)
+                    .ok()?
+            }
         };
         let options = options.into_iter().filter_map(|it| libpq::translate(it).transpose());
         let options = options.collect::<Result<Vec<_>, _>>()?;
@@ -77,7 +80,7 @@ impl Url {
                 false => describe(&error),
             })?;
             if config.get_password().is_none()
-                && let Some(password) = password_for(&config)?
+                && let Some(password) = password_for(&config)
             {
                 config.password(password);
             }
@@ -186,6 +189,8 @@ mod tests {
         let servers = Url::parse(&text, |_| None).unwrap().servers;
         let passwords = Vec::from_iter(servers.iter().filter_map(|it| it.config.get_password()));
         assert_eq!(passwords, ["any", "se:cret"].map(str::as_bytes));
+        drop(file);
+        assert_eq!(Url::parse(&text, |_| None).unwrap().servers[0].config.get_password(), None);
     }
 
     #[test]
