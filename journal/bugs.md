@@ -172,6 +172,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [On a busy machine checkpoints starved, and the log was not purged](bug-new-checkpoints-starved-on-a-busy-machine.md) | Writing checkpoints and the scrub now compete for cores with the threads that answer vouchers. The cost in speed was not measured. |
 | [Routine claims spent the fees that presenting needed](bug-new-claims-spend-the-last-fees.md) | With 50 fees or fewer on the hot key, earnings wait in their roots until it is given more, or until `meterline claim` is run. |
 | [After the lead had left a replica with a narrow link, some vouchers still waited over 10 s](bug-new-clients-behind-a-narrow-link.md) | A follower whose commands alone wait for 3 s drops its clients' connections, and does so again if they come back to the same trouble. A client that reaches no other replica must then send its vouchers again. |
+| [A step of the database's clock closed live instances' calls](bug-new-clock-step-ends-leases.md) | None |
 | [A wallet said `refused` of a top-up that was paid after its call had ended](bug-new-closed-call-told-as-a-refused-payment.md) | None |
 | [After `wind-up`, `exit` said only "refunded 0", and `withdraw --collect` blamed the validators](bug-new-commands-after-a-wind-up.md) | None. |
 | [After a move there and back, commands acted on the empty account](bug-new-commands-stay-with-the-empty-account.md) | None known. |
@@ -193,6 +194,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A relay told a provider that it was cut off, just after it had passed on the hub's answer](bug-new-cut-off-after-an-answer.md) | None. |
 | [After a move by 0.2.0, a withdrawal from the old account cut nobody off](bug-new-cut-off-misses-an-old-move.md) | Such a withdrawal empties all of the signer's accounts. |
 | [One damaged stored answer stopped every instance until a backup was restored](bug-new-damaged-answer-stops-the-store.md) | None |
+| [A name that the database's encoding lacked stopped its sales](bug-new-database-encoding-stops-sales.md) | In such a database, new sales have percent-encoded names beyond ASCII. |
 | [`solana deploy` accepted blocks of 1.2 s](bug-new-deploy-accepts-short-blocks.md) | A deployment times the slots for 24 s, and not for 2 s. |
 | [An interrupted `solana deploy` could not be resumed if slots were slow](bug-new-deploy-cannot-resume-on-slow-slots.md) | None known. |
 | [A promoted standby was never used if it was far away and the old primary still ran](bug-new-distant-primary-is-never-used.md) | A command, or an instance that starts, waits up to `connect_timeout` for a host that is silent. |
@@ -253,9 +255,11 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [An incoming validator stayed unready if a freeze cancelled its replacement while it was behind](bug-new-incoming-validator-after-a-freeze.md) | None. |
 | [A hub's outage of over 4 s made a restarted wallet's first dear call fail as `over_ceiling`](bug-new-inquiry-in-a-failover.md) | None. |
 | [An interrupted `accept` took the payment, printed nothing, and refused the repeat](bug-new-interrupted-accept.md) | `accept` takes up to 3 s to obey a signal. With `--request` it reads all the attempts that its store remembers. |
+| [After an interrupted migration, neither the file nor the database could be the store](bug-new-interrupted-migration-strands-the-store.md) | The file that stays behind can no longer be read by `sales`, as is true of other old copies. |
 | [An interrupted move left its user to work out what to deposit](bug-new-interrupted-move-leaves-money-on-the-key.md) | A move to a new account costs one more fee. One that overlaps an earlier withdrawal waits for one more root, and a partial withdrawal fails during a move. |
 | [A validator that started on a kept store with another key erased every hub that had paid out](bug-new-kept-store-erased.md) | A validator that was replaced while it was down keeps that hub's objects until its operator deletes them. |
 | [A gateway that was killed or stopped while it synced a charge kept that charge, though the payer got no answer](bug-new-killed-between-charge-and-answer.md) | Each call makes two small writes to a file in `/dev/shm`, and adds two records to the store's log. Not measured. |
+| [A large answer on a narrow link cost a live instance its calls](bug-new-large-answer-ends-a-lease.md) | One more connection, from the first time that a commit with an answer takes over a second. |
 | [A voucher that landed after its wallet had taken it for lost used up another call's ceiling](bug-new-late-voucher-uses-up-a-ceiling.md) | In one of 40,000 random histories a hostile site got more than before, within the sum of the calls' ceilings. |
 | [A leader whose link was too narrow for the load kept the lead, and vouchers waited up to 25 s](bug-new-leader-behind-a-narrow-link.md) | The entries that are on their way at the handover are sent again. |
 | [Streams that were aborted or left unread used up a wallet's budget](bug-new-left-streams-use-up-the-budget.md) | A call beside an unread stream asks before it pays, which is one more request. |
@@ -269,6 +273,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A lost answer hid a stopped member's receipt, and the holder's `exit` said that nothing was unpaid](bug-new-lost-answer-hides-a-members-receipt.md) | At a frozen hub, the holder fetches a proof for each pair of a member that has open receipts. If a member was killed between a report and its next tally, those sales count as not reported there. |
 | [A step whose answer was lost could hide a root that left another receipt out](bug-new-lost-answer-hides-a-short-root.md) | A store keeps one more receipt for each pair, about 500 bytes, which each compaction rewrites. Compaction also rebuilds every receipt in the log; that was not measured. An instance fetches a proof for each pair that has paid since its last comparison: when a sum is short, before it answers in a round of recovery, and during a frozen hub's window, where the holder does so for its members' pairs too. While a member is away without having left, or was stopped with open attempts, the others compare with each root. The store's format is 9. |
 | [A lost answer gets no credit for as long as a member has an open attempt for another payer's replay](bug-new-lost-answer-waits-for-a-replay.md) | Several instances need PostgreSQL, and none sells while it is down. |
+| [An adopted store sold on although it had failed to make its earlier copies old](bug-new-lost-errors-of-the-stores.md) | One more sync at an adopted store's first payment. |
 | [A lost majority is reported as a fault of the network](bug-new-lost-majority-told-as-no-leader.md) | One more metric and alert. `waiting_for` in a status has two special values. |
 | [The benchmark counted a voucher as unserved if its refusal for want of funds was lost](bug-new-lost-refusal-counted-as-unserved.md) | None in the hub. While a short payer's top-up lands, the benchmark no longer notices that one of its resent vouchers was overtaken. |
 | [A payer whose reply was lost never got that payment's receipt](bug-new-lost-reply-loses-its-receipt.md) | A call's later order asks the hub one question, if it carries the pair's newest voucher. An attempt's id has 48 random bits, where it had 64. |
@@ -288,6 +293,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A member's backup spent its allowance a second time, and a trial of it locked out the sound store](bug-new-members-backup-spends-again.md) | The store's format is 4. The allowance that a restored member had in hand stays reserved until `forget-store`, even if it was never spent. |
 | [A member's loss was reported as nothing once the hub had paid out](bug-new-members-loss-hidden-after-the-payout.md) | Those commands need a validator while a store has open receipts at a hub that has paid out. |
 | [Behind a middleware, both wallets said `refused` of a voucher that was charged](bug-new-middleware-error-taken-for-a-refusal.md) | A failure with a code that the binding does not have is tried five times before the call fails. |
+| [A payer paid for an answer that a migration had dropped](bug-new-migration-drops-a-due-answer.md) | A migration also copies up to 1 GiB of answers. |
 | [A mirror never got past 300 empty sweeps at a node that limits its rate](bug-new-mirror-stuck-behind-unnumbered-transactions.md) | While its calls fail, a mirror remembers up to 2^20 transactions for each node. |
 | [The tests could read a garbled address of the model server](bug-new-model-servers-address-garbled.md) | None. |
 | [A further `move` exited with 0 although an earlier one had left a move's money on the key](bug-new-move-forgets-skipped-money.md) | A move of an account that has been moved before exits with 3 if it had by then paid out for several moves, even if all of that was deposited. If the hub is frozen or does not answer, each earlier request and a refund count as such a payout. The move still deposits what it should. |
@@ -428,6 +434,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A crash of the API looked like the end of its answer, because the gateway had told it to close](bug-new-told-to-close-for-every-body.md) | A paid request with a body of up to 64 KiB waits for that body, for at most a second, before it is passed on. |
 | [An MCP call was charged although its server gave no response](bug-new-tool-is-charged-with-no-response.md) | A call with no response can end 0.5 s later, after a `ping`. A payer whose arguments make a tool crash or time out keeps its progress for nothing, as on any other route. |
 | [An MCP tool whose header had an underscore could not be called](bug-new-tools-header-is-dropped.md) | None. |
+| [A top-up of the hot key hid fees in the books, and payouts were put on the wrong day](bug-new-top-up-hides-fees.md) | After each change of the hot key's balance, an instance reads the blocks since its last look. At its start, and in `books`, that can be all that the ledger keeps. |
 | [A top-up refilled an agent that had been cut off](bug-new-top-up-refills-a-withdrawn-account.md) | A new action on the ledger. |
 | [A trial of a member's backup gave one payer's credit to a replay](bug-new-trial-of-a-members-backup.md) | If a member was killed and its backup is started, lost answers wait until that backup has had a payment, or until `forget-store`. |
 | [A trial of a member's backup destroyed that member's list of unsent answers](bug-new-trial-takes-the-unsent-list.md) | None. |
@@ -440,7 +447,8 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [The check of the promises demanded that a hub know of a deposit that it had not been able to read](bug-new-unconfirmed-deposit-counted-by-the-check.md) | None in the system. After a fault that kept a hub from the ledger, the check allows it up to 10 s to read a deposit that it has not confirmed. |
 | [The books counted a call whose charge was undone](bug-new-undone-charge-stays-counted.md) | None. The count has the same bytes, and is now signed. Counts that were saved too high stay so. |
 | [If a member was killed before it heard a decision, and the count then moved, that payment got no credit](bug-new-unheard-decision-lost-in-a-swap.md) | A former holder sends its decisions and its saved tallies before it joins the next count, in a new message of version 6 between instances. |
-| [A copy of a store that nobody had noticed refunded the same credit again](bug-new-unnoticed-copy-refunds-twice.md) | A block and one fee of the hot key for each round of refunds. Release 0.2.0 takes a file that has refunded since for an old copy. |
+| [A copy of a store that nobody had noticed refunded the same credit again](bug-new-unnoticed-copy-refunds-twice.md) | Two blocks and two fees of the hot key for each round of refunds. Of two copies that both run, the first to refund makes the other old, even if that has more sales. Release 0.2.0 takes a file that has refunded since for an old copy. |
+| [Refunds that could never be paid kept other idle credit from going back](bug-new-unpayable-refunds-stop-others.md) | None |
 | [`accept --attempt` with no price reported 30 for a step of 10, and refused the next step](bug-new-unpriced-step-takes-a-later-one.md) | None. |
 | [A witness that could not be reached for a moment was removed first](bug-new-unreachable-witness-removed.md) | None. |
 | [With `upstream_drains_bodies`, a junk body still got much of an answer and its price back](bug-new-unread-body-with-draining.md) | An API that resets its connection in a crash, after a request with a body, now earns its price with this setting too. |
