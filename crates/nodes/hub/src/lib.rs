@@ -111,6 +111,9 @@ pub async fn run(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     let keys = Keys::read(&config)?;
+    config.check().map_err(Error::Config)?;
+    // Opening the log adds a file, and a start that fails for a port may be repeated for days.
+    drop(intake::Ports::open(&host, &config, &keys.hub).await?);
     run_with(host, config, keys, probe, shutdown).await
 }
 

@@ -64,6 +64,10 @@ async fn attest(hub: &Hub) -> Error {
                 "`hub` must be {id} and `network.ledger` {ledger}, as they are in this group's log"
             ));
         }
+        // Were only leaders to check this, a rolling restart would take a bad value to all.
+        if let (1.., Err(error)) = (terms.lease_ms, check_epoch(hub, terms.lease_ms)) {
+            return error;
+        }
         let ours = newest.borrow_and_update().newest_root();
         if let Some(root) = ours.filter(|root| root.epoch == epochs.seal.epoch) {
             if epochs.agreed(&hub.voters()).is_some_and(|agreed| *agreed != root) {
@@ -155,11 +159,7 @@ fn terms(hub: &Hub, info: HubInfo, lease: Duration) -> Result<Terms, Error> {
         return Err(Error::Config(rule));
     }
     let lease_ms = lease.as_millis() as u64;
-    if hub.config.epoch_ms > lease_ms / 2 {
-        let rule =
-            format!("`epoch_ms` must be at most {}, half of the ledger's lease", lease_ms / 2);
-        return Err(Error::Config(rule));
-    }
+    check_epoch(hub, lease_ms)?;
     Ok(Terms {
         limits: hub.config.limits,
         lease_ms,
@@ -171,6 +171,15 @@ fn terms(hub: &Hub, info: HubInfo, lease: Duration) -> Result<Terms, Error> {
         quorum: info.quorum,
         replacement: info.pending_replacement,
     })
+}
+
+fn check_epoch(hub: &Hub, lease_ms: u64) -> Result<(), Error> {
+    if hub.config.epoch_ms > lease_ms / 2 {
+        let rule =
+            format!("`epoch_ms` must be at most {}, half of the ledger's lease", lease_ms / 2);
+        return Err(Error::Config(rule));
+    }
+    Ok(())
 }
 
 /// Ends each epoch when its time is up, even if nothing has changed. That renews the lease, and

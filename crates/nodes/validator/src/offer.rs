@@ -6,7 +6,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use futures_util::FutureExt;
 use meterline_protocol::{
     Epoch, Root,
-    validator::{Refusal, Reply, Request, RootHeader, Stage},
+    validator::{FalseRoot, Refusal, Reply, Request, RootHeader, Stage},
 };
 use meterline_validator_core::{Decision, HubState, OfferCheck, Snapshot};
 use tokio::{
@@ -104,8 +104,12 @@ async fn check_and_keep(
     let leaves = tokio::select! {
         biased;
         refusal = until_pointless(hub, base.epoch().next()) => return Err(refusal.into()),
-        leaves = check_changes(node, hub, connection, check, offered) => leaves?,
+        leaves = check_changes(node, hub, connection, check, offered) => leaves,
     };
+    if let Err(Failure::Refused(Refusal::FalseRoot(FalseRoot::TooManyPairs { limit }))) = leaves {
+        connection.writer.while_working(Stage::Waiting, confirm_limit(node, hub, limit)).await?;
+    }
+    let leaves = leaves?;
     keep(hub, &mut connection.writer, &base, &leaves).await?;
     let bytes = connection.reader.bytes;
     tracing::debug!(hub = %hub.id, epoch = %leaves.epoch(), bytes, took = ?began.elapsed(), "checked a root");
@@ -113,6 +117,17 @@ async fn check_and_keep(
     counters.roots_signed += 1;
     counters.last_check = began.elapsed();
     Ok(*leaves.root().expect("a check ends with a root"))
+}
+
+/// A raise of the limit on pairs is not in the feed, so the hub may have heard of it first. A root
+/// is false for being over the limit only if the ledger still has that limit after the offer.
+async fn confirm_limit(node: &Node, hub: &ServedHub, limit: u64) -> Result<(), Refusal> {
+    let listed = timeout(CATCH_UP_TIMEOUT, node.ledger.hubs()).await;
+    let mut hubs = listed.into_iter().flatten().flatten();
+    match hubs.any(|info| info.id == hub.id && u64::from(info.max_pairs) == limit) {
+        true => Ok(()),
+        false => Err(Refusal::LedgerBehind { read: hub.state.borrow().status().read }),
+    }
 }
 
 /// Makes these leaves' root the only one that may be signed for its epoch, and stores them.

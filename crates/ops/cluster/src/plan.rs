@@ -156,6 +156,11 @@ impl Plan {
     pub(crate) fn check(&self) -> Result<()> {
         self.terms.check()?;
         ensure!(self.epoch_ms > 0, "epoch_ms must be above 0");
+        let longest = self.terms.lease().as_millis() / 2;
+        ensure!(
+            u128::from(self.epoch_ms) <= longest,
+            "epoch_ms must be at most {longest}, half of the lease"
+        );
         for replicas in self.hubs.iter().map(|hub| hub.replicas.len()).chain([self.ledger.len()]) {
             ensure!([1, 3, 5].contains(&replicas), "a group has 1, 3 or 5 replicas");
         }

@@ -20,6 +20,10 @@ const SPACING: u32 = 10;
 const BURST: u32 = 8;
 /// How many tasks a coalesced thread runs before it looks for more events, if it never runs out.
 const TASKS_A_ROUND: u32 = 1024;
+/// A shortage of descriptors may strike all replicas at once, so a new thread waits it out. After
+/// this long the process ends, since only that may free them.
+const LONGEST_SHORTAGE: Duration = Duration::from_secs(600);
+const SHORTAGE_RETRY: Duration = Duration::from_millis(100);
 
 /// Runs `job` on this thread, which it has to itself.
 pub fn run<T>(priority: Priority, job: impl Future<Output = T>) -> T {
@@ -35,8 +39,15 @@ pub fn run<T>(priority: Priority, job: impl Future<Output = T>) -> T {
         runtime.event_interval(TASKS_A_ROUND).on_thread_park(nap);
         runtime.on_thread_unpark(|| WOKE_AT.set(Instant::now()));
     }
-    let runtime = runtime.enable_all().build();
-    runtime.expect("a thread needs a few descriptors: raise ulimit -n").block_on(job)
+    let began = Instant::now();
+    let mut built = runtime.enable_all().build().inspect_err(|error| {
+        tracing::warn!(%error, "a new thread waits for a few descriptors: raise ulimit -n");
+    });
+    while built.is_err() && began.elapsed() < LONGEST_SHORTAGE {
+        std::thread::sleep(SHORTAGE_RETRY);
+        built = runtime.build();
+    }
+    built.expect("a thread needs a few descriptors: raise ulimit -n").block_on(job)
 }
 
 /// A leaky bucket of rounds.

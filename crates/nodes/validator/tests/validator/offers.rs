@@ -237,3 +237,20 @@ async fn a_validators_many_connections_do_not_keep_the_hubs_from_a_busy_thread()
     stall.wait();
     assert!(matches!(hub.reply().await, Ok(Reply::Status(_))));
 }
+
+#[tokio::test]
+async fn a_root_is_not_called_false_for_a_limit_that_the_ledger_has_raised() {
+    let mut fleet = Fleet::new(1);
+    fleet.ledger.0.send_modify(|hubs| hubs[0].0.max_pairs = 1);
+    fleet.start(0).await;
+    let offer = fleet.seal(HUB);
+    let (frames, validator) = (offer.frames(16), &fleet.validators[0]);
+    let too_many = Err(FalseRoot::TooManyPairs { limit: 1 }.into());
+    assert_eq!(validator.offer(offer.root, &frames).await, too_many);
+    // Without a new block, the validator does not list the hubs again.
+    fleet.ledger.0.send_modify(|hubs| hubs[0].0.max_pairs = crate::MAX_PAIRS);
+    assert_ne!(validator.offer(offer.root, &frames).await, too_many);
+    fleet.ledger.block(HUB, |_, _| Vec::new());
+    let offer_again = async || validator.offer(offer.root, &frames).await.ok();
+    crate::harness::eventually("it signs", offer_again).await;
+}
