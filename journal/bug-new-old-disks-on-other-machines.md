@@ -17,13 +17,20 @@ Cost: A group needs `member adopt` when half or more of it moves at once, and af
 | Its machine | It has a watermark of the folder's present generation. A move raises the generation, so a machine that the replica has left vouches for no later copy. |
 | An operator | `member adopt` names the present start, and is kept only in memory. So neither a script nor a backup can hold it. |
 | The ledger, for a hub's founding folders | It has no root of that hub, which has then given no receipt. |
-| A hub, for the ledger's founding folders | It has never heard from the ledger, and no hub that answers has posted a root. |
+| A hub, for the ledger's founding folders | It has never heard from the ledger, and nor has any other hub that answers. |
 
 **The same mistake elsewhere.**
 
 - The watermark's name depended on `replica.listen`, so a new address hid an old disk. It now depends on the key and the group, and older files are renamed.
 - Each start adds a log file, so a copy that had been tried elsewhere a few times looked newer than the watermark. The log must now hold the watermark's own file in full.
 - Failed writes of the watermark were dropped in silence, and it fell ever further behind. They are logged, and the copy is erased. It is also synced, and written at a clean stop.
+
+**What the first fix got wrong,** as an independent test of it showed:
+
+- A mistaken `hub found` replaced the watermark, so the real disk was taken for old. The watermark now stays, and the new folder needs a witness.
+- An earlier release's record could replace a newer one, and folders that had moved under that release kept their generation. The later record is now kept, and the upgrade raises the generation.
+- A hub at the barrier did not keep another hub from confirming a ledger's second founding.
+- `meterline dev` waited in silence on another machine. It now names the command that lets it go on.
 
 **Rejected.** A mark of the founding in the folder comes back with a backup. A word from the operator at each founding would have broken the documented steps.
 

@@ -21,9 +21,10 @@ def change_machine(fleet, node, copy=None):
 
 def launch_elsewhere(fleet):
     """Launches on other machines than the one that wrote the folders, and keeps copies of those."""
-    start_folders = fleet.start_folders
+    start_folders, ledgers_records = fleet.start_folders, {}
 
     def deploy(folders):
+        ledgers_records.update({it: it.read_bytes() for it in records(fleet, "ledger-0")})
         for node in REPLICAS:
             shutil.copytree(data(fleet, node), fleet.folder / f"{node}-founding")
             assert records(fleet, node)
@@ -33,6 +34,7 @@ def launch_elsewhere(fleet):
     fleet.start_folders = deploy
     fleet.launch(replicas=3)
     fleet.accept(10)
+    return ledgers_records
 
 
 @pytest.mark.xfail(reason="known bug: journal/bug-new-fleet-founded-twice.md")
@@ -99,3 +101,29 @@ def test_replicas_with_empty_disks_say_that_the_majority_is_lost(fleet):
         shutil.rmtree(data(fleet, node))
     fleet.start(*HUB[1:])
     assert within(30, lambda: awaits_operator(fleet, HUB[1:]))
+
+
+def test_a_mistaken_founding_does_not_spoil_the_real_disk(fleet):
+    fleet.launch()
+    fleet.accept(10)
+    fleet.kill("hub0-0")
+    real = data(fleet, "hub0-0").rename(fleet.folder / "unmounted")
+    fleet.do("hub found out/hub0-0/node.toml")
+    shutil.rmtree(data(fleet, "hub0-0"))
+    real.rename(data(fleet, "hub0-0"))
+    fleet.start("hub0-0")
+    assert within(30, lambda: fleet.is_ready("hub0-0"))
+    assert int(fleet.spent()) == 10
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-fleet-founded-twice.md")
+def test_a_ledger_that_has_run_elsewhere_is_not_founded_where_its_folders_were_written(fleet, trigger):
+    """Trigger: the second start is on the machine that wrote the folders. Else it is on a new one."""
+    at_founding = launch_elsewhere(fleet)
+    fleet.kill("ledger-0")
+    change_machine(fleet, "ledger-0", "founding")
+    for record, content in at_founding.items() if trigger else ():
+        record.write_bytes(content)
+    fleet.start("ledger-0")
+    until("the ledger to decide", lambda: fleet.is_ready("ledger-0") or awaits_operator(fleet, ["ledger-0"]))
+    assert not fleet.is_ready("ledger-0")

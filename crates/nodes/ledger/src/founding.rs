@@ -1,6 +1,6 @@
 //! Tells a ledger's first start from a second use of its founding folders, by asking its first hubs.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use futures_util::future::join_all;
 use meterline_client::Route;
@@ -11,8 +11,8 @@ use tokio::time::sleep;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 const ASK_EVERY: Duration = Duration::from_millis(250);
 
-/// It has run if any hub has posted a root. Otherwise it is new once some hub says that it has never
-/// heard from it. Silence shows neither, and without a hub nobody can tell.
+/// It has run if any hub has posted a root. Otherwise it is new once each hub that answers says that
+/// it has never heard from it. Silence shows neither, and without a hub nobody can tell.
 pub async fn has_never_run(host: &Host, ledger: LedgerId, hubs: Vec<Admission>) -> bool {
     let mut replicas = Vec::new();
     for (id, Admission { key, addresses, .. }) in (0..).map(HubId).zip(hubs) {
@@ -25,12 +25,18 @@ pub async fn has_never_run(host: &Host, ledger: LedgerId, hubs: Vec<Admission>) 
     }
     loop {
         let asked = replicas.iter().map(|(route, place)| route.status(*place, ANSWER_TIMEOUT));
-        let answers = Vec::from_iter(join_all(asked).await.into_iter().flatten());
-        if answers.iter().any(|it| it.posted > Epoch(0)) {
+        let answers = join_all(asked).await.into_iter().zip(&replicas);
+        let answers =
+            Vec::from_iter(answers.filter_map(|(it, (route, _))| Some((route.hub(), it.ok()?))));
+        if answers.iter().any(|(_, it)| it.posted > Epoch(0)) {
             return false;
         }
-        let mut awaited = answers.iter().map(|it| Awaited::of(it.replica, &it.waiting_for));
-        if awaited.any(|it| it == Some(Awaited::Founding)) {
+        let mut is_new = BTreeMap::<HubId, bool>::new();
+        for (hub, it) in answers {
+            *is_new.entry(hub).or_default() |=
+                Awaited::of(it.replica, &it.waiting_for) == Some(Awaited::Founding);
+        }
+        if !is_new.is_empty() && is_new.values().all(|it| *it) {
             return true;
         }
         sleep(ASK_EVERY).await;

@@ -25,8 +25,14 @@ fn key(n: u8) -> SecretKey {
 }
 
 /// Tests run side by side, and a machine knows a replica by its key.
-fn replica_key(address: &str) -> SecretKey {
-    SecretKey::from_seed(meterline_protocol::Hash::of(&[address.as_bytes()]).0)
+fn replica_key(folder: &tempfile::TempDir, address: &str) -> SecretKey {
+    SecretKey::from_seed(
+        meterline_protocol::Hash::of(&[
+            folder.path().as_os_str().as_encoded_bytes(),
+            address.as_bytes(),
+        ])
+        .0,
+    )
 }
 
 fn genesis() -> Genesis {
@@ -58,7 +64,7 @@ struct Group {
     network: Network,
     configs: Vec<Config>,
     running: Vec<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
-    _folder: tempfile::TempDir,
+    folder: tempfile::TempDir,
     /// Held, so that no outgoing connection takes the port of a replica that is down.
     _ports: Vec<TcpSocket>,
 }
@@ -72,8 +78,9 @@ impl Group {
             Vec::from_iter(ports.iter().map(|p| p.local_addr().unwrap().to_string()));
         let admitted = addresses.split_off(2 * usize::from(size));
         let peers = addresses.split_off(size.into());
-        let member =
-            |at: &String| format!("{{ address = '{at}', key = '{}' }}", replica_key(at).public());
+        let member = |at: &String| {
+            format!("{{ address = '{at}', key = '{}' }}", replica_key(&folder, at).public())
+        };
         let members = Vec::from_iter(peers.iter().map(member)).join(", ");
         let config = |n: usize| {
             let (folder, listen, peer) = (folder.path().display(), &addresses[n], &peers[n]);
@@ -95,7 +102,7 @@ impl Group {
             proof_sources: Vec::new(),
         };
         let running = configs.iter().map(|_| None).collect();
-        let mut group = Self { network, configs, running, _folder: folder, _ports: ports };
+        let mut group = Self { network, configs, running, folder, _ports: ports };
         for n in 0..size.into() {
             let config = &group.configs[n];
             let host = Host::os(&config.folder).unwrap();
@@ -107,8 +114,10 @@ impl Group {
     }
 
     fn run(&mut self, n: usize, host: Host) {
-        let identity =
-            Identity { key: key(99), replica_key: replica_key(&self.configs[n].replica.listen) };
+        let identity = Identity {
+            key: key(99),
+            replica_key: replica_key(&self.folder, &self.configs[n].replica.listen),
+        };
         let (stop, stopped) = oneshot::channel();
         let shutdown = async { drop(stopped.await) };
         let node = run_with(

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use meterline_client::{Client, Ledger, Network, Route, ledger};
 use meterline_host::{Os, Tls};
-use meterline_protocol::{HubId, ledger::HubInfo};
+use meterline_protocol::{Awaited, HubId, ledger::HubInfo};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Group, Launch, Layout, Node, NodeId};
@@ -28,6 +28,7 @@ pub struct Fleet {
 struct Standing {
     leading: bool,
     serving: bool,
+    awaits_operator: bool,
 }
 
 impl Fleet {
@@ -89,7 +90,20 @@ impl Fleet {
     pub async fn ready(&self) -> Result<()> {
         let deadline = Instant::now() + READY;
         for node in self.nodes.iter().filter(|node| node.pid().is_some()) {
-            while !self.serves(node.id).await {
+            let mut has_advised = false;
+            while let standing = self.standing(node.id).await
+                && !standing.as_ref().is_some_and(|it| it.serving)
+            {
+                if standing.is_some_and(|it| it.awaits_operator)
+                    && !std::mem::replace(&mut has_advised, true)
+                {
+                    let (id, kind, config) = (node.id, node.id.group.kind(), node.config.display());
+                    eprintln!(
+                        "{id} {}. If they were only moved to this machine, run this now for each \
+                         replica: meterline {kind} member adopt --node {config}",
+                        Awaited::Operator
+                    );
+                }
                 self.crashed()?;
                 if Instant::now() > deadline {
                     bail!("{} is not serving after {READY:?}{}", node.id, node.last_words());
@@ -129,12 +143,14 @@ impl Fleet {
     }
 
     async fn standing(&self, NodeId { group, replica }: NodeId) -> Option<Standing> {
+        let mut waiting_for = Vec::new();
         let (leader, serving) = match group {
             Group::Ledger => {
                 let (net, address) =
                     (Tls::default(), &self.network().addresses[usize::from(replica)]);
                 let status = ledger::status_of(&net, self.network(), address);
                 let status = timeout(ANSWER, status).await.ok()?.ok()?;
+                waiting_for = status.waiting_for;
                 (status.leader, status.serving)
             }
             Group::Validators => {
@@ -144,7 +160,11 @@ impl Fleet {
                     let status = self.client.validator_status(validator, hub.id);
                     let status = timeout(ANSWER, status).await.ok()?.ok()?;
                     if status.held < status.newest {
-                        return Some(Standing { leading: false, serving: false });
+                        return Some(Standing {
+                            leading: false,
+                            serving: false,
+                            awaits_operator: false,
+                        });
                     }
                 }
                 (None, true)
@@ -159,9 +179,11 @@ impl Fleet {
             }
             Group::Hub(hub) => {
                 let status = self.route(hub).status(replica.into(), ANSWER).await.ok()?;
+                waiting_for = status.waiting_for;
                 (status.leader, status.serving)
             }
         };
-        Some(Standing { leading: leader == Some(replica), serving })
+        let awaits_operator = Awaited::of(replica, &waiting_for) == Some(Awaited::Operator);
+        Some(Standing { leading: leader == Some(replica), serving, awaits_operator })
     }
 }

@@ -38,9 +38,9 @@ pub trait Disk: Send + Sync {
     fn memory_file(&self, name: &str) -> io::Result<Arc<dyn File>>;
     /// The same, but on the machine's own disk, where it outlasts a reboot.
     fn lasting_file(&self, name: &str) -> io::Result<Arc<dyn File>>;
-    /// Renames the memory file and the lasting file, if an earlier release has left any as `from`.
-    fn rename_machine_files(&self, _from: &str, _to: &str) -> io::Result<()> {
-        Ok(())
+    /// Renames the memory file and the lasting file, and says whether an earlier release had left any.
+    fn rename_machine_files(&self, _from: &str, _to: &str) -> io::Result<bool> {
+        Ok(false)
     }
 }
 
@@ -142,7 +142,7 @@ impl Disk for Folder {
         Ok(Arc::new(crate::memory::open_lasting(&self.path, name)?))
     }
 
-    fn rename_machine_files(&self, from: &str, to: &str) -> io::Result<()> {
+    fn rename_machine_files(&self, from: &str, to: &str) -> io::Result<bool> {
         crate::memory::rename(from, to)
     }
 }

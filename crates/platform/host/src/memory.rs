@@ -51,19 +51,22 @@ fn open_in(directory: &Path, folder: &Path, name: &str) -> io::Result<fs::File> 
     fs::File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 
-/// Renames the memory file and the lasting file `from`, where they exist. Neither may be open.
-pub fn rename(from: &str, to: &str) -> io::Result<()> {
+/// Renames the memory file and the lasting file `from`, and says whether either existed. Where both
+/// names exist, the file that was written last is kept. Neither may be open.
+pub fn rename(from: &str, to: &str) -> io::Result<bool> {
+    let written_at =
+        |path: &Path| fs::metadata(path).ok().filter(|it| it.len() > 0)?.modified().ok();
     let rename_in = |place, from: &str, to: &str| {
         let directory = private_directory(place)?;
-        let from = directory.join(from);
-        if from.try_exists()? {
-            fs::rename(&from, directory.join(to))?;
-            remove_if_present(&from.with_extension(LINK_EXTENSION))?;
+        let (from, to) = (directory.join(from), directory.join(to));
+        let exists = from.try_exists()?;
+        if written_at(&from) > written_at(&to) {
+            fs::rename(&from, to)?;
         }
-        Ok(())
+        unlink_with_file(&from.with_extension(LINK_EXTENSION)).map(|()| exists)
     };
     let lasting = rename_in(LASTING, from, to);
-    rename_in(MEMORY, &of_this_boot(from)?, &of_this_boot(to)?).and(lasting)
+    Ok(rename_in(MEMORY, &of_this_boot(from)?, &of_this_boot(to)?)? | lasting?)
 }
 
 /// Removes the memory file `name`, and no other.

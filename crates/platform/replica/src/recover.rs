@@ -44,8 +44,16 @@ pub async fn create(host: &Host, config: &Config) -> Result<(), Error> {
     identity::mark(&*host.disk, config, &names)?;
     host.disk.sync().await?;
     log::found(host, founders).await?;
-    let end = log::scan(&*host.disk)?.extent();
-    Ok(Watermark::open(host, config).begin(end).await?)
+    let watermark = Watermark::open(host, config);
+    let earlier = watermark.recall().await.filter(|it| (it.generation, it.end.number) > (0, 0));
+    if earlier.is_some() {
+        // This replica has run here, and its disk may return. So this folder needs a witness.
+        log::generation::raise(host, earlier).await?;
+    } else {
+        let end = log::scan(&*host.disk)?.extent();
+        watermark.copy(|| end).await;
+    }
+    Ok(())
 }
 
 pub struct Recovered {

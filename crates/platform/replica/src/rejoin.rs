@@ -68,8 +68,9 @@ pub async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Error> {
         Err(error) = renew_floor(node, raft) => return Err(error.into()),
     };
     // In each case the log may have gone on from an earlier place than some machine's watermark.
-    let has_moved = !node.adoption.lock().is_known_to_machine;
-    if lost_data || has_moved || node.config.unsafe_skip_restart_barrier {
+    let may_have_moved =
+        !node.adoption.lock().is_known_to_machine || node.copier.watermark.is_inherited;
+    if lost_data || may_have_moved || node.config.unsafe_skip_restart_barrier {
         let (host, watermark) = (node.host.clone(), node.watermark);
         let raise = async move { generation::raise(&host, watermark).await };
         let generation = node.disk.chores.run(raise).await?;

@@ -26,6 +26,8 @@ const COPY_EVERY: Duration = Duration::from_secs(1);
 pub struct Watermark {
     pub memory: Option<Arc<dyn File>>,
     lasting: Option<Arc<dyn File>>,
+    /// An earlier release wrote it, which did not raise the generation at a move.
+    pub is_inherited: bool,
     /// How the last write of the copy ended. Writers take turns by this lock.
     copied: Arc<Mutex<Option<Result<Extent, io::ErrorKind>>>>,
 }
@@ -39,14 +41,20 @@ impl Watermark {
         let name_by = |text: &str| format!("{key}-{:08x}", crc32fast::hash(text.as_bytes()));
         let name = name_by(&config.group);
         // Releases up to 0.2.0 named them after the address.
-        if let Err(error) = host.disk.rename_machine_files(&name_by(&config.listen), &name) {
+        let renamed = host.disk.rename_machine_files(&name_by(&config.listen), &name);
+        if let Err(error) = &renamed {
             tracing::warn!(%error, "cannot take over the records of an earlier release");
         }
         let memory = host.disk.memory_file(&name).inspect_err(|error| {
             tracing::warn!(%error, "cannot keep a record in memory: every start will wait for peers");
         });
         let lasting = host.disk.lasting_file(&name).inspect_err(warn_of_no_copy);
-        Self { memory: memory.ok(), lasting: lasting.ok(), copied: Arc::default() }
+        Self {
+            memory: memory.ok(),
+            lasting: lasting.ok(),
+            copied: Arc::default(),
+            is_inherited: matches!(renamed, Ok(true)),
+        }
     }
 
     /// Call it at a start. That may erase the witness's record, so the copy is brought up to date.
@@ -76,19 +84,12 @@ impl Watermark {
         }
         *copied = Some(written.map(|()| end).map_err(|error| error.kind()));
     }
-
-    /// For a folder that has just been founded, perhaps with keys that this machine has seen before.
-    pub async fn begin(&self, end: Option<Extent>) -> io::Result<()> {
-        self.memory.iter().try_for_each(|file| file.resize(0))?;
-        self.copy(|| end).await;
-        Ok(())
-    }
 }
 
 /// Keeps the copy up to date. It has its own thread, so that trouble with the machine's own disk
 /// holds up no replica that is past the barrier.
 pub struct Copier {
-    watermark: Watermark,
+    pub watermark: Watermark,
     log: Log,
     thread: Helper,
 }

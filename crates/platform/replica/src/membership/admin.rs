@@ -163,14 +163,13 @@ async fn carry_out(node: &Node, command: &Command) -> Result<Listing, Refusal> {
 async fn make_change(node: &Node, change: &Change) -> Result<Listing, Refusal> {
     loop {
         let outcome = ask_leader(node, Some(change)).await;
+        let members = node.membership();
+        let is_staging = |id| members.is_awaited(id) && !members.is_voter(id);
         let is_halfway = match (&outcome, change) {
             (Err(Refusal::NotReady(_) | Refusal::NoMajority), &Change::Promote(id)) => {
-                ask_leader(node, Some(&Change::Unstage(id))).await.is_err()
+                is_staging(id) && ask_leader(node, Some(&Change::Unstage(id))).await.is_err()
             }
-            (Err(_), &Change::Remove(id)) => {
-                let members = node.membership();
-                members.is_awaited(id) && !members.is_voter(id)
-            }
+            (Err(_), &Change::Remove(id)) => is_staging(id),
             _ => false,
         };
         if !is_halfway {

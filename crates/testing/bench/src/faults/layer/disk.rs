@@ -114,7 +114,7 @@ impl host::Disk for Disk {
         self.inner.lasting_file(name)
     }
 
-    fn rename_machine_files(&self, from: &str, to: &str) -> io::Result<()> {
+    fn rename_machine_files(&self, from: &str, to: &str) -> io::Result<bool> {
         self.inner.rename_machine_files(from, to)
     }
 }
