@@ -155,6 +155,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [On a starved machine, the test of a validator that spends another's time failed with a voucher that timed out](bug-new-attacker-starves-the-tests-client.md) | None. Only the test changed. |
 | [After an outage, a hub whose replicas all had narrow links needed far longer for its backlog than they could carry it in](bug-new-backlog-on-narrow-links.md) | The messages between replicas change; a leader with a narrow link hands over only to a follower whose link is about twice as wide; while its entries are slow, each follower spends up to a quarter of its link on tests. |
 | [A store that was restored from a backup refunded the same credit again](bug-new-backup-refunds-twice.md) | A backup's credit is refunded only on the provider's word, and cannot be the first payment of a call that is partly prepaid. |
+| [An `epoch_ms` that is too long passes a rolling restart, and then stops the hub](bug-new-bad-epoch-passes-a-rolling-restart.md) | none |
 | [The books said that nothing was missing, because other earnings made up for it](bug-new-books-hide-missing-money.md) | None |
 | [A wallet said that a payment was not taken, although an earlier try had left it pending](bug-new-busy-after-pending.md) | None. |
 | [A byte order mark hid the first customer in `api_key_file`](bug-new-byte-order-mark-hides-a-customer.md) | None. |
@@ -247,6 +248,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [If a holder was killed within a minute of `forget-store`, `exit` said that nothing was unpaid](bug-new-holder-killed-unnamed.md) | Between `forget-store` and the naming of a new store, `exit`, `claim` and `statement` exit with 1 at a frozen hub, unless they are given the forgotten store. |
 | [A holder that sold after `forget-store` and was stopped within a minute stayed unnamed](bug-new-holder-stops-unnamed.md) | A holder that stops with receipts in no root asks the ledger once, and waits up to 2 s for the answer. |
 | [The holder's `exit` and `claim` reported success while a member's receipt was unpaid](bug-new-holder-vouches-for-its-members.md) | A holder that was stopped before a freeze cannot hear its members, so those commands exit with 1 on its store until they have reported to it. |
+| [Validators call an honest root false after the limit on pairs is raised](bug-new-honest-root-called-false.md) | A root that is over the limit costs a validator one more read of the ledger. |
 | [Over HTTP/1.0 with keep-alive, a connection was reset after a whole answer, which could drop that answer's end](bug-new-http-1-0-keep-alive.md) | A connection of HTTP/1.0 carries one request. |
 | [A hub that did not answer a payer, and went on posting roots, kept that payer's deposit](bug-new-hub-holds-a-withdrawal.md) | `withdraw` at a hub that is down pays a fee, leaves its request standing and exits with 3, where it used to exit with 1. |
 | [Calls that hung at a paused gateway made those at its sibling take up to 34 s, or fail after their first payment](bug-new-hung-calls-block-a-sibling.md) | When a hung gateway comes back, the calls that waited there may have to sign again. |
@@ -259,6 +261,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [An interrupted move left its user to work out what to deposit](bug-new-interrupted-move-leaves-money-on-the-key.md) | A move to a new account costs one more fee. One that overlaps an earlier withdrawal waits for one more root, and a partial withdrawal fails during a move. |
 | [A validator that started on a kept store with another key erased every hub that had paid out](bug-new-kept-store-erased.md) | A validator that was replaced while it was down keeps that hub's objects until its operator deletes them. |
 | [A gateway that was killed or stopped while it synced a charge kept that charge, though the payer got no answer](bug-new-killed-between-charge-and-answer.md) | Each call makes two small writes to a file in `/dev/shm`, and adds two records to the store's log. Not measured. |
+| [A short lack of descriptors aborts all of a hub's replicas](bug-new-lack-of-descriptors-aborts-a-hub.md) | none |
 | [A large answer on a narrow link cost a live instance its calls](bug-new-large-answer-ends-a-lease.md) | One more connection, from the first time that a commit with an answer takes over a second. |
 | [A voucher that landed after its wallet had taken it for lost used up another call's ceiling](bug-new-late-voucher-uses-up-a-ceiling.md) | In one of 40,000 random histories a hostile site got more than before, within the sum of the calls' ceilings. |
 | [A leader whose link was too narrow for the load kept the lead, and vouchers waited up to 25 s](bug-new-leader-behind-a-narrow-link.md) | The entries that are on their way at the handover are sent again. |
