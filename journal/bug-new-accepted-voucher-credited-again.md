@@ -19,6 +19,8 @@ Each command also checks that its change to the balance equals what it received,
 | Tally every pair | Each failover would hold ordinary payers until the next root. |
 | One note for each pair | A note comes before the voucher is checked, so strangers could fill the disk. A hub's pairs share 16,384 bits, and a collision costs only time. |
 
-**Only read.** A recovery in another process that stalls between its tally and its commit, for as long as an order's attempt takes to be opened, forgotten and tallied, may still give the same step. It has not been reproduced.
+**The first fix was incomplete,** as a second test showed. A presumed credit was saved as lying anywhere from 0, so the next tally counted all that the pair had paid an earlier store as untaken. Revenue now says where it starts.
 
-**Tests.** All five cases of `test_bare_beside_orders.py` gave 500,000 too much before. `a_tally_bounds_what_is_presumed_unless_an_attempt_was_decided_since` has the rule, and the story `orders` now takes bare vouchers too, with a stand-in for the keeper's tally.
+[Some cases are left.](bug-new-tally-counts-another-stores-takings.md)
+
+**Tests.** The first five cases of `test_bare_beside_orders.py` gave 500,000 too much before. `a_tally_bounds_what_is_presumed_unless_an_attempt_was_decided_since` has the rule, and the story `bare-vouchers` takes both kinds, with a stand-in for the keeper's tally. It began as some of the seeds of `orders`, which eased that story's check for lost payments.

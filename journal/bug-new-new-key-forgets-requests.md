@@ -11,3 +11,5 @@ After `replace-key`, a repeat of a paid request was refused, and a repeat of a r
 **Fix.** The first run saves its attempt under an unkeyed hash of the request, and later runs use it. The attempt is still made in the same way, so a request of the earlier release is found under the same key. A secret in the store would have lost those.
 
 **Test.** `test_a_request_keeps_its_verdict_under_a_new_hot_key`.
+
+A second test showed that a request which only 0.2.0 has run is still forgotten under a new key. That store holds nothing but a hash under the old key, so the upgrade has a step for it.

@@ -324,6 +324,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [`exit` refused a member's files once its backup had sold, and their receipts were lost](bug-new-old-copy-cannot-exit.md) | None. |
 | [An old copy of a holder's folder passed if only its members had sold since](bug-new-old-copy-of-a-holder.md) | Each grant, saved tally and round of recovery adds an empty record to the holder's log. |
 | [On another machine, a gateway that was started on an old copy of its folder served from old books](bug-new-old-copy-on-another-machine.md) | A store that moves to another machine, or to a container without the host's `/var/tmp`, waits for `adopt-store`. Each commit syncs one more file, beside the mark. A provider that sells pays a fee every ten minutes. The ledger has a new action, so the protocol's version is 6, and the folders' format 12. |
+| [Converted or restored credit was not refunded once its hub was frozen](bug-new-old-credit-at-a-frozen-hub.md) | Such a request for a refund needs the ledger and a validator. |
 | [A group whose disks are mostly old copies serves from them on other machines](bug-new-old-disks-on-other-machines.md) | A group needs `member adopt` when half or more of it moves at once, and after a power cut if its machines keep no `/var/tmp`. A ledger that was founded on another machine waits for a hub. Each replica syncs 40 bytes a second there, off the vouchers' way. |
 | [A group served from old disks, although its machines had just proved them old](bug-new-old-disks-on-their-own-machines.md) | Each replica has one more thread, and writes a few bytes to `/var/tmp` each second, so its service may not have a private one. A group with a majority of old disks now waits for an operator, even if the rest could have repaired it. |
 | [A replica exited if a log file that it no longer needed had been removed](bug-new-old-log-file-removed.md) | None. |

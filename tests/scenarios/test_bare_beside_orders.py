@@ -15,8 +15,12 @@ BARE = 500_000
 class Counter:
     """A gateway that has sold one call, and `accept` beside it. The hub soon forgets attempts."""
 
-    def __init__(self, fleet, shop, store):
+    def __init__(self, fleet, shop, store, earlier=0):
         fleet.launch()
+        if earlier:
+            fleet.do(f"pay {earlier} --to 0 --key payer.key --provider-key shop.key")
+            fleet.claim()
+            fleet.do("forget-store --key shop.key")
         shorten_the_horizon(fleet, 2)
         self.fleet, self.proxy, self.bought = fleet, fleet.proxy_hub(), 0
         self.settings = f'store = "{shop.database.url()}"' if store == "postgres" else ""
@@ -68,3 +72,29 @@ def test_a_lost_payment_between_bare_vouchers_is_credited_just_its_own_step(flee
         fleet.do(f"claim --wait {counter.options}")
         fleet.freeze()
     assert counter.given_after_a_restart() == PRICE + BARE + 704
+
+
+def test_what_an_earlier_store_was_paid_is_no_room_for_a_second_credit(fleet, shop):
+    counter = Counter(fleet, shop, "file", earlier=400_000)
+    counter.die_with_an_attempt(400_000 + PRICE + 700)
+    counter.accept(1, 1, 1, 1)
+    assert counter.given_after_a_restart() == PRICE + 704
+    counter.accept(BARE, 100)
+    counter.die_with_an_attempt(400_000 + PRICE + 704 + BARE)
+    assert counter.given_after_a_restart() == PRICE + 704 + BARE + 100
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-tally-counts-another-stores-takings.md")
+def test_a_recovered_voucher_is_no_credit_although_an_earlier_store_was_paid(fleet, shop):
+    counter = Counter(fleet, shop, "file", earlier=400_000)
+    line = f"accept {fleet.voucher(BARE)} --price {BARE} --request one {counter.options}"
+    counter.proxy.mutes_after = 3
+    fleet.spawn("accept", line)
+    claim = f"claim --wait {counter.options}"
+    until("the payment", lambda: fleet.do(claim) and fleet.balance("payee") == 400_000 + PRICE + BARE)
+    fleet.kill("accept")
+    counter.proxy.mutes_after = None
+    counter.accept(1, 1, 1, 1)
+    fleet.do(line)
+    counter.die_with_an_attempt(400_000 + PRICE + BARE)
+    assert counter.given_after_a_restart() == PRICE + 4

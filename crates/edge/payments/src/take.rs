@@ -127,6 +127,7 @@ impl Request {
                         return Err(self.obstacle.take().unwrap_or(Refused::Busy));
                     }
                 }
+                Verdict::AskSecured => Box::pin(self.ask_secured()).await?,
                 Verdict::AskDeposit => {
                     let Shared { deposits, provider, .. } = &*self.shared;
                     // Few orders come here, and all would otherwise have room for this future.
@@ -247,6 +248,19 @@ impl Request {
         }
     }
 
+    async fn ask_secured(&mut self) -> Result<(), Refused> {
+        if !self.check_signer().await? {
+            return Err(Refused::Busy);
+        }
+        let (Shared { provider, exposure, .. }, account) =
+            (&*self.shared, self.take.order.voucher.account);
+        let presented = provider.client().ledger().presented(account, provider.id()).await;
+        let presented = presented.map_err(|_| Refused::Busy)?.unwrap_or_default();
+        let rooted = exposure.frozen_total(account).await.map_err(|_| Refused::Busy)?;
+        self.take.findings.push(Finding::Secured(rooted.max(presented)));
+        Ok(())
+    }
+
     async fn check_signer(&mut self) -> Result<bool, Refused> {
         let Order { signer, voucher, .. } = self.take.order;
         let checked = self.shared.lookup.check_signer(voucher.account, signer).await;
@@ -283,6 +297,7 @@ impl Request {
             Verdict::TooManyAttempts => Err(Refused::Busy),
             Verdict::AskNewest
             | Verdict::AskSigner
+            | Verdict::AskSecured
             | Verdict::AskDeposit
             | Verdict::Send(_)
             | Verdict::Fetch(_)

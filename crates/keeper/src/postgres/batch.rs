@@ -192,9 +192,9 @@ impl Batch {
         for (voucher, receipt) in &receipts {
             self.keep(number, voucher, receipt, is_step_taken(&receipt.statement, &mut revenue));
         }
-        for &Revenue { account, amount, .. } in revenue {
+        for &Revenue { account, amount, start, .. } in revenue {
             let newest = unit.signer.rows.pairs.get(&account).map_or(Amount::ZERO, |it| it.newest);
-            let takings = PairTakings::up_to(amount, newest);
+            let takings = PairTakings::between(amount, start, newest);
             self.writes.pairs.push(PairWrite::new(number, account, Epoch(0), takings));
         }
         for sale in sales {

@@ -26,9 +26,9 @@ impl PairTakings {
         Self { taken: step, highest: total, start }
     }
 
-    /// An amount that may lie anywhere up to `total`.
-    pub fn up_to(taken: Amount, total: Amount) -> Self {
-        Self { taken, highest: total, start: Some(Amount::ZERO) }
+    /// An amount that may lie anywhere between two totals.
+    pub fn between(taken: Amount, start: Amount, total: Amount) -> Self {
+        Self { taken, highest: total, start: Some(start) }
     }
 
     pub fn add(&mut self, other: Self) {

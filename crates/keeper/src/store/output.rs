@@ -66,10 +66,10 @@ impl Output {
             let payment = Payment::new(voucher, said, is_step_taken(said, &mut revenue));
             self.receipts.push((payment, receipt));
         }
-        for &Revenue { account, amount, .. } in revenue {
+        for &Revenue { account, amount, start, .. } in revenue {
             let pair = table.get(signer).and_then(|rows| rows.pairs.get(&account));
             let newest = pair.map_or(Amount::ZERO, |pair| pair.newest);
-            self.other_takings.push((account, PairTakings::up_to(amount, newest)));
+            self.other_takings.push((account, PairTakings::between(amount, start, newest)));
         }
         for sale in sales {
             let sold = (sale.account, (&sale).into());

@@ -159,6 +159,9 @@ pub enum Finding {
     Frozen(Amount),
     /// It takes the place of those two for a pair that may also have paid by bare vouchers.
     Tallied(Box<Tallied>),
+    /// The hub is frozen, the order's key is proven, and the ledger has this much of the pair, in the
+    /// last root or presented. It credits nothing.
+    Secured(Amount),
     /// The deposit can take the pair's total no higher than this. It is not saved.
     HighestTotal(Amount),
 }

@@ -28,6 +28,8 @@ pub enum Verdict {
     AskNewest,
     /// Find out whether the order's key [signs for its account](crate::Take::is_signer_known).
     AskSigner,
+    /// Find the pair's [secured total](crate::Finding::Secured).
+    AskSecured,
     /// Find the pair's [highest total](crate::Finding::HighestTotal).
     AskDeposit,
     /// The attempt is open: send the voucher under its id, with no price.
@@ -107,6 +109,8 @@ pub struct Revenue {
     pub account: AccountId,
     pub epoch: Epoch,
     pub amount: Amount,
+    /// The total above which it was paid.
+    pub start: Amount,
 }
 
 /// An addition to the sales of the day of `unix_ms`.

@@ -71,6 +71,11 @@ pub struct Pair {
 }
 
 impl Pair {
+    /// Whether it is known to have paid, under this signer's key.
+    pub(crate) fn has_paid(&self) -> bool {
+        self.signature.is_some() || (self.is_final && self.newest > Amount::ZERO)
+    }
+
     /// Notes that the total has reached this voucher. The rise is a gap until it is explained.
     pub(crate) fn raise(&mut self, total: Amount, signature: Signature) {
         if total > self.newest {

@@ -7,7 +7,6 @@ use meterline_protocol::SecretKey;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-#[derive(Clone)]
 pub struct Dice(ChaCha8Rng);
 
 impl Dice {

@@ -94,9 +94,13 @@ fn a_dead_hub_holds_up_no_other_and_a_relays_fault_costs_less_than_ten_seconds()
 fn every_unit_paid_by_an_order_is_work_or_credit() {
     let harms = "InstanceKilled InstancePowerLoss InstancePaused InstanceHungCalls StoreDown Kill";
     let events = "SoldThroughAFreeze SoldBesideASecondStore PresumedPaid StoredAnswer";
-    let bare = "BareVoucherTaken PresumedByATally";
     let endings = "Finished Settled Interrupted Unpaid TakenBack";
-    run("orders", "200", &format!("{harms} {events} {bare} {endings}"));
+    run("orders", "200", &format!("{harms} {events} {endings}"));
+}
+
+#[test]
+fn no_unit_that_a_bare_voucher_took_is_credited() {
+    run("bare-vouchers", "48", "BareVoucherTaken PresumedByATally SoldThroughAFreeze");
 }
 
 #[test]

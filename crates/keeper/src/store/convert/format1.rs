@@ -148,7 +148,7 @@ struct PairTakings {
 
 impl From<PairTakings> for recovery::PairTakings {
     fn from(old: PairTakings) -> Self {
-        Self::up_to(old.taken, old.highest)
+        Self::between(old.taken, Amount::ZERO, old.highest)
     }
 }
 

@@ -1,6 +1,6 @@
 //! A refused repeat ends the copies that were sent before it.
 
-use meterline_escrow::{Applied, Checked, Command, Payment};
+use meterline_escrow::{Applied, Checked, Command, Payment, Terms};
 use meterline_protocol::{
     AccountIndex, Amount, ProviderId, PublicKey, Refusal,
     feed::Event,
@@ -162,4 +162,15 @@ fn a_provider_that_was_refused_as_unknown_has_its_floor_once_it_is_known() {
     hub.block(vec![Event::ProviderRegistered { provider, key }]);
     assert_eq!(hub.pay(stamped(voucher, 0, false)), Answer::Again);
     assert!(matches!(hub.pay(stamped(voucher, heard, true)), Answer::Receipted(_)));
+}
+
+#[test]
+#[ignore = "known bug: journal/bug-new-full-hubs-refusal-is-accepted-later.md"]
+fn a_copy_that_a_full_hub_refused_is_not_accepted_once_it_has_room() {
+    let mut hub = Hub::with_deposits(&[100]);
+    let voucher = payment(0, 0, 10, 1);
+    hub.escrow.apply(&Command::Terms(Terms { max_pairs: 0, ..Terms::default() }));
+    refuse(&mut hub, Checked::Signed(stamped(voucher, 0, true)));
+    hub.escrow.apply(&Command::Terms(Terms::default()));
+    assert_eq!(hub.pay(stamped(voucher, 0, false)), Answer::Again);
 }

@@ -38,7 +38,7 @@ impl Transaction<'_> {
             }
         }
         if order.asks_for_refund() {
-            return self.take_refund_order(order.call);
+            return self.take_refund_order(take);
         }
         if order.is_inquiry() {
             return Verdict::Done;
@@ -212,9 +212,7 @@ impl Transaction<'_> {
             if is_unproven {
                 return Err(Verdict::AskNewest);
             }
-            let has_paid =
-                self.rows.pairs.get(&voucher.account).is_some_and(|it| it.signature.is_some());
-            if !has_started && !has_paid && !take.is_signer_known {
+            if !has_started && !self.has_paid(voucher.account) && !take.is_signer_known {
                 return Err(Verdict::AskSigner);
             }
             self.leave_queue(id);

@@ -156,9 +156,7 @@ impl Transaction<'_> {
         }
         for account in pairs {
             // A pair that has paid nothing leaves no row, since its key may not be the account's.
-            if rows.pairs[&account].signature.is_none()
-                && rows.attempts_of(account).next().is_none()
-            {
+            if !rows.pairs[&account].has_paid() && rows.attempts_of(account).next().is_none() {
                 rows.apply(Change::Pair(account, None));
             }
             changes.push(Change::Pair(account, rows.pairs.get(&account).map(|it| Pair::clone(it))));
@@ -173,9 +171,13 @@ impl Transaction<'_> {
         self.rows.pairs.get(&account).map_or_else(Pair::default, |it| Pair::clone(it))
     }
 
+    fn has_paid(&self, account: AccountId) -> bool {
+        self.rows.pairs.get(&account).is_some_and(|pair| pair.has_paid())
+    }
+
     fn set_pair(&mut self, account: AccountId, pair: Pair) {
         let row = &mut **self.rows.pairs.entry(account).or_default();
-        if *row != pair || pair.signature.is_none() {
+        if *row != pair || !pair.has_paid() {
             self.changed.pairs.push(account);
             *row = pair;
         }

@@ -64,18 +64,24 @@ impl Transaction<'_> {
     }
 
     pub(super) fn learn(&mut self, account: AccountId, findings: &[Finding]) {
-        let tells_total = |it: &Finding| matches!(it, Finding::Receipt(_) | Finding::NoReceipt);
+        let tells_total = |it: &Finding| {
+            matches!(it, Finding::Receipt(_) | Finding::NoReceipt | Finding::Secured(_))
+        };
         if !self.rows.pairs.contains_key(&account) && !findings.iter().any(tells_total) {
             return;
         }
         let mut pair = self.pair(account);
         let (waiting, epoch) = (std::mem::take(&mut pair.over_cap), pair.epoch);
-        self.credit(account, &mut pair, waiting, epoch);
+        let start = pair.newest.saturating_sub(waiting);
+        self.credit(account, &mut pair, start, waiting, epoch);
         for finding in findings {
             match *finding {
+                Finding::Secured(total) if self.rows.attempts_of(account).next().is_none() => {
+                    (pair.newest, pair.is_final) = (pair.newest.max(total), true);
+                }
                 _ if pair.is_final => {}
                 Finding::Receipt(ref proof) => self.note_receipt(&mut pair, &proof.0, &proof.1),
-                Finding::NoReceipt | Finding::HighestTotal(_) => {}
+                Finding::NoReceipt | Finding::HighestTotal(_) | Finding::Secured(_) => {}
                 Finding::Refused(key) => self.set_attempt(key, None),
                 Finding::Forgotten(key) => _ = self.presume_paid(&mut pair, key, Amount::MAX),
                 Finding::Frozen(rooted) => self.make_final(account, &mut pair, rooted, Amount::MAX),
@@ -104,7 +110,7 @@ impl Transaction<'_> {
         let unseen = self.explain(account, pair, said.previous.min(said.total), said.total);
         if is_ours {
             self.set_attempt(key, None);
-            self.credit(account, pair, unseen, said.epoch);
+            self.credit(account, pair, said.previous, unseen, said.epoch);
         }
     }
 
@@ -121,7 +127,7 @@ impl Transaction<'_> {
         let from = gap.map_or(key.total, |gap| gap.from.max(attempt.low));
         let unseen = self.explain(key.account, pair, from, key.total).min(most);
         self.set_attempt(key, None);
-        self.credit(key.account, pair, unseen, pair.epoch);
+        self.credit(key.account, pair, from, unseen, pair.epoch);
         most - unseen
     }
 
@@ -177,13 +183,20 @@ impl Transaction<'_> {
     }
 
     /// Adds to the balance as much as fits under the cap. The rest waits for a root.
-    fn credit(&mut self, account: AccountId, pair: &mut Pair, paid: Amount, epoch: Epoch) {
+    fn credit(
+        &mut self,
+        account: AccountId,
+        pair: &mut Pair,
+        start: Amount,
+        paid: Amount,
+        epoch: Epoch,
+    ) {
         let amount = paid.min(self.room());
         pair.over_cap += paid - amount;
         if amount > Amount::ZERO {
             self.rows.balance.unspent += amount;
             let epoch = epoch.max(self.allowance.rooted);
-            self.effects.revenue.push(Revenue { account, epoch, amount });
+            self.effects.revenue.push(Revenue { account, epoch, amount, start });
         }
     }
 

@@ -4,17 +4,27 @@ use meterline_protocol::{Amount, ledger::TransactionId};
 
 use super::{Transaction, books::signed};
 use crate::{
-    CallId, Item, MIN_REFUND, RefundRequest, RefundStep, Refunds, Sale, State, Transfer, Verdict,
+    Finding, Item, MIN_REFUND, Payment, RefundRequest, RefundStep, Refunds, Sale, State, Take,
+    Transfer, Verdict,
 };
 
 impl Transaction<'_> {
     /// A repeat of the order only reads, so a payer polls with it, and a copy of it is worth nothing.
-    pub(super) fn take_refund_order(&mut self, id: CallId) -> Verdict {
+    pub(super) fn take_refund_order(&mut self, take: &Take) -> Verdict {
+        let id = take.order.call;
         if !self.can_start(id) {
             return Verdict::Expired;
         }
+        // Credit that was converted or restored has no pair's row, and a frozen hub gives none.
+        if take.payment == Payment::Frozen
+            && self.rows.free_credit() >= MIN_REFUND
+            && self.pair(take.order.voucher.account).signature.is_none()
+            && !take.findings.iter().any(|it| matches!(it, Finding::Secured(_)))
+        {
+            return Verdict::AskSecured;
+        }
         // A key that may be a stranger's must leave no row.
-        let has_paid = self.rows.pairs.values().any(|pair| pair.signature.is_some());
+        let has_paid = self.rows.pairs.values().any(|pair| pair.has_paid());
         if has_paid && !self.rows.calls.contains_key(&id) {
             self.set_state(id, State::Withdrawn { until_ms: self.retention_end() });
             self.request_refund();

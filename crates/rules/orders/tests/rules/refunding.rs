@@ -191,3 +191,17 @@ fn the_least_refund_is_for_all_of_a_signers_accounts_together() {
     }
     assert_eq!((store.credit(), store.rows.has_open_refund()), (0, false));
 }
+
+#[test]
+fn credit_with_no_pair_is_refunded_at_a_frozen_hub_up_to_what_its_account_paid() {
+    for (secured, refund) in [(0, None), (200_000, Some(200_000)), (900_000, Some(300_000))] {
+        let mut store = Store::with_credit(300_000);
+        let call = store.new_call();
+        let mut take = store.order(call, REFUND_SEQ, 0, Purpose::Resume);
+        take.payment = Payment::Frozen;
+        assert_eq!(store.take(&take), Verdict::AskSecured);
+        take.findings.push(Finding::Secured(Amount(secured)));
+        assert_eq!(store.take(&take), Verdict::Done);
+        assert_eq!((next(&store), store.credit()), (refund, 300_000));
+    }
+}

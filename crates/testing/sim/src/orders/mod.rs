@@ -2,8 +2,7 @@
 //!
 //! Three instances share a store, and are killed, paused and cut off, while the store fails and the
 //! hub has the usual faults. Requests and replies are lost and repeated. A seed also draws whether
-//! wallets share accounts, the cap is tight, a second store sells beside the first, bare vouchers are
-//! taken too, or the hub is frozen.
+//! wallets share accounts, the cap is tight, a second store sells beside the first, or the hub is frozen.
 
 mod check;
 mod counter;
@@ -75,14 +74,15 @@ impl Instances {
         record: &Shared,
         mut dice: Dice,
     ) -> Self {
-        let stores = if dice.chance(0.25) { 2 } else { 1 };
+        let has_counter = scenario.settings.takes_bare_vouchers;
+        let stores = if dice.chance(0.25) && !has_counter { 2 } else { 1 };
         let seller = Arc::new(Seller {
             scenario: scenario.clone(),
             record: record.clone(),
             wallets_per_account: dice.pick(&[1, 4]),
             cap: Amount(dice.pick(&[400, 1 << 40, 1 << 40])),
             frozen_at: dice.chance(0.25).then(|| dice.roll(8000..=scenario.settings.calm_at)),
-            has_counter: stores == 1 && dice.clone().fork().chance(0.4),
+            has_counter,
             stores: (0..stores).map(|_| Mutex::default()).collect(),
             inboxes: Mutex::default(),
             work: Mutex::default(),
