@@ -1,0 +1,96 @@
+"""Open bugs by which a payer is left without its work, its credit or its receipt."""
+
+from contextlib import suppress
+from itertools import count
+
+import httpx
+import httpx2
+import pytest
+from fastapi import FastAPI, Response
+from fastapi.testclient import TestClient
+from x402 import x402ResourceServer
+from x402.http import FacilitatorConfig, HTTPFacilitatorClient, PaymentOption, RouteConfig
+from x402.http.middleware.fastapi import PaymentMiddlewareASGI
+
+from callers import ORIGIN, Facilitator, Signer
+from fleet import FEE, PRICE, require, within
+from gateways import CHAT, Gateway, settlement
+from meterline import PayingTransport, Wallet, new_call_id
+from meterline import x402 as plugin
+from meterline.messages import decode_header
+from test_stream_outages import MODEL, QUESTION
+
+ROUTE = 'route = [{ path = "/work", per_request = %d }]'
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-stream-outlives-its-deposit.md")
+def test_a_stream_that_its_deposit_covered_is_not_cut_short(fleet, trigger):
+    """Trigger: the payer pays all that is left to another provider while the stream runs."""
+    fleet.launch()
+    fleet.json("register --key other.key")
+    gate = Gateway(fleet).start(MODEL)
+    gate.api.may_answer.clear()
+    wallet, text = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5), ""
+    with httpx2.Client(transport=PayingTransport(wallet), timeout=90) as client, suppress(httpx2.ReadError):
+        with client.stream("POST", gate.url + CHAT, json=QUESTION) as stream:
+            for part in stream.iter_text():
+                if trigger and not text:
+                    rest = 1_000_000 - fleet.spent()
+                    fleet.run(f"pay {rest} --to 1 --key payer.key --provider-key other.key")
+                gate.api.may_answer.set()
+                text += part
+    assert text.count("word") == 600, text[-400:]
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-service-fails-after-its-settlement.md")
+def test_a_call_that_fails_behind_a_facilitator_is_not_charged(fleet, trigger):
+    """Trigger: the handler answers 500, behind the official middleware."""
+    fleet.launch()
+    facilitator = Facilitator(fleet)
+    terms = facilitator.terms
+    config = FacilitatorConfig(
+        url=f"http://{fleet.host}:8403", http_client=httpx.AsyncClient(timeout=60, trust_env=False)
+    )
+    server = x402ResourceServer(plugin.Facilitator(HTTPFacilitatorClient(config)))
+    price = PaymentOption(scheme=terms["scheme"], network=terms["network"], pay_to="0", price="$0.00025")
+    app = FastAPI()
+    app.get("/work")(lambda: Response(status_code=500 if trigger else 200))
+    app.add_middleware(
+        PaymentMiddlewareASGI,
+        routes={"/work": RouteConfig(accepts=price)},
+        server=server.register(plugin.ANY_LEDGER, plugin.ServerScheme()),
+    )
+    with TestClient(app, base_url=ORIGIN) as client:
+        [offer] = decode_header(client.get("/work").headers["payment-required"])["accepts"]
+        answer = client.get("/work", headers={"payment-signature": Signer(fleet, offer, ORIGIN).header(PRICE)})
+        require(answer.status_code == (500 if trigger else 200), answer.text)
+        assert within(5, lambda: facilitator.books() == (PRICE, 0 if trigger else PRICE)), facilitator.books()
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-stranded-credit.md")
+@pytest.mark.parametrize("cause", ["no refund key", "under 0.10"])
+def test_unused_credit_goes_back_when_its_payer_asks(fleet, trigger, cause):
+    """Without its trigger, the gateway has a refund key and the credit is 0.20."""
+    fleet.launch()
+    has_key, credit = not trigger or cause != "no refund key", 90_000 if trigger and cause == "under 0.10" else 200_000
+    gate = fleet.gate(settings='refund_key_file = "other.key"' * has_key)
+    fleet.sell(gate, fleet.payment(gate, step=PRICE + credit))
+    before = fleet.balance("payer")
+    said = fleet.run(f"refund --to {gate} --key payer.key --account 0/0")
+    assert fleet.balance("payer") - before == credit - FEE, said
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-overtaken-receipt-is-never-given.md")
+def test_a_retry_gets_the_receipt_that_its_lost_reply_held(fleet, trigger):
+    """Trigger: another call pays a higher total first."""
+    fleet.launch()
+    gate = Gateway(fleet).start(ROUTE % PRICE)
+    signer, call, seqs = gate.signer("/work"), new_call_id(), count(1)
+
+    def receipt():
+        return settlement(gate.send("/work", signer.header(PRICE, call=call, seq=next(seqs))))["extra"].get("receipt")
+
+    require(lost := receipt())
+    if trigger:
+        fleet.sell(gate.url, signer.header(2 * PRICE))
+    assert within(5, lambda: receipt() == lost)

@@ -1,0 +1,150 @@
+"""Open bugs of gateways and nodes, most of which stop sound sales."""
+
+import json
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, nullcontext
+from select import POLLIN, poll
+
+import httpx2
+import pytest
+
+from callers import ORIGIN
+from fleet import PRICE, VALIDATORS, until, within
+from gateways import CHAT, Gateway, settlement
+from meterline import PayingTransport, Wallet, new_call_id
+from test_backups import starts
+from test_copies import other_machine
+from test_known_losses import ROUTE
+from test_stream_outages import MODEL, QUESTION, read_words
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-sound-store-is-refused.md")
+def test_a_gateway_starts_on_its_newest_store_in_a_new_container(fleet, trigger):
+    """Trigger: its records in /dev/shm and /var/tmp are gone."""
+    fleet.launch()
+    fleet.sell(fleet.gate())
+    fleet.kill("gate", how=signal.SIGTERM)
+    with other_machine(fleet) if trigger else nullcontext():
+        has_started = starts(fleet, "gate")
+    assert has_started, fleet.log("gate")
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-no-start-without-the-ledger.md")
+def test_a_gateway_restarts_and_sells_while_the_ledger_is_away(fleet, trigger):
+    fleet.launch()
+    fleet.sell(gate := fleet.gate())
+    payment = fleet.payment(gate)
+    fleet.kill("gate", *[name for name in fleet.folders if trigger and name.startswith("ledger")])
+    fleet.spawn("gate", f"gate gate.toml --http {fleet.monitor('gate')}")
+    assert within(10, lambda: fleet.log("gate").count("listening on") == 2), fleet.log("gate")
+    assert fleet.buy(gate, payment)[0] == 200
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-restarted-validator-counts-as-faulty.md")
+def test_a_validator_that_restarts_on_its_own_store_is_not_faulty(fleet, trigger):
+    """Trigger: the hub is stopped too, so no root comes."""
+    fleet.launch()
+    fleet.accept(PRICE)
+    fleet.claim()
+    validator = VALIDATORS[0]
+    fleet.kill(*["hub0-0"] * trigger, validator, how=signal.SIGTERM)
+    fleet.reach(fleet.height() + 2)  # A root that was signed has then landed.
+    fleet.start(validator)
+    fleet.reach(fleet.height() + 2)
+    is_sound = within(6, lambda: fleet.metrics(validator).get('validator_faulty{hub="0"}') == 0)
+    assert is_sound, fleet.look(validator, "/readyz")
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-restart-forgets-old-prices.md")
+def test_a_price_that_was_just_named_stays_good_through_a_restart(fleet, trigger):
+    """Trigger: the gateway is restarted after the reload, within `price_grace_s`."""
+    fleet.launch()
+    gate = Gateway(fleet).start(ROUTE % PRICE)
+    signer = gate.signer("/work")
+    gate.reload(ROUTE % (2 * PRICE))
+    if trigger:
+        fleet.kill("gate", how=signal.SIGTERM)
+        gate.start(ROUTE % (2 * PRICE))
+    answer = gate.send("/work", signer.header(PRICE))
+    assert answer.status == 200, settlement(answer)
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-running-call-has-no-spare-place.md")
+def test_a_running_calls_payment_is_not_turned_away_at_the_bound(fleet, trigger):
+    """Trigger: the hub is paused, and new calls of that account fill its places for undecided payments."""
+    fleet.launch()
+    gate = Gateway(fleet).start(f"{ROUTE % PRICE}\n{MODEL}")
+    signer, flood, call = gate.signer(CHAT, QUESTION), gate.signer("/work"), new_call_id()
+    beyond_the_deposit = [flood.header(10**8) for _ in range(2100 * trigger)]
+    gate.api.may_answer.clear()
+    stream = gate.send(CHAT, signer.header(150, 150, call=call, seq=1), QUESTION)
+    read_words(stream, 10)
+    with ExitStack() as calls:
+        fleet.kill("hub0-0", how=signal.SIGSTOP)
+        for header in beyond_the_deposit:
+            calls.callback(gate.ask("/work", header).close)
+        within(5 * trigger, lambda: fleet.metrics("gate").get("till_undecided", 0) >= 2048)
+        link = gate.ask(f"{CHAT}?meterline-call={call}", signer.header(10**6, 1000, call=call, seq=2), method="POST")
+        (reply := poll()).register(link.sock, POLLIN)
+        reply.poll(2000)
+        undecided = fleet.metrics("gate").get("till_undecided")
+        fleet.kill("hub0-0", how=signal.SIGCONT)
+        answer = link.getresponse()
+        assert answer.status == 200, f"with {undecided} undecided: {answer.read()}"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-call-inside-a-hung-instance.md")
+def test_a_call_that_reaches_a_hung_instance_is_served_by_another_within_10_s(fleet, shop, trigger):
+    """Trigger: the instance that gets the first order is paused. All other requests reach its sibling."""
+    ports = [8403]
+
+    class Balancer(httpx2.HTTPTransport):
+        def handle_request(self, request):
+            port = ports.pop() if ports and "payment-signature" in request.headers else 8402
+            url = request.url.copy_with(scheme="http", host=fleet.host, port=port)
+            sent = httpx2.Request(request.method, url, headers=request.headers, extensions=request.extensions)
+            return super().handle_request(sent)
+
+    fleet.launch()
+    for n in range(2):
+        shop.start(n, f'origins = ["{ORIGIN}"]')
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, origins=[ORIGIN])
+    transport = PayingTransport(wallet, Balancer())
+    with httpx2.Client(transport=transport, timeout=90) as client, ThreadPoolExecutor() as threads:
+        if trigger:
+            shop.kill(1, how=signal.SIGSTOP)
+        call = threads.submit(client.get, f"{ORIGIN}/work")
+        is_in_time = within(10, call.done)
+        shop.kill(1, how=signal.SIGCONT)
+    assert is_in_time and call.result().status_code == 200
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-one-replicas-key-changes-the-members.md")
+def test_one_replicas_key_cannot_change_the_members_without_the_owner(fleet, trigger):
+    """Trigger: the command is given, with nothing but that replica's folder."""
+    fleet.launch(replicas=3)
+    node, stranger = "--node out/hub0-1/node.toml", fleet.new_key("stranger")
+    if trigger:
+        fleet.run(f"hub member add {fleet.address()} {stranger} {node}")
+    assert not within(3, lambda: stranger in fleet.run(f"hub member list {node} --json").out)
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-hub-forgets-an-attempt.md")
+def test_a_late_retry_gets_its_receipt(fleet, trigger):
+    """Trigger: the hub is frozen between the lost answer and the retry."""
+    fleet.launch()
+    proxy = fleet.proxy_hub()
+    fleet.accept(PRICE)
+    fleet.claim()
+    line = f"accept {fleet.voucher(PRICE)} --price {PRICE} --request job --key shop.key --json"
+    proxy.mutes_after = 3
+    fleet.spawn("accept", line)
+    until("a root with it", lambda: f'"total":{2 * PRICE}' in fleet.run("proof 0/0 --key shop.key --json").out)
+    fleet.kill("accept")
+    proxy.mutes_after = None
+    if trigger:
+        fleet.freeze()
+        until("the freeze", lambda: fleet.metrics("hub0-0").get("hub_frozen"))
+    said = fleet.run(line)
+    assert json.loads(said.out or "{}").get("receipt"), said
