@@ -14,6 +14,6 @@ A base backup was restored, `forget-store` was run, and a gateway was started. A
 | Every forgotten database is a backup | A sound store that only starts a new count would lose its undecided payments. |
 | **It is a backup unless it is proved to be the original** | Chosen. The store notes its server's start time and timeline when it is made or adopted. To use a copy, one must start or promote a server, which changes one of them. |
 
-A restart cannot be told from a restore, so `adopt-store` takes the provider's word for that, and `forget-store` says so. Release 0.2.0 noted no run, so at first all its databases counted as backups. Their run is now noted when they are first found in use.
+A restart cannot be told from a restore, so `adopt-store` takes the provider's word for that, and `forget-store` says so. Release 0.2.0 noted no run, so its databases count as backups unless they are adopted. Noting their run when they were first found in use was tried, and undone: `exit` on a restored copy, which the steps ask for, then made that the original, and it refunded twice.
 
 Test: `test_a_forgotten_database_whose_server_has_restarted_is_a_backup_unless_it_is_adopted`.

@@ -131,10 +131,13 @@ def test_a_restored_database_that_had_refunded_refunds_new_credit(fleet, shop):
     assert refund(fleet, gate) == CREDIT
 
 
-def test_a_sound_database_of_the_earlier_release_keeps_its_credit_when_it_is_forgotten(fleet, shop):
+@pytest.mark.parametrize("is_adopted", [False, True])
+def test_a_forgotten_database_of_the_earlier_release_refunds_only_if_it_is_adopted(fleet, shop, is_adopted):
     fleet.launch()
     shop.sell(shop.start(0), CALLS)
     shop.database.sql("DELETE FROM meterline.record WHERE name = 'server run'")
     shop.start(1), shop.kill(0, 1)
     shop.do("forget-store")
-    assert refund(fleet, shop.start(0, REFUNDS)) == CREDIT
+    if is_adopted:
+        shop.do("adopt-store")
+    assert refund(fleet, shop.start(0, REFUNDS)) == CREDIT * is_adopted

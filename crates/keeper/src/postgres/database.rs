@@ -22,7 +22,7 @@ use super::{
     batch::{Outcome, Request, Work},
     connection::Connection,
     expiry,
-    head::{self, Head, Owner},
+    head::{Head, Owner},
     hubs, writer,
 };
 use crate::{
@@ -64,10 +64,6 @@ impl Database {
             let db = Connection::to_primary(url).await?;
             let may_make = access == Access::Write && named.is_none();
             let head = db.unless_lost(url, Head::open(&db, new, last, may_make)).await?;
-            let is_in_use = |it: &Head| named == Some(it.owner.name) && it.objection().is_none();
-            if access == Access::Write && head.as_ref().is_some_and(is_in_use) {
-                db.unless_lost(url, head::note_first_run(&db)).await?;
-            }
             Ok::<_, Fault>(head)
         };
         let Some(head) = Box::pin(open).await.map_err(|it| it.explain(url))? else {

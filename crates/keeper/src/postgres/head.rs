@@ -223,14 +223,6 @@ async fn note_original(db: &Connection) -> Result<()> {
     db.query(sql, &[&server_run(db).await?]).await.map(drop)
 }
 
-/// Release 0.2.0 noted no run. Its store is taken for the original where it is first found in use.
-pub async fn note_first_run(db: &Connection) -> Result<()> {
-    if db.query("SELECT FROM record WHERE name = 'server run'", &[]).await?.is_empty() {
-        note_original(db).await?;
-    }
-    Ok(())
-}
-
 /// Whether the server has run without a break since the store was made, restored or adopted on it.
 async fn is_original(db: &Connection) -> Result<bool> {
     let sql = "SELECT FROM record WHERE (name, body) = ('server run', $1)";
