@@ -23,7 +23,13 @@ pub struct Owned {
 
 impl Client {
     pub async fn owned(&self, owner: PublicKey) -> Result<Owned, Error> {
-        let mut owned = Owned::new(&self.ledger().records_of(owner).await?);
+        Ok(Owned::new(&self.ledger().records_of(owner).await?))
+    }
+
+    /// As [`Self::owned`], but no deposit makes an abandoned move's account current, since that may
+    /// be a stranger's.
+    pub async fn owned_for_top_ups(&self, owner: PublicKey) -> Result<Owned, Error> {
+        let mut owned = self.owned(owner).await?;
         for account in owned.possible_goals() {
             if self.was_opened_empty(&account).await? {
                 owned.unused.insert(account.id);

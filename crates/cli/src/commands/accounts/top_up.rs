@@ -54,7 +54,7 @@ impl Args {
     async fn round(&self, client: &Client, sender: &mut Sender<'_>) -> Result<Report> {
         sender.settle().await?;
         let (owner, fee) = (sender.owner.public(), client.terms().await?.fee);
-        let owned = client.owned(owner).await?;
+        let owned = client.owned_for_top_ups(owner).await?;
         let open = owned.iter().filter(|it| it.takes_top_ups() && owned.is_current(it));
         let open = Vec::from_iter(open.map(|it| it.info));
         let at_hubs = open.chunk_by(|a, b| a.id.hub == b.id.hub);
