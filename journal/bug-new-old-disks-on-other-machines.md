@@ -27,7 +27,7 @@ Cost: A group needs `member adopt` when half or more of it moves at once, and af
 
 **What the first fix got wrong,** as an independent test of it showed:
 
-- A mistaken `hub found` replaced the watermark, so the real disk was taken for old. The watermark now stays, and the new folder needs a witness.
+- A mistaken `hub found`, or a resumed `solana deploy`, replaced the watermark, so the real disk was taken for old. The watermark now stays, and the new folder needs a witness.
 - An earlier release's record could replace a newer one, and folders that had moved under that release kept their generation. The later record is now kept, and the upgrade raises the generation.
 - A hub at the barrier did not keep another hub from confirming a ledger's second founding.
 - `meterline dev` waited in silence on another machine. It now names the command that lets it go on.

@@ -127,3 +127,20 @@ def test_a_ledger_that_has_run_elsewhere_is_not_founded_where_its_folders_were_w
     fleet.start("ledger-0")
     until("the ledger to decide", lambda: fleet.is_ready("ledger-0") or awaits_operator(fleet, ["ledger-0"]))
     assert not fleet.is_ready("ledger-0")
+
+
+def test_a_founding_folder_serves_although_a_second_was_drafted_with_its_keys(fleet):
+    """A resumed `solana deploy` drafts every folder again, and keeps the first."""
+    start_folders = fleet.start_folders
+
+    def draft_again(folders):
+        first = data(fleet, "hub0-0").rename(fleet.folder / "first")
+        fleet.do("hub found out/hub0-0/node.toml")
+        shutil.rmtree(data(fleet, "hub0-0"))
+        first.rename(data(fleet, "hub0-0"))
+        start_folders(folders)
+
+    fleet.start_folders = draft_again
+    fleet.launch()
+    fleet.accept(10)
+    assert int(fleet.spent()) == 10

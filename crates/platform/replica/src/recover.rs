@@ -45,9 +45,9 @@ pub async fn create(host: &Host, config: &Config) -> Result<(), Error> {
     host.disk.sync().await?;
     log::found(host, founders).await?;
     let watermark = Watermark::open(host, config);
-    let earlier = watermark.recall().await.filter(|it| (it.generation, it.end.number) > (0, 0));
+    let earlier = watermark.recall().await;
     if earlier.is_some() {
-        // This replica has run here, and its disk may return. So this folder needs a witness.
+        // This replica's earlier folder may still be used. So this one needs a witness.
         log::generation::raise(host, earlier).await?;
     } else {
         let end = log::scan(&*host.disk)?.extent();
