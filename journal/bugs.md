@@ -336,6 +336,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Overlapping withdrawals from a converted account each reported only their sum](bug-new-overlapping-withdrawals-report-their-sum.md) | A withdrawal reads its account twice more. |
 | [A call that had paid could be told that it was short, beside an overtaken one](bug-new-overtaken-order-takes-anothers-credit.md) | An order whose voucher was overtaken now asks its hub one more question even when it has credit. |
 | [If two wallets pay from one account at once, a call can reach its limits and pay for no answer](bug-new-overtaken-vouchers-use-up-a-ceiling.md) | A call with no room under its ceiling takes one more request for each payment. |
+| [Commands passed over an owner's deposit in an abandoned move's account](bug-new-own-deposit-is-passed-over.md) | None. `accounts top-up` still leaves such an account out. |
 | [Paid prompts that the model server had not read were in no memory budget](bug-new-paid-prompts-unbounded.md) | While 256 MiB of large prompts are unread, another gets 503 and its payment is credit. |
 | [A typing mistake in gate.toml printed the database's password](bug-new-password-in-an-error.md) | An error names a wrong value's place, and no longer shows it. |
 | [One pause of the gateway lengthened all of a stream's later waits for money](bug-new-pause-lengthens-later-waits.md) | None. |
