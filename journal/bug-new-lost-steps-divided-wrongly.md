@@ -1,6 +1,6 @@
 # If several answers for one pair are lost, `accept` cannot always tell how their sum divides
 
-State: limit
+State: open
 Symptom: If the receipts for several bare vouchers of one pair are lost, `accept` reports the right sum, but may divide it wrongly among them.
 Found by: the repair of a lost step that took a later one
 Cost: `accept` waits for the disk once more, before it sends a voucher.
@@ -19,3 +19,5 @@ Where several attempts fit, `accept` says that it does not know which the hub ac
 Tests: `accept_pays_the_one_overlapping_step_that_fits_and_says_when_several_do` and `an_attempt_is_displaced_only_if_nothing_can_follow_it_and_another_explains_the_total`.
 
 Tests, expected to fail: `the_upper_of_two_lost_steps_with_no_price_is_owed_only_its_own_part` and `of_lost_steps_that_overlap_only_those_that_the_hub_accepted_are_owed`. Each plays both histories, and gets the same answers in each.
+
+**Why it is open.** The argument assumes that a second bare voucher is sent while the first is undecided. Allowing only one for each pair has not been tried.

@@ -1,6 +1,6 @@
 # A gateway whose whole machine is restored to a recent snapshot serves from old books
 
-State: limit
+State: open
 Symptom: If a gateway's whole machine is restored to a snapshot that is newer than its store's position on the ledger, payers can spend the same credit again.
 Found by: the repair of the old copy on another machine
 
@@ -17,3 +17,5 @@ The machine, the ledger, the validators and all other hubs are then the same in 
 The histories differ only if every sale first waits for a write to another machine. On the ledger that is a block and a fee for each call, which is what a hub exists to avoid. A provider can have it by putting the folder on a replicated disk that its snapshots leave out.
 
 Test, expected to fail: `a_machine_that_is_restored_to_after_the_ledgers_position_refuses_its_store`.
+
+**Why it is open.** The argument weighs only the ledger as a witness. Keeping the store's position at its hubs has not been tried.

@@ -1,6 +1,6 @@
 # If a store is lost, a replay of a bare voucher that only it knew of can be recovered
 
-State: limit
+State: open
 Symptom: After a store is lost, a replayed bare voucher can get credit that was due to another payer. The provider gives no more than it was paid.
 Found by: the repair of the replay after a member's backup
 
@@ -17,3 +17,5 @@ Only a second copy of every sale, written before its work is released, would tel
 What is left needs `Keeper::recover` or `meterline accept`, after the whole store was lost or restored from a backup.
 
 Test, expected to fail: `a_replay_of_a_step_that_only_a_lost_store_knew_of_gets_no_credit`.
+
+**Why it is open.** Asking the hub for the pair's total before a bare voucher is sent, as orders do, has not been tried.
