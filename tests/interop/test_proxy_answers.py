@@ -1,6 +1,7 @@
 """What the paying proxy makes of answers that break off, lead elsewhere or are malformed. It needs no cluster."""
 
 import subprocess
+import urllib.request
 
 import httpx
 import pytest
@@ -78,6 +79,21 @@ def test_no_redirect_takes_an_api_key_to_another_origin(proxy, site):
         assert locations(f"{target}?a") == ("/?a", None)
     for target in "/a?b=c:d", "a/b:c", "?a":
         assert locations(target) == (target, None)
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-redirect-takes-authorization.md")
+def test_a_redirect_takes_no_key_from_a_client_that_keeps_authorization(proxy, site):
+    elsewhere, keys = site.url.replace("127.0.0.1", "localhost"), []
+
+    def answer(request):
+        keys.append(request.headers.get("authorization"))
+        request.reply({}, 307 if len(keys) == 1 else 200, location=elsewhere)
+
+    site.answer = answer
+    proxy.start()
+    asked = urllib.request.Request(str(proxy.http.base_url), headers={"authorization": f"Bearer {API_KEY}"})
+    urllib.request.build_opener(urllib.request.ProxyHandler({})).open(asked, timeout=PATIENCE_S).close()
+    assert keys == [None, None]
 
 
 @pytest.mark.parametrize("malformed", [{"payer": "0x1"}, {"transaction": None}, {"extra": {"now": "soon"}}])

@@ -270,6 +270,8 @@ def test_a_payment_between_two_withdrawals_does_not_change_their_reports(fleet, 
 def until_it_waits(fleet, name, balance):
     """A withdrawal pays for its request at once. A move first waits for the root of any earlier one."""
     until(f"the {name}", lambda: "Waiting" in fleet.log(name) if name == "move" else fleet.balance("payer") != balance)
+    if name == "move":
+        fleet.reach(fleet.height() + 2)
 
 
 def test_a_move_leaves_the_money_of_an_overlapping_withdrawal(fleet, trigger):

@@ -121,10 +121,14 @@ impl<'a> Story<'a> {
         self.act("`Transfer`, to a new key", RICH, Action::Transfer { to: key(PAYEES[0]), amount });
         self.act("`CashOut`", RICH, Action::CashOut { to: TOKENS.0, amount });
         self.act("`RegisterProvider`", RICH, Action::RegisterProvider { payee: key(PAYEES[0]) });
-        let new_key = Attestation::sign(
-            &KEYS[HOT],
-            &provider_key_message(self.ledger.book().ledger(), PROVIDER),
+        let message = provider_key_message(self.ledger.book().ledger(), PROVIDER);
+        let new_key = Attestation::sign(&KEYS[PAYEES[0]], &message);
+        self.act(
+            "`SwapProviderKey`",
+            PAYEES[0],
+            Action::SwapProviderKey { provider: PROVIDER, new_key },
         );
+        let new_key = Attestation::sign(&KEYS[HOT], &message);
         self.act(
             "`ReplaceProviderKey`",
             PAYEES[0],

@@ -107,6 +107,7 @@ async fn waiting_for_a_dead_hub_ends_with_advice() {
     assert!(moved.contains("hub 0 is down"), "{moved}");
     assert!(claim.contains("hub 0 is down"), "{claim}");
     assert!(withdraw.contains("hub 0 is down") && withdraw.contains("--collect"), "{withdraw}");
+    assert!(terminal.run("move --to 1 --key agent", 1).await.contains("hub 0 is down"));
     for payer in 0..2 {
         assert_eq!(rig.client().account(account(payer)).await.unwrap().requests, 1);
     }

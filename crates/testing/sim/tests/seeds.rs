@@ -100,7 +100,7 @@ fn every_unit_paid_by_an_order_is_work_or_credit() {
 
 #[test]
 fn no_unit_that_a_bare_voucher_took_is_credited() {
-    run("bare-vouchers", "48", "BareVoucherTaken PresumedByATally SoldThroughAFreeze");
+    run("bare-vouchers", "64", "BareVoucherTaken PresumedByATally SoldThroughAFreeze");
 }
 
 #[test]
