@@ -20,6 +20,7 @@ Each command also checks that its change to the balance equals what it received,
 | One note for each pair | A note comes before the voucher is checked, so strangers could fill the disk. A hub's pairs share 16,384 bits, and a collision costs only time. |
 
 **The first fix was incomplete,** as a second test showed. A presumed credit was saved as lying anywhere from 0, so the next tally counted all that the pair had paid an earlier store as untaken. Revenue now says where it starts.
+It also let a pair's later vouchers overtake those that waited for its note, which `a_keepers_first_payments_keep_their_order` caught. They now wait in line.
 
 [Some cases are left.](bug-new-tally-counts-another-stores-takings.md)
 

@@ -2,7 +2,7 @@
 
 State: fixed
 Found by: an independent test of a provider's tools
-Cost: One more sync for each run with `--request`. If the store cannot be opened, the command still exits with 3, but names no attempt.
+Cost: One more sync for each run with `--request`.
 
 After `replace-key`, a repeat of a paid request was refused, and a repeat of a refused one was paid.
 
@@ -13,3 +13,4 @@ After `replace-key`, a repeat of a paid request was refused, and a repeat of a r
 **Test.** `test_a_request_keeps_its_verdict_under_a_new_hot_key`.
 
 A second test showed that a request which only 0.2.0 has run is still forgotten under a new key. That store holds nothing but a hash under the old key, so the upgrade has a step for it.
+A run that cannot open its store names the attempt of the present key. After a change of key, repeat it with `--request`, and not with that `--attempt`.

@@ -60,7 +60,7 @@ pub struct Hubs {
     pub store: Storage,
     pub cap: Option<Amount>,
     pub recovery: Recovery,
-    pub lines: Lines,
+    pub lines: Lines<HubId>,
     /// When the ledger was last known to name this store.
     pub named: Mutex<Option<Instant>>,
     /// Payments that need the name take turns, so that one transaction serves many.

@@ -1,14 +1,13 @@
-//! Keeps payments in order while they wait for the store's naming or for a hub's first count.
+//! Keeps payments in order while they wait for the store's naming, a hub's first count or their pair's note.
 //!
 //! A voucher that overtook an earlier one of its pair would supersede it. So payments that must wait
-//! form a first-in, first-out line for their hub, and later ones join it until it is empty.
+//! form a first-in, first-out line, and later ones join it until it is empty.
 
 use std::{
     collections::BTreeMap,
     sync::{Arc, Weak},
 };
 
-use meterline_protocol::HubId;
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 
@@ -16,21 +15,21 @@ use tokio::sync::OwnedMutexGuard;
 type Line = tokio::sync::Mutex<()>;
 
 #[derive(Default)]
-pub struct Lines(Mutex<BTreeMap<HubId, Weak<Line>>>);
+pub struct Lines<K>(Mutex<BTreeMap<K, Weak<Line>>>);
 
-impl Lines {
+impl<K: Ord> Lines<K> {
     /// Waits for a payment's turn, which lasts until the result is dropped. A payment that
     /// `is_ready` takes no turn unless others are waiting.
-    pub async fn turn(&self, hub: HubId, is_ready: bool) -> Option<OwnedMutexGuard<()>> {
+    pub async fn turn(&self, key: K, is_ready: bool) -> Option<OwnedMutexGuard<()>> {
         let line = {
             let mut lines = self.0.lock();
-            match lines.get(&hub).and_then(Weak::upgrade) {
+            match lines.get(&key).and_then(Weak::upgrade) {
                 Some(line) => line,
                 None if is_ready => return None,
                 None => {
                     lines.retain(|_, line| line.strong_count() > 0);
                     let line = Arc::default();
-                    lines.insert(hub, Arc::downgrade(&line));
+                    lines.insert(key, Arc::downgrade(&line));
                     line
                 }
             }

@@ -64,9 +64,11 @@ impl Args {
             (Some(attempt), _) => (keeper, Submission { voucher, attempt, price }),
             (None, Some(request)) => {
                 let (name, new) = name_request(&files.key.read()?, request, voucher, price);
-                let keeper = keeper.context(ASK_AGAIN)?;
-                let attempt = keeper.attempt_of_request(name, new).await.context(ASK_AGAIN)?;
-                (Ok(keeper), Submission { voucher, attempt, price })
+                let attempt = match &keeper {
+                    Ok(keeper) => keeper.attempt_of_request(name, new).await.context(ASK_AGAIN)?,
+                    Err(_) => new,
+                };
+                (keeper, Submission { voucher, attempt, price })
             }
             (None, None) => {
                 let keeper = keeper?;

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{AccountId, AccountIndex, Amount, HubId};
 use parking_lot::Mutex;
 
-use crate::{Error, exposure::sum, hubs::Hubs, sales::Trading};
+use crate::{Error, exposure::sum, hubs::Hubs, line::Lines, sales::Trading};
 
 const BYTES: usize = 2048;
 
@@ -51,18 +51,24 @@ fn place(AccountIndex(index): AccountIndex) -> (usize, u8) {
 pub struct Notes {
     wanted: Mutex<BTreeMap<HubId, BarePairs>>,
     saved: Mutex<BTreeMap<HubId, BarePairs>>,
+    /// By hub, and by the low byte of the account, which bounds their number.
+    lines: Lines<(HubId, u8)>,
     writing: tokio::sync::Mutex<()>,
 }
 
 impl Hubs {
     /// It must have succeeded before a bare voucher of the pair is sent or taken.
     pub async fn note_bare_pair(&self, AccountId { hub, index }: AccountId) -> Result<(), Error> {
-        let Notes { wanted, saved, writing } = &self.recovery.bare_pairs;
+        let Notes { wanted, saved, lines, writing } = &self.recovery.bare_pairs;
         let is_saved = || saved.lock().get(&hub).is_some_and(|it| it.contains(index));
-        if is_saved() {
+        let is_ready = is_saved();
+        if !is_ready {
+            wanted.lock().entry(hub).or_default().insert(index);
+        }
+        let _place = lines.turn((hub, index.0 as u8), is_ready).await;
+        if is_ready || is_saved() {
             return Ok(());
         }
-        wanted.lock().entry(hub).or_default().insert(index);
         let _turn = writing.lock().await;
         if !is_saved() {
             let pairs = wanted.lock()[&hub].clone();
