@@ -104,6 +104,7 @@ Each bug has an entry named `bug-*.md`. [bugs.md](bugs.md) lists the fixed ones,
 - [One store for a provider](provider-store.md)
 - [Orders in the embedded store](orders-in-the-log.md)
 - [Where a store runs its commands](store-speed.md)
+- [What the checks on a payment's way cost](cost-of-the-checks-on-payments.md)
 - [One store in PostgreSQL for all of a provider's instances](shared-store.md)
 - [Converting providers' stores](converting-stores.md)
 - [Converting the first release's data](converting-the-first-formats.md)

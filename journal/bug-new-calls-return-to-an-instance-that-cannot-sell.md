@@ -40,3 +40,5 @@ Three waits are longer, and belong to a request that an instance already holds. 
 The [short first pauses](bug-new-long-pauses-after-one-instances-outage.md) and [listening late](bug-new-calls-queue-at-a-starting-gateway.md) stay. They cover the seconds between two checks of other balancers. The fix for seed 749130 was in the search for a hub's leader, and has no part in this.
 
 Tests: `test_no_request_goes_to_an_instance_that_cannot_sell`, and the others in its file.
+
+Seed 331069 had waits of up to 19.7 s on five cores that other suites shared, where the checker itself stalled for 8.7 s. On six cores of its own its longest was 5.3 s.
