@@ -1,11 +1,11 @@
-# A redirect takes the proxy's API key from some clients
+# A redirect took the proxy's API key from some clients
 
-State: open
-Symptom: A provider's redirect **gives another site the proxy's API key,** if the client sends `Authorization` across origins, as Python's `urllib` does.
+State: fixed
 Found by: an independent test of [an earlier fix](bug-new-redirect-takes-the-api-key.md)
+Cost: Every client must follow a redirect to another origin by hand.
 
-**Cause.** The proxy hides a redirect to another origin only if the key came in another header than `Authorization`.
+The proxy hid such a redirect only if the key came in another header than `Authorization`. Python's `urllib` sends that one to other origins too.
 
-**Likely fix.** Hide every such redirect, or have the proxy fetch its target without the key. The first would stop downloads that work today.
+It now hides them all. To fetch the target itself would let a provider reach the proxy's own network. To go by `User-Agent` would trust a header that programs often change.
 
-**Test.** `test_a_redirect_takes_no_key_from_a_client_that_keeps_authorization`.
+Test: `test_a_redirect_takes_no_key_from_a_client_that_keeps_authorization`. While it was expected to fail it demanded that the redirect be followed, which only a proxy that follows redirects could do.

@@ -1,6 +1,7 @@
 """A paying proxy as a process, which a test can kill and start again."""
 
 import json
+import os
 import secrets
 import subprocess
 from pathlib import Path
@@ -18,6 +19,14 @@ API_KEY = "a-local-key-for-tests"
 
 def code(response: httpx.Response) -> tuple[int, str]:
     return response.status_code, response.json()["error"]["code"]
+
+
+def forget(state: Path) -> None:
+    """Removes this machine's records of a state folder."""
+    for place in "/dev/shm", "/var/tmp":
+        for link in Path(place).glob(f"meterline-{os.geteuid()}*/*proxy-*.folder"):
+            if link.resolve() == state.resolve():
+                link.with_suffix("").unlink()
 
 
 class Proxy:

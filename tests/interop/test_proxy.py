@@ -2,6 +2,7 @@
 
 import json
 import resource
+import shutil
 import subprocess
 import sys
 import time
@@ -18,7 +19,7 @@ from openai import OpenAI
 from market import Market
 from models import ways
 from processes import PATIENCE_S, reserve_port, until
-from proxies import API_KEY, Proxy, code, write_secret
+from proxies import API_KEY, Proxy, code, forget, write_secret
 from world import GATE, HERE, PRICE, PROGRAM, Account, Result, numbered
 
 AGENTS = {
@@ -122,6 +123,78 @@ def test_ten_kills_under_load_do_not_add_to_any_budget(market: Market, proxy: Pr
     assert market.charged(payer) == budget
     assert 0 < served.count(small_key) <= market.work(f"{tag}True")["calls"] <= small_budget // PRICE
     assert budget // PRICE - 10 * 16 <= len(served) <= budget // PRICE
+
+
+@pytest.mark.parametrize("has_keys", [False, True])
+def test_retries_after_a_kill_neither_run_nor_pay_again(
+    market: Market, proxy: Proxy, payer: Account, tag: str, has_keys: bool
+) -> None:
+    proxy.api_keys.write_text(f"{API_KEY} budget={4 * PRICE}")
+    proxy.start()
+    path = f"/work?tag={tag}&together=5"
+    headers = [{"idempotency-key": key} if has_keys else {} for key in "abcd"]
+    with ThreadPoolExecutor(4) as threads:
+        lost = [threads.submit(proxy.get, path, **it) for it in headers]
+        until(lambda: market.work(tag)["calls"] == 4, "all calls to reach the API")
+        proxy.kill()
+        assert all(isinstance(it.exception(), httpx.TransportError) for it in lost)
+    market.http.get(f"{market.upstream}/release?tag={tag}")
+    process = proxy.start()
+    assert [proxy.get(path, **it).text for it in headers] == ["work"] * 4
+    process.stop()
+    assert (market.work(tag)["calls"], market.charged(payer)) == (4, 4 * PRICE)
+    assert [(int(it["charged"]), it["known"]) for it in proxy.payments()["calls"]] == [(PRICE, True)] * 4
+
+
+def test_no_answer_is_given_twice_across_a_kill(market: Market, proxy: Proxy, tag: str) -> None:
+    for calls in range(1, 11):
+        proxy.start()
+        assert proxy.get(f"/work?tag={tag}").text == "work"
+        proxy.kill()
+        assert market.work(tag)["calls"] == calls
+
+
+@pytest.mark.parametrize("folder", ["old", "empty"])
+def test_a_machine_that_has_forgotten_its_payments_renews_no_budget(
+    market: Market, proxy: Proxy, payer: Account, tag: str, folder: str
+) -> None:
+    backup = proxy.state.with_suffix(".backup")
+    for _ in range(2):
+        process = proxy.start(budget=2 * PRICE)
+        assert proxy.get(f"/work?tag={tag}").text == "work"
+        process.stop()
+        if not backup.exists():
+            shutil.copytree(proxy.state, backup)
+    forget(proxy.state)
+    shutil.rmtree(proxy.state)
+    if folder == "old":
+        backup.rename(proxy.state)
+        subprocess.check_output([PROGRAM, "adopt-state", "--state", proxy.state])
+    process = proxy.start()
+    assert code(proxy.get(f"/work?tag={tag}")) == (503, "state_unavailable")
+    assert process.child.wait(PATIENCE_S) == 1 and "that this one lacks" in proxy.refusal_to_start()
+    assert market.charged(payer) == 2 * PRICE
+
+
+def test_proxies_that_share_an_account_have_a_budget_each(
+    market: Market, proxy: Proxy, payer: Account, tag: str
+) -> None:
+    for name in "abab":
+        proxy.start(state=proxy.state.with_suffix(f".{name}"), budget=2 * PRICE)
+        assert proxy.get(f"/work?tag={tag}").text == "work"
+        proxy.kill()
+    assert market.charged(payer) == 4 * PRICE
+
+    # Each now signs totals that the other signs too.
+    twin = Proxy(proxy.state.with_suffix(".a"), **proxy.options)
+    try:
+        twin.start(listen=twin.url, state=twin.folder, budget="1usd")
+        proxy.start(budget="1usd")
+        with ThreadPoolExecutor(8) as threads:
+            assert set(threads.map(lambda it: it.get(f"/work?tag={tag}").text, [proxy, twin] * 50)) == {"work"}
+    finally:
+        twin.kill()
+    assert market.charged(payer) - market.credit(payer) == 104 * PRICE
 
 
 def test_a_killed_gateway_costs_only_time(market: Market, shop: Shop, proxy: Proxy, payer: Account, tag: str) -> None:

@@ -8,7 +8,7 @@ import pytest
 
 import test_proxy_guards
 from processes import PATIENCE_S, Process
-from proxies import API_KEY
+from proxies import API_KEY, code
 from receipts import decode, encode
 
 site, proxy = test_proxy_guards.site, test_proxy_guards.proxy
@@ -63,6 +63,32 @@ def test_node_learns_of_a_break_although_its_connection_is_to_close(proxy, site)
         assert subprocess.check_output(command, text=True, timeout=PATIENCE_S).strip() == expected
 
 
+def test_node_learns_of_a_break_in_a_stream_that_is_not_a_models(proxy, site):
+    break_off(site, b"2\r\nwo\r\n", transfer_encoding="chunked", content_type="text/event-stream")
+    proxy.start()
+    for path, expected in ("/kept", (0, "work")), ("/lost", (1, "")):
+        command = ["node", "--input-type=module", "--eval", NODE, proxy.url + path, API_KEY]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+        assert (done.returncode, done.stdout.strip()) == expected
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-node-misses-the-proxys-death.md")
+def test_node_learns_of_a_kill_of_the_proxy_during_a_stream(proxy, site):
+    def answer(request, _):
+        request.protocol_version = "HTTP/1.1"
+        headers = {"transfer_encoding": "chunked", "content_type": "text/event-stream"}
+        request.reply(b"2\r\nwo\r\n", content_length=None, payment_response=PAID, **headers)
+        node.stderr.readline()
+        proxy.kill()
+
+    sell(site, answer)
+    proxy.start()
+    script = NODE.replace("console.log", "console.error();\nconsole.log")
+    command = ["node", "--input-type=module", "--eval", script, proxy.url, API_KEY]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as node:
+        assert node.wait(PATIENCE_S) == 1
+
+
 def test_no_redirect_takes_an_api_key_to_another_origin(proxy, site):
     host = site.url.replace("http://127.0.0.1", "localhost")
     site.answer = lambda request: request.reply({}, 307, location=request.headers["x-to"])
@@ -74,14 +100,13 @@ def test_no_redirect_takes_an_api_key_to_another_origin(proxy, site):
 
     for target in f"http://{host}/a", f"//{host}/a", f"/\\{host}/a", f"{site.url}//{host}":
         assert locations(target) == (None, target)
-        assert locations(target, authorization=f"Bearer {API_KEY}") == (target, None)
+        assert locations(target, authorization=f"Bearer {API_KEY}") == (None, target)
     for target in site.url, site.url.upper(), site.url.removeprefix("http:"):
         assert locations(f"{target}?a") == ("/?a", None)
     for target in "/a?b=c:d", "a/b:c", "?a":
         assert locations(target) == (target, None)
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-redirect-takes-authorization.md")
 def test_a_redirect_takes_no_key_from_a_client_that_keeps_authorization(proxy, site):
     elsewhere, keys = site.url.replace("127.0.0.1", "localhost"), []
 
@@ -92,8 +117,10 @@ def test_a_redirect_takes_no_key_from_a_client_that_keeps_authorization(proxy, s
     site.answer = answer
     proxy.start()
     asked = urllib.request.Request(str(proxy.http.base_url), headers={"authorization": f"Bearer {API_KEY}"})
-    urllib.request.build_opener(urllib.request.ProxyHandler({})).open(asked, timeout=PATIENCE_S).close()
-    assert keys == [None, None]
+    with pytest.raises(urllib.request.HTTPError) as stopped:
+        urllib.request.build_opener(urllib.request.ProxyHandler({})).open(asked, timeout=PATIENCE_S)
+    with stopped.value as response:
+        assert (keys, response.status, response.headers["meterline-location"]) == ([None], 307, elsewhere)
 
 
 @pytest.mark.parametrize("malformed", [{"payer": "0x1"}, {"transaction": None}, {"extra": {"now": "soon"}}])
@@ -156,7 +183,6 @@ def test_an_answer_that_broke_off_counts_only_if_it_may_be_charged(proxy, site, 
     assert charges(proxy) == ([(5, False)] if charged else [])
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-killed-proxy-pays-again.md")
 def test_a_retry_after_a_kill_of_the_proxy_is_the_same_call(proxy, site):
     calls = []
 
@@ -172,12 +198,23 @@ def test_a_retry_after_a_kill_of_the_proxy_is_the_same_call(proxy, site):
     assert (proxy.get("/paid", **{"idempotency-key": "1"}).text, len(set(calls))) == ("work", 1)
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-budget-is-renewed-with-its-records.md")
-def test_a_budget_outlasts_the_loss_of_its_records(proxy, site):
-    sell(site, lambda request, _: request.reply(b"work", payment_response=PAID))
-    proxy.api_keys.write_text(f"{API_KEY} budget=5")
+def test_a_folder_keeps_to_the_first_ledger_that_took_a_payment(proxy, site):
+    network, totals = TERMS["network"], []
+
+    def answer(request):
+        if not (payment := request.headers["payment-signature"]):
+            terms = {**TERMS, "network": network, "amount": "5"}
+            return request.reply({}, 402, payment_required=encode({"accepts": [terms]}))
+        totals.append(total := decode(payment)["payload"]["voucher"]["total"])
+        extra = {"total": total, "standing": total, "need": "5"}
+        settlement = {"success": total == "5", "errorReason": "meterline_short", "extra": extra}
+        request.reply(b"work", 200 if total == "5" else 402, payment_response=encode(settlement))
+
+    site.answer = answer
     proxy.start()
-    assert proxy.get("/paid").text == "work"
+    assert proxy.get("/paid").is_success
+    network = "mline:" + "1" * 16
+    assert code(proxy.get("/other")) == (402, "unsupported_terms")
     proxy.kill()
-    proxy.start(state=proxy.state.with_suffix(".elsewhere"))
-    assert proxy.get("/paid").status_code == 402
+    proxy.start()
+    assert (code(proxy.get("/paid")), totals) == ((402, "unsupported_terms"), ["0", "5"])

@@ -1,6 +1,5 @@
 """What the paying proxy refuses, and what it lets a site see. The sites here are mocks, and need no cluster."""
 
-import os
 import shutil
 import subprocess
 import threading
@@ -13,7 +12,7 @@ import pytest
 
 from market import Handler
 from processes import Process
-from proxies import API_KEY, Proxy, code, write_secret
+from proxies import API_KEY, Proxy, code, forget, write_secret
 from receipts import decode, encode
 from world import HERE, PRICE, PROGRAM
 
@@ -107,7 +106,7 @@ def test_a_site_that_keeps_each_voucher_gains_no_more_than_the_budget(proxy: Pro
 def test_a_false_bill_fails_its_call_and_stops_payments(proxy: Proxy, liar: str, stream: bool) -> None:
     body = {"model": "counter", "messages": [], "stream": stream}
     for trick in ["wrong-sum", "long-output", "long-input", "no-bill"]:
-        proxy.start(to=liar)
+        proxy.start(to=liar, state=proxy.state.with_suffix(f".{trick}"))
         path, headers, text, is_cut = f"/{trick}/v1/chat/completions", {"x-api-key": API_KEY}, "", False
         try:
             with proxy.http.stream("POST", path, json=body, headers=headers) as response:
@@ -118,6 +117,21 @@ def test_a_false_bill_fails_its_call_and_stops_payments(proxy: Proxy, liar: str,
         assert "false_bill" in text and "[DONE]" not in text and is_cut == stream, trick
         assert code(proxy.get("/impostor")) == (402, "false_bill")
         proxy.kill()
+
+
+def test_a_false_bill_outlasts_a_restart_until_its_own_call_is_forgiven(proxy: Proxy, liar: str) -> None:
+    def restart_and_call(**options: object) -> str:
+        proxy.kill()
+        proxy.start(to=liar, **options)
+        body, headers = {"model": "counter", "messages": []}, {"x-api-key": API_KEY}
+        response = proxy.http.post("/wrong-sum/v1/chat/completions", json=body, headers=headers)
+        assert code(response) == (402, "false_bill")
+        return response.text
+
+    assert "paid no more" not in restart_and_call()
+    assert "paid no more, since it sent a false bill for call 1" in restart_and_call()
+    assert "paid no more" not in restart_and_call(forgive=1)
+    assert "paid no more, since it sent a false bill for call 2" in restart_and_call(forgive=1)
 
 
 def test_bad_files_get_a_clear_error(proxy: Proxy) -> None:
@@ -165,10 +179,7 @@ def test_neither_an_old_nor_an_emptied_folder_renews_the_budget(proxy: Proxy, si
     # The newest files work under any name. On another machine they need their owner's word.
     proxy.start(state=newest)
     proxy.kill()
-    for place in "/dev/shm", "/var/tmp":
-        for link in Path(place).glob(f"meterline-{os.geteuid()}*/*proxy-*.folder"):
-            if link.resolve() == newest.resolve():
-                link.with_suffix("").unlink()
+    forget(newest)
     assert "meterline adopt-state" in proxy.refusal_to_start()
     assert adopt(newest) == ""
     proxy.start()

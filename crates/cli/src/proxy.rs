@@ -56,6 +56,9 @@ pub struct Args {
     /// proxy is to start again on the same folder
     #[arg(long)]
     refund_on_stop: bool,
+    /// Pay the provider again, although it sent a false bill for the call with this number
+    #[arg(long, value_name = "CALL")]
+    forgive: Option<u64>,
 }
 
 impl Args {
@@ -74,6 +77,7 @@ impl Args {
             limits,
             api_keys,
             state: &self.state,
+            forgive: self.forgive,
         };
         let proxy = Proxy::open(settings, listener.local_addr()?)?;
         let (spent, budget) = (dollars(proxy.books().signed.total.0), dollars(budget.0));
@@ -81,6 +85,12 @@ impl Args {
         // Whoever started the proxy may have read the first line and closed the pipe.
         let _ =
             writeln!(io::stdout(), "Account {account} pays {to}. {spent} of {budget} is spent.");
+        if let Some((call, fault)) = proxy.books().false_bills.get(&to.to_string()) {
+            tracing::warn!(
+                fault,
+                "{to} sent a false bill, and is paid only after `--forgive {call}`"
+            );
+        }
         let wallet = proxy.wallet();
         proxy.serve(listener, shutdown).await?;
         if self.refund_on_stop {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hyper::{
     StatusCode,
-    header::{AUTHORIZATION, HOST, HeaderValue},
+    header::{HOST, HeaderValue},
     http::{request::Parts, uri::Authority},
 };
 use memchr::memmem;
@@ -25,15 +25,9 @@ pub struct Access {
 /// The status, the code and the message of a refusal.
 pub type Denial = (StatusCode, &'static str, &'static str);
 
-pub struct Admitted {
-    pub spender: Arc<Spender>,
-    /// Whether its key was in another header than `Authorization`, which clients keep from other origins.
-    pub key_follows_redirects: bool,
-}
-
 impl Access {
     /// Returns whose request this is. Its head then has no trace of the key.
-    pub fn admit(&self, head: &mut Parts) -> Result<Admitted, Denial> {
+    pub fn admit(&self, head: &mut Parts) -> Result<Arc<Spender>, Denial> {
         if BROWSER_HEADERS.iter().any(|name| head.headers.contains_key(*name)) {
             let message = "web pages may not spend here: this request has a browser's headers";
             return Err((StatusCode::FORBIDDEN, "browser_refused", message));
@@ -60,15 +54,13 @@ impl Access {
                 "the URL must be a path, with neither the API key nor `meterline-call` in it";
             return Err((StatusCode::BAD_REQUEST, "invalid_request", message));
         }
-        let key_follows_redirects =
-            head.headers.iter().any(|(name, it)| name != AUTHORIZATION && has_key(it.as_bytes()));
         let secret = (head.headers.iter()).filter(|(name, value)| {
             KEY_HEADERS.contains(&name.as_str()) || has_key(value.as_bytes())
         });
         for name in Vec::from_iter(secret.map(|(name, _)| name.clone())) {
             head.headers.remove(name);
         }
-        Ok(Admitted { spender: spender.clone(), key_follows_redirects })
+        Ok(spender.clone())
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use http_body_util::{BodyExt, BodyStream, StreamBody};
-use hyper::body::Frame;
+use hyper::body::{Body as _, Frame};
 use meterline_gate::{shared::Answer, x402::StreamError};
 use meterline_http::{Body, BodyError, boxed, full};
 use meterline_wallet::{
@@ -22,21 +22,21 @@ pub fn deliver(call: Call<Forwarder>, content: Content<Answer>, delivery: Delive
             body_of(Metered { call, body: open(content), reader, payment: None, failure: None })
         }
         (_, Content::Whole(bytes)) => full(bytes),
-        (Delivery::Paid, content) => {
-            let progress = Some(AnswerProgress::default());
-            body_of(Download { call, body: open_paid(content), progress })
+        (Delivery::Paid, Content::Arriving(answer)) => {
+            let (progress, left) = (Some(AnswerProgress::default()), answer.size_hint().exact());
+            body_of(Download { call, body: open_paid(Content::Arriving(answer)), progress, left })
         }
         (Delivery::Unpaid, content) => {
-            body_of(Download { call, body: open(content), progress: None })
+            body_of(Download { call, body: open(content), progress: None, left: None })
         }
     }
 }
 
-trait Source: Send + 'static {
+pub trait Source: Send + 'static {
     fn next(&mut self) -> impl Future<Output = Result<Option<Bytes>, BodyError>> + Send;
 }
 
-fn body_of(source: impl Source) -> Body {
+pub fn body_of(source: impl Source) -> Body {
     let frames = stream::try_unfold(source, |mut source| async move {
         Ok(source.next().await?.map(|chunk| (Frame::data(chunk), source)))
     });
@@ -71,10 +71,26 @@ struct Download {
     call: Call<Forwarder>,
     body: Body,
     progress: Option<AnswerProgress>,
+    /// How many bytes of a paid answer are yet to be passed on, if it has a length.
+    left: Option<u64>,
 }
 
 impl Source for Download {
+    /// The log has a call's end before its client has, so that no later request gets this answer too.
     async fn next(&mut self) -> Result<Option<Bytes>, BodyError> {
+        let part = self.next_part().await?;
+        let length = part.as_ref().map_or(0, |it| it.len() as u64);
+        self.left = self.left.map(|left| left.saturating_sub(length));
+        if self.progress.is_some() && (part.is_none() || self.left == Some(0)) {
+            self.call.note_answered();
+            self.call.transport().log.flush().await;
+        }
+        Ok(part)
+    }
+}
+
+impl Download {
+    async fn next_part(&mut self) -> Result<Option<Bytes>, BodyError> {
         let Some(progress) = &mut self.progress else { return read(&mut self.body).await };
         loop {
             match read(&mut self.body).await {
@@ -149,6 +165,7 @@ impl Source for Metered {
         self.call.note_reading(true);
         if let Err(error) = self.read_events(&mut out).await {
             self.call.close();
+            self.call.transport().log.flush().await;
             StreamError { code: &error.code, message: error.message.clone() }.write(&mut out);
             self.failure = Some(error);
         }

@@ -1,44 +1,117 @@
-//! Gives an answer a length, for a client that could not otherwise tell that it broke off.
+//! Gives an answer a length, or else gzip's framing, for a client that could not otherwise tell that it broke off.
 //!
 //! After `Connection: close`, Node's `fetch` takes the end of a connection for the last chunk. We never
 //! send that header with chunks, but a reverse proxy before us may, and so does hyper if it is asked to.
 
-use std::sync::Arc;
+use std::{io::Write, sync::Arc};
 
 use bytes::Bytes;
+use flate2::{Compression, write::GzEncoder};
 use futures_util::StreamExt;
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use hyper::{
     HeaderMap,
-    header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE},
+    body::Body as _,
+    header::{
+        ACCEPT_ENCODING, CONNECTION, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE, HeaderValue,
+    },
 };
 use meterline_http::{Body, BodyError, full};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::bodies::read;
+use crate::{
+    bodies::{Source, body_of, read},
+    upstream::ANSWER_TIMEOUT,
+};
 
 /// The most that is held of one answer, and of all.
 const MAX_HELD_BYTES: usize = 64 << 20;
 pub const HELD_BYTES: usize = 1 << 30;
 const FORWARDING_HEADERS: [&str; 4] = ["forwarded", "via", "x-forwarded-for", "x-forwarded-proto"];
 
-/// Whether this request is from Node's `fetch`, whose answer may say `Connection: close`.
-pub fn may_miss_a_break(request: &HeaderMap) -> bool {
-    let closes =
-        request.get(CONNECTION).is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"close"));
-    request.contains_key("sec-fetch-mode")
-        && (closes || FORWARDING_HEADERS.iter().any(|name| request.contains_key(*name)))
+/// What a request shows of how its answer will be read.
+pub struct Client {
+    /// Whether it is from Node's `fetch`, and its answer is likely to say `Connection: close`.
+    needs_length: bool,
+    /// Whether it is from Node's `fetch`, and takes gzip. A reverse proxy need not show itself.
+    needs_gzip: bool,
 }
 
-/// An event stream may never end, and its readers drop an event that is not whole.
-pub fn lacks_length(response: &HeaderMap) -> bool {
-    let kind = response.get(CONTENT_TYPE);
-    !response.contains_key(CONTENT_LENGTH)
-        && !kind.is_some_and(|it| it.as_bytes().starts_with(b"text/event-stream"))
+impl Client {
+    pub fn of(request: &HeaderMap) -> Self {
+        let lists = |name, word: &str| {
+            let value = request.get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
+            value.split(',').any(|it| it.trim().eq_ignore_ascii_case(word))
+        };
+        let is_node = request.contains_key("sec-fetch-mode");
+        let is_forwarded = FORWARDING_HEADERS.iter().any(|name| request.contains_key(*name));
+        Self {
+            needs_length: is_node && (is_forwarded || lists(CONNECTION, "close")),
+            needs_gzip: is_node && lists(ACCEPT_ENCODING, "gzip"),
+        }
+    }
+
+    pub async fn frame(
+        &self,
+        head: &mut HeaderMap,
+        mut body: Body,
+        room: &Arc<Semaphore>,
+    ) -> Result<Body, BodyError> {
+        if head.contains_key(CONTENT_LENGTH) {
+            return Ok(body);
+        }
+        let kind = head.get(CONTENT_TYPE);
+        let may_never_end = kind.is_some_and(|it| it.as_bytes().starts_with(b"text/event-stream"));
+        if self.needs_length && !may_never_end {
+            body = with_length(body, room).await?;
+        }
+        if self.needs_gzip
+            && body.size_hint().exact().is_none()
+            && !head.contains_key(CONTENT_ENCODING)
+        {
+            head.insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
+            body = body_of(Gzipped {
+                body,
+                encoder: Some(GzEncoder::new(Vec::new(), Compression::none())),
+                is_broken: false,
+            });
+        }
+        Ok(body)
+    }
+}
+
+/// Node takes gzip that is cut short for whole too, but fails on gzip that is damaged.
+struct Gzipped {
+    body: Body,
+    encoder: Option<GzEncoder<Vec<u8>>>,
+    is_broken: bool,
+}
+
+impl Source for Gzipped {
+    async fn next(&mut self) -> Result<Option<Bytes>, BodyError> {
+        const INVALID_BLOCK: &[u8] = &[0xff];
+        if self.is_broken {
+            // Node 20 never reports the damage if the body ends first, so the client is left to hang up.
+            tokio::time::sleep(ANSWER_TIMEOUT).await;
+            return Err("the answer broke off".into());
+        }
+        let Some(mut encoder) = self.encoder.take() else { return Ok(None) };
+        let chunk = match self.body.frame().await {
+            Some(Ok(frame)) => frame.into_data().unwrap_or_default(),
+            Some(Err(_)) => {
+                (self.body, self.is_broken) = (full(""), true);
+                return Ok(Some(INVALID_BLOCK.into()));
+            }
+            None => return Ok(Some(encoder.finish()?.into())),
+        };
+        encoder.write_all(&chunk)?;
+        encoder.flush()?;
+        Ok(Some(std::mem::take(self.encoder.insert(encoder).get_mut()).into()))
+    }
 }
 
 /// Reads a body to its end. One for which there is no room is passed on as it arrives.
-pub async fn with_length(mut body: Body, room: &Arc<Semaphore>) -> Result<Body, BodyError> {
+async fn with_length(mut body: Body, room: &Arc<Semaphore>) -> Result<Body, BodyError> {
     let mut held = Held { bytes: Vec::new(), memory: room.clone().try_acquire_many_owned(0)? };
     while let Some(chunk) = read(&mut body).await? {
         held.bytes.extend_from_slice(&chunk);

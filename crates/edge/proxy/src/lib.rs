@@ -15,6 +15,7 @@ pub mod input;
 mod lengths;
 mod redirects;
 mod refund;
+mod retries;
 mod server;
 mod state;
 mod upstream;

@@ -26,7 +26,7 @@ fn path_at(provider: &Origin, location: &HeaderValue) -> Option<HeaderValue> {
     target[Position::BeforePath..].parse().ok().filter(|_| is_there)
 }
 
-/// For a client whose key is in a header that it would send to another origin too.
+/// Whichever header has the key, some client sends it to another origin too.
 pub fn withhold_if_leaving(headers: &mut HeaderMap) {
     if !headers.get_all(LOCATION).iter().all(stays_here)
         && let Some(target) = headers.remove(LOCATION)

@@ -6,17 +6,19 @@ use anyhow::Result;
 use hyper::{StatusCode, Version, body::Body as _, header::CONTENT_LENGTH};
 use meterline_gate::{
     Origin,
-    shared::{RpcError, RpcRequest, error, fit_connections, json},
+    shared::{Answer, RpcError, RpcRequest, error, fit_connections, json},
 };
-use meterline_http::{Connection, Request, Response};
+use meterline_host::{Os, System, memory};
+use meterline_http::{BodyError, Connection, Request, Response};
 use meterline_protocol::{AccountId, SecretKey};
 use meterline_wallet::{Books, Call, Delivery, Options, PaymentError, Wallet};
 use tokio::{net::TcpListener, sync::Semaphore};
 
 use crate::{
     ApiKeys,
-    access::{Access, Admitted},
+    access::Access,
     bodies, lengths, redirects,
+    retries::{Fingerprints, says_retry},
     state::{Log, Writer},
     upstream::{Forwarder, Upstream},
 };
@@ -36,6 +38,8 @@ pub struct Settings<'a> {
     pub limits: Options,
     pub api_keys: ApiKeys,
     pub state: &'a Path,
+    /// The call whose false bill is no longer to stop payments.
+    pub forgive: Option<u64>,
 }
 
 pub struct Proxy {
@@ -45,6 +49,7 @@ pub struct Proxy {
 
 struct Handler {
     access: Access,
+    fingerprints: Fingerprints,
     wallet: Arc<Wallet>,
     log: Arc<Log>,
     upstream: Arc<Upstream>,
@@ -55,14 +60,19 @@ struct Handler {
 impl Proxy {
     /// `address` is where it listens.
     pub fn open(settings: Settings, address: SocketAddr) -> Result<Self> {
-        let Settings { to, signer, account, limits, api_keys, state } = settings;
+        let Settings { to, signer, account, limits, api_keys, state, forgive } = settings;
         let (log, books, writer) = Log::open(state, signer.public())?;
-        let wallet = Wallet::new(signer, account, limits, books, log.clone()).into();
+        let boot_id = memory::boot_id().unwrap_or_else(|_| Os.random().to_string());
+        let fingerprints =
+            Fingerprints { provider: to.clone(), secret: *signer.expose_seed(), boot_id };
+        let wallet = Arc::new(Wallet::new(signer, account, limits, books, log.clone()));
+        forgive.inspect(|call| wallet.forgive(*call));
         let upstream = Upstream::new(to, UPSTREAM_PER_CALL * MAX_CONNECTIONS)?.into();
         let access = Access { keys: api_keys, is_on_loopback: address.ip().is_loopback() };
         let body_bytes = Semaphore::new(BODIES_BYTES).into();
         let held_bytes = Semaphore::new(lengths::HELD_BYTES).into();
-        let handler = Handler { access, wallet, log, upstream, body_bytes, held_bytes };
+        let handler =
+            Handler { access, fingerprints, wallet, log, upstream, body_bytes, held_bytes };
         Ok(Self { handler: handler.into(), writer })
     }
 
@@ -94,8 +104,8 @@ impl Proxy {
 impl Handler {
     async fn answer(self: Arc<Self>, request: Request) -> Response {
         let (mut head, body) = request.into_parts();
-        let Admitted { spender, key_follows_redirects } = match self.access.admit(&mut head) {
-            Ok(admitted) => admitted,
+        let spender = match self.access.admit(&mut head) {
+            Ok(spender) => spender,
             Err((status, code, message)) => return error(status, code, message),
         };
         let protection = head.extensions.get().map(Connection::protect);
@@ -110,49 +120,64 @@ impl Handler {
         if let Some(response) = self.log_failure() {
             return response;
         }
-        let may_miss_a_break = lengths::may_miss_a_break(&head.headers);
+        let client = lengths::Client::of(&head.headers);
         self.upstream.prepare_request(&mut head.headers, &body);
         let request = meterline_wallet::Request {
             method: head.method.clone(),
             origin: self.upstream.origin.clone(),
             path: head.uri.path().into(),
             body: body.clone(),
+            fingerprint: Some(self.fingerprints.of(&spender, &head, &body)),
+            is_retry: says_retry(&head),
+            is_write: !head.method.is_safe(),
             spender,
         };
         let (upstream, log, sent) = (self.upstream.clone(), self.log.clone(), body.clone());
         let forwarder = Forwarder { upstream, log, head, body, _resources: (memory, protection) };
         let mut call = Call::new(self.wallet.clone(), request, forwarder);
         match call.start().await {
-            Ok((mut response, delivery)) => {
-                self.upstream.prepare_response(response.headers_mut());
-                if key_follows_redirects && response.status().is_redirection() {
-                    redirects::withhold_if_leaving(response.headers_mut());
-                }
-                if delivery == Delivery::Metered {
-                    // The gateway's notes are taken out.
-                    response.headers_mut().remove(CONTENT_LENGTH);
-                }
-                *response.version_mut() = Version::HTTP_11;
-                let (head, content) = response.into_parts();
-                // All of a redirect's answer is in its head.
-                let is_redirect = delivery == Delivery::Paid && head.status.is_redirection();
-                let delivery = if is_redirect { Delivery::Unpaid } else { delivery };
-                let body = bodies::deliver(call, content, delivery);
-                if !(may_miss_a_break
-                    && delivery == Delivery::Paid
-                    && lengths::lacks_length(&head.headers))
-                {
-                    return Response::from_parts(head, body);
-                }
-                match lengths::with_length(body, &self.held_bytes).await {
-                    Ok(body) => Response::from_parts(head, body),
-                    Err(why) => {
-                        refusal(&PaymentError::new("meterline_closed", why.to_string()), &sent)
-                    }
-                }
+            Ok(answer) => self.pass_on(call, answer, client).await.unwrap_or_else(|why| {
+                refusal(&PaymentError::new("meterline_closed", why.to_string()), &sent)
+            }),
+            Err(failure) => {
+                drop(call);
+                self.log.flush().await;
+                self.log_failure().unwrap_or_else(|| refusal(&failure, &sent))
             }
-            Err(failure) => self.log_failure().unwrap_or_else(|| refusal(&failure, &sent)),
         }
+    }
+
+    async fn pass_on(
+        &self,
+        call: Call<Forwarder>,
+        (answer, delivery): (meterline_wallet::Response<Answer>, Delivery),
+        client: lengths::Client,
+    ) -> Result<Response, BodyError> {
+        let (mut head, content) = answer.into_parts();
+        self.upstream.prepare_response(&mut head.headers);
+        head.version = Version::HTTP_11;
+        if head.status.is_redirection() {
+            redirects::withhold_if_leaving(&mut head.headers);
+        }
+        let delivery = match delivery {
+            // All of a redirect's answer is in its head.
+            Delivery::Paid if head.status.is_redirection() => {
+                call.note_answered();
+                Delivery::Unpaid
+            }
+            // The gateway's notes are taken out.
+            Delivery::Metered => {
+                head.headers.remove(CONTENT_LENGTH);
+                delivery
+            }
+            Delivery::Paid | Delivery::Unpaid => delivery,
+        };
+        self.log.flush().await;
+        let mut body = bodies::deliver(call, content, delivery);
+        if delivery == Delivery::Paid {
+            body = client.frame(&mut head.headers, body, &self.held_bytes).await?;
+        }
+        Ok(Response::from_parts(head, body))
     }
 
     fn log_failure(&self) -> Option<Response> {

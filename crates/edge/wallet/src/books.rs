@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{AccountId, Amount, ProviderId};
 
-use crate::{Units, units};
+use crate::{SentCall, SentCalls, Units, units};
 
 /// Each day has its own sum, so a clock that is wrong for a while neither renews nor blocks one.
 const DAYS_KEPT: usize = 8;
@@ -93,25 +93,79 @@ pub struct Books {
     /// The most that each spender's calls can have been charged: a call's limit, until its charge is
     /// known. Vouchers would not do, since one pays for many calls and leaves credit to others.
     pub spenders: BTreeMap<String, Tally>,
+    pub sent: SentCalls,
+    /// By origin: the call that got a false bill, and what was wrong with it.
+    pub false_bills: BTreeMap<String, (u64, String)>,
+    /// The first on which a payment was taken.
+    pub ledger: Option<[u8; 8]>,
+    /// It tells these books' vouchers from other wallets'. All copies of the books must share it.
+    pub mark: [u8; 32],
+    /// Whether a provider has shown a voucher with that mark, which these books do not have.
+    pub is_outdated: bool,
 }
 
 /// `call` is the call's number in the books.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Entry {
     /// `request` is the method and the URL, without the query.
-    Opened { call: u64, unix_ms: u64, spender: String, provider: ProviderId, request: String },
+    Opened {
+        call: u64,
+        unix_ms: u64,
+        spender: String,
+        provider: ProviderId,
+        request: String,
+    },
     /// The call's limit has risen by `amount`. All of a call counts on the day that it began.
-    Held { call: u64, spender: String, day: Day, amount: Amount },
+    Held {
+        call: u64,
+        spender: String,
+        day: Day,
+        amount: Amount,
+    },
     /// The pair's total may rise by `amount`, to `total`.
-    Signed { call: u64, pair: PairId, day: Day, amount: Amount, total: Amount },
+    Signed {
+        call: u64,
+        pair: PairId,
+        day: Day,
+        amount: Amount,
+        total: Amount,
+    },
     /// `released` is the part of the call's limit that is known not to be charged.
-    Ended { call: u64, spender: String, day: Day, released: Amount, is_known: bool },
+    Ended {
+        call: u64,
+        spender: String,
+        day: Day,
+        released: Amount,
+        is_known: bool,
+    },
+    /// An order of the call is about to leave, or what is kept for its retry has changed.
+    Sent {
+        call: u64,
+        sent: Box<SentCall>,
+    },
+    /// The provider has said that it has no answer to the call.
+    Gone {
+        call: u64,
+    },
+    FalseBill {
+        call: u64,
+        origin: String,
+        fault: String,
+    },
+    /// The owner lets the wallet pay again where that call got a false bill.
+    Forgiven {
+        call: u64,
+    },
+    PaidOn {
+        ledger: [u8; 8],
+    },
+    Outdated,
 }
 
 impl Entry {
-    /// Whether a budget could be passed if this were lost after the next order has left.
+    /// Whether money could be lost if this were, after the next order has left.
     pub fn must_be_saved(&self) -> bool {
-        matches!(self, Self::Held { .. } | Self::Signed { .. })
+        !matches!(self, Self::Opened { .. } | Self::Ended { .. } | Self::Gone { .. })
     }
 }
 
@@ -119,7 +173,8 @@ impl Books {
     pub fn apply(&mut self, entry: &Entry) {
         match entry {
             Entry::Opened { call, .. } => self.calls = *call,
-            Entry::Held { spender, day, amount, .. } => {
+            Entry::Held { call, spender, day, amount } => {
+                self.sent.hold(*call, *amount);
                 let used = self.spenders.entry(spender.clone()).or_default();
                 used.change(*day, |sum| sum.saturating_add(*amount));
             }
@@ -128,11 +183,20 @@ impl Books {
                 let pair = self.pairs.entry(*pair).or_default();
                 *pair = Signed { total: *total, amount: pair.amount.saturating_add(*amount) };
             }
-            Entry::Ended { spender, day, released, .. } => {
+            Entry::Ended { call, spender, day, released, is_known } => {
+                self.sent.end(*call, *released, *is_known);
                 if let Some(used) = self.spenders.get_mut(spender) {
                     used.change(*day, |sum| sum.saturating_sub(*released));
                 }
             }
+            Entry::Sent { call, sent } => self.sent.put(*call, sent),
+            Entry::Gone { call } => _ = self.sent.0.remove(call),
+            Entry::FalseBill { call, origin, fault } => {
+                self.false_bills.entry(origin.clone()).or_insert_with(|| (*call, fault.clone()));
+            }
+            Entry::Forgiven { call } => self.false_bills.retain(|_, it| it.0 != *call),
+            Entry::PaidOn { ledger } => self.ledger = Some(*ledger),
+            Entry::Outdated => self.is_outdated = true,
         }
     }
 }

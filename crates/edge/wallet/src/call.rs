@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde_json::Value;
 
 use crate::{
-    Content, Need, PaymentError, Response, Spender, Target, Transport, Wallet,
+    Content, Entry, Fingerprint, Need, PaymentError, Response, Spender, Target, Transport, Wallet,
     messages::{Offer, Terms},
     names_terms,
     payment::{MAX_TRIES, Payer},
@@ -30,6 +30,12 @@ pub struct Request {
     pub path: String,
     pub body: Bytes,
     pub spender: Arc<Spender>,
+    /// Without one, no retry can take the call over.
+    pub fingerprint: Option<Fingerprint>,
+    /// Whether its client says that an earlier try has failed.
+    pub is_retry: bool,
+    /// Whether it can change what other requests are answered. A call to a model never counts as that.
+    pub is_write: bool,
 }
 
 impl Request {
@@ -87,7 +93,13 @@ impl<T: Transport> Call<T> {
 
     /// Makes the caller's request, and pays for it.
     pub async fn start(&mut self) -> Result<(Response<T::Body>, Delivery), PaymentError> {
-        let result = self.fetch().await;
+        let mut result = self.fetch().await;
+        while result.is_err() && self.payer.take_if(|it| it.purchase().end_if_stale()).is_some() {
+            result = self.fetch().await;
+        }
+        if result.is_ok() && !self.payer.as_ref().is_some_and(|it| it.purchase().is_resumed) {
+            self.wallet.supersede(&self.request);
+        }
         if !matches!(result, Ok((_, Delivery::Metered))) {
             self.close();
         }
@@ -113,7 +125,9 @@ impl<T: Transport> Call<T> {
         };
         let Some(fault) = fault else { return Ok(()) };
         let message = format!("{} sent a false bill: {fault}", self.request.origin);
-        self.wallet.block(&self.request.origin, fault);
+        let mut purchase = self.payer().purchase();
+        let (call, origin) = (purchase.number, purchase.origin.clone());
+        purchase.record(Entry::FalseBill { call, origin, fault });
         Err(PaymentError::new("false_bill", message))
     }
 
@@ -130,6 +144,15 @@ impl<T: Transport> Call<T> {
     /// The answer broke off. If its gateway died before it had left, the charge will be credit.
     pub fn note_unanswered(&self) {
         self.payer().purchase().give_up();
+    }
+
+    /// The last bytes of a paid answer are about to be passed on.
+    pub fn note_answered(&self) {
+        self.payer().purchase().charge_spender();
+    }
+
+    pub fn transport(&self) -> &T {
+        &self.transport
     }
 
     /// Ends a call that has had no bill. It does nothing to one that has.
@@ -174,6 +197,7 @@ impl<T: Transport> Call<T> {
         }
         let kind = response.headers().get(CONTENT_TYPE);
         let has_events = kind.is_some_and(|it| it.as_bytes().starts_with(b"text/event-stream"));
+        let is_arriving = matches!(response.body(), Content::Arriving(_));
         match (&self.priced, &settlement.bill) {
             (Some(_), None) if has_events => {
                 self.note_reading(false);
@@ -185,17 +209,22 @@ impl<T: Transport> Call<T> {
             (None, None) => {
                 let mut purchase = payer.purchase();
                 let charge = settlement.amount.unwrap_or(purchase.limit);
-                purchase.is_arriving = matches!(response.body(), Content::Arriving(_));
+                purchase.is_arriving = is_arriving;
                 purchase.end(Some(charge), true);
             }
-            (_, bill) => self.check_bill(bill.as_ref())?,
+            (_, bill) => {
+                payer.purchase().is_arriving = is_arriving;
+                self.check_bill(bill.as_ref())?;
+            }
         }
         Ok((response, Delivery::Paid))
     }
 
     /// Sends the request until its terms are the route's. Instances differ while a price is changed.
     async fn pay_first(&mut self) -> Result<Reply<T::Body>, PaymentError> {
-        let known = self.wallet.offer(&self.route).and_then(|offer| self.price_by(&offer));
+        let known =
+            self.wallet.offer(&self.route).filter(|offer| self.is_on_our_ledger(&offer.terms));
+        let known = known.and_then(|offer| self.price_by(&offer));
         let mut price = match known {
             Some(price) => price,
             None => {
@@ -234,6 +263,8 @@ impl<T: Transport> Call<T> {
             (ledger, provider) == (terms.ledger, terms.provider)
         });
         if !is_same_pair {
+            self.request.is_write &= priced.is_none();
+            self.request.fingerprint.take_if(|_| priced.as_ref().is_some_and(|it| it.streams));
             let used = self.payer.take().map_or(0, |payer| payer.purchase().used());
             self.payer =
                 Some(Payer::open(self.wallet.clone(), &self.request, terms.clone(), used)?);
@@ -259,9 +290,8 @@ impl<T: Transport> Call<T> {
         let unsupported = |why| PaymentError::new("unsupported_terms", why);
         let required: Value =
             x402::from_header(&response.headers()[x402::REQUIRED]).unwrap_or_default();
-        let ours = |terms: &Terms| self.wallet.options.ledger.is_none_or(|it| it == terms.ledger);
         let offered = required["accepts"].as_array().into_iter().flatten();
-        let terms = (offered.filter_map(Terms::parse).find(ours))
+        let terms = (offered.filter_map(Terms::parse).find(|it| self.is_on_our_ledger(it)))
             .ok_or_else(|| unsupported("the provider does not take Meterline on this ledger"))?;
         let prices = match response.body() {
             Content::Whole(body) if terms.bills_by_usage => PriceTable::of_offer(body),
@@ -273,6 +303,10 @@ impl<T: Transport> Call<T> {
         self.wallet.remember(&self.route, offer);
         self.wallet.note_paid_route(&self.request.method, &self.request.path);
         Ok(price)
+    }
+
+    fn is_on_our_ledger(&self, terms: &Terms) -> bool {
+        self.wallet.ledger().is_none_or(|it| it == terms.ledger)
     }
 
     fn price_by(&self, offer: &Offer) -> Option<Price> {

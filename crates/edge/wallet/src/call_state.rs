@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use meterline_orders::CallId;
 use meterline_protocol::AccountId;
 
-use crate::{Day, Units, books::Spender, messages::Terms};
+use crate::{Day, Fingerprint, Units, books::Spender, messages::Terms};
 
 /// What the wallet knew when it signed an order.
 #[derive(Clone, Copy)]
@@ -44,7 +44,16 @@ pub struct CallState {
     pub spenders_charge: Option<(Units, bool)>,
     /// Whether the server has said that it closed the call uncharged.
     pub is_free: bool,
+    /// Whether the server has said that it will never answer the call.
+    pub is_gone: bool,
+    /// Whether an earlier request began the call.
+    pub is_resumed: bool,
+    /// What that request held, for as long as no order of this one can have started the call.
+    pub earlier_hold: Option<Units>,
+    pub fingerprint: Option<Fingerprint>,
+    pub is_write: bool,
     pub id: CallId,
+    pub origin: String,
     /// The account that pays, and whether the call has followed a move to it.
     pub account: AccountId,
     pub has_followed: bool,

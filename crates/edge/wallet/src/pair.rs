@@ -12,7 +12,7 @@ use meterline_protocol::AccountId;
 use crate::{Units, messages::Report};
 
 /// The most unanswered calls that are remembered for one origin.
-const MAX_REMEMBERED: usize = 16_384;
+pub const MAX_REMEMBERED: usize = 16_384;
 
 /// A pair as one origin reports it. Nothing that an origin says changes another's.
 #[derive(Clone, Copy, Default)]

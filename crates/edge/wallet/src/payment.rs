@@ -6,7 +6,6 @@ use std::{sync::Arc, time::Duration};
 use hyper::header::HeaderValue;
 use meterline_gate::x402::{self, Payload};
 use meterline_orders::Order;
-use meterline_protocol::Voucher;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::Value;
@@ -16,7 +15,7 @@ use crate::{
     call_state::Sent,
     messages::{Report, Settlement, Terms},
     pair::Turn,
-    purchase::{Purchase, Start},
+    purchase::{Author, Purchase, Start},
     transport::Reply,
 };
 
@@ -269,10 +268,17 @@ impl Payer {
         let reply = Reply::new(via.send(target, Some(header)).await);
         let report = reply.settlement.as_ref().and_then(|it| it.report.as_ref());
         let unproven = report.and_then(|report| self.purchase().unproven(order, report));
-        let is_proven = unproven
-            .is_some_and(|(it, ledger)| it.is_signed_by(&self.wallet.signer.public(), ledger));
+        let author = match unproven {
+            Some((it, ledger)) if self.wallet.voucher_signer.sign(it, ledger) == it => {
+                Author::TheseBooks
+            }
+            Some((it, ledger)) if it.is_signed_by(&self.wallet.signer.public(), ledger) => {
+                Author::AnotherWallet
+            }
+            _ => Author::Unproven,
+        };
         let mut purchase = self.purchase();
-        purchase.note_reply((order, before), target, &reply, is_proven);
+        purchase.note_reply((order, before), target, &reply, author);
         (reply, purchase.has_ended || purchase.has_next_need)
     }
 
@@ -284,10 +290,8 @@ impl Payer {
     }
 
     fn header(&self, mut order: Order, Terms { ledger, accepted, .. }: Terms) -> HeaderValue {
-        let (signer, Voucher { account, provider, total, .. }) =
-            (&self.wallet.signer, order.voucher);
-        order.voucher = Voucher::sign(signer, ledger, account, provider, total);
-        let payload = Payload::sign(signer, ledger, order, &self.origin);
+        order.voucher = self.wallet.voucher_signer.sign(order.voucher, ledger);
+        let payload = Payload::sign(&self.wallet.signer, ledger, order, &self.origin);
         x402::to_header(&Header { x402_version: x402::VERSION, accepted: &accepted, payload })
     }
 

@@ -11,6 +11,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::{
     Books, Budget, Entry, PairId, PaymentError, Units,
     call_state::CallState,
+    mark::MarkedSigner,
     messages::Offer,
     pair::{Pair, Site, Spending},
     units,
@@ -30,7 +31,7 @@ pub struct Options {
     pub per_call: Amount,
     /// With these, it pays at no other origin.
     pub origins: Option<Vec<Origin>>,
-    /// With this, it signs for no other ledger.
+    /// It signs for no other ledger than this, or by default than the first that takes a payment.
     pub ledger: Option<LedgerId>,
     /// The account's owner, if that is not the signer. It follows only moves that this key signed.
     pub owner: Option<PublicKey>,
@@ -86,6 +87,9 @@ pub trait Environment: Send + Sync {
 /// Signs an account's payments within its owner's limits. Share one among all threads and tasks.
 pub struct Wallet {
     pub(crate) signer: SecretKey,
+    pub(crate) voucher_signer: MarkedSigner,
+    /// The number of the last call of an earlier wallet with the same books.
+    pub(crate) calls_at_start: u64,
     pub(crate) account: AccountId,
     pub(crate) options: Options,
     pub(crate) environment: Arc<dyn Environment>,
@@ -93,8 +97,6 @@ pub struct Wallet {
     /// By a route's method and URL.
     offers: RwLock<HashMap<String, Arc<Offer>>>,
     paid_route: Mutex<Option<(Method, String)>>,
-    /// The origins that have sent a false bill, and what was wrong with it.
-    blocked: RwLock<Vec<(Origin, String)>>,
 }
 
 /// A ledger, and a provider on it.
@@ -128,7 +130,7 @@ impl Shared {
         place(&mut self.pair_places, &mut self.pairs, id)
     }
 
-    pub fn place_of_site(&mut self, payee: Payee, origin: &Origin) -> Result<usize, PaymentError> {
+    pub fn place_of_site(&mut self, payee: Payee, origin: &str) -> Result<usize, PaymentError> {
         place(&mut self.site_places, &mut self.sites, (payee, origin.to_string()))
     }
 }
@@ -165,9 +167,26 @@ impl Wallet {
             shared.spending.entry((id.ledger, id.provider)).or_default().total +=
                 units(signed.amount);
         }
+        for sent in books.sent.0.values().filter(|it| !it.has_ended) {
+            if let Ok(site) = shared.place_of_site(sent.payee, &sent.origin) {
+                shared.sites[site].give_up(sent.id);
+            }
+        }
+        let (voucher_signer, calls_at_start) =
+            (MarkedSigner::new(&signer, books.mark), books.calls);
         let shared = Mutex::new(Shared { books, ..shared });
-        let (offers, paid_route, blocked) = Default::default();
-        Self { signer, account, options, environment, shared, offers, paid_route, blocked }
+        let (offers, paid_route) = Default::default();
+        Self {
+            signer,
+            voucher_signer,
+            calls_at_start,
+            account,
+            options,
+            environment,
+            shared,
+            offers,
+            paid_route,
+        }
     }
 
     pub fn books(&self) -> Books {
@@ -179,19 +198,31 @@ impl Wallet {
             let message = format!("{origin} asks for payment, and is not in the wallet's origins");
             return Err(PaymentError::new("origin_not_allowed", message));
         }
-        if let Some((_, fault)) = self.blocked.read().iter().find(|it| it.0 == *origin) {
-            let message = format!("{origin} is paid no more, since it sent a false bill: {fault}");
+        if let Some((call, fault)) = self.shared.lock().books.false_bills.get(&origin.to_string()) {
+            let message = format!(
+                "{origin} is paid no more, since it sent a false bill for call {call}: {fault}"
+            );
             return Err(PaymentError::new("false_bill", message));
         }
         Ok(())
     }
 
-    /// Stops paying an origin that sent a false bill, for as long as this wallet lasts.
-    pub(crate) fn block(&self, origin: &Origin, fault: String) {
-        let mut blocked = self.blocked.write();
-        if blocked.iter().all(|it| it.0 != *origin) {
-            blocked.push((origin.clone(), fault));
+    /// Pays again where that call got a false bill. Any other number changes nothing.
+    pub fn forgive(&self, call: u64) {
+        let mut shared = self.shared.lock();
+        if shared.books.false_bills.values().any(|it| it.0 == call) {
+            self.record(&mut shared, Entry::Forgiven { call });
         }
+    }
+
+    /// The only ledger on which it pays, if that is decided.
+    pub(crate) fn ledger(&self) -> Option<LedgerId> {
+        self.options.ledger.or_else(|| self.shared.lock().books.ledger.map(LedgerId))
+    }
+
+    pub(crate) fn record(&self, shared: &mut Shared, entry: Entry) {
+        shared.books.apply(&entry);
+        self.environment.record(entry);
     }
 
     /// The method and the path of the last route that named its terms.

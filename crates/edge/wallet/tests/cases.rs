@@ -230,7 +230,9 @@ impl<'a> Case<'a> {
     fn start_wallet(&mut self) {
         // Whatever the calls do as they are dropped comes after the kill.
         let books = self.world.0.lock().saved.clone();
-        self.calls.clear();
+        for caller in self.calls.values_mut() {
+            (caller.flow, caller.started) = (Box::pin(std::future::pending()), Arc::default());
+        }
         self.world.0.lock().saved = books.clone();
         let (total, words) = &self.settings;
         let mut options = Options::new(budget(total, words));
@@ -256,6 +258,12 @@ impl<'a> Case<'a> {
             path: format!("/{}", self.world.random()),
             body: body.to_string().into(),
             spender: Spender { name: spender.to_string(), budget }.into(),
+            fingerprint: (options.get("request")).map(|it| Fingerprint {
+                hash: [parse(it); 32],
+                has_key: options.contains_key("key"),
+            }),
+            is_retry: options.contains_key("retry"),
+            is_write: options.contains_key("write"),
         };
         let (wire, started) = (Wire::default(), Arc::new(OnceLock::new()));
         let mut call = Call::new(self.wallet.clone().unwrap(), request, wire.clone());
@@ -301,6 +309,10 @@ impl<'a> Case<'a> {
                 let used: HashSet<_> =
                     sent.into_iter().map(|it| it.1.order.unwrap().call).collect();
                 assert_eq!((used.len(), self.calls[name].order().seq), (parse(ids), parse(seq)));
+            }
+            [name, "continues", earlier] => {
+                let [order, earlier] = [name, earlier].map(|it| self.calls[it].order());
+                assert!(order.call == earlier.call && order.seq > earlier.seq);
             }
             [name, "reserves", amount] => {
                 assert_eq!(self.calls[name].payload().reserve.map(|it| it.0), amount.parse().ok());

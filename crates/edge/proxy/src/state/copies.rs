@@ -6,10 +6,27 @@ use std::{io, os::unix::ffi::OsStrExt, path::Path};
 use anyhow::{Result, bail, ensure};
 use meterline_host::memory::Witnessed;
 use meterline_protocol::PublicKey;
+use meterline_wallet::Books;
 use sha2::{Digest, Sha256};
 
 pub const START_AFRESH: &str = "See what the account has spent with `meterline status`, and start \
                                 on a folder with a new name and the budgets that remain";
+
+/// It stands for a signer's folder at this path, on whichever machine.
+pub fn place(folder: &Path, signer: PublicKey) -> io::Result<[u8; 32]> {
+    Ok(Sha256::digest([&signer.0, folder.canonicalize()?.as_os_str().as_bytes()].concat()).into())
+}
+
+/// The provider is the one witness that is not restored or replaced with the machine.
+pub fn check_not_outdated(books: &Books) -> Result<()> {
+    ensure!(
+        !books.is_outdated,
+        "the provider has shown a payment that came from a copy of this folder, or from another \
+         with the same path, and that this one lacks. So its budgets would start again. Use the \
+         newest files, and give each proxy a path of its own. Are they lost? {START_AFRESH}"
+    );
+    Ok(())
+}
 
 pub struct NewestCopy {
     id: u64,
@@ -24,8 +41,7 @@ pub struct NewestCopy {
 impl NewestCopy {
     /// `log_end` is `None` for a folder that is about to be made.
     pub fn check(folder: &Path, signer: PublicKey, id: u64, log_end: Option<u64>) -> Result<Self> {
-        let path = folder.canonicalize()?;
-        let place = Sha256::digest([&signer.0, path.as_os_str().as_bytes()].concat());
+        let place = place(folder, signer)?;
         let occupant = Witnessed::open(folder, &format!("proxy-at-{}", hex::encode(&place[..16])));
         ensure!(
             occupant.read().is_none_or(|it| it == id),

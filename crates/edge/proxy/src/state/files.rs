@@ -19,9 +19,11 @@ use meterline_host::{Folder, Os, System};
 use meterline_protocol::PublicKey;
 use meterline_wallet::{Books, Entry};
 
-use super::copies::{NewestCopy, START_AFRESH};
+use super::copies::{NewestCopy, START_AFRESH, check_not_outdated, place};
 
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
+/// Its books end after the spenders' sums, and it has only the first four kinds of entry.
+const OLDEST_FORMAT: u32 = 2;
 const HEAD: &str = "head";
 /// How many segments are kept for the list of calls. The budgets need only the newest.
 pub const SEGMENTS_KEPT: u64 = 64;
@@ -59,6 +61,13 @@ fn take_frame<T: BorshDeserialize>(bytes: &mut &[u8]) -> Option<T> {
     Some(value)
 }
 
+fn take_books(bytes: &mut &[u8]) -> Option<Books> {
+    take_frame(bytes).or_else(|| {
+        let (calls, signed, pairs, spenders) = take_frame(bytes)?;
+        Some(Books { calls, signed, pairs, spenders, ..Books::default() })
+    })
+}
+
 pub fn segment_path(folder: &Path, number: u64) -> PathBuf {
     folder.join(format!("calls-{number:06}.log"))
 }
@@ -91,7 +100,7 @@ impl Segment {
     pub fn read(folder: &Path, number: u64) -> io::Result<Option<Self>> {
         let Some(file) = read_if_present(&segment_path(folder, number))? else { return Ok(None) };
         let mut rest = &file[..];
-        let Some(mut books) = take_frame::<Books>(&mut rest) else { return Ok(None) };
+        let Some(mut books) = take_books(&mut rest) else { return Ok(None) };
         let batches = std::iter::from_fn(|| take_frame::<Vec<Entry>>(&mut rest));
         let entries = Vec::from_iter(batches.flatten());
         entries.iter().for_each(|entry| books.apply(entry));
@@ -132,7 +141,7 @@ fn read_head(folder: &Path) -> Result<Option<Head>> {
         let Some(bytes) = read_if_present(&folder.join(HEAD))? else { return Ok(None) };
         if let Some(head) = take_frame::<Head>(&mut &bytes[..]) {
             ensure!(
-                head.format == FORMAT,
+                (OLDEST_FORMAT..=FORMAT).contains(&head.format),
                 "its format is {}, and this program's is {FORMAT}",
                 head.format
             );
@@ -195,7 +204,12 @@ impl Appender {
         let end = newest.as_ref().map(|it| log_end(it.number, it.length));
         let copy = NewestCopy::check(folder, signer, id, end)?;
         let (number, books, length, file) = match newest {
-            Some(Segment { number, books, length, .. }) => {
+            Some(Segment { number, mut books, length, .. }) => {
+                check_not_outdated(&books)?;
+                // Folders of the oldest format may share a path and an account, and are no copies.
+                if books.mark == [0; 32] {
+                    books.mark[..8].copy_from_slice(&id.to_le_bytes());
+                }
                 let file =
                     File::options().read(true).write(true).open(segment_path(folder, number))?;
                 // After a failed sync, the kernel shows bytes that it will never write by itself.
@@ -208,8 +222,9 @@ impl Appender {
             }
             None => {
                 create(&folder.join(HEAD), &Head { format: FORMAT, id, segment: 0, synced: 0 })?;
-                let (file, length) = create(&segment_path(folder, 1), &Books::default())?;
-                (1, Books::default(), length, file)
+                let books = Books { mark: place(folder, signer)?, ..Books::default() };
+                let (file, length) = create(&segment_path(folder, 1), &books)?;
+                (1, books, length, file)
             }
         };
         let head = File::options().write(true).open(folder.join(HEAD)).context("`head`")?;
@@ -229,7 +244,7 @@ impl Appender {
         self.file.write_all_at(&bytes, self.length)?;
         self.length += bytes.len() as u64;
         entries.iter().for_each(|entry| self.books.apply(entry));
-        Ok(())
+        check_not_outdated(&self.books).map_err(io::Error::other)
     }
 
     pub fn sync(&mut self) -> io::Result<()> {

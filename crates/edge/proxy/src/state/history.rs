@@ -77,8 +77,16 @@ impl Calls {
             Entry::Ended { call, released, is_known, .. } => {
                 let record = self.open.remove(&call)?;
                 let charged = record.charged.saturating_sub(released);
+                let is_known = is_known || record.is_known;
                 self.keep(call, CallRecord { charged, is_known, ..record });
             }
+            // A retry may be taking it over.
+            Entry::Sent { call, .. } => _ = self.open.insert(call, self.kept.remove(&call)?),
+            Entry::Gone { .. }
+            | Entry::FalseBill { .. }
+            | Entry::Forgiven { .. }
+            | Entry::PaidOn { .. }
+            | Entry::Outdated => {}
         }
         Some(())
     }

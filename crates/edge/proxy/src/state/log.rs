@@ -26,6 +26,8 @@ pub struct Log {
     has_work: Condvar,
     /// How many of the entries that must be saved have been, or why no more can be.
     synced: watch::Sender<Result<u64, String>>,
+    /// How many entries have been written, or all once no more can be.
+    written: watch::Sender<u64>,
 }
 
 #[derive(Default)]
@@ -33,6 +35,7 @@ struct Queue {
     entries: Vec<Entry>,
     /// How many entries so far must be saved before a payment leaves.
     required: u64,
+    recorded: u64,
     is_closing: bool,
 }
 
@@ -50,13 +53,16 @@ impl Log {
             queue: Mutex::default(),
             has_work: Condvar::new(),
             synced: watch::Sender::new(Ok(0)),
+            written: watch::Sender::new(0),
         });
         let this = log.clone();
         let thread = std::thread::Builder::new().name("log".into()).spawn(move || {
             // After a failure nothing is known of earlier writes, so there is no retry.
             if let Err(error) = this.write(&mut appender) {
-                this.synced.send_modify(|it| *it = Err(format!("cannot write {name}: {error}")));
+                let verb = if appender.books.is_outdated { "use" } else { "write" };
+                this.synced.send_modify(|it| *it = Err(format!("cannot {verb} {name}: {error}")));
             }
+            this.written.send_replace(u64::MAX);
         })?;
         Ok((log.clone(), books, Writer(log, Some(thread))))
     }
@@ -66,6 +72,13 @@ impl Log {
         let required = self.queue.lock().required;
         self.has_work.notify_one();
         self.wait_for(required).await
+    }
+
+    /// Waits until a kill would lose no entry so far. An answer that is paid for leaves even if the log fails.
+    pub async fn flush(&self) {
+        let recorded = self.queue.lock().recorded;
+        self.has_work.notify_one();
+        let _ = self.written.subscribe().wait_for(|it| *it >= recorded).await;
     }
 
     pub async fn failed(&self) {
@@ -92,12 +105,13 @@ impl Log {
             let mut queue = self.queue.lock();
             self.has_work.wait_while(&mut queue, |it| it.entries.is_empty() && !it.is_closing);
             std::mem::swap(&mut batch, &mut queue.entries);
-            let required = queue.required;
+            let Queue { required, recorded, .. } = *queue;
             drop(queue);
             if batch.is_empty() {
                 return appender.sync_with_head();
             }
             appender.append(&batch)?;
+            self.written.send_replace(recorded);
             // The end of a call only gives budget back. To sync that would delay the next call.
             if required > synced {
                 appender.sync()?;
@@ -127,6 +141,7 @@ impl Environment for Log {
         let is_last = matches!(entry, Entry::Ended { .. });
         let mut queue = self.queue.lock();
         queue.required += u64::from(entry.must_be_saved());
+        queue.recorded += 1;
         queue.entries.push(entry);
         drop(queue);
         if is_last {

@@ -39,6 +39,10 @@ impl Purchase<'_> {
 
     /// Whether the pair's total may rise by this much.
     pub(super) fn check_budgets(&self, rise: Units) -> Result<(), PaymentError> {
+        if rise > 0 && self.shared.books.is_outdated {
+            let message = "the wallet's books are an old copy, so what is left is unknown";
+            return Err(PaymentError::new("budget_spent", message));
+        }
         for (name, budget, spent) in self.budgets() {
             if rise > 0 && spent + rise > budget {
                 return Err(budget_spent(rise, name, budget, spent));
@@ -113,7 +117,7 @@ impl Purchase<'_> {
         budget - spent
     }
 
-    fn holds(&mut self) -> &mut Holds {
+    pub(super) fn holds(&mut self) -> &mut Holds {
         let name = self.spender.name.clone();
         self.shared.holds.entry(name).or_default()
     }

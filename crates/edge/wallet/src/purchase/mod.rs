@@ -2,6 +2,7 @@
 
 mod budgets;
 mod outcomes;
+mod retries;
 mod streams;
 mod turns;
 
@@ -17,7 +18,7 @@ use meterline_protocol::{
 };
 use parking_lot::MutexGuard;
 
-pub use self::streams::Start;
+pub use self::{outcomes::Author, streams::Start};
 use crate::{
     Day, Entry, PaymentError, Request, Units, Wallet, amount,
     call_state::{CallState, Sent},
@@ -64,8 +65,9 @@ impl<'a> Purchase<'a> {
     ) -> Result<Self, PaymentError> {
         let (unix_ms, provider) = (wallet.environment.unix_ms(), terms.provider);
         let (spender, route) = (request.spender.name.clone(), format!("{:.200}", request.route()));
-        let mut shared = wallet.shared.lock();
-        let site = shared.place_of_site(terms.payee(), &request.origin)?;
+        let (origin, mut shared) = (request.origin.to_string(), wallet.shared.lock());
+        let site = shared.place_of_site(terms.payee(), &origin)?;
+        let earlier = shared.earlier_call(request, terms.payee());
         let account = shared.sites[site].account.unwrap_or(wallet.account);
         let pair = shared.place_of_pair(terms.pair(account))?;
         let spent_at_start = shared.spending.entry(terms.payee()).or_default().total;
@@ -84,7 +86,13 @@ impl<'a> Purchase<'a> {
             is_arriving: false,
             spenders_charge: None,
             is_free: false,
+            is_gone: false,
+            is_resumed: false,
+            earlier_hold: None,
+            fingerprint: request.fingerprint,
+            is_write: request.is_write,
             id: CallId([0; 16]),
+            origin,
             account,
             has_followed: false,
             pair,
@@ -105,11 +113,15 @@ impl<'a> Purchase<'a> {
             is_given_up: false,
             untold: None,
         };
-        let call = shared.books.calls + 1;
+        let call = earlier.as_ref().map_or(shared.books.calls + 1, |it| it.0);
         shared.calls.insert(call, state.into());
         let mut this = Self { wallet, shared, number: call, today: OnceCell::new() };
-        this.record(Entry::Opened { call, unix_ms, spender, provider, request: route });
-        this.renew_id();
+        if let Some((_, sent)) = earlier {
+            this.resume(sent);
+        } else {
+            this.record(Entry::Opened { call, unix_ms, spender, provider, request: route });
+            this.renew_id();
+        }
         Ok(this)
     }
 
@@ -122,6 +134,9 @@ impl<'a> Purchase<'a> {
         self.tell_unknown();
         self.close();
         self.charge_spender();
+        if self.is_gone && self.shared.books.sent.0.contains_key(&self.number) {
+            self.record(Entry::Gone { call: self.number });
+        }
         self.shared.calls.remove(&self.number);
     }
 
@@ -191,7 +206,9 @@ impl<'a> Purchase<'a> {
         pair.active.insert(number);
         let wanted = self.wanted().unwrap_or(0);
         let guess = self.pair().room.min(wanted - self.pair().allowed);
-        if rise > 0 && self.may_guess(rise) && self.check_budgets(guess).is_ok() {
+        // The first order of a retry most likely fetches an answer that is paid for.
+        let may_be_paid = self.earlier_hold.is_some();
+        if rise > 0 && !may_be_paid && self.may_guess(rise) && self.check_budgets(guess).is_ok() {
             self.count(guess);
         }
         self.total = wanted.min(self.pair().allowed);
@@ -263,6 +280,7 @@ impl<'a> Purchase<'a> {
     /// The next order. Its caller signs it, once the lock is released.
     pub fn draft(&mut self, pays: bool) -> (Order, Sent) {
         let total = if pays { self.total } else { 0 };
+        self.record_id();
         self.seq += 1;
         self.releases_seen = self.pair().releases;
         let order = Order {
@@ -320,9 +338,8 @@ impl<'a> Purchase<'a> {
         self.record(Entry::Signed { call: self.number, pair, day, amount, total });
     }
 
-    fn record(&mut self, entry: Entry) {
-        self.shared.books.apply(&entry);
-        self.wallet.environment.record(entry);
+    pub fn record(&mut self, entry: Entry) {
+        self.wallet.record(&mut self.shared, entry);
     }
 
     /// The clock is read once under a lock, so that a rise counts on the day that had room for it.

@@ -4,7 +4,7 @@ use meterline_protocol::{LedgerId, Voucher};
 
 use super::{Purchase, SHARED_FOR_CALLS};
 use crate::{
-    Lost, Payment, Status, Target, Units, amount,
+    Entry, Lost, Payment, Status, Target, Units, amount,
     call_state::Sent,
     messages::{Report, Settlement},
     transport::Reply,
@@ -15,6 +15,16 @@ use crate::{
 pub struct Doubts {
     is_in_doubt: bool,
     untold: Option<Sent>,
+}
+
+/// Who has signed the total that a server reports.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Author {
+    Unproven,
+    /// It has the wallet's key.
+    AnotherWallet,
+    /// It has the mark of the wallet's books too.
+    TheseBooks,
 }
 
 impl Purchase<'_> {
@@ -35,13 +45,12 @@ impl Purchase<'_> {
         is_news.then_some((self.voucher(report.total, report.signature?), self.terms.ledger))
     }
 
-    /// `is_proven` says whether the reported total bears the wallet's own signature.
     pub fn note_reply<B>(
         &mut self,
         (order, before): (Sent, Doubts),
         target: Target,
         reply: &Reply<B>,
-        is_proven: bool,
+        author: Author,
     ) {
         let code = reply.code();
         // A store can fail between a payment and its record.
@@ -52,10 +61,13 @@ impl Purchase<'_> {
             if !is_busy {
                 self.untold = before.untold;
             }
+        } else {
+            self.earlier_hold = None;
         }
         self.note_closing(reply);
         let Some(settlement) = &reply.settlement else { return };
-        self.hear(order, settlement, is_proven);
+        self.hear(order, settlement, author);
+        self.earlier_hold = self.earlier_hold.filter(|_| code.is_some());
         self.has_begun |= matches!(code, None | Some("meterline_running"));
         self.is_in_doubt &= code.is_some();
         self.may_be_recorded |= is_busy;
@@ -74,9 +86,10 @@ impl Purchase<'_> {
 
     pub fn note_closing<B>(&mut self, reply: &Reply<B>) {
         self.is_free = reply.code() == Some("meterline_closed") && !reply.may_be_cancelled();
+        self.is_gone = matches!(reply.code(), Some("meterline_closed" | "meterline_expired"));
     }
 
-    pub(super) fn charge_spender(&mut self) {
+    pub fn charge_spender(&mut self) {
         match self.spenders_charge.take() {
             Some((_, false)) if self.is_free => self.release(0, true),
             Some((charge, is_known)) => self.release(charge, is_known),
@@ -84,21 +97,16 @@ impl Purchase<'_> {
         }
     }
 
-    fn hear(&mut self, order: Sent, settlement: &Settlement, is_proven: bool) {
+    fn hear(&mut self, order: Sent, settlement: &Settlement, author: Author) {
         if let Some(now_ms) = settlement.now_ms {
             self.site_mut().skew_ms = now_ms.wrapping_sub(self.wallet.environment.unix_ms());
         }
         let Some(report) = &settlement.report else { return };
-        let pair = self.pair_mut();
-        if report.total > pair.settled && (report.total == order.total || is_proven) {
-            // The first that a wallet hears may be of its own earlier run.
-            if report.total > pair.allowed && pair.has_history {
-                pair.shared_for = SHARED_FOR_CALLS;
-            }
-            pair.settled = report.total;
-            pair.allowed = pair.allowed.max(report.total);
+        let is_proven = report.total == order.total || author != Author::Unproven;
+        if report.total > self.pair().settled && is_proven {
+            self.note_paid(report.total, author);
         }
-        pair.has_history = true;
+        self.pair_mut().has_history = true;
         // A fixed price has no bill, and may be in the standing. Only a base that is too low corrects itself.
         let may_be_charged = self.standing().base.is_none()
             && settlement.error.is_none()
@@ -109,8 +117,30 @@ impl Purchase<'_> {
             None => 0,
         };
         self.standing_mut().hear(report, order.billed + billed, order.version);
-        self.site_mut().note_ended(&report.ended);
+        self.note_ended(&report.ended);
         self.need = report.need.unwrap_or(0);
+    }
+
+    fn note_paid(&mut self, total: Units, author: Author) {
+        if self.shared.books.ledger.is_none() {
+            self.record(Entry::PaidOn { ledger: self.terms.ledger.0 });
+        }
+        let pair = self.pair_mut();
+        pair.settled = total;
+        if total <= pair.allowed {
+            return;
+        }
+        pair.allowed = total;
+        // The first that a wallet hears may be of an earlier one's.
+        if pair.has_history {
+            pair.shared_for = SHARED_FOR_CALLS;
+        }
+        if author == Author::TheseBooks {
+            return self.record(Entry::Outdated);
+        }
+        // The wallet may now sign that total too, so its books must have it.
+        let (call, pair, day) = (self.number, self.terms.pair(self.account), self.today());
+        self.record(Entry::Signed { call, pair, day, amount: amount(0), total: amount(total) });
     }
 
     /// Has later orders say that no answer came, so that the server ends the call or takes its charge back.

@@ -1,0 +1,78 @@
+//! The calls whose orders may have left, and that a retry or the provider may yet need to hear of.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_orders::CallId;
+use meterline_protocol::Amount;
+
+use crate::{pair::MAX_REMEMBERED, wallet::Payee};
+
+/// A call that its provider has ended is dropped at this age. Only the provider says whether it
+/// still has an answer, so this is far above what a gateway keeps one for.
+const KEPT_MS: u64 = 3_600_000;
+/// How many calls pass between two searches for those.
+const SWEEP_EVERY: u64 = 256;
+
+/// What tells a retry from a new request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Fingerprint {
+    /// The hash of all that can change the answer, and of who asks.
+    pub hash: [u8; 32],
+    /// Whether that includes an idempotency key, so that even an answered call is not made again.
+    pub has_key: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SentCall {
+    pub(crate) id: CallId,
+    pub(crate) payee: Payee,
+    pub(crate) origin: String,
+    pub(crate) spender: String,
+    pub(crate) day: crate::Day,
+    /// What counts against its spender's budget.
+    pub(crate) held: Amount,
+    /// A stream has none, since it cannot be fetched again.
+    pub(crate) fingerprint: Option<Fingerprint>,
+    /// Whether it can change what other requests are answered.
+    pub(crate) is_write: bool,
+    /// Whether its spender has gone on without its answer, so that the same request may mean a new call.
+    pub(crate) is_superseded: bool,
+    /// How often a retry has taken it over.
+    pub(crate) resumptions: u8,
+    /// Whether its provider need not be told that it went unanswered.
+    pub(crate) has_ended: bool,
+}
+
+/// By a call's number.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SentCalls(pub(crate) BTreeMap<u64, SentCall>);
+
+impl SentCalls {
+    pub(crate) fn put(&mut self, call: u64, sent: &SentCall) {
+        if call.is_multiple_of(SWEEP_EVERY) {
+            self.0.retain(|_, it| !it.has_ended || it.id.unix_ms() + KEPT_MS > sent.id.unix_ms());
+        }
+        if self.0.insert(call, sent.clone()).is_none() && self.0.len() > MAX_REMEMBERED {
+            match self.0.iter().find(|it| it.1.has_ended) {
+                Some((&ended, _)) => _ = self.0.remove(&ended),
+                None => _ = self.0.pop_first(),
+            }
+        }
+    }
+
+    pub(crate) fn hold(&mut self, call: u64, amount: Amount) {
+        self.0.entry(call).and_modify(|it| it.held = it.held.saturating_add(amount));
+    }
+
+    pub(crate) fn end(&mut self, call: u64, released: Amount, is_known: bool) {
+        let Some(sent) = self.0.get_mut(&call) else { return };
+        sent.held = sent.held.saturating_sub(released);
+        sent.has_ended |= is_known;
+        sent.is_superseded |= sent.resumptions == 0;
+        let has_key = sent.fingerprint.is_some_and(|it| it.has_key);
+        if is_known && !(has_key && sent.held > Amount::ZERO) {
+            self.0.remove(&call);
+        }
+    }
+}
