@@ -261,6 +261,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [An interrupted move left its user to work out what to deposit](bug-new-interrupted-move-leaves-money-on-the-key.md) | A move to a new account costs one more fee. One that overlaps an earlier withdrawal waits for one more root, and a partial withdrawal fails during a move. |
 | [A validator that started on a kept store with another key erased every hub that had paid out](bug-new-kept-store-erased.md) | A validator that was replaced while it was down keeps that hub's objects until its operator deletes them. |
 | [A gateway that was killed or stopped while it synced a charge kept that charge, though the payer got no answer](bug-new-killed-between-charge-and-answer.md) | Each call makes two small writes to a file in `/dev/shm`, and adds two records to the store's log. Not measured. |
+| [A call under way when the proxy was killed was charged again at its retry](bug-new-killed-proxy-pays-again.md) | Format 3 of the proxy's folder. Each request is hashed, and each answer waits for one write to the log, with no sync. |
 | [A short lack of descriptors aborts all of a hub's replicas](bug-new-lack-of-descriptors-aborts-a-hub.md) | none |
 | [A large answer on a narrow link cost a live instance its calls](bug-new-large-answer-ends-a-lease.md) | One more connection, from the first time that a commit with an answer takes over a second. |
 | [A voucher that landed after its wallet had taken it for lost used up another call's ceiling](bug-new-late-voucher-uses-up-a-ceiling.md) | In one of 40,000 random histories a hostile site got more than before, within the sum of the calls' ceilings. |
@@ -319,6 +320,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After an MCP call, the proxy's `--refund-on-stop` asked for no refund](bug-new-no-refund-on-stop-after-mcp.md) | None. |
 | [After an outage, an instance sold nothing until a backup had ended](bug-new-no-sales-during-a-backup.md) | The database's user must keep the right to create a table in its schema. |
 | [After a lost reply, a wallet whose limit the call had reached exactly could not fetch the answer that it had paid for](bug-new-no-unit-left-to-fetch-an-answer.md) | None. The fetch used to take a step of 1, and now takes no money. |
+| [Behind a reverse proxy, Node took a broken stream from the proxy for a whole one](bug-new-node-misses-a-break-in-a-stream.md) | One more copy and a checksum for each such answer to Node. |
 | [Node took a broken answer for a whole one, if the gateway was stopping or had not read the whole upload](bug-new-node-takes-a-cut-answer-for-whole.md) | An answer of unknown length does not announce that its connection will close, so a client's next request on it may fail, uncharged. |
 | [After a reboot, a gateway that was started on an old copy of its folder served from old books](bug-new-old-copy-after-a-reboot.md) | One more write after each of the store's syncs, and two small files in `/var/tmp` for each store. Those of deleted folders are removed only to make room, beyond 1,024 files. |
 | [`exit` refused a member's files once its backup had sold, and their receipts were lost](bug-new-old-copy-cannot-exit.md) | None. |
@@ -352,6 +354,8 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A wallet paid for a call whose answer a loss of power at the gateway had kept from it](bug-new-power-cut-before-the-answer.md) | After a loss of power, a dishonest payer can take back the price of an answer that left during the last sync. Each payment grows by 60 bytes, and by up to 1.7 KB at an origin where calls have failed. |
 | [The check of the promises reported three sound runs as broken](bug-new-promise-check-misreads-three-cases.md) | None. |
 | [The proxies of the check of the promises split every group at once when a long cut ended](bug-new-proxies-of-the-check-split-every-group.md) | None in the system. The check runs 18 small processes in place of one. |
+| [A restored or replaced machine renewed the proxy's budgets](bug-new-proxy-budget-is-renewed-with-its-machine.md) | Proxies that share an account need different paths for new folders. Their vouchers are signed with `ed25519-dalek`. |
+| [A restart made the proxy pay a provider that had sent a false bill](bug-new-proxy-forgets-a-false-bill.md) | To pay that provider again takes `--forgive`. |
 | [The proxy counted charged calls as free, and free ones as charged](bug-new-proxy-guesses-a-keys-charge.md) | A call that a balancer turns away after its order has left counts against its key, as does the first call of a route that has become free. |
 | [Python gave up a lost answer after 5 s, so the caller's retry paid again](bug-new-python-gives-up-a-lost-answer-early.md) | A call whose answer was lost can take a minute to fail, whatever its timeouts. |
 | [After a broken connection, Python ignored the caller's timeout](bug-new-python-polls-past-its-timeout.md) | A call that times out so may still be charged, like any other that times out. |
@@ -361,6 +365,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A gateway said that it was ready after a restart beside a dead hub, and after its relay had left a payment unanswered](bug-new-ready-beside-a-silent-hub.md) | A gateway connects to each hub that has paid it when it starts, and not at the first payment. |
 | [A redirect to a priced route was charged if the route was for `PUT`, or the path had a free `GET`](bug-new-redirect-of-other-methods.md) | None. |
 | [A redirect showed payers the key in `upstream`'s query](bug-new-redirect-shows-the-apis-key.md) | None. |
+| [A redirect took the proxy's API key from some clients](bug-new-redirect-takes-authorization.md) | Every client must follow a redirect to another origin by hand. |
 | [A provider's redirect could take the proxy's API key to another origin](bug-new-redirect-takes-the-api-key.md) | A client whose key is not in `Authorization` must follow such a redirect by hand. |
 | [Redirects that credit paid for passed the ceiling on a call](bug-new-redirects-on-credit-pass-the-ceiling.md) | None. |
 | [`status --key` showed a refunded account as still having its money](bug-new-refunded-account-shown-as-available.md) | For an account at a frozen hub, `status` no longer shows what is spent. `statement` does. |
