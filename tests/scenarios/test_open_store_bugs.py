@@ -2,40 +2,12 @@
 
 import shutil
 import subprocess
-import time
 
 import pytest
 
 from disks import mount
 from fleet import FEE, PRICE, Api, within
-from meterline import new_call_id
 from test_shared_store import status_of
-
-
-@pytest.mark.xfail(reason="known bug: journal/bug-new-restored-credit-is-spent-again.md")
-def test_a_base_backup_that_nobody_declares_does_not_sell_spent_credit(fleet, shop, trigger):
-    fleet.launch()
-    shop.sell(gate := shop.start(0), 2)
-    shop.database.snapshot()
-    shop.sell(gate, 0)
-    shop.kill(0)
-    if trigger:
-        shop.database.roll_back()
-    shop.spawn(0)
-    assert not shop.has_started(0) or shop.spend_credit(gate) == 0
-
-
-@pytest.mark.xfail(reason="known bug: journal/bug-new-restored-credit-is-spent-again.md")
-def test_a_backup_takes_no_used_order_that_is_dated_ahead(fleet, shop, trigger):
-    fleet.launch()
-    shop.sell(gate := shop.start(0), 2)
-    shop.database.dump()
-    call = new_call_id(int(1000 * time.time()) + 59_000 * trigger)
-    fleet.sell(gate, used := shop.signer(gate).header(0, call=call))
-    shop.kill(0)
-    shop.database.restore()
-    shop.do("forget-store")
-    assert fleet.buy(shop.start(0), used)[0] == 402
 
 
 @pytest.mark.xfail(reason="known bug: journal/bug-new-damaged-row-needs-a-restore.md")

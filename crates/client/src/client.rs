@@ -41,7 +41,7 @@ pub struct Client {
     pub(crate) connections: Arc<ConnectionPool>,
     routes: Arc<Mutex<BTreeMap<HubId, Arc<Route>>>>,
     receipt_keys: Arc<Mutex<BTreeMap<HubId, Arc<ReceiptKey>>>>,
-    relay_pool: Arc<RelayPool>,
+    pub(crate) relay_pool: Arc<RelayPool>,
 }
 
 impl Client {
@@ -126,6 +126,13 @@ impl Client {
             route.update(hub);
             return route.clone();
         }
+        let route = self.new_route(hub);
+        route.follow(self.ledger.clone());
+        routes.insert(hub.id, route.clone());
+        route
+    }
+
+    pub(crate) fn new_route(&self, hub: &HubInfo) -> Arc<Route> {
         let new_key = || Arc::new(ReceiptKey::new(hub.key));
         let receipt_key = self.receipt_keys.lock().entry(hub.id).or_insert_with(new_key).clone();
         let route = Route::sharing(
@@ -138,8 +145,6 @@ impl Client {
             self.relay_pool.clone(),
         );
         route.update(hub);
-        route.follow(self.ledger.clone());
-        routes.insert(hub.id, route.clone());
         route
     }
 

@@ -12,7 +12,7 @@ use meterline_protocol::{
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Error, Keeper, Location,
+    Error, Keeper, Location, Storage,
     hubs::Hubs,
     payouts::{Movement, Payouts, Reading},
     postgres::Database,
@@ -53,7 +53,11 @@ impl Books {
         // All that is asked is public, so any key will do.
         let provider = Provider::new(client, id, keyfile::generate());
         let keeper = Keeper::inspect(provider, location).await?;
-        keeper.check_store().await?;
+        // Witnesses answer only the hot key.
+        keeper.hubs.check_against_ledger(&keeper.provider().info().await?).await?;
+        if let Storage::Postgres(database) = keeper.store() {
+            database.check_standby().await?;
+        }
         let (hubs, store) = (&keeper.hubs, keeper.store());
         // Each of these is read after all that it must include, so the sums hold while payments go on.
         let (mut payouts, takings) = (store.payouts().await?, store.takings().await?);

@@ -16,6 +16,7 @@ use tokio::time::sleep;
 
 use crate::{
     Error, Keeper, Location, Storage,
+    marks::Witnesses,
     naming::{self, record_position},
     outage::outlast,
     postgres::Access,
@@ -44,7 +45,12 @@ impl Keeper {
         let store = keeper.store();
         naming::check_name(store, &us)?;
         let ours = store.position().await?;
-        let is_old = store.check_newest().is_err()
+        let is_marked_old = match keeper.hubs.check_witnesses().await {
+            Err(error) if error.is_fatal() => true,
+            checked => checked.map(|()| false)?,
+        };
+        let is_old = is_marked_old
+            || store.check_newest().is_err()
             || store.last_leap().await?.shows_another_copy(ours, us.last_store);
         Ok((keeper, is_old))
     }
@@ -69,6 +75,7 @@ impl Keeper {
         let open = || naming::open_unless_missing(provider, &us, &location, Access::Read, any_copy);
         let store = open().await?;
         store.check_position(us.last_store).await?;
+        Witnesses::new(provider, &store).check(&store).await?;
         match store {
             Storage::File(store) => store.adopt().await?,
             Storage::Postgres(database) => database.adopt().await?,

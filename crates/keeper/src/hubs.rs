@@ -19,7 +19,7 @@ use meterline_protocol::{
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::{
-    sync::OwnedMutexGuard,
+    sync::{OnceCell, OwnedMutexGuard},
     time::{Instant, sleep, timeout},
 };
 
@@ -27,6 +27,7 @@ use crate::{
     Error, Storage,
     exposure::{Checked, Earnings, RootCheck, Takings},
     line::Lines,
+    marks::Witnesses,
     outage::outlast,
     pace::RoundRobin,
     recovery::Recovery,
@@ -65,6 +66,8 @@ pub struct Hubs {
     pub named: Mutex<Option<Instant>>,
     /// Payments that need the name take turns, so that one transaction serves many.
     pub naming: tokio::sync::Mutex<()>,
+    pub witnesses: Arc<Witnesses>,
+    pub has_asked_witnesses: OnceCell<()>,
     known: RwLock<BTreeMap<HubId, Arc<Hub>>>,
     /// They are read with the first lookup, since [`Self::follow`] must not wait for the ledger.
     terms: OnceLock<Terms>,
@@ -73,6 +76,8 @@ pub struct Hubs {
 impl Hubs {
     pub fn new(provider: Provider, store: Storage, cap: Option<Amount>) -> Self {
         Self {
+            witnesses: Witnesses::new(&provider, &store).into(),
+            has_asked_witnesses: OnceCell::new(),
             provider,
             store,
             cap,
@@ -103,6 +108,7 @@ impl Hubs {
                 looking: Arc::default(),
             })
         };
+        self.witnesses.learn(&info);
         let hub = self.known.write().entry(info.id).or_insert_with(new).clone();
         hub.standing.lock().learn(info);
         hub

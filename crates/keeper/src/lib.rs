@@ -30,6 +30,7 @@ mod intervals;
 mod leap;
 mod line;
 mod location;
+mod marks;
 mod memory;
 mod migration;
 mod naming;
@@ -314,6 +315,7 @@ fn open_store(provider: &Provider, file: &Path, policy: Policy) -> Result<Store,
 /// and the watcher report.
 fn start(provider: Provider, store: Storage, policy: Policy) -> (Arc<Hubs>, JoinSet<()>) {
     let hubs = Arc::new(Hubs::new(provider, store.clone(), policy.cap));
+    hubs.start_telling_witnesses();
     let mut tasks = JoinSet::new();
     let following = hubs.clone().follow();
     tasks.spawn(async { drop(following.await) });

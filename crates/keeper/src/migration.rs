@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use meterline_client::Provider;
 
 use crate::{
-    Error, Keeper, naming,
+    Error, Keeper,
+    marks::Witnesses,
+    naming,
     postgres::{Import, Url},
     storage::Storage,
     store::{Merger, Store},
@@ -54,7 +56,8 @@ async fn move_to_database(provider: &Provider, file: &Path, url: &Url) -> Result
     let store = Store::open_any_copy(file, provider.client().ledger().id(), provider.id(), true)?;
     store.prepare_to_move().await?;
     let us = provider.info().await?;
-    naming::check_name(&Storage::File(store.clone()), &us)?;
+    let storage = Storage::File(store.clone());
+    naming::check_name(&storage, &us)?;
     if us.store.is_none() {
         let why = "the ledger names no store. Start its gateway once, and then move it";
         return Err(Error::Store { file: file.into(), why: why.into() });
@@ -64,6 +67,7 @@ async fn move_to_database(provider: &Provider, file: &Path, url: &Url) -> Result
     let on_ledger = us.last_store.map(|last| (last.store, last.generation));
     if earlier.is_none_or(|copy| on_ledger != Some((copy.store, copy.generation))) {
         store.check_position(us.last_store).await?;
+        Witnesses::new(provider, &storage).check(&storage).await?;
         let copy = match earlier {
             Some(copy) => copy,
             None => import.fill(&store).await?,

@@ -119,6 +119,11 @@ impl Keeper {
         self.hubs.check_store(&self.provider().info().await?).await
     }
 
+    /// Fails if a hub shows that this copy lacks one of its store's sales.
+    pub async fn check_witnesses(&self) -> Result<(), Error> {
+        self.hubs.check_witnesses().await
+    }
+
     /// Fails if the store that was named before this one may have receipts beyond a hub's newest root.
     pub async fn check_predecessor(&self, hub: &HubInfo) -> Result<(), Error> {
         match self.store().predecessor().await? {
@@ -161,6 +166,11 @@ impl Hubs {
 
     /// As [`Keeper::check_store`], with the ledger's record of the provider.
     pub async fn check_store(&self, us: &ProviderInfo) -> Result<(), Error> {
+        self.check_against_ledger(us).await?;
+        self.check_witnesses().await
+    }
+
+    pub async fn check_against_ledger(&self, us: &ProviderInfo) -> Result<(), Error> {
         self.store.check_newest()?;
         self.store.check_position(us.last_store).await?;
         check_name(&self.store, us)
@@ -192,6 +202,7 @@ impl Hubs {
         let asked = Instant::now();
         let mut us = self.provider.info().await?;
         self.store.check_position(us.last_store).await?;
+        self.check_witnesses().await?;
         let is_news = us.store.is_none() || !self.is_named();
         while us.store.is_none() {
             // The tokens come before the ledger's word, so whoever finds the name later revokes them.

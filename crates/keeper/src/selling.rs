@@ -41,6 +41,10 @@ impl Exposure for Keeper {
         }))
     }
 
+    fn floor_ms(&self) -> u64 {
+        self.hubs.witnesses.floor_ms()
+    }
+
     async fn is_plausible(&self, hub: HubId, epoch: Epoch) -> bool {
         let Ok(hub) = self.hubs.get(hub).await else { return false };
         self.hubs.is_plausible(&hub, epoch).await

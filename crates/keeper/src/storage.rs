@@ -12,13 +12,14 @@ use meterline_client::ExitProof;
 use meterline_orders::OpenRefund;
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, AttemptId, HubId, PublicKey, Receipt, Submission, Voucher,
-    ledger::StorePosition,
+    ledger::StorePosition, mark::Mark,
 };
 
 use crate::{
     Error, Location, Request,
     exposure::{Takings, sum},
     leap::Leap,
+    marks::Progress,
     memory::{self, MemoryStore},
     payouts::{Payouts, Reading},
     postgres::Database,
@@ -96,6 +97,7 @@ impl Storage {
             pub(crate) async fn idle_signers(&self, since_s: u32, after: Option<PublicKey>, most: usize) -> Result<Vec<PublicKey>>;
             pub(crate) async fn last_leap(&self) -> Result<Leap>;
             pub(crate) async fn leap(&self, last: Leap, next: Leap) -> Result<bool>;
+            pub(crate) async fn check_marks(&self, marks: &[Mark]) -> Result<()>;
             pub(crate) async fn trading(&self) -> Result<Trading>;
             pub(crate) async fn payouts(&self) -> Result<Payouts>;
             pub(crate) async fn note_payouts(&self, day: Day, reading: Reading) -> Result<()>;
@@ -129,6 +131,24 @@ impl Storage {
             Self::File(store) => Ok(Either::Left(store)),
             Self::Postgres(database) => Ok(Either::Right(database)),
             Self::Memory(_) => Err(memory::unsupported()),
+        }
+    }
+
+    /// A store in memory leaves no marks, since it has no copies.
+    pub(crate) fn progress(&self) -> Option<&Progress> {
+        match self {
+            Self::File(store) => Some(store.progress()),
+            Self::Postgres(database) => Some(database.progress()),
+            Self::Memory(_) => None,
+        }
+    }
+
+    /// Makes the store fail for good.
+    pub(crate) fn stop(&self, error: Error) {
+        match self {
+            Self::File(store) => store.stop(error),
+            Self::Postgres(database) => database.stop(error),
+            Self::Memory(_) => {}
         }
     }
 

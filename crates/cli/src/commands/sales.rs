@@ -59,7 +59,11 @@ impl Args {
                 }
             }
         }
-        Ok(Report::new(csv, json!({ "sold": sold, "received": received, "refunded": refunded })))
+        let json = json!({ "sold": sold, "received": received, "refunded": refunded });
+        Ok(match keeper.check_witnesses().await {
+            Ok(()) => Report::new(csv, json),
+            Err(error) => Report::new(csv, json).stopped_by(&error.into()),
+        })
     }
 }
 

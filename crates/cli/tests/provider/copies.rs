@@ -122,7 +122,6 @@ async fn a_machine_that_is_restored_to_before_the_ledgers_position_refuses_its_s
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-machine-restored-with-its-store.md"]
 async fn a_machine_that_is_restored_to_after_the_ledgers_position_refuses_its_store() {
     restore_a_machine(false).await;
 }

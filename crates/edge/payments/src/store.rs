@@ -57,6 +57,11 @@ pub trait Exposure: Send + Sync {
     /// It is asked before each commit that can take money. `None` means that there is no such hub.
     async fn limits(&self, hub: HubId) -> Result<Option<HubLimits>, Unavailable>;
 
+    /// A store that was lost or restored may have run any call that is dated no later than this.
+    fn floor_ms(&self) -> u64 {
+        0
+    }
+
     /// Whether the hub could have reached `epoch`. No other receipt is believed.
     async fn is_plausible(&self, hub: HubId, epoch: Epoch) -> bool;
 

@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use meterline_client::Reason;
 use meterline_orders::{
-    AttemptKey, CallId, Closed, Command, Finding, Order, Payment, Purpose, Standing, Take, Token,
-    Verdict,
+    AttemptKey, CallId, Closed, Command, Finding, MAX_AHEAD_MS, Order, Payment, Purpose, Standing,
+    Take, Token, Verdict,
 };
 use meterline_protocol::{Amount, HubId, Receipt, Refusal};
 use tokio::{
@@ -46,6 +46,8 @@ struct Request {
     in_flight: Option<AttemptKey>,
     place: Option<OwnedSemaphorePermit>,
     standing: Option<Standing>,
+    /// The signer's, as of the last commit.
+    credit: Amount,
     now_ms: Option<u64>,
     ended: Vec<CallId>,
     receipt: Option<Receipt>,
@@ -74,6 +76,7 @@ impl Processor {
             highest_total: None,
             in_flight: None,
             place: None,
+            credit: Amount::ZERO,
             standing: None,
             now_ms: None,
             ended: Vec::new(),
@@ -111,6 +114,11 @@ impl Request {
         if self.shared.health.lock().store_trouble.is_some() {
             let Order { signer, call, .. } = self.take.order;
             self.shared.run(signer, Command::Read { call }).await?;
+        }
+        if !self.take.order.is_inquiry()
+            && self.take.order.call.unix_ms() <= self.shared.exposure.floor_ms()
+        {
+            Box::pin(self.refuse_if_unknown()).await?;
         }
         loop {
             let hub = self.hub();
@@ -157,6 +165,19 @@ impl Request {
         }
     }
 
+    /// For an order that an earlier store may have run.
+    async fn refuse_if_unknown(&mut self) -> Result<(), Refused> {
+        let (Order { signer, call, .. }, floor_ms) =
+            (&self.take.order, self.shared.exposure.floor_ms());
+        let reply = self.shared.run(*signer, Command::Read { call: *call }).await?;
+        // If that store's clock was far ahead, no id would be left to take.
+        if reply.verdict != Verdict::NotStarted || floor_ms >= reply.now_ms + MAX_AHEAD_MS {
+            return Ok(());
+        }
+        self.now_ms = Some(reply.now_ms.max(floor_ms + 1));
+        Err(Refused::Expired)
+    }
+
     async fn commit(&mut self, limits: HubLimits) -> Result<Verdict, Refused> {
         let signer = self.take.order.signer;
         self.take.allowance = limits.allowance;
@@ -180,7 +201,7 @@ impl Request {
         if !is_early || reply.standing.newest.is_some() {
             self.standing = Some(reply.standing);
         }
-        self.now_ms = Some(reply.now_ms);
+        (self.now_ms, self.credit) = (Some(reply.now_ms), reply.standing.credit);
         self.ended = reply.ended;
         Ok(reply.verdict)
     }
@@ -234,6 +255,11 @@ impl Request {
                     self.take.findings.push(finding);
                     // A hub that keeps naming a total that it cannot prove must not keep us spinning.
                     return if is_new { Ok(()) } else { self.pause().await };
+                }
+                // Credit that was converted or restored has no pair's row, and is good at a dead hub.
+                None if is_new && is_proven && self.has_enough_credit() => {
+                    self.note(Sent::Delayed(Refused::Busy));
+                    return Ok(());
                 }
                 None => {
                     self.take_place()?;
@@ -329,12 +355,19 @@ impl Request {
         }
     }
 
+    fn price(&self) -> Option<Amount> {
+        match self.take.purpose {
+            Purpose::Start { funds: price, .. } | Purpose::Settle { price, .. } => Some(price),
+            _ => None,
+        }
+    }
+
+    fn has_enough_credit(&self) -> bool {
+        !self.take.order.is_inquiry() && self.price().is_some_and(|it| it <= self.credit)
+    }
+
     fn at_cap(&self, cap: Amount, room: Amount) -> Refused {
-        let price = match self.take.purpose {
-            Purpose::Start { funds: price, .. } | Purpose::Settle { price, .. } => price,
-            _ => Amount::ZERO,
-        };
-        let credit = self.standing.map_or(Amount::ZERO, |it| it.credit);
+        let (price, credit) = (self.price().unwrap_or_default(), self.credit);
         match cap > Amount::ZERO && price.saturating_sub(credit) > cap {
             true => Reason::OverCap { room }.into(),
             false => Refused::AtCap,

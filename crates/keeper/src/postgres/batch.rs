@@ -24,6 +24,7 @@ use super::{
 use crate::{
     Error,
     exposure::Takings,
+    marks::Business,
     recovery::PairTakings,
     sales::{Day, Totals},
     store::{Deposit, Purpose, Verdict, answer_expiry_ms, is_step_taken},
@@ -54,6 +55,16 @@ pub struct Request {
 impl Request {
     pub fn reply(self, outcome: Result<Outcome, Error>) {
         let _ = self.caller.send(outcome);
+    }
+
+    pub fn business(&self, outcome: &Outcome) -> Option<Business> {
+        match (&self.work, outcome) {
+            (Work::Command { command, .. }, Outcome::Reply(reply)) => Business::of(command)(reply),
+            (Work::Deposit(deposit), Outcome::Verdict(verdict)) if verdict.is_taken => {
+                Some(Business::at(deposit.voucher.account.hub))
+            }
+            _ => None,
+        }
     }
 
     pub fn answer_len(&self) -> usize {

@@ -37,12 +37,14 @@ const SETTINGS: &str = "
 /// A file of the log is named after its timeline, which rises with each promotion.
 const ROLE: &str = "
     SELECT CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END,
-        current_setting('fsync')::bool";
+        current_setting('fsync')::bool, extract(epoch FROM pg_postmaster_start_time())::text";
 
 pub struct Connection {
     client: Client,
     server: String,
     pub timeline: String,
+    /// No copy of the files keeps this: to use one, a server must be started on it or be promoted.
+    pub run: String,
     prepared: Mutex<BTreeMap<&'static str, Statement>>,
     _driver: JoinSet<()>,
 }
@@ -126,7 +128,7 @@ impl Connection {
         });
         let (_, role) =
             tokio::try_join!(client.batch_execute(SETTINGS), client.query_typed(ROLE, &[]))?;
-        let Some(timeline) = role[0].get(0) else {
+        let Some::<String>(timeline) = role[0].get(0) else {
             return Err(Failure { why: "it is a standby".into(), may_pass: true });
         };
         if !role[0].get::<_, bool>(1) {
@@ -134,7 +136,8 @@ impl Connection {
             return Err(Failure { why, may_pass: false });
         }
         let server = server.name.clone();
-        Ok(Self { client, server, timeline, prepared: Mutex::default(), _driver: driver })
+        let run = format!("{}/{timeline}", role[0].get::<_, &str>(2));
+        Ok(Self { client, server, timeline, run, prepared: Mutex::default(), _driver: driver })
     }
 
     pub async fn query(&self, sql: &'static str, parameters: Parameters<'_>) -> Result<Vec<Row>> {

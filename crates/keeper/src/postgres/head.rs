@@ -25,10 +25,6 @@ const FORMAT: i32 = 1;
 const PLACE: &str = "
     SELECT format('%s/%s/%s', system_identifier, d.oid, 'store'::regclass::oid)
     FROM pg_control_system(), pg_database d WHERE datname = current_database()";
-/// No copy of the files keeps this: to use one, a server must be started on it or be promoted.
-const SERVER_RUN: &str = "
-    SELECT format('%s/%s', extract(epoch FROM pg_postmaster_start_time()),
-        left(pg_walfile_name(pg_current_wal_lsn()), 8))::bytea";
 
 const MOVED: &str = "it was restored from a dump, or upgraded, so it may be an old copy. If it has \
                      every commit of the store, run `meterline adopt-store`. If not, run `meterline \
@@ -66,6 +62,7 @@ pub struct Head {
     refusal: Option<String>,
     /// Whether its encoding has every character.
     pub takes_any_text: bool,
+    pub server_run: String,
 }
 
 impl Head {
@@ -130,6 +127,7 @@ impl Head {
             place: place(db).await?,
             refusal: row.try_get(2)?,
             takes_any_text: row.try_get(3)?,
+            server_run: db.run.clone(),
         }))
     }
 
@@ -214,19 +212,15 @@ async fn set_owner(db: &Connection, owner: &Owner) -> Result<()> {
     note_original(db).await
 }
 
-async fn server_run(db: &Connection) -> Result<Vec<u8>> {
-    Ok(db.query(SERVER_RUN, &[]).await?[0].try_get(0)?)
-}
-
 async fn note_original(db: &Connection) -> Result<()> {
     let sql = "INSERT INTO record VALUES ('server run', 1, $1) ON CONFLICT (name) DO UPDATE SET body = $1";
-    db.query(sql, &[&server_run(db).await?]).await.map(drop)
+    db.query(sql, &[&db.run.as_bytes()]).await.map(drop)
 }
 
 /// Whether the server has run without a break since the store was made, restored or adopted on it.
 async fn is_original(db: &Connection) -> Result<bool> {
     let sql = "SELECT FROM record WHERE (name, body) = ('server run', $1)";
-    Ok(!db.query(sql, &[&server_run(db).await?]).await?.is_empty())
+    Ok(!db.query(sql, &[&db.run.as_bytes()]).await?.is_empty())
 }
 
 /// Makes a new store of an old copy.

@@ -21,6 +21,7 @@ mod lease;
 mod libpq;
 mod orders;
 mod position;
+mod progress;
 mod records;
 mod recovery;
 mod session;
@@ -52,7 +53,7 @@ use self::{
     orders::Figures,
     session::{PATIENCE, Session, Target},
 };
-use crate::Error;
+use crate::{Error, marks::Progress};
 
 const SCAN_PATIENCE: Duration = Duration::from_secs(600);
 
@@ -81,6 +82,7 @@ struct Shared {
     is_selling: AtomicBool,
     lease: Mutex<Lease>,
     figures: Mutex<Figures>,
+    progress: Progress,
     /// Why it was last unavailable, until a commit succeeds. A full disk can still be read.
     outage: Mutex<Option<Error>>,
     /// The first error that cannot pass. Nothing is read or saved after it.
@@ -89,10 +91,11 @@ struct Shared {
 
 impl Shared {
     fn new(url: Url, head: Head) -> Self {
-        let target = Arc::new(Target { url, head, timeline: Mutex::default() });
+        let (timeline, server_check) = Default::default();
+        let target = Arc::new(Target { url, head, timeline, server_check });
         let [orders, records, renewals, scans] = [PATIENCE, PATIENCE, PATIENCE, SCAN_PATIENCE]
             .map(|patience| Session::new(target.clone(), patience));
-        let (is_selling, lease, figures, outage, failure) = Default::default();
+        let (is_selling, lease, figures, progress, outage, failure) = Default::default();
         Self {
             target,
             orders,
@@ -102,6 +105,7 @@ impl Shared {
             is_selling,
             lease,
             figures,
+            progress,
             outage,
             failure,
         }

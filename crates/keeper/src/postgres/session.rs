@@ -4,7 +4,10 @@
 //! whose answer was lost is simply repeated. The same row shows when a database has gone back: it
 //! then lacks a commit that it had confirmed.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use meterline_host::{Os, System};
 use tokio::{
@@ -17,6 +20,7 @@ use super::{
     Fault, Result, Url,
     connection::{Connection, Parameters},
     head::{self, Head},
+    progress::ServerCheck,
 };
 
 /// The longest that a statement waits for a server which still takes new connections.
@@ -31,6 +35,7 @@ pub struct Target {
     pub head: Head,
     /// The latest that any has seen. A former primary may go on answering, with old rows.
     pub timeline: parking_lot::Mutex<String>,
+    pub server_check: OnceLock<ServerCheck>,
 }
 
 pub struct Session {
@@ -62,12 +67,18 @@ impl Target {
     pub async fn connect(&self) -> Result<Connection> {
         let connection = Connection::to_primary(&self.url).await.map_err(Fault::into_outage)?;
         connection.unless_lost(&self.url, self.head.check_unchanged(&connection)).await?;
+        self.check_timeline(&connection)?;
+        connection.unless_lost(&self.url, self.check_server(&connection)).await?;
+        Ok(connection)
+    }
+
+    fn check_timeline(&self, connection: &Connection) -> Result<()> {
         let mut timeline = self.timeline.lock();
         if connection.timeline < *timeline {
             return Err(Fault::Unavailable(head::old_copy("its standby has been promoted")));
         }
         timeline.clone_from(&connection.timeline);
-        Ok(connection)
+        Ok(())
     }
 }
 
@@ -141,6 +152,11 @@ impl Turn<'_> {
         let rows = self.query(sql, &[&numbers, parameters].concat()).await?;
         (self.state.confirmed, self.state.confirmed_ms) = (number, rows[0].try_get(1)?);
         Ok(rows[0].try_get(0)?)
+    }
+
+    /// The number of the last commit.
+    pub fn confirmed(&self) -> i64 {
+        self.state.confirmed
     }
 
     /// The database's time at the last commit.

@@ -131,6 +131,7 @@ impl Writer {
                 request.losses += 1;
                 self.waiting.insert(self.waiting.partition_point(|it| it.losses > 0), request);
             } else {
+                request.business(&outcome).into_iter().for_each(|it| shared.note(&turn, it));
                 request.reply(Ok(outcome));
             }
         }

@@ -26,6 +26,7 @@ mod mark;
 mod orders;
 mod output;
 mod position;
+mod progress;
 mod reader;
 mod retries;
 mod run;
@@ -41,7 +42,7 @@ use std::{
     ops::RangeBounds,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock, mpsc},
+    sync::{Arc, OnceLock, atomic::AtomicU64, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -74,6 +75,7 @@ pub use self::{
 };
 use crate::{
     Error,
+    marks::{Business, Progress},
     sales::{Day, Sales},
 };
 
@@ -92,6 +94,8 @@ struct Shared {
     syncs_receipts: bool,
     seller: OnceLock<Seller>,
     witness: Witness,
+    synced_log_end: AtomicU64,
+    progress: Progress,
     /// Each process that has the store open holds a shared lock on the write-ahead log.
     presence: File,
     /// It is dropped before the writer, because only the last connection to close tidies the log.
@@ -171,6 +175,8 @@ impl Store {
             syncs_receipts,
             seller: OnceLock::new(),
             witness,
+            synced_log_end: AtomicU64::default(),
+            progress: Progress::default(),
             presence,
             reader: Reader::open(file)?.into(),
             writer: db.into(),
@@ -189,10 +195,11 @@ impl Store {
 
     /// Saves a receipt and takes its step, if that fits under its limit.
     pub async fn deposit(&self, deposit: Deposit) -> Result<Verdict, Error> {
-        let (reply, verdict) = oneshot::channel();
+        let ((reply, verdict), hub) = (oneshot::channel(), deposit.voucher.account.hub);
         self.shared.enqueue(|jobs| jobs.deposits.push((deposit, reply)));
         let verdict = self.wait(verdict).await?;
         if verdict.is_taken {
+            self.note(Business::at(hub));
             self.note_payment().await?;
         }
         Ok(verdict)
@@ -371,9 +378,12 @@ impl Shared {
         self.queue_changed.notify_one();
     }
 
-    /// Stops all writing, and leaves the files as they are.
     fn fail(&self, fault: Fault) -> Error {
-        let error = explain(&self.file, fault);
+        self.stop(explain(&self.file, fault))
+    }
+
+    /// Stops all writing, and leaves the files as they are.
+    fn stop(&self, error: Error) -> Error {
         self.failure.send_modify(|failure| {
             failure.get_or_insert(error.clone());
         });

@@ -31,7 +31,7 @@ use super::{
     state,
     writer::{Commit, Done},
 };
-use crate::Error;
+use crate::{Error, marks::Business};
 
 /// A seller that is closing may still be writing what it had queued.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
@@ -210,6 +210,7 @@ impl meterline_payments::Store for Store {
         command: Command,
         answer: Option<Bytes>,
     ) -> std::result::Result<Reply, Unavailable> {
+        let business = Business::of(&command);
         let (shards, request) = (&self.seller()?.shards, Request { signer, command, answer });
         let reply = loop {
             let Some(ran) = shards.try_run(&request, || Os.unix_ms()) else {
@@ -224,6 +225,7 @@ impl meterline_payments::Store for Store {
                 break ran.reply;
             }
         };
+        business(&reply).into_iter().for_each(|it| self.note(it));
         if reply.received > Amount::ZERO {
             self.note_payment().await?;
         }

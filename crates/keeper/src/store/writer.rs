@@ -7,7 +7,7 @@
 use std::{
     fs::File,
     io,
-    sync::{Arc, mpsc},
+    sync::{Arc, atomic::Ordering::SeqCst, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -367,6 +367,7 @@ pub fn sync(
         if is_witness_due {
             witnessed.recv().map_err(io::Error::other)??;
         }
+        shared.synced_log_end.store(unsynced.log_end, SeqCst);
         *shared.syncing_since.lock() = None;
         was_slow = began.elapsed() >= SLOW_SYNC;
         unsynced.replies.into_iter().for_each(Done::send);

@@ -43,7 +43,7 @@ use meterline_escrow::{Checksummed, Command, Head};
 use meterline_host::{Host, Priority, Probe};
 use meterline_ledger_client::Remote;
 use meterline_listener::Listening;
-use meterline_protocol::{Epoch, Height, SecretKey, encode, hub::Vitals};
+use meterline_protocol::{Epoch, Height, SecretKey, encode, hub::Vitals, mark::Marks};
 use meterline_replica::{Replica, Status, Unknown};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -89,6 +89,7 @@ struct Hub {
     /// What this replica last read on the ledger about the hot key's money.
     fees: Mutex<Option<Fees>>,
     tally: Tally,
+    marks: Mutex<Marks>,
     replication_sent_bytes: Arc<AtomicU64>,
     phase: watch::Sender<Phase>,
 }
@@ -147,6 +148,7 @@ pub async fn run_with(
         validators: ValidatorStates::default(),
         fees: Mutex::default(),
         tally: Tally::default(),
+        marks: Mutex::default(),
         replication_sent_bytes,
         phase: watch::Sender::new(Phase::Away),
         key: keys.hub,

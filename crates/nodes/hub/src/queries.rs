@@ -20,6 +20,9 @@ fn may_ask(party: Party, query: Query) -> bool {
         Query::Pair { account, provider } => {
             [Party::Payer(account), Party::Provider(provider), Party::Relay].contains(&party)
         }
+        Query::Marks { provider } | Query::KeepMark { provider, .. } => {
+            party == Party::Provider(provider)
+        }
         Query::Drain | Query::ChangeRule(_) => party == Party::Operator,
         Query::Rules => matches!(party, Party::Operator | Party::Relay),
         Query::Rates { .. } | Query::Keys { .. } => party == Party::Relay,
@@ -37,6 +40,10 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
         Query::Keys { from } => {
             let key = |id| hub.view.directory.provider_key(ProviderId(id));
             Ok(Finding::Keys((from.0..=u32::MAX).map_while(key).take(KEYS_A_PAGE).collect()))
+        }
+        Query::Marks { provider } => Ok(Finding::Marks(hub.marks.lock().of(provider))),
+        Query::KeepMark { provider, mark } => {
+            Ok(Finding::Marks(Vec::from_iter(hub.marks.lock().keep(provider, mark))))
         }
         // A restored hub has forgotten receipts, so what it would say about a balance is false.
         _ if has_stopped(hub) => Err(Denied::Again),
@@ -185,6 +192,7 @@ mod tests {
             (Query::Balance { account }, [true, false, false, false, false, false, false]),
             (Query::Releases { account }, [true, false, false, false, false, false, false]),
             (Query::Pair { account, provider }, [true, true, false, false, false, false, true]),
+            (Query::Marks { provider }, [false, true, false, false, false, false, false]),
             (Query::Drain, [false, false, false, false, false, true, false]),
             (Query::ChangeRule(change), [false, false, false, false, false, true, false]),
             (Query::Rules, [false, false, false, false, false, true, true]),

@@ -399,7 +399,9 @@ impl Session {
         let is_allowed = match query {
             Query::Status | Query::Traffic => self.proven.is_some(),
             // As at a hub, a delegation lets a connection submit, and not read.
-            Query::Pair { provider, .. } => self.provider == Some(provider),
+            Query::Pair { provider, .. }
+            | Query::Marks { provider }
+            | Query::KeepMark { provider, .. } => self.provider == Some(provider),
             Query::Balance { .. } | Query::Releases { .. } | Query::Drain => false,
             Query::Rules | Query::ChangeRule(_) | Query::Rates { .. } | Query::Keys { .. } => false,
         };
@@ -409,9 +411,10 @@ impl Session {
             self.outbox.reply(channel, &Reply::Found { id, result: Err(Denied::Again) });
         } else {
             let allowances = upstream.rates.allowances(Instant::now());
-            let is_covered = self.provider.is_some_and(|provider| allowances.spend(provider));
+            let is_forwarded = !matches!(query, Query::Marks { .. } | Query::KeepMark { .. });
+            let is_covered = is_forwarded && self.provider.is_some_and(|it| allowances.spend(it));
             let asked = async move {
-                let result = upstream.queries.ask(query, is_covered).await;
+                let result = upstream.answer(query, is_covered).await;
                 Completion::Query { channel, id, result }
             };
             self.pending.get_or_insert_default().push(asked.boxed());

@@ -4,6 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use meterline_client::{Inquirer, Route};
 use meterline_listener::Rates;
+use meterline_protocol::{
+    hub::{Denied, Finding, Query},
+    mark::Marks,
+};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
@@ -36,6 +40,8 @@ pub struct Upstream {
     pub rates: Arc<Rates>,
     pub keys: Arc<HubKeys>,
     pub absence: Absence,
+    /// A provider may have no way to the replicas, so a relay keeps these itself.
+    pub marks: Mutex<Marks>,
     queue_seen_at: Mutex<Option<Instant>>,
 }
 
@@ -85,8 +91,18 @@ impl Upstream {
         workers.spawn(first_thread % workers.count(), route.prefer_near_replicas());
         let (queries, asking) = Queries::start(Inquirer::new(route, relay.identity.clone()));
         workers.spawn(first_thread % workers.count(), asking);
-        let (keys, absence, queue_seen_at) = Default::default();
-        Self { id, threads, queries, rates, keys, absence, queue_seen_at }
+        let (keys, absence, marks, queue_seen_at) = Default::default();
+        Self { id, threads, queries, rates, keys, absence, marks, queue_seen_at }
+    }
+
+    pub async fn answer(&self, query: Query, is_covered: bool) -> Result<Finding, Denied> {
+        Ok(Finding::Marks(match query {
+            Query::Marks { provider } => self.marks.lock().of(provider),
+            Query::KeepMark { provider, mark } => {
+                Vec::from_iter(self.marks.lock().keep(provider, mark))
+            }
+            _ => return self.queries.ask(query, is_covered).await,
+        }))
     }
 
     pub fn note_queue_at_hub(&self) {

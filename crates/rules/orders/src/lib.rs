@@ -33,6 +33,8 @@ pub use crate::{
 
 /// How long a call's row and its stored answer are kept, and how old the id of a new call may be.
 pub const RETENTION_MS: u64 = 10 * 60 * 1000;
+/// How far ahead of the store's clock a call's id may be.
+pub const MAX_AHEAD_MS: u64 = 60_000;
 /// An attempt of this age is taken to have lost its answer, and any instance may resolve it.
 pub const ATTEMPT_TIMEOUT_MS: u64 = 5000;
 /// The most open attempts at one hub. Hubs share no bound, so one that is down or hostile takes

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AccountIndex, AccountLeaf, Amount, AttemptId, Delegation, Epoch, GroupProof, Height, HubId,
     LedgerId, ProviderId, PublicKey, Receipt, Refusal, Statement, Submission, Voucher,
+    mark::SignedMark,
     rules::{RatesPage, RuleChange, Rules},
 };
 
@@ -209,6 +210,10 @@ pub enum Query {
     Keys { from: ProviderId },
     /// For its payer. What was released for each of an account's recent requests for a withdrawal.
     Releases { account: AccountIndex },
+    /// For its provider. The marks that this replica or relay has in its memory.
+    Marks { provider: ProviderId },
+    /// For its provider. Adds one to those. It is answered with its writer's higher mark, if any.
+    KeepMark { provider: ProviderId, mark: SignedMark },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -225,6 +230,7 @@ pub enum Finding {
     },
     Keys(Vec<PublicKey>),
     Releases(Box<Releases>),
+    Marks(Vec<SignedMark>),
 }
 
 /// How an account's `released` divides among its requests, which no root shows.

@@ -17,6 +17,8 @@ pub enum Domain {
     Voucher,
     /// A payer's order, which spends its balance at a provider.
     Order,
+    /// A provider's statement of how far its store has come.
+    Mark,
     Receipts,
     Transaction,
     /// A hub's or a validator's signature on a root.
@@ -39,6 +41,7 @@ impl Domain {
         match self {
             Self::Voucher => *b"\x04MLv1",
             Self::Order => *b"\x04MLo2",
+            Self::Mark => *b"\x04MLk1",
             Self::Receipts => *b"\x04MLr1",
             Self::Transaction => *b"\x04MLt1",
             Self::Root => *b"\x04MLc1",

@@ -18,6 +18,8 @@ pub mod hub;
 mod ids;
 mod keys;
 pub mod ledger;
+#[cfg(not(target_arch = "bpf"))]
+pub mod mark;
 mod receipt;
 mod refusal;
 pub mod relay;

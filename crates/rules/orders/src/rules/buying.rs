@@ -4,12 +4,10 @@ use meterline_protocol::Amount;
 
 use super::{Transaction, wide};
 use crate::{
-    Balance, CallId, Closed, Delivery, Ending, Item, Job, Pair, Payment, Progress, Purpose,
-    RETENTION_MS, State, Take, Token, Verdict,
+    Balance, CallId, Closed, Delivery, Ending, Item, Job, MAX_AHEAD_MS, Pair, Payment, Progress,
+    Purpose, RETENTION_MS, State, Take, Token, Verdict,
 };
 
-/// How far ahead of the store's clock a call's id may be.
-const MAX_AHEAD_MS: u64 = 60_000;
 /// The most attempts that one verdict asks about.
 const MAX_FETCHED: usize = 64;
 

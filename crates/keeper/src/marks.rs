@@ -1,0 +1,276 @@
+//! Hubs and relays witness a store: it leaves a [`Mark`] with a few of them after each sale.
+//!
+//! A copy that lacks a marked commit is an old one, whatever its own machine and the ledger say. No sale
+//! waits for a mark, and a witness that is away stops nothing, since credit must be good at a dead hub.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
+use meterline_client::{Provider, Trouble, Witness};
+use meterline_orders::{Command, Reply, Verdict};
+use meterline_protocol::{
+    Amount, HubId,
+    ledger::HubInfo,
+    mark::{Mark, Marks, SignedMark},
+};
+use parking_lot::Mutex;
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout, timeout_at},
+};
+
+use crate::{Error, Storage, hubs::Hubs};
+
+/// How many witnesses a process tells.
+const TELLERS: usize = 3;
+/// How long a hub's witnesses are waited for, and how much longer once one of them has answered.
+const PATIENCE: Duration = Duration::from_secs(2);
+const STRAGGLERS: Duration = Duration::from_millis(250);
+/// How often a witness that is away is tried, and one with no news is shown to be there.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A store's newest mark, and the hub of its newest sale.
+#[derive(Default)]
+pub struct Progress(watch::Sender<(Option<Mark>, Option<HubId>)>);
+
+/// A command that a copy must not lack. Upkeep is none, so an idle copy never condemns the store.
+pub struct Business {
+    hub: Option<HubId>,
+    call_ms: u64,
+}
+
+impl Business {
+    pub fn at(hub: HubId) -> Self {
+        Self { hub: Some(hub), call_ms: 0 }
+    }
+
+    /// Returns what judges the command's reply.
+    pub fn of(command: &Command) -> impl FnOnce(&Reply) -> Option<Self> + use<> {
+        let hub = command.hub().map(|(hub, _)| hub);
+        let order_ms = if let Command::Take(it) = command { it.order.call.unix_ms() } else { 0 };
+        let only_reads = matches!(command, Command::Read { .. });
+        move |reply| {
+            let has_run = matches!(
+                reply.verdict,
+                Verdict::Started(_)
+                    | Verdict::Settled { .. }
+                    | Verdict::Running(_)
+                    | Verdict::Due { .. }
+                    | Verdict::Closed { .. }
+            );
+            let call_ms = if has_run { order_ms } else { 0 };
+            ((has_run && !only_reads) || reply.received > Amount::ZERO)
+                .then_some(Self { hub, call_ms })
+        }
+    }
+}
+
+impl Progress {
+    /// `mark` is of a durable commit that includes the business.
+    pub fn note(&self, mark: Mark, business: Business) {
+        self.0.send_if_modified(|(newest, hub)| {
+            let old = newest.unwrap_or(mark);
+            let latest_call_ms = old.latest_call_ms.max(business.call_ms);
+            let new = Mark { latest_call_ms, ..if mark.commit > old.commit { mark } else { old } };
+            *hub = business.hub.or(*hub);
+            newest.replace(new) != Some(new)
+        });
+    }
+}
+
+/// The witnesses that a process knows, and what they have said.
+pub struct Witnesses {
+    provider: Provider,
+    store: u64,
+    hubs: Mutex<BTreeMap<HubId, HubInfo>>,
+    heard: Mutex<Marks>,
+    /// The latest date of a call in any mark that was heard, and in those of other stores.
+    latest_call_ms: AtomicU64,
+    floor_ms: AtomicU64,
+}
+
+impl Witnesses {
+    pub fn new(provider: &Provider, store: &Storage) -> Self {
+        let (hubs, heard, latest_call_ms, floor_ms) = Default::default();
+        let (provider, store) = (provider.clone(), store.instance());
+        Self { provider, store, hubs, heard, latest_call_ms, floor_ms }
+    }
+
+    pub fn learn(&self, hub: &HubInfo) {
+        match hub.frozen {
+            None => self.hubs.lock().insert(hub.id, hub.clone()),
+            Some(_) => self.hubs.lock().remove(&hub.id),
+        };
+    }
+
+    /// As [`meterline_payments::Exposure::floor_ms`].
+    pub fn floor_ms(&self) -> u64 {
+        self.floor_ms.load(Relaxed)
+    }
+
+    /// Fails if any live hub shows the store to be an old copy, which need not know its hubs.
+    pub async fn check(&self, store: &Storage) -> Result<(), Error> {
+        self.provider.client().ledger().hubs().await?.iter().for_each(|hub| self.learn(hub));
+        store.check_marks(&self.ask().await).await
+    }
+
+    pub async fn ask(&self) -> Vec<Mark> {
+        let hubs = Vec::from_iter(self.hubs.lock().values().map(|it| self.provider.witnesses(it)));
+        join_all(hubs.iter().map(|witnesses| self.ask_one_hub(witnesses))).await.concat()
+    }
+
+    async fn ask_one_hub(&self, witnesses: &[Witness]) -> Vec<Mark> {
+        let mut answers = FuturesUnordered::from_iter(witnesses.iter().map(Witness::connect));
+        let (mut deadline, mut marks) = (Instant::now() + PATIENCE, Vec::new());
+        while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
+            if let Ok((_, answer)) = answer {
+                marks.extend(self.believe(answer));
+                deadline = deadline.min(Instant::now() + STRAGGLERS);
+            }
+        }
+        marks
+    }
+
+    /// Keeps and returns the marks that are our own.
+    fn believe(&self, marks: Vec<SignedMark>) -> Vec<Mark> {
+        let (us, ledger) = (self.provider.id(), self.provider.client().ledger().id());
+        let is_ours = |signed: &SignedMark| {
+            let is_known = self.heard.lock().of(us).contains(signed);
+            is_known || signed.is_signed_by(self.provider.key().public(), ledger)
+        };
+        let keep = |signed: SignedMark| {
+            self.heard.lock().keep(us, signed);
+            self.latest_call_ms.fetch_max(signed.mark.latest_call_ms, Relaxed);
+            if signed.mark.store != self.store {
+                self.floor_ms.fetch_max(signed.mark.latest_call_ms, Relaxed);
+            }
+            signed.mark
+        };
+        marks.into_iter().filter(is_ours).map(keep).collect()
+    }
+
+    fn sign(&self, mark: Mark) -> SignedMark {
+        let latest_call_ms = mark.latest_call_ms.max(self.latest_call_ms.load(Relaxed));
+        Mark { latest_call_ms, ..mark }
+            .sign(&self.provider.key(), self.provider.client().ledger().id())
+    }
+}
+
+impl Hubs {
+    /// Asks the witnesses once in a process's life. From then on it hears only from those that it tells,
+    /// and asks again if its database has restarted or been promoted.
+    pub async fn check_witnesses(&self) -> Result<(), Error> {
+        let check = async || {
+            self.witnesses.check(&self.store).await?;
+            if let Storage::Postgres(database) = &self.store {
+                database.check_new_servers_with(self.witnesses.clone());
+            }
+            Ok(())
+        };
+        match self.store.progress() {
+            Some(_) => self.has_asked_witnesses.get_or_try_init(check).await.copied(),
+            None => Ok(()),
+        }
+    }
+
+    /// The tasks outlast the keeper for as long as they need to send its last mark.
+    pub fn start_telling_witnesses(self: &Arc<Self>) {
+        let Some(progress) = self.store.progress() else { return };
+        for number in 0..TELLERS {
+            let (hubs, witnesses) = (Arc::downgrade(self), self.witnesses.clone());
+            tokio::spawn(Teller { number, hubs, witnesses, news: progress.0.subscribe() }.run());
+        }
+    }
+}
+
+/// Keeps one witness up to date, and moves on to another when that fails.
+struct Teller {
+    number: usize,
+    hubs: Weak<Hubs>,
+    witnesses: Arc<Witnesses>,
+    news: watch::Receiver<(Option<Mark>, Option<HubId>)>,
+}
+
+impl Teller {
+    async fn run(mut self) {
+        loop {
+            let last = self.news.borrow().1;
+            let Some(candidates) = self.candidates(last) else { return };
+            for witness in &candidates {
+                match self.tell(witness).await {
+                    Ok(()) => return,
+                    Err(trouble) => tracing::debug!(%trouble, "a witness is away"),
+                }
+            }
+            // A sale at another hub, or the first at any, ends the pause.
+            if let Ok(Err(_)) = timeout(RETRY_INTERVAL, self.news.wait_for(|it| it.1 != last)).await
+            {
+                return;
+            }
+        }
+    }
+
+    /// This teller's share of the witnesses of the hubs in use, beginning at that of the newest sale.
+    fn candidates(&self, newest: Option<HubId>) -> Option<Vec<Witness>> {
+        let hubs = self.hubs.upgrade()?;
+        let mut in_use = Vec::from_iter(hubs.all().iter().filter_map(|hub| {
+            let standing = hub.standing.lock();
+            let is_used = standing.used > Amount::ZERO || newest == Some(hub.id);
+            (is_used && standing.info.frozen.is_none()).then(|| standing.info.clone())
+        }));
+        in_use.sort_by_key(|hub| newest != Some(hub.id));
+        let all = in_use.iter().flat_map(|hub| hubs.provider.witnesses(hub));
+        Some(all.skip(self.number).step_by(TELLERS).collect())
+    }
+
+    /// Succeeds when the store is closed.
+    async fn tell(&mut self, witness: &Witness) -> Result<(), Trouble> {
+        let (mut link, marks) = witness.connect().await?;
+        self.hear(marks).await;
+        // One that has restarted has none.
+        let heard = self.witnesses.heard.lock().of(self.witnesses.provider.id());
+        for mark in heard {
+            link.tell(mark).await?;
+        }
+        loop {
+            let newest = self.news.borrow_and_update().0;
+            if let Some(mark) = newest {
+                link.tell(self.witnesses.sign(mark)).await?;
+            }
+            loop {
+                tokio::select! {
+                    biased;
+                    answer = link.answer() => self.hear(answer?).await,
+                    news = timeout(REPEAT_INTERVAL, self.news.changed()) => match news {
+                        Ok(Err(_)) => return Ok(()),
+                        _ => break,
+                    },
+                }
+            }
+        }
+    }
+
+    async fn hear(&self, marks: Vec<SignedMark>) {
+        let marks = self.witnesses.believe(marks);
+        // A process that takes no payments may be presenting an old copy's receipts.
+        let Some(hubs) = self.hubs.upgrade().filter(|it| !marks.is_empty() && it.was_named())
+        else {
+            return;
+        };
+        match hubs.store.check_marks(&marks).await {
+            Err(error) if error.is_fatal() => hubs.store.stop(error),
+            // A database that comes back as another server is checked then.
+            Err(_) | Ok(()) => {}
+        }
+    }
+}
+
+pub const LACKS_A_SALE: &str = "a hub has its word for a sale that it lacks";

@@ -1,0 +1,139 @@
+"""Hubs and relays show a store to be old that neither its machine nor the ledger knows to be."""
+
+import shutil
+import signal
+import time
+
+import httpx2
+import pytest
+
+from fleet import PRICE, require, until, within
+from meterline import PayingTransport, Wallet, new_call_id
+from test_backups import on_credit, starts
+from test_copies import other_machine
+from test_shared_store import status_of
+from test_stores import back_up, restore
+
+ACTIVE = "SELECT pid FROM pg_stat_activity WHERE usename = 'shop' AND state = 'active'"
+
+
+def spend_credit_that_a_snapshot_has(shop):
+    shop.sell(gate := shop.start(0), 2)
+    shop.database.snapshot()
+    shop.sell(gate, 0)
+    return gate
+
+
+@pytest.mark.parametrize(("replicas", "relays"), [(1, 0), (3, 0), (1, 2)])
+def test_a_base_backup_that_nobody_declares_does_not_sell_spent_credit(fleet, shop, trigger, replicas, relays):
+    """One of three replicas is lost meanwhile."""
+    fleet.launch(replicas=replicas, relays=relays)
+    gate = spend_credit_that_a_snapshot_has(shop)
+    shop.kill(0)
+    if replicas > 1:
+        fleet.kill("hub0-0")
+    if trigger:
+        shop.database.roll_back()
+    shop.spawn(0)
+    assert shop.has_started(0) != trigger, shop.log(0)
+    assert "old copy" in shop.log(0) if trigger else shop.spend_credit(gate) == 0
+
+
+def test_a_hub_that_has_restarted_is_told_again(fleet, shop):
+    fleet.launch()
+    spend_credit_that_a_snapshot_has(shop)
+    spare = shop.another_database()
+    spare.run("cp", "--archive", shop.database.folder / "snapshot", ".")
+    shutil.copy(spare.data / "postgresql.conf", spare.folder / "snapshot")
+    spare.roll_back()
+    fleet.kill("hub0-0"), fleet.start("hub0-0")
+    assert within(60, lambda: "old copy" in fleet.run(f"sales --key shop.key --receipts {spare.url()}").err)
+    assert shop.books() == (2 * PRICE, 2 * PRICE)
+
+
+def sales_from_a_copy(fleet, shop, is_hub_restarted):
+    fleet.launch()
+    gate = spend_credit_that_a_snapshot_has(shop)
+    shop.kill(0)
+    if is_hub_restarted:
+        fleet.kill("hub0-0"), fleet.start("hub0-0")
+    shop.database.roll_back()
+    shop.spawn(0)
+    return shop.spend_credit(gate) if shop.has_started(0) else 0
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-old-copy-with-no-witness.md")
+def test_a_copy_sells_no_spent_credit_although_its_hub_has_restarted(fleet, shop, trigger):
+    assert sales_from_a_copy(fleet, shop, trigger) == 0
+
+
+def test_a_copy_that_no_witness_knows_sells_no_more_than_its_credit(fleet, shop):
+    assert sales_from_a_copy(fleet, shop, True) <= 1
+
+
+def test_a_standby_that_lacks_only_a_dead_instances_sale_sells_nothing(fleet, shop):
+    """The other instance was paused, so it has lost no commit of its own."""
+    fleet.launch()
+    standby = shop.database.standby(fleet.address())
+    gates = [shop.start(0), shop.start(1)]
+    shop.sell(gates[0], 2)
+    shop.kill(1, how=signal.SIGSTOP)
+    shop.database.configure("synchronous_standby_names = ''")
+    until("the last commit", lambda: not shop.database.sql(ACTIVE))
+    standby.kill(), shop.database.sql("SELECT pg_reload_conf()")
+    shop.sell(gates[0], 0)
+    shop.kill(0), shop.database.kill(), standby.start(), standby.promote()
+    shop.kill(1, how=signal.SIGCONT)
+    assert status_of(shop, gates[1], 0) != 200
+    assert within(30, lambda: "a sale that it lacks" in shop.readiness(1)[1] + shop.log(1)), shop.log(1)
+
+
+def test_no_command_reads_a_former_primary_as_current(fleet, shop):
+    fleet.launch()
+    alone, standby = shop.database.url(), shop.database.standby(fleet.address())
+    shop.sell(gate := shop.start(0), 1)
+    standby.promote()
+    until("a sale", lambda: shop.buy(gate, 2)[0] == 200)
+    for command in "sales --key shop.key", "statement --key shop.key", "books":
+        said = fleet.run(f"{command} --receipts {alone}")
+        assert said.code == 1 and "old copy" in said.err, said
+    assert shop.books() == (2 * PRICE, 2 * PRICE)
+
+
+def test_a_copy_from_before_a_sale_from_credit_is_not_adopted(fleet):
+    fleet.launch()
+    gate = fleet.gate()
+    fleet.sell(gate, fleet.payment(gate, step=2 * PRICE))
+    fleet.kill("gate")
+    shutil.copytree(fleet.folder / "gate-data", fleet.folder / "copy-data")
+    fleet.sell(fleet.gate(), on_credit(fleet, gate))
+    with other_machine(fleet):
+        said = fleet.run(f"adopt-store --key shop.key --receipts {fleet.store('copy')}")
+    assert said.code == 1 and "a sale that it lacks" in said.err, said
+    fleet.kill("gate")
+    assert starts(fleet, "gate")
+
+
+@pytest.mark.parametrize("store", ["a dump", "a backup without its signer"])
+def test_a_backup_takes_no_used_order_that_is_dated_ahead(fleet, shop, trigger, store):
+    fleet.launch()
+    is_shared = store == "a dump"
+    start = (lambda: shop.start(0)) if is_shared else fleet.gate
+    gate = start()
+    if not is_shared:
+        back_up(fleet, "gate")
+    shop.sell(gate, 2)
+    if is_shared:
+        shop.database.dump()
+    call = new_call_id(int(1000 * time.time()) + 59_000 * trigger)
+    fleet.sell(gate, used := shop.signer(gate).header(0, call=call))
+    if is_shared:
+        shop.kill(0), shop.database.restore(), shop.do("forget-store")
+    else:
+        fleet.kill("gate"), restore(fleet, "gate"), fleet.do("forget-store --key shop.key")
+    start()
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10 * PRICE)
+    with httpx2.Client(transport=PayingTransport(wallet), timeout=60) as client:
+        require(client.get(f"{gate}/work").text == "work")
+    status, body = fleet.buy(gate, used)
+    assert status == 402 and "meterline_expired" in body, body
