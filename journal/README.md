@@ -106,6 +106,7 @@ Each bug has an entry named `bug-*.md`. [bugs.md](bugs.md) lists the fixed ones,
 - [Where a store runs its commands](store-speed.md)
 - [What the checks on a payment's way cost](cost-of-the-checks-on-payments.md)
 - [One store in PostgreSQL for all of a provider's instances](shared-store.md)
+- [Hubs and relays as a store's witnesses](marks.md)
 - [Converting providers' stores](converting-stores.md)
 - [Converting the first release's data](converting-the-first-formats.md)
 - [A store's first root, a hub's last payments, and smuggled requests](store-edges.md)

@@ -137,3 +137,12 @@ def test_a_backup_takes_no_used_order_that_is_dated_ahead(fleet, shop, trigger, 
         require(client.get(f"{gate}/work").text == "work")
     status, body = fleet.buy(gate, used)
     assert status == 402 and "meterline_expired" in body, body
+
+
+def test_restored_credit_buys_work_while_its_hub_is_down(fleet, shop):
+    fleet.launch()
+    shop.sell(gate := shop.start(0), 2)
+    shop.kill(0), shop.database.dump(), shop.database.restore(), shop.do("forget-store")
+    shop.start(0)
+    fleet.kill("hub0-0")
+    assert shop.buy(gate, 2) == (200, "work")

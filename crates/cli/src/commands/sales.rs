@@ -62,7 +62,10 @@ impl Args {
         let json = json!({ "sold": sold, "received": received, "refunded": refunded });
         Ok(match keeper.check_witnesses().await {
             Ok(()) => Report::new(csv, json),
-            Err(error) => Report::new(csv, json).stopped_by(&error.into()),
+            Err(error) => {
+                eprintln!("These may not be all the sales: {error}");
+                Report::new(csv, json).failed()
+            }
         })
     }
 }
