@@ -282,6 +282,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [The benchmark counted a voucher as unserved if its refusal for want of funds was lost](bug-new-lost-refusal-counted-as-unserved.md) | None in the hub. While a short payer's top-up lands, the benchmark no longer notices that one of its resent vouchers was overtaken. |
 | [A payer whose reply was lost never got that payment's receipt](bug-new-lost-reply-loses-its-receipt.md) | A call's later order asks the hub one question, if it carries the pair's newest voucher. An attempt's id has 48 random bits, where it had 64. |
 | [A `due` that credit had lowered got only one try](bug-new-lowered-due-gets-one-try.md) | None. |
+| [A gateway whose whole machine was restored to a recent snapshot served from old books](bug-new-machine-restored-with-its-store.md) | That of [the marks](marks.md) |
 | [One malformed field in a settlement hid a charge from the proxy](bug-new-malformed-field-hides-a-charge.md) | None. |
 | [Thousands of providers that had each paid themselves once stalled an established provider on a thread](bug-new-many-names-with-a-rate-of-one.md) | An established provider's rate is looked up before each turn too, and one that waits is kept in a second map. While a queue lasts, the lightest callers may wait twice as long. The effect on speed has not been measured. |
 | [A member never joined a new count at a hub that it had retired, so its lost answer was never decided](bug-new-member-at-a-retired-hub.md) | None. |
@@ -393,6 +394,8 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [The adapter for `requests` paid for an upload from a file or a generator, and sent no body](bug-new-requests-adapter-empty-upload.md) | Such a body is read into memory first, as the other transports do. |
 | [Five reservations used up a payer's fees, so its whole deposit stayed in the pool](bug-new-reservations-use-up-fees.md) | The ledger has one more table, and carries one free transaction for each reserved pair. A refund settles its pairs in turn, one block each. |
 | [A restarted gateway said that it was ready, and then took no payment while the ledger was away](bug-new-restarted-gateway-needs-the-ledger.md) | A gateway lists the hubs once before it listens. |
+| [A restored database sold work for credit that was already spent, and ran a used order again](bug-new-restored-credit-is-spent-again.md) | That of [the marks](marks.md). After a restore or a lost store, an order that is dated before the old store's latest is refused as expired, and a wallet sends it again. `books` refuses a database whose synchronous standby is away. |
+| [Credit from a restored backup bought no work while its payer's hub was down](bug-new-restored-credit-waits-for-its-hub.md) | None. Such a call waits 4 s for the hub first. |
 | [A database that was restored by the documented steps refunded twice, and served a used header](bug-new-restored-database-refunds-twice.md) | After `forget-store`, a sound database whose server has restarted needs `adopt-store`, or it counts as a backup. |
 | [After a lost reply, a wallet signed a whole `due` again, and could pass its ceiling with the answer paid for](bug-new-retry-signs-the-due-again.md) | One more request if the lost payment turns out not to have been made. |
 | [A change to the voids came with no new version, so an upgraded replica replayed its log differently](bug-new-rule-changed-without-a-version.md) | The folders' format becomes 10, the version between replicas 14, and the protocol's 5. |
