@@ -1,8 +1,8 @@
 # If a store is lost, a replay of a bare voucher that only it knew of can be recovered
 
-State: open
-Symptom: After a store is lost, a replayed bare voucher can get credit that was due to another payer. The provider gives no more than it was paid.
+State: fixed
 Found by: the repair of the replay after a member's backup
+Cost: In a store that follows another, each pair's first bare voucher waits for a query, a tally and a sync.
 
 A member served a payer while the holder was away, and its files were then lost. That payer sent the same voucher to the holder, and the hub's answer was lost. So was the answer to another payer's new payment. The replay got credit, which can be the other payer's.
 The provider gives no more than it was paid. A voucher that the hub never accepted is like such a replay, if the lost store took steps above its total or between those of the other stores.
@@ -14,8 +14,8 @@ For the rest, the facts are lost with the files. Exchange the two payers: the lo
 Only a second copy of every sale, written before its work is released, would tell them apart. A member could then sell nothing while the holder is away, which it must.
 
 **Narrowed.** The instances now share [one store](shared-store.md), so the loss of an instance loses no step, and a synchronous standby is that second copy. An order cannot meet the bug either: a restored store asks the hub for each pair's total before it sends a voucher.
-What is left needs `Keeper::recover` or `meterline accept`, after the whole store was lost or restored from a backup.
+That left `Keeper::recover` and `meterline accept`, after the whole store was lost or restored from a backup.
 
-Test, expected to fail: `a_replay_of_a_step_that_only_a_lost_store_knew_of_gets_no_credit`.
+**The fix.** The argument above assumes that the new store sends before it looks. It now asks the hub for the pair's total first, and saves that as the pair's baseline. Nothing below it is owed, unless this store has an older unanswered attempt there. A retry of what the lost store may have sent is told that nobody knows.
 
-**Why it is open.** Asking the hub for the pair's total before a bare voucher is sent, as orders do, has not been tried.
+Tests: `a_replay_of_a_step_that_only_a_lost_store_knew_of_gets_no_credit`, `after_a_lost_store_neither_a_replay_nor_a_step_with_no_price_takes_anothers_credit`.

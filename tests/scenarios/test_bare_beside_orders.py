@@ -84,7 +84,6 @@ def test_what_an_earlier_store_was_paid_is_no_room_for_a_second_credit(fleet, sh
     assert counter.given_after_a_restart() == PRICE + 704 + BARE + 100
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-tally-counts-another-stores-takings.md")
 def test_a_recovered_voucher_is_no_credit_although_an_earlier_store_was_paid(fleet, shop):
     counter = Counter(fleet, shop, "file", earlier=400_000)
     line = f"accept {fleet.voucher(BARE)} --price {BARE} --request one {counter.options}"

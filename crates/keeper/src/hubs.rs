@@ -13,6 +13,7 @@ use std::{
 
 use meterline_client::Provider;
 use meterline_host::{Os, System, patience};
+use meterline_payments::Lookup;
 use meterline_protocol::{
     Amount, Epoch, HubId,
     ledger::{BLOCK_INTERVAL, HubInfo, Terms, wire::MAX_LISTED_HUBS},
@@ -60,6 +61,7 @@ pub struct Hubs {
     pub provider: Provider,
     pub store: Storage,
     pub cap: Option<Amount>,
+    pub lookup: Lookup,
     pub recovery: Recovery,
     pub lines: Lines<HubId>,
     /// When the ledger was last known to name this store.
@@ -78,6 +80,11 @@ impl Hubs {
         Self {
             witnesses: Witnesses::new(&provider, &store).into(),
             has_asked_witnesses: OnceCell::new(),
+            lookup: Lookup::new(
+                provider.client().clone(),
+                provider.identity().clone(),
+                provider.id(),
+            ),
             provider,
             store,
             cap,

@@ -71,7 +71,7 @@ use tokio::{
 
 pub use crate::{
     exposure::MIN_DEFAULT_CAP, location::Location, memory::MemoryStore, migration::Migration,
-    outage::despite_outages, requests::Request, storage::Storage,
+    outage::despite_outages, recovery::Undivided, requests::Request, storage::Storage,
 };
 use crate::{hubs::Hubs, postgres::Access, store::Store};
 
@@ -147,6 +147,14 @@ pub enum Error {
     NoEvidence,
     #[error("this step may have become credit already: do not serve, and ask `Keeper::recover`")]
     Fenced,
+    /// Do not serve. Credit the sum to its payer, once for each id.
+    #[error("{0}")]
+    Undivided(Box<Undivided>),
+    #[error(
+        "the pair had reached this voucher before the store was replaced or restored, so it is not \
+         known whether it has bought work: do not serve on the store's word"
+    )]
+    EarlierStore,
     #[error(transparent)]
     Client(#[from] ClientError),
 }

@@ -7,7 +7,9 @@
 use meterline_host::{Os, System};
 use meterline_protocol::{Height, HubId, ledger::ProviderInfo};
 
-use crate::{Error, hubs::Hubs, predecessor::Predecessor, store::HubView};
+use crate::{
+    Error, exposure::sum, hubs::Hubs, predecessor::Predecessor, recovery::most, store::HubView,
+};
 
 impl Hubs {
     /// Processes that start together share the tokens, so none of them holds up another.
@@ -34,8 +36,8 @@ impl Hubs {
         }
         let accounts = self.store.accounts().await?;
         for (id, token) in tokens {
-            let undecided =
-                accounts.undecided(id).saturating_add(self.store.unanswered_at(id).await?);
+            let unanswered = self.store.unanswered_at(id).await?;
+            let undecided = sum(unanswered.iter().map(most).chain([accounts.undecided(id)]));
             let hub = self.look_up(id).await?;
             let _turn = hub.counting.lock().await;
             let rooted = hub.standing.lock().rooted();

@@ -17,14 +17,14 @@ use meterline_protocol::{
 
 use crate::{
     Error, Location, Request,
-    exposure::{Takings, sum},
+    exposure::Takings,
     leap::Leap,
     marks::Progress,
     memory::{self, MemoryStore},
     payouts::{Payouts, Reading},
     postgres::Database,
     predecessor::Predecessor,
-    recovery::{BarePairs, Recoveries, Tally},
+    recovery::{BarePairs, PairRecord, Recoveries, Tally},
     sales::{Day, Sales, Trading},
     store::{Accounts, Deposit, HubView, Step, Store, Verdict},
 };
@@ -106,12 +106,17 @@ impl Storage {
             async fn steps_at(&self, hub: HubId) -> Result<Vec<(Step, bool)>>;
             async fn attempts_at(&self, hub: HubId) -> Result<Vec<Submission>>;
             pub(crate) async fn remember_step(&self, step: Step) -> Result<()>;
-            pub(crate) async fn remember_attempt(&self, submission: Submission) -> Result<()>;
+            pub(crate) async fn remember_attempt(&self, submission: Submission, more_days: u32) -> Result<()>;
             pub(crate) async fn forget_attempt(&self, submission: Submission) -> Result<()>;
             pub(crate) async fn update_request<T: Send + 'static>(
                 &self,
                 attempt: AttemptId,
                 change: impl Fn(&mut Request) -> T + Send + 'static,
+            ) -> Result<T>;
+            pub(crate) async fn update_pair<T: Send + 'static>(
+                &self,
+                account: AccountId,
+                change: impl Fn(&mut PairRecord) -> T + Send + 'static,
             ) -> Result<T>;
             pub(crate) async fn tally(
                 &self,
@@ -168,12 +173,20 @@ impl Storage {
         }
     }
 
-    /// The most that the attempts at `hub` which took no step can have been charged.
-    pub(crate) async fn unanswered_at(&self, hub: HubId) -> Result<Amount> {
-        let attempts = self.attempts_at(hub).await?;
+    /// The attempts at `hub` that took no step.
+    pub(crate) async fn unanswered_at(&self, hub: HubId) -> Result<Vec<Submission>> {
+        let mut attempts = self.attempts_at(hub).await?;
         let taken = BTreeSet::from_iter(self.steps_at(hub).await?.iter().map(|(step, _)| step.0.0));
-        let open = attempts.into_iter().filter(|it| !taken.contains(&it.attempt.0));
-        Ok(sum(open.map(|it| it.price.unwrap_or(it.voucher.total))))
+        attempts.retain(|it| !taken.contains(&it.attempt.0));
+        Ok(attempts)
+    }
+
+    pub(crate) async fn pair_record(&self, account: AccountId) -> Result<PairRecord> {
+        self.update_pair(account, |record| record.clone()).await
+    }
+
+    pub(crate) async fn recoveries(&self, hub: HubId) -> Result<Recoveries> {
+        self.update_recoveries(hub, |_, recoveries| (recoveries.clone(), Amount::MAX)).await
     }
 
     /// A position that no crash or failover can leave the store behind.

@@ -1,15 +1,15 @@
 //! `meterline accept`: takes one payment through the provider's store.
 
-use std::{process::ExitCode, time::Duration};
+use std::{fmt::Display, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use clap::builder::NonEmptyStringValueParser;
 use meterline_client::{Client, Error as ClientError, Outcome, Reason};
-use meterline_keeper::{Error, Keeper, Policy, Request};
+use meterline_keeper::{Error, Keeper, Policy, Request, Undivided};
 use meterline_protocol::{
     Amount, AttemptId, Hash, Refusal, SecretKey, Submission, Voucher, encode,
 };
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use super::{ProviderFiles, positive, report_outcome, report_unknown};
@@ -89,13 +89,8 @@ impl Args {
             let outcome = match &known.refusal {
                 Some(_) if known.has_other_runs() => keeper.fetch(submission).await,
                 Some(refusal) => return Ok(serde_json::from_slice(refusal)?),
-                None => {
-                    keeper.note_attempt(&submission).await?;
-                    match may_be_charged {
-                        true => keeper.submit(submission).await,
-                        false => keeper.submit_new(submission).await,
-                    }
-                }
+                None if may_be_charged => keeper.submit(submission).await,
+                None => keeper.submit_new(submission).await,
             };
             may_be_charged |= matches!(outcome, Ok(_) | Err(Error::Unsaved { .. }));
             let report = conclude(&keeper, voucher, outcome?, options).await?;
@@ -144,7 +139,7 @@ async fn conclude(
         && !matches!(why, ClientError::Inconclusive { .. })
         && let Some(step) = keeper.taken_by(submission).await?
     {
-        return Ok(report_recovery(*submission, step, &[]));
+        return Ok(report_recovery(*submission, step));
     }
     let Outcome::Unknown { submission, why: ClientError::Inconclusive { .. } } = outcome else {
         return Ok(report_outcome(voucher, outcome, options));
@@ -162,8 +157,13 @@ async fn conclude(
         Some(_) => {
             eprintln!("The hub can no longer tell. Finding out from its root...");
             let recover = async {
-                let owed = keeper.recover_work(&submission).await?;
-                Ok(report_recovery(submission, owed, &keeper.rivals(&submission).await?))
+                match keeper.recover_work(&submission).await {
+                    Err(Error::Undivided(it)) => Ok(report_undivided(submission, &it)),
+                    Err(why @ Error::EarlierStore) => {
+                        Ok(report_refusal(json!({ "voucher": voucher }), "earlier_store", why))
+                    }
+                    owed => Ok(report_recovery(submission, owed?)),
+                }
             };
             return tokio::select! {
                 report = recover => report,
@@ -176,31 +176,38 @@ async fn conclude(
     Ok(report_outcome(voucher, Outcome::Refused(Reason::Hub(refusal)), options))
 }
 
-/// With `rivals`, what is `owed` to the payer is certain, but not that it was this attempt's step.
-fn report_recovery(submission: Submission, owed: Amount, rivals: &[AttemptId]) -> Report {
-    let Submission { voucher, price, .. } = submission;
+fn report_recovery(Submission { voucher, price, .. }: Submission, owed: Amount) -> Report {
     let (account, amount) = (voucher.account, units(owed));
-    let json = |outcome| json!({ "outcome": outcome, "voucher": voucher, "owed": owed, "shared_with": rivals });
-    let doubt = match Vec::from_iter(rivals.iter().map(AttemptId::to_string)).join(", ") {
-        none if none.is_empty() => none,
-        rivals => format!(
-            " It is not known which attempts the hub accepted: this one overlaps {rivals}, whose \
-             answers were lost too. Only their sum is exact, so ask about each."
-        ),
-    };
+    let json = |outcome| json!({ "outcome": outcome, "voucher": voucher, "owed": owed, "shared_with": [] });
     if owed == Amount::ZERO {
-        let text =
-            format!("Refused: this step was never paid, or it has bought work already.{doubt}");
-        let mut json = json("refused");
-        (json["reason"], json["error"]) = (json!("nothing_owed"), json!(text));
-        Report::new(text, json).failed()
+        let why = "this step was never paid, or it has bought work already";
+        report_refusal(json("refused"), "nothing_owed", why)
     } else if price.is_some_and(|price| owed < price) {
         let text = format!("Account {account} paid only {amount} of the price, and is owed that.");
-        Report::new(text + &doubt, json("short")).failed()
+        Report::new(text, json("short")).failed()
     } else {
         let text = format!(
             "Account {account} paid {amount}. There is no receipt, but the store or a root shows it."
         );
-        Report::new(text + &doubt, json("recovered"))
+        Report::new(text, json("recovered"))
     }
+}
+
+fn report_refusal(mut json: Value, reason: &str, why: impl Display) -> Report {
+    let text = format!("Refused: {why}.");
+    (json["outcome"], json["reason"], json["error"]) =
+        (json!("refused"), json!(reason), json!(text));
+    Report::new(text, json).failed()
+}
+
+fn report_undivided(submission: Submission, undivided: &Undivided) -> Report {
+    let others = Vec::from_iter(undivided.attempts.iter().filter(|&&it| it != submission.attempt));
+    let json = json!({
+        "outcome": "undivided",
+        "voucher": submission.voucher,
+        "id": undivided.id,
+        "sum": undivided.sum,
+        "shared_with": others,
+    });
+    Report::new(format!("Undivided: {undivided}."), json).failed()
 }

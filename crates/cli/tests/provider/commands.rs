@@ -283,8 +283,8 @@ async fn accept_pays_the_one_overlapping_step_that_fits_and_says_when_several_do
     for (submission, expected, words, is_certain) in [
         (first, 1, "never paid", true),
         (whole, 0, "paid 30", true),
-        (alike[2], 0, "paid 30", false),
-        (alike[0], 1, "never paid", false),
+        (alike[2], 1, "owed 30 in all", false),
+        (alike[0], 1, "owed 30 in all", false),
     ] {
         let (code, said) = retry(&shop, submission, "").await;
         assert!(code == expected && said.contains(words), "{code}: {said}");

@@ -260,7 +260,6 @@ async fn no_voucher_is_sent_while_the_database_is_down_and_the_watcher_outlasts_
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-replay-of-a-step-that-the-holder-never-saw.md"]
 async fn a_replay_of_a_step_that_only_a_lost_store_knew_of_gets_no_credit() {
     let (shop, mut server) = (Shop::start(Terms::default()).await, Server::start());
     let keeper = open(&shop, &server).await;

@@ -1,9 +1,10 @@
 //! A payment that was charged comes to work or to credit, once.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
+use futures_util::future::join_all;
 use meterline_client::Outcome;
-use meterline_keeper::{Error, Keeper, Policy};
+use meterline_keeper::{Error, Keeper, Policy, Undivided};
 use meterline_protocol::{Amount, Submission, ledger::Terms};
 use tokio::time::{sleep, timeout};
 
@@ -134,25 +135,47 @@ async fn a_lost_step_with_no_price_does_not_take_what_a_later_one_is_owed() {
     }
 }
 
-/// The two payers' pairs look alike in the root and in the store, so one answer must be wrong.
-#[tokio::test]
-#[ignore = "known bug: journal/bug-new-lost-steps-divided-wrongly.md"]
-async fn the_upper_of_two_lost_steps_with_no_price_is_owed_only_its_own_part() {
-    let shop = Shop::start(Terms::default()).await;
-    let keeper = shop.keeper(Policy::default());
-    let mut owed = Vec::new();
-    for (payer, reaches_the_hub) in [(0, true), (1, false)] {
-        let [first, lower, upper] =
-            [100, 110, 130].map(|total| keeper.provider().attempt(shop.sign(payer, total), None));
-        assert!(matches!(keeper.submit_new(first).await, Ok(Outcome::Paid(_))));
-        for lost in reaches_the_hub.then_some(lower).into_iter().chain([upper]) {
-            assert!(matches!(keeper.provider().submit(lost).await, Outcome::Paid(_)));
-        }
-        for lost in [upper, lower] {
-            owed.push(timeout(EVER, keeper.recover_work(&lost)).await.unwrap().unwrap().0);
+/// Every one of the attempts must get the same answer, which is returned.
+async fn undivided(keeper: &Keeper, asked: &[Submission]) -> Undivided {
+    let mut answers = Vec::new();
+    for lost in asked {
+        match timeout(EVER, keeper.recover_work(lost)).await.unwrap() {
+            Err(Error::Undivided(it)) if it.attempts.contains(&lost.attempt) => answers.push(*it),
+            other => panic!("{other:?}"),
         }
     }
-    assert_eq!(owed, [20, 10, 30, 0]);
+    answers.dedup();
+    assert_eq!(answers.len(), 1, "{answers:?}");
+    answers.remove(0)
+}
+
+/// The keeper notes all that are `sent`, and hears nothing of those that the hub has `accepted`.
+async fn lose(keeper: &Keeper, sent: &[Submission], accepted: &[Submission]) {
+    for submission in sent {
+        keeper.note_attempt(submission).await.unwrap();
+    }
+    for &lost in accepted {
+        assert!(matches!(keeper.provider().submit(lost).await, Outcome::Paid(_)));
+    }
+}
+
+/// The two payers' pairs look alike in the root and in the store, so any division is wrong for one.
+#[tokio::test]
+async fn two_lost_steps_with_no_price_are_owed_their_sum_once_and_a_later_one_its_own() {
+    let shop = Shop::start(Terms::default()).await;
+    let keeper = shop.keeper(Policy::default());
+    let story = async |payer, first_accepted| {
+        let [first, lower, upper, later] = [100, 110, 130, 137]
+            .map(|total| keeper.provider().attempt(shop.sign(payer, total), None));
+        assert!(matches!(keeper.submit_new(first).await, Ok(Outcome::Paid(_))));
+        lose(&keeper, &[lower, upper], &[lower, upper][first_accepted..]).await;
+        let both = undivided(&keeper, &[upper, lower]).await;
+        assert_eq!((both.sum, both.attempts.len()), (Amount(30), 2));
+        lose(&keeper, &[later], &[later]).await;
+        assert_eq!(timeout(EVER, keeper.recover_work(&later)).await.unwrap().unwrap(), Amount(7));
+        assert_eq!(undivided(&keeper, &[lower]).await, both);
+    };
+    tokio::join!(story(0, 0), story(1, 1));
 }
 
 #[tokio::test]
@@ -175,24 +198,47 @@ async fn a_voucher_that_a_receipted_step_overlaps_gets_nothing_of_a_lost_one() {
 
 /// The two payers' pairs look alike here too.
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-lost-steps-divided-wrongly.md"]
-async fn of_lost_steps_that_overlap_only_those_that_the_hub_accepted_are_owed() {
+async fn lost_steps_that_overlap_are_owed_their_sum_and_none_of_the_next_one() {
     let shop = Shop::start(Terms::default()).await;
     let keeper = shop.keeper(Policy::default());
-    let mut owed = Vec::new();
-    for (payer, accepted) in [(0, 0..2), (1, 2..3)] {
-        let steps = [(10, 10), (30, 20), (30, 30)].map(|(total, price)| {
+    let story = async |payer, accepted: Range<usize>| {
+        let [steps @ .., next] = [(10, 10), (30, 20), (30, 30), (40, 10)].map(|(total, price)| {
             keeper.provider().attempt(shop.sign(payer, total), Some(Amount(price)))
         });
-        assert_eq!(keeper.objection(&steps[0]).await.unwrap(), None);
-        for &lost in &steps[accepted] {
-            assert!(matches!(keeper.provider().submit(lost).await, Outcome::Paid(_)));
-        }
-        for lost in steps {
-            owed.push(timeout(EVER, keeper.recover_work(&lost)).await.unwrap().unwrap().0);
-        }
+        lose(&keeper, &steps, &steps[accepted]).await;
+        lose(&keeper, &[next], &[next]).await;
+        assert_eq!(undivided(&keeper, &steps).await.sum, Amount(30));
+        assert_eq!(timeout(EVER, keeper.recover_work(&next)).await.unwrap().unwrap(), Amount(10));
+    };
+    tokio::join!(story(0, 0..2), story(1, 2..3));
+}
+
+#[tokio::test]
+async fn a_pairs_vouchers_stay_in_order_while_their_baseline_and_their_notes_are_saved() {
+    let shop = Shop::start(Terms::default()).await;
+    let keeper = after_a_lost_store(&shop).await;
+    let pay = |total| keeper.submit_new(keeper.provider().attempt(shop.sign(0, total), None));
+    for outcome in join_all((101..=120).map(pay)).await {
+        assert!(matches!(outcome, Ok(Outcome::Paid(_))), "{outcome:?}");
     }
-    assert_eq!(owed, [10, 20, 0, 0, 0, 30]);
+}
+
+#[tokio::test]
+async fn after_a_lost_store_neither_a_replay_nor_a_step_with_no_price_takes_anothers_credit() {
+    let shop = Shop::start(Terms::default()).await;
+    let keeper = after_a_lost_store(&shop).await;
+    let [replay, next, other] = [(0, 100), (0, 103), (1, 50)]
+        .map(|(payer, total)| keeper.provider().attempt(shop.sign(payer, total), None));
+    lose(&keeper, &[replay, next, other], &[next, other]).await;
+    shop.fleet.client().settled(HUB).await.unwrap();
+    assert_eq!(recover(&keeper, replay).await, 0);
+    for (lost, owed) in [(next, 3), (other, 50)] {
+        assert_eq!(timeout(EVER, keeper.recover_work(&lost)).await.unwrap().unwrap().0, owed);
+    }
+    assert_eq!(keeper.recover_work(&replay).await.unwrap(), Amount::ZERO);
+    let retry = keeper.provider().attempt(shop.sign(0, 100), None);
+    assert!(matches!(keeper.submit(retry).await, Ok(Outcome::Unknown { .. })));
+    assert!(matches!(keeper.recover_work(&retry).await, Err(Error::EarlierStore)));
 }
 
 /// A store serves payer 0 up to 100 and is lost. Returns the keeper of the store that follows it.

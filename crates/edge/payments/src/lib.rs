@@ -24,6 +24,7 @@ mod take;
 
 pub use crate::{
     handles::{Finished, Released, RunningCall, Unconfirmed},
+    lookup::Lookup,
     outcome::{Accepted, Outcome, Refused},
     processor::{Health, Processor},
     store::{Exposure, HubLimits, Store, Unavailable},

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use meterline_client::{Client, Identity, Inquirer, Reason};
 use meterline_orders::Finding;
 use meterline_protocol::{
-    AccountId, HubId, ProviderId, PublicKey, Refusal,
+    AccountId, Amount, HubId, ProviderId, PublicKey, Receipt, Refusal, Voucher,
     hub::{self, Query},
 };
 use parking_lot::Mutex;
@@ -43,12 +43,32 @@ impl Lookup {
         }
     }
 
+    /// Whether the ledger says that there is no such account.
+    pub async fn is_unknown(&self, account: AccountId) -> bool {
+        matches!(timeout(LEDGER_TIMEOUT, self.client.ledger().account(account)).await, Ok(Ok(None)))
+    }
+
+    /// The pair's total. `None` means that the hub did not say.
+    pub async fn total(&self, account: AccountId) -> Option<Amount> {
+        Some(self.receipted(account).await?.map_or(Amount::ZERO, |pair| pair.0.total))
+    }
+
     /// The pair's newest receipt, verified, or that it has none. `None` means that the hub did not say.
     pub async fn newest(
         &self,
         account: AccountId,
         signer: PublicKey,
     ) -> Option<Result<Finding, Reason>> {
+        let Some(pair) = self.receipted(account).await? else {
+            return Some(Ok(Finding::NoReceipt));
+        };
+        Some(match pair.0.is_signed_by(&signer, pair.1.statement.ledger) {
+            true => Ok(Finding::Receipt(pair)),
+            false => Err(Reason::Hub(Refusal::BadSignature)),
+        })
+    }
+
+    async fn receipted(&self, account: AccountId) -> Option<Option<Box<(Voucher, Receipt)>>> {
         let route = self.client.route(account.hub).await.ok()?;
         let start = || {
             let (questions, queue) = mpsc::channel(MAX_QUERIES);
@@ -61,18 +81,12 @@ impl Lookup {
         let hub::Finding::Pair(pair) = timeout(QUERY_TIMEOUT, found).await.ok()?.ok()? else {
             return None;
         };
-        let Some(pair) = pair else { return Some(Ok(Finding::NoReceipt)) };
+        let Some(pair) = pair else { return Some(None) };
         let (voucher, said) = (&pair.0, &pair.1.statement);
         let ours = (route.ledger(), account, self.provider, voucher.total);
         let is_ours = (said.ledger, said.account, said.provider, said.total) == ours
             && (voucher.account, voucher.provider) == (account, self.provider);
-        if !is_ours || pair.1.verify(&route.key()).is_err() {
-            return None;
-        }
-        Some(match voucher.is_signed_by(&signer, said.ledger) {
-            true => Ok(Finding::Receipt(pair)),
-            false => Err(Reason::Hub(Refusal::BadSignature)),
-        })
+        (is_ours && pair.1.verify(&route.key()).is_ok()).then_some(Some(pair))
     }
 }
 

@@ -3,6 +3,8 @@
 //! The copy has a new generation, and refuses payments until the ledger has that generation. The
 //! file is an old copy from that moment, so the two can never both sell.
 
+use std::collections::BTreeSet;
+
 use meterline_protocol::{Epoch, ledger::StorePosition};
 
 use super::{
@@ -11,12 +13,13 @@ use super::{
     connection::Connection,
     head::{self, Head, Owner},
     hubs,
-    recovery::{ADD_ATTEMPT, attempt_key, bare_pairs_name, request_name},
+    recovery::{ADD_ATTEMPT, attempt_key, bare_pairs_name, pair_name, request_name},
     signer::{self, Signer},
     writes::{AnswerWrite, PairWrite, ReceiptWrite, ReceivedWrite, SaleWrite, StepWrite},
 };
 use crate::{
     Error,
+    recovery::UNANSWERED_DAYS,
     store::{Export, Store},
 };
 
@@ -113,6 +116,7 @@ async fn write_records(db: &Connection, contents: &Export) -> Result<()> {
     records.extend(contents.proofs.iter().map(|(hub, it)| record(&format!("proofs {hub}"), it)));
     records.extend(contents.requests.iter().map(|(id, it)| record(&request_name(*id), it)));
     records.extend(contents.bare_pairs.iter().map(|(hub, it)| record(&bare_pairs_name(*hub), it)));
+    records.extend(contents.pair_records.iter().map(|(id, it)| record(&pair_name(*id), it)));
     for (name, body) in records {
         db.query("INSERT INTO record VALUES ($1, 1, $2)", &[&name, &body]).await?;
     }
@@ -145,9 +149,11 @@ async fn write_evidence(db: &Connection, contents: &Export) -> Result<()> {
 }
 
 async fn write_bare_vouchers(db: &Connection, contents: &Export) -> Result<()> {
+    let taken = BTreeSet::from_iter(contents.steps.iter().map(|(step, _)| step.0.0));
     for &submission in &contents.attempts {
         let key = attempt_key(submission);
-        db.query(ADD_ATTEMPT, &[&key, &seal(&key, &submission)]).await?;
+        let days = if taken.contains(&submission.attempt.0) { 0 } else { UNANSWERED_DAYS };
+        db.query(ADD_ATTEMPT, &[&key, &seal(&key, &submission), &i64::from(days)]).await?;
     }
     let now_ms: i64 = db.query("SELECT now_ms()", &[]).await?[0].try_get(0)?;
     let until_ms = now_ms.cast_unsigned() + STEP_RETENTION_MS;

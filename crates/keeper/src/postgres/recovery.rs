@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Error, Request,
-    recovery::{BarePairs, PairTakings, Recoveries, Tally},
+    recovery::{BarePairs, PairRecord, PairTakings, Recoveries, Tally},
     store::{Accounts, HubView, Step},
 };
 
@@ -31,11 +31,11 @@ const TALLY: &str = "
         FROM signer WHERE is_undecided";
 const STEPS: &str = "SELECT key, body FROM step WHERE key BETWEEN $1 AND $2";
 const ATTEMPTS: &str = "SELECT key, body FROM attempt WHERE key BETWEEN $1 AND $2";
-/// Both are remembered for 25 hours.
+/// Both are remembered for 25 hours, and an attempt for `$3` days more.
 const ADD_STEP: &str =
     "INSERT INTO step VALUES ($1, $2, now_ms() + 90000000) ON CONFLICT DO NOTHING";
 pub const ADD_ATTEMPT: &str = "
-    INSERT INTO attempt VALUES ($1, $2, now_ms() + 90000000)
+    INSERT INTO attempt VALUES ($1, $2, now_ms() + 90000000 + $3::int8 * 86400000)
     ON CONFLICT (key) DO UPDATE SET until_ms = excluded.until_ms";
 
 impl Database {
@@ -91,9 +91,13 @@ impl Database {
         self.rows_of("attempt", ATTEMPTS, encode(&hub)).await
     }
 
-    pub(crate) async fn remember_attempt(&self, submission: Submission) -> Result<(), Error> {
+    pub(crate) async fn remember_attempt(
+        &self,
+        submission: Submission,
+        more_days: u32,
+    ) -> Result<(), Error> {
         let key = attempt_key(submission);
-        self.execute(ADD_ATTEMPT, &[&key, &seal(&key, &submission)]).await
+        self.execute(ADD_ATTEMPT, &[&key, &seal(&key, &submission), &i64::from(more_days)]).await
     }
 
     pub(crate) async fn forget_attempt(&self, submission: Submission) -> Result<(), Error> {
@@ -118,6 +122,14 @@ impl Database {
             all.clone()
         };
         self.shared.checked(self.shared.update_record(&bare_pairs_name(hub), add)).await
+    }
+
+    pub(crate) async fn update_pair<T>(
+        &self,
+        account: AccountId,
+        change: impl Fn(&mut PairRecord) -> T,
+    ) -> Result<T, Error> {
+        self.shared.checked(self.shared.update_record(&pair_name(account), change)).await
     }
 
     /// Remembers a step that was recovered.
@@ -148,6 +160,10 @@ impl Database {
 
 pub fn bare_pairs_name(hub: HubId) -> String {
     format!("bare pairs {hub}")
+}
+
+pub fn pair_name(account: AccountId) -> String {
+    format!("pair {account}")
 }
 
 pub fn request_name(attempt: AttemptId) -> String {

@@ -11,7 +11,9 @@
 //! The same rounds tally a pair for the forgotten attempts of orders, if it may have paid both ways.
 
 mod bare_pairs;
+mod baseline;
 mod overlap;
+mod pair_record;
 mod rounds;
 mod rules;
 mod tally;
@@ -27,10 +29,13 @@ use tokio::sync::{oneshot, watch};
 use self::rules::Unanswered;
 pub use self::{
     bare_pairs::BarePairs,
+    baseline::most,
+    pair_record::PairRecord,
     rules::Recoveries,
     tally::{PairTakings, Tally},
+    work::{UNANSWERED_DAYS, Undivided},
 };
-use crate::{Error, Keeper};
+use crate::{Error, Keeper, line::Lines};
 
 /// Tells those who wait for a payment what it is owed.
 type Callers = watch::Sender<Option<Amount>>;
@@ -42,6 +47,9 @@ pub struct Recovery {
     /// The next round answers or drops each of these.
     questions: Mutex<Vec<Question>>,
     bare_pairs: bare_pairs::Notes,
+    baselines: baseline::Baselines,
+    /// Attempts that wait to be written down, by hub and by the low byte of the account.
+    noting: Lines<(HubId, u8)>,
 }
 
 /// Some attempts of orders that wait for their pair's tally.

@@ -5,6 +5,8 @@
 
 use meterline_protocol::{Amount, AttemptId, Submission};
 
+use super::pair_record::Group;
+
 /// The totals between which an attempt's step may lie.
 #[derive(Clone, Copy, Debug)]
 pub struct Span {
@@ -45,13 +47,15 @@ impl Span {
 pub enum Verdict {
     /// The hub accepted another attempt in its place.
     Displaced,
-    /// The hub may have accepted these, in its place or for a part of its sum. Nothing can tell.
-    Rivals(Vec<AttemptId>),
+    /// No other attempt can have any of its money.
+    Alone,
+    /// The hub may have accepted others, in its place or for a part of its sum. Nothing can tell.
+    Shared(Group),
 }
 
-/// `others` are the unanswered attempts above the pair's last receipt below `asked`. The pair's total
-/// has been `reached`, and no receipt lies between `asked` and that.
-pub fn judge(asked: Span, others: &[Span], reached: Amount) -> Verdict {
+/// The pair's total has been `below` and `reached`, and no known step lies between `asked` and either.
+/// `others` are the unanswered attempts above `below`.
+pub fn judge(asked: Span, others: &[Span], below: Amount, reached: Amount) -> Verdict {
     let mut all = Vec::from_iter(others.iter().chain([&asked]).filter(|it| it.to <= reached));
     all.sort_by_key(|it| std::cmp::Reverse(it.to));
     let mut possible: Vec<&Span> = Vec::new();
@@ -60,17 +64,33 @@ pub fn judge(asked: Span, others: &[Span], reached: Amount) -> Verdict {
             possible.push(span);
         }
     }
-    let rivals = |spans: &[&Span]| {
-        Vec::from_iter(spans.iter().filter(|it| it.competes_with(&asked)).map(|it| it.attempt))
-    };
     if possible.iter().any(|it| it.attempt == asked.attempt) {
-        Verdict::Rivals(rivals(&possible))
+        gather(&asked, possible, below)
     } else if possible.iter().any(|it| it.to > asked.to && it.competes_with(&asked)) {
         Verdict::Displaced
     } else {
         // Steps that the store does not remember lie between, so nothing is ruled out.
-        Verdict::Rivals(rivals(&all))
+        gather(&asked, all, below)
     }
+}
+
+/// Groups `asked` with its rivals among `rest`, and with theirs.
+fn gather<'a>(asked: &'a Span, mut rest: Vec<&'a Span>, below: Amount) -> Verdict {
+    rest.retain(|it| it.attempt != asked.attempt);
+    let (mut members, mut done) = (vec![asked], 0);
+    while let Some(&member) = members.get(done) {
+        members.extend(rest.extract_if(.., |it| it.competes_with(member)));
+        done += 1;
+    }
+    if members.len() == 1 {
+        return Verdict::Alone;
+    }
+    members.sort_by_key(|it| (it.to, it.attempt.0));
+    Verdict::Shared(Group {
+        from: members.iter().map(|it| it.from.unwrap_or(below)).fold(asked.to, Amount::min),
+        to: members.iter().map(|it| it.to).fold(asked.to, Amount::max),
+        attempts: members.iter().map(|it| it.attempt).collect(),
+    })
 }
 
 #[cfg(test)]
@@ -87,20 +107,30 @@ mod tests {
         let (first, second, whole) =
             (span(1, Some(0), 10), span(2, Some(10), 30), span(3, Some(0), 30));
         let (lower, upper) = (span(4, None, 10), span(5, None, 30));
-        let rivals = |spans: &[Span]| Verdict::Rivals(spans.iter().map(|it| it.attempt).collect());
+        let shared = |spans: &[Span]| {
+            let attempts = spans.iter().map(|it| it.attempt).collect();
+            Verdict::Shared(Group { from: Amount(0), to: Amount(30), attempts })
+        };
         for (asked, others, reached, verdict) in [
             (first, vec![whole], 30, Verdict::Displaced),
-            (whole, vec![first], 30, rivals(&[])),
-            (first, vec![whole], 10, rivals(&[])),
-            (first, vec![whole], 40, rivals(&[whole])),
-            (first, vec![second], 30, rivals(&[])),
-            (first, vec![second, whole], 30, rivals(&[whole])),
-            (whole, vec![first, second], 30, rivals(&[second, first])),
-            (whole, vec![span(6, Some(0), 30)], 30, rivals(&[])),
-            (upper, vec![lower], 30, rivals(&[lower])),
-            (lower, vec![upper], 30, rivals(&[upper])),
+            (whole, vec![first], 30, Verdict::Alone),
+            (first, vec![whole], 10, Verdict::Alone),
+            (first, vec![whole], 40, shared(&[first, whole])),
+            (first, vec![second], 30, Verdict::Alone),
+            (first, vec![second, whole], 30, shared(&[first, second, whole])),
+            (whole, vec![first, second], 30, shared(&[first, second, whole])),
+            (
+                whole,
+                vec![first, second, span(7, Some(30), 40)],
+                40,
+                shared(&[first, second, whole]),
+            ),
+            (whole, vec![span(6, Some(0), 30)], 30, Verdict::Alone),
+            (upper, vec![lower], 30, shared(&[lower, upper])),
+            (lower, vec![upper], 30, shared(&[lower, upper])),
         ] {
-            assert_eq!(judge(asked, &others, Amount(reached)), verdict, "{asked:?} {others:?}");
+            let found = judge(asked, &others, Amount::ZERO, Amount(reached));
+            assert_eq!(found, verdict, "{asked:?} {others:?}");
         }
     }
 }

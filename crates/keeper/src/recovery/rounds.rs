@@ -9,7 +9,7 @@ use std::{
 use futures_util::future::join_all;
 use meterline_client::MAX_PROOFS;
 use meterline_protocol::{
-    AccountIndex, Amount, Height, HubId,
+    AccountId, AccountIndex, Amount, Height, HubId,
     ledger::{BLOCK_INTERVAL, HubInfo},
 };
 use tokio::time::{sleep, timeout};
@@ -64,7 +64,10 @@ impl Hubs {
         let raise = move |view: &mut HubView| view.takings.fence = view.takings.fence.max(fence);
         self.store.update_hub(hub, raise).await?;
         let ceilings = facts.leaves.keys().map(|&index| (index, facts.ceiling(index))).collect();
-        let tally = self.store.tally(hub, ceilings).await?;
+        let mut tally = self.store.tally(hub, ceilings).await?;
+        for (&index, pair) in tally.pairs.iter_mut().filter(|it| facts.leaves.contains_key(it.0)) {
+            pair.baseline = self.store.pair_record(AccountId { hub, index }).await?.baseline;
+        }
         // At a frozen hub every open attempt counts, since a presented receipt may pay for it.
         let mut pending = tally.open(&BTreeMap::new());
         if facts.freeze.is_none() {

@@ -5,8 +5,8 @@
 //! unanswered payment is owed that *gap*, up to its price. A replay of a voucher that has bought work
 //! finds no gap.
 //!
-//! A count knows nothing of the steps before it began, and a dishonest hub can sign receipts that
-//! nothing pays. So all such payments together also get no more than the *surplus*: what the provider
+//! What a pair paid another store is in its [baseline](super::baseline). A dishonest hub can sign
+//! receipts that nothing pays. So all such payments together also get no more than the *surplus*: what the provider
 //! has been paid since the count began, beyond all that was taken. A payment waits while it needs
 //! a part of that which is some payer's credit already, or will be.
 
@@ -33,6 +33,12 @@ pub struct Unanswered {
 pub struct Recoveries {
     /// What each attempt was given, so that asking again gets the same answer.
     pub given: BTreeMap<[u8; 8], (AccountIndex, Amount)>,
+}
+
+impl Recoveries {
+    pub fn given_to(&self, account: AccountIndex) -> Amount {
+        sum(self.given.values().filter(|it| it.0 == account).map(|it| it.1))
+    }
 }
 
 /// What the ledger and the validators said about a hub, before the store was tallied.
@@ -129,7 +135,7 @@ impl Round<'_> {
         &self,
         account: AccountIndex,
         forgotten: &[AttemptKey],
-        Recoveries { given }: &Recoveries,
+        recoveries: &Recoveries,
     ) -> Option<Tallied> {
         let (leaf, pair) = (*self.facts.leaves.get(&account)?, self.tally.pairs.get(&account)?);
         let (ceiling, takings) = (self.facts.ceiling(account), pair.takings);
@@ -145,7 +151,7 @@ impl Round<'_> {
             total: leaf.max(takings.highest),
             taken: sum(over_cap.into_iter().map(|&(_, amount)| amount).chain([takings.taken])),
             start: takings.start.unwrap_or(Amount::MAX),
-            recovered: sum(given.values().filter(|it| it.0 == account).map(|it| it.1)),
+            recovered: recoveries.given_to(account).saturating_add(pair.elsewhere()),
             is_frozen: self.facts.freeze.is_some(),
         })
     }
@@ -162,12 +168,15 @@ impl Round<'_> {
         if ceiling < payment.total {
             return None;
         }
-        let all = self.tally.pairs.get(&account).filter(|it| it.is_complete(ceiling))?.takings;
+        let pair = self.tally.pairs.get(&account).filter(|it| it.is_complete(ceiling))?;
+        let (all, floor) = (pair.takings, pair.baseline.map_or(Amount::ZERO, |it| it.floor));
         // A receipt above the leaf is presented, and so pays for all the steps below it.
         let paid = self.facts.leaves[&account].max(all.highest);
         let gap = if paid < payment.total { Amount::ZERO } else { paid.saturating_sub(all.taken) };
         let start = all.start.filter(|&start| start < payment.total).unwrap_or_default();
-        Some((gap, (payment.total.max(all.highest) - start).saturating_sub(all.taken)))
+        let within_reach = (payment.total.max(all.highest) - start).saturating_sub(all.taken);
+        let above_floor = payment.total.saturating_sub(floor);
+        Some((gap.saturating_sub(pair.elsewhere()), within_reach.min(above_floor)))
     }
 
     fn surplus(&self, own: &Takings) -> Option<Amount> {

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_orders::Rows;
 use meterline_protocol::{AccountIndex, Amount, Epoch, HubId};
 
+use super::pair_record::Baseline;
 use crate::exposure::{Takings, sum};
 
 /// What has been taken from one pair.
@@ -43,9 +44,15 @@ pub struct PairTally {
     pub takings: PairTakings,
     /// For each payment that orders may yet take: the least total that holds it, and the most it is.
     pub open: Vec<(Amount, Amount)>,
+    /// A round adds it for the pairs in question.
+    pub baseline: Option<Baseline>,
 }
 
 impl PairTally {
+    pub fn elsewhere(&self) -> Amount {
+        self.baseline.map_or(Amount::ZERO, |it| it.elsewhere)
+    }
+
     /// Whether the takings are all that the store will ever take up to `ceiling`, and no more.
     pub fn is_complete(&self, ceiling: Amount) -> bool {
         self.takings.highest <= ceiling && self.open.iter().all(|&(total, _)| total > ceiling)
@@ -83,7 +90,7 @@ impl Tally {
     /// The most that the open payments can take of a root. `leaves` are their pairs' totals in that
     /// root or a later one, as far as they are known.
     pub fn open(&self, leaves: &BTreeMap<AccountIndex, Amount>) -> Amount {
-        sum(self.pairs.iter().map(|(account, PairTally { takings, open })| {
+        sum(self.pairs.iter().map(|(account, PairTally { takings, open, .. })| {
             let leaf = leaves.get(account).copied().unwrap_or(Amount::MAX);
             let held = open.iter().filter(|(total, _)| *total <= leaf);
             let untaken = leaf.max(takings.highest).saturating_sub(takings.taken);
@@ -114,8 +121,11 @@ mod tests {
             (Some(20), step(10, 30), 10),
             (None, step(10, 20), 10),
         ] {
-            let mut pair =
-                PairTally { takings: step(10, 10), open: vec![(Amount(20), Amount(10))] };
+            let mut pair = PairTally {
+                takings: step(10, 10),
+                open: vec![(Amount(20), Amount(10))],
+                baseline: None,
+            };
             pair.takings.add(later);
             let leaves = leaf.map(|leaf| (account, Amount(leaf))).into_iter().collect();
             let tally = Tally { pairs: [(account, pair)].into(), ..Tally::default() };

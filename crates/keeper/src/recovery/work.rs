@@ -1,18 +1,69 @@
 //! Recovery for a caller that gives no credit, to whom it matters which of a pair's steps is owed.
 
-use meterline_protocol::{Amount, AttemptId, Submission, Voucher, ledger::BLOCK_INTERVAL};
+use std::fmt;
+
+use meterline_protocol::{
+    AccountId, Amount, AttemptId, Hash, Submission, Voucher, encode, ledger::BLOCK_INTERVAL,
+};
 use tokio::time::sleep;
 
-use super::overlap::{self, Span, Verdict};
+use super::{
+    overlap::{self, Span, Verdict},
+    pair_record::Group,
+};
 use crate::{Error, Keeper, outage::outlast};
 
+/// An attempt that went unanswered is remembered for this long, which outlasts a freeze and its window.
+pub const UNANSWERED_DAYS: u32 = 90;
+
+/// What several attempts of one pair have paid together. Only their hub knew which of them it accepted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Undivided {
+    /// It is the same whichever of the attempts is asked about, and however often.
+    pub id: AttemptId,
+    pub account: AccountId,
+    pub sum: Amount,
+    pub attempts: Vec<AttemptId>,
+}
+
+impl fmt::Display for Undivided {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { id, account, sum, attempts } = self;
+        let attempts = Vec::from_iter(attempts.iter().map(AttemptId::to_string)).join(", ");
+        write!(
+            f,
+            "account {account} is owed {sum} in all for the attempts {attempts}, whose answers were \
+             lost. It is not known which of them the hub accepted. Give that sum once, as work or as \
+             credit, under the id {id}"
+        )
+    }
+}
+
 impl Keeper {
-    /// Writes an attempt down before [`Self::submit_new`] or [`Self::submit`] sends it, so that
-    /// [`Self::recover_work`] and [`Self::rivals`] know of it if its answer is lost. A caller that
-    /// does this for one attempt must do it for all.
+    /// Writes down an attempt that the caller is about to send by itself, so that
+    /// [`Self::recover_work`] knows of it if its answer is lost. [`Self::submit_new`] and
+    /// [`Self::submit`] do this for theirs.
     pub async fn note_attempt(&self, submission: &Submission) -> Result<(), Error> {
-        self.store().check_newest()?;
-        self.store().remember_attempt(*submission).await
+        self.objection(submission).await?;
+        self.note_in_turn(*submission, true).await.map(drop)
+    }
+
+    /// Notes are written side by side, and their vouchers go on in the order in which they came.
+    /// Returns false for the retry of what an earlier store may have sent, which gets no note.
+    pub(crate) async fn note_in_turn(
+        &self,
+        submission: Submission,
+        is_new: bool,
+    ) -> Result<bool, Error> {
+        let AccountId { hub, index } = submission.voucher.account;
+        let turn = self.hubs.recovery.noting.turn((hub, index.0 as u8), false);
+        let note = async {
+            if !is_new && self.is_below_floor(submission.voucher).await? == Some(true) {
+                return Ok(false);
+            }
+            self.store().remember_attempt(submission, 0).await.map(|()| true)
+        };
+        tokio::join!(biased; turn, note).1
     }
 
     /// Whether the attempt was [written down](Self::note_attempt), and has not been refused.
@@ -33,31 +84,64 @@ impl Keeper {
     /// As [`Self::recover`], for a caller that gives no credit, and takes its payments by
     /// [`Self::submit`]. It matters to such a caller which of a pair's steps is owed, so a step that
     /// the store remembers is owed only to the attempt that took it.
+    ///
+    /// Where that cannot be known, it fails with [`Error::Undivided`] or [`Error::EarlierStore`].
     pub async fn recover_work(&self, submission: &Submission) -> Result<Amount, Error> {
-        let Submission { voucher, attempt, price } = *submission;
         if let Some(step) = self.taken_by(submission).await? {
             return Ok(step);
         }
-        let steps = self.store().steps_of(voucher.account).await?;
-        let start = voucher.total.saturating_sub(price.unwrap_or(Amount(1)));
-        let mut most = price;
-        for ((_, _, previous, total), is_recovered) in steps {
-            // A pair's receipts do not overlap, so the hub cannot have accepted this voucher too.
-            let overlaps = previous < voucher.total && start < total;
-            if total == voucher.total || (overlaps && !is_recovered) {
+        self.hubs.become_named().await?;
+        let is_earlier = self.is_below_floor(submission.voucher).await?;
+        let recoveries = self.store().recoveries(submission.voucher.account.hub).await?;
+        let is_given = recoveries.given.contains_key(&submission.attempt.0);
+        if !is_given && is_earlier != Some(false) {
+            if !self.has_noted(submission).await? {
+                return Err(Error::EarlierStore);
+            }
+            // It was first sent when the pair had reached its total already.
+            if is_earlier == Some(true) {
                 return Ok(Amount::ZERO);
             }
-            // A step begins no lower than where an earlier one ended.
-            if price.is_none() && total < voucher.total {
-                most = Some(most.unwrap_or(Amount::MAX).min(voucher.total - total));
-            }
         }
-        if self.judge(submission).await? == Verdict::Displaced {
-            return Ok(Amount::ZERO);
+        let owed = self.find_owed(submission, is_given).await?;
+        if owed == Amount::ZERO && is_earlier.is_some() {
+            self.store().forget_attempt(*submission).await?;
+        }
+        Ok(owed)
+    }
+
+    /// Whether the pair had reached the voucher when a later count first met it. `None` means that
+    /// this count has not met it.
+    async fn is_below_floor(&self, voucher: Voucher) -> Result<Option<bool>, Error> {
+        let Voucher { account, total, .. } = voucher;
+        let Some(count) = self.hubs.later_count(account.hub).await? else { return Ok(Some(false)) };
+        let record = self.store().pair_record(account).await?;
+        Ok(record.floor_in(count).map(|floor| total <= floor && record.group_at(total).is_none()))
+    }
+
+    async fn find_owed(&self, submission: &Submission, is_given: bool) -> Result<Amount, Error> {
+        let Submission { voucher, attempt, price } = *submission;
+        let Voucher { account, total, .. } = voucher;
+        let mut most = price;
+        if !is_given {
+            let Some(below) = self.lowest_start(submission).await? else { return Ok(Amount::ZERO) };
+            if let Some(group) = self.store().pair_record(account).await?.group_at(total) {
+                return self.recover_group(voucher, group.clone()).await;
+            }
+            match self.judge(submission).await? {
+                Verdict::Displaced => return Ok(Amount::ZERO),
+                Verdict::Alone => most = price.or(Some(total - below)),
+                Verdict::Shared(new) => {
+                    let group =
+                        self.store().update_pair(account, move |it| it.join(total, new.clone()));
+                    return self.recover_group(voucher, group.await?).await;
+                }
+            }
         }
         let owed = self.recover(&Submission { price: most, ..*submission }).await?;
         if owed >= price.unwrap_or(Amount(1)) {
-            let Voucher { account, total, .. } = voucher;
+            // The attempt must not outlast its step, or it would pass for unanswered again.
+            self.store().remember_attempt(*submission, 0).await?;
             self.store()
                 .remember_step((attempt, account, total.saturating_sub(owed), total))
                 .await?;
@@ -66,13 +150,48 @@ impl Keeper {
     }
 
     /// The other unanswered attempts that the hub may have accepted in place of this one, or for a
-    /// part of its sum. If there are any, [`Self::recover_work`] gives what the payer is owed to
-    /// whichever asks first, since nothing can show whose step it was.
+    /// part of its sum. If there are any, what they paid is [`Undivided`].
     pub async fn rivals(&self, submission: &Submission) -> Result<Vec<AttemptId>, Error> {
-        Ok(match self.judge(submission).await? {
-            Verdict::Displaced => Vec::new(),
-            Verdict::Rivals(rivals) => rivals,
-        })
+        let Voucher { account, total, .. } = submission.voucher;
+        let mut attempts = match self.store().pair_record(account).await?.group_at(total) {
+            Some(group) => group.attempts.clone(),
+            None => match self.judge(submission).await? {
+                Verdict::Displaced | Verdict::Alone => Vec::new(),
+                Verdict::Shared(group) => group.attempts,
+            },
+        };
+        attempts.retain(|&it| it != submission.attempt);
+        Ok(attempts)
+    }
+
+    /// Recovers a group's whole range as one step, under an id of its own.
+    async fn recover_group(&self, voucher: Voucher, group: Group) -> Result<Amount, Error> {
+        let (Group { from, to, attempts }, account) = (group, voucher.account);
+        let name = Hash::of(&[&encode(&("undivided", account, to, &attempts))]);
+        let id = AttemptId(*name.0.first_chunk().expect("a hash is longer than an id"));
+        let voucher = Voucher { total: to, ..voucher };
+        match self.recover(&Submission { voucher, attempt: id, price: Some(to - from) }).await? {
+            Amount::ZERO => Ok(Amount::ZERO),
+            sum => Err(Error::Undivided(Undivided { id, account, sum, attempts }.into())),
+        }
+    }
+
+    /// Where the last step below the voucher ended, or `None` if another attempt has taken its place.
+    async fn lowest_start(&self, submission: &Submission) -> Result<Option<Amount>, Error> {
+        let Submission { voucher, price, .. } = *submission;
+        let start = voucher.total.saturating_sub(price.unwrap_or(Amount(1)));
+        let mut below = Amount::ZERO;
+        for ((.., previous, total), is_recovered) in self.store().steps_of(voucher.account).await? {
+            // A pair's receipts do not overlap, so the hub cannot have accepted this voucher too.
+            let overlaps = previous < voucher.total && start < total;
+            if total == voucher.total || (overlaps && !is_recovered) {
+                return Ok(None);
+            }
+            if total < voucher.total {
+                below = below.max(total);
+            }
+        }
+        Ok(Some(below))
     }
 
     async fn judge(&self, submission: &Submission) -> Result<Verdict, Error> {
@@ -81,20 +200,23 @@ impl Keeper {
         let mut rooted = None;
         loop {
             let steps = self.store().steps_of(account).await?;
-            let receipted = steps.iter().filter(|(_, is_recovered)| !is_recovered).map(|it| it.0);
-            let below = receipted.clone().map(|(.., to)| to).filter(|&to| to < total).max();
-            let above = receipted.filter(|&(.., to)| to >= total).map(|(.., from, _)| from).min();
-            let attempts = self.store().attempts_of(account).await?;
-            let others = attempts.iter().filter(|it| it.attempt != submission.attempt);
-            let is_above = |it: &Span| below.is_none_or(|below| it.can_be_above(below));
-            let others = Vec::from_iter(others.map(Span::from).filter(is_above));
+            let mut known = Vec::from_iter(steps.iter().map(|&((.., from, to), _)| (from, to)));
+            known.extend(self.store().pair_record(account).await?.closed());
+            let below = known.iter().map(|it| it.1).filter(|&to| to < total).max();
+            let above = known.iter().filter(|it| it.1 >= total).map(|it| it.0).min();
+            let below = below.unwrap_or_default();
+            let mut others = self.store().attempts_of(account).await?;
+            let has_step = |id| steps.iter().any(|(step, _)| step.0 == id);
+            others.retain(|it| it.attempt != submission.attempt && !has_step(it.attempt));
+            let others = others.iter().map(Span::from).filter(|it| it.can_be_above(below));
+            let others = Vec::from_iter(others);
             let is_contested = others.iter().any(|other| other.competes_with(&asked));
             match above.or(rooted) {
                 Some(reached) if is_contested && reached >= total => {
-                    return Ok(overlap::judge(asked, &others, reached));
+                    return Ok(overlap::judge(asked, &others, below, reached));
                 }
                 None if is_contested => rooted = Some(self.await_total(submission.voucher).await?),
-                _ => return Ok(Verdict::Rivals(Vec::new())),
+                _ => return Ok(Verdict::Alone),
             }
         }
     }

@@ -12,6 +12,7 @@ use super::{
     Accounts, HubView, Store,
     answers::{self, Answer},
     db::{self, DueSince, Singleton, Table},
+    pairs,
     retries::{self, Step},
     state::{self, Kept, Loaded},
 };
@@ -19,7 +20,7 @@ use crate::{
     Error, Request,
     payouts::Payouts,
     predecessor::Predecessor,
-    recovery::{BarePairs, PairTakings, Recoveries},
+    recovery::{BarePairs, PairRecord, PairTakings, Recoveries},
     sales::{Day, Sales},
 };
 
@@ -32,6 +33,7 @@ pub(crate) struct Export {
     pub accounts: Accounts,
     pub hubs: BTreeMap<HubId, (HubView, Recoveries)>,
     pub pairs: Vec<(AccountId, PairTakings)>,
+    pub pair_records: Vec<(AccountId, PairRecord)>,
     pub bare_pairs: BTreeMap<HubId, BarePairs>,
     /// Each pair's highest of each epoch, open or covered.
     pub receipts: Vec<Kept>,
@@ -80,6 +82,7 @@ impl Store {
             receipts: state.receipts.into_values().collect(),
             proofs,
             bare_pairs,
+            pair_records: self.read(pairs::all).await?,
             pairs: state.pairs.into_iter().collect(),
             steps: self.read(|db| retries::steps(db, |_| true)).await?,
             attempts: self.read(|db| retries::attempts(db, |_| true)).await?,

@@ -25,6 +25,7 @@ mod hubs;
 mod mark;
 mod orders;
 mod output;
+mod pairs;
 mod position;
 mod progress;
 mod reader;

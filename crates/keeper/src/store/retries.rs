@@ -93,9 +93,14 @@ impl Store {
         self.read(move |db| attempts(db, |account| account.hub == hub)).await
     }
 
-    pub(crate) async fn remember_attempt(&self, submission: Submission) -> Result<(), Error> {
+    /// Remembers it for a day from now, and `more_days`, in place of any earlier term.
+    pub(crate) async fn remember_attempt(
+        &self,
+        submission: Submission,
+        more_days: u32,
+    ) -> Result<(), Error> {
         let insert = move |db: &Connection, _: &mut _| {
-            let row = (borsh::to_vec(&submission)?, Day::today().0);
+            let row = (borsh::to_vec(&submission)?, Day::today().0 + more_days);
             Ok(db.execute("INSERT OR REPLACE INTO attempts VALUES (?, ?)", row)?)
         };
         self.blocking(move |shared| db::commit(&mut shared.writer.lock(), insert)).await?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{AccountId, AccountIndex, Amount, HubId};
 use rusqlite::Connection;
 
@@ -63,22 +64,37 @@ impl Store {
         hub: HubId,
         new: BarePairs,
     ) -> Result<BarePairs, Error> {
-        let id = BARE_PAIRS + u64::from(hub.0);
+        let add = move |all: &mut BarePairs| {
+            all.add(&new);
+            all.clone()
+        };
+        self.update_meta(BARE_PAIRS + u64::from(hub.0), add).await
+    }
+
+    /// Changes an optional record atomically. It writes only if something changed, and does not sync.
+    pub(super) async fn update_meta<R, T: Send + 'static>(
+        &self,
+        id: u64,
+        change: impl Fn(&mut R) -> T + Send + 'static,
+    ) -> Result<T, Error>
+    where
+        R: BorshSerialize + BorshDeserialize + Clone + Default + PartialEq,
+    {
         let read = move |db: &Connection| {
             let is_saved = db::has(db, Table::Meta, id)?;
-            let old = if is_saved { db::get(db, Table::Meta, id)? } else { BarePairs::default() };
-            let mut all = new.clone();
-            all.add(&old);
-            db::Result::Ok((all != old, all))
+            let old = if is_saved { db::get(db, Table::Meta, id)? } else { R::default() };
+            let mut new = old.clone();
+            let value = change(&mut new);
+            db::Result::Ok((new != old, new, value))
         };
         self.blocking(move |shared| {
             let mut db = shared.writer.lock();
-            if let (false, all) = read(&db)? {
-                return Ok(all);
+            if let (false, _, value) = read(&db)? {
+                return Ok(value);
             }
             let write = |db: &Connection, _: &mut _| {
-                let (_, all) = read(db)?;
-                db::put(db, Table::Meta, id, &all).map(|_| all)
+                let (_, new, value) = read(db)?;
+                db::put(db, Table::Meta, id, &new).map(|_| value)
             };
             Ok(db::commit(&mut db, write)?.0)
         })

@@ -175,7 +175,7 @@ pub struct Tallied {
     pub taken: Amount,
     /// The total below which none of that lies.
     pub start: Amount,
-    /// What bare vouchers were given besides, with no receipt.
+    /// What bare vouchers were given besides with no receipt, or by another store.
     pub recovered: Amount,
     pub is_frozen: bool,
 }
