@@ -16,6 +16,9 @@ pub fn parse<T: DeserializeOwned>(file: &[u8], for_secrets: &[&str]) -> io::Resu
     let text = &*text::decode(file);
     let table = DeTable::parse(text).map_err(|error| at(text, error.span(), error.message()))?;
     let root = Spanned::new(table.span(), DeValue::Table(table.into_inner()));
+    if let Some(span) = undecoded(&root) {
+        return Err(at(text, Some(span), "this is not UTF-8: save the file in that encoding"));
+    }
     let is_misplaced = |Leaf { name, value, .. }: &Leaf| {
         let is_path = name.ends_with("file") || matches!(*name, "folder" | "data");
         value.is_some_and(if is_path { secrets::is_no_path } else { secrets::holds_secret })
@@ -32,6 +35,18 @@ pub fn parse<T: DeserializeOwned>(file: &[u8], for_secrets: &[&str]) -> io::Resu
         });
         at(text, error.span(), &message)
     })
+}
+
+/// The first name or string with bytes that could not be decoded. Those in a comment do no harm.
+fn undecoded(value: &Spanned<DeValue>) -> Option<Range<usize>> {
+    let check = |text: &str, span| text.contains(char::REPLACEMENT_CHARACTER).then_some(span);
+    match value.get_ref() {
+        DeValue::Table(table) => table
+            .iter()
+            .find_map(|(name, it)| check(name.get_ref(), name.span()).or_else(|| undecoded(it))),
+        DeValue::Array(list) => list.iter().find_map(undecoded),
+        other => check(other.as_str()?, value.span()),
+    }
 }
 
 /// A value that is neither a table nor a list.
@@ -65,4 +80,19 @@ fn at(text: &str, span: Option<Range<usize>>, why: &str) -> io::Error {
     let name = name.filter(|it| it.bytes().all(|byte| byte.is_ascii_lowercase() || byte == b'_'));
     let setting = name.map(|name| format!(", in `{name}`")).unwrap_or_default();
     io::Error::other(format!("TOML parse error at line {line}, column {column}{setting}: {why}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_encoding_is_refused_unless_only_a_comment_shows_it() {
+        let read = |file: &[u8]| parse::<toml::Table>(file, &[]).map_err(|it| it.to_string());
+        assert_eq!(read(b"# m\xe9t\xe9o\na = 1"), read(b"a = 1"));
+        for file in [&b"[[route]]\npath = \"/m\xe9t\xe9o\""[..], b"\n[\"m\xe9t\xe9o\"]\na = 1"] {
+            let why = read(file).unwrap_err();
+            assert!(why.contains("line 2") && why.contains("not UTF-8"), "{why}");
+        }
+    }
 }
