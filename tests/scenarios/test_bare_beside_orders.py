@@ -76,6 +76,8 @@ def test_a_lost_payment_between_bare_vouchers_is_credited_just_its_own_step(flee
 
 def test_what_an_earlier_store_was_paid_is_no_room_for_a_second_credit(fleet, shop):
     counter = Counter(fleet, shop, "file", earlier=400_000)
+    # The pair's first bare voucher is not sent until the hub has answered a query.
+    counter.accept(1)
     counter.die_with_an_attempt(400_000 + PRICE + 700)
     counter.accept(1, 1, 1, 1)
     assert counter.given_after_a_restart() == PRICE + 704
@@ -90,10 +92,10 @@ def test_a_recovered_voucher_is_no_credit_although_an_earlier_store_was_paid(fle
     counter.proxy.mutes_after = 3
     fleet.spawn("accept", line)
     claim = f"claim --wait {counter.options}"
-    until("the payment", lambda: fleet.do(claim) and fleet.balance("payee") == 400_000 + PRICE + BARE)
+    until("the payment", lambda: fleet.do(claim) and fleet.balance("payee") == 400_001 + PRICE + BARE)
     fleet.kill("accept")
     counter.proxy.mutes_after = None
     counter.accept(1, 1, 1, 1)
     fleet.do(line)
-    counter.die_with_an_attempt(400_000 + PRICE + BARE)
-    assert counter.given_after_a_restart() == PRICE + 4
+    counter.die_with_an_attempt(400_001 + PRICE + BARE)
+    assert counter.given_after_a_restart() == PRICE + 5
