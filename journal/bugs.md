@@ -281,6 +281,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A lost majority is reported as a fault of the network](bug-new-lost-majority-told-as-no-leader.md) | One more metric and alert. `waiting_for` in a status has two special values. |
 | [The benchmark counted a voucher as unserved if its refusal for want of funds was lost](bug-new-lost-refusal-counted-as-unserved.md) | None in the hub. While a short payer's top-up lands, the benchmark no longer notices that one of its resent vouchers was overtaken. |
 | [A payer whose reply was lost never got that payment's receipt](bug-new-lost-reply-loses-its-receipt.md) | A call's later order asks the hub one question, if it carries the pair's newest voucher. An attempt's id has 48 random bits, where it had 64. |
+| [If several answers for one pair are lost, `accept` cannot always tell how their sum divides](bug-new-lost-steps-divided-wrongly.md) | `accept` and `Keeper::submit` wait for the disk once more, before they send a voucher. Their callers must handle the outcome `undivided`. |
 | [A `due` that credit had lowered got only one try](bug-new-lowered-due-gets-one-try.md) | None. |
 | [A gateway whose whole machine was restored to a recent snapshot served from old books](bug-new-machine-restored-with-its-store.md) | That of [the marks](marks.md) |
 | [One malformed field in a settlement hid a charge from the proxy](bug-new-malformed-field-hides-a-charge.md) | None. |
@@ -389,6 +390,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A replaced hot key could register as a new provider](bug-new-replaced-key-registers-again.md) | The ledger keeps a row for each replaced key. |
 | [After `forget-store`, a member's replaced files could sell again](bug-new-replaced-member-returns.md) | The store's format changed. |
 | [After a member was restored from a backup, a replay of a later step took another payer's credit](bug-new-replay-of-a-lost-stores-step.md) | A member that sells replays its log once a second, or less often so as to read at most 1 MiB a second, and the holder saves the result. The store's format and the messages between instances changed. |
+| [If a store is lost, a replay of a bare voucher that only it knew of can be recovered](bug-new-replay-of-a-step-that-the-holder-never-saw.md) | In a store that follows another, each pair's first bare voucher waits for a query, a tally and a sync. |
 | [`accept --attempt` paid a replay out of another step whose answer was lost](bug-new-replay-paid-out-of-another-step.md) | Before it recovers a payment, `accept` reads all the steps that its store remembers. |
 | [Replayed payments could fill a service's queue of cancellations, so that a lost `success` stayed charged](bug-new-replays-push-cancellations-out.md) | While 1,024 cancellations wait, each settlement takes one more request to the facilitator. |
 | [The adapter for `requests` paid for an upload from a file or a generator, and sent no body](bug-new-requests-adapter-empty-upload.md) | Such a body is read into memory first, as the other transports do. |
@@ -404,6 +406,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A running replica did not notice that one of its files was gone, so its next restart lost data](bug-new-scrub-misses-a-missing-file.md) | None. |
 | [A second `declare-lost` undoes the first](bug-new-second-declaration-undoes-the-first.md) | none |
 | [While the ledger was away, a payer was served as another account](bug-new-served-as-another-account.md) | While the ledger is away, an account that has never paid this provider cannot spend its key's credit unless it pays something. It gets `meterline_busy`. |
+| [A `gate.toml` in Windows-1252 lost a route's price](bug-new-settings-in-another-encoding.md) | none. |
 | [The watcher spent the whole hot key on settling, and then could not present at another hub](bug-new-settling-empties-the-hot-key.md) | With 50 fees or fewer on the hot key, reserved receipts wait until it is given more, or until their payers take their refunds. |
 | [If every replica of five had a cut link, the clients of one follower could wait for the whole cut](bug-new-several-cut-links.md) | While a link is cut, a third replica carries that follower's log and commands too. The protocol between replicas has two more kinds of stream, and a replica takes a peer's word for whose stream it passes on. |
 | [A racing recovery, or an instance that stalled during a naming, passed the shared cap](bug-new-shared-cap-passed.md) | A naming writes each hub's record twice more, and a process reads each once more when it starts. |
@@ -437,6 +440,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Past the retry horizon, a wallet told its owner `refused` of a voucher that was charged](bug-new-superseded-is-told-refused.md) | A settlement's `extra` has one more field, `inconclusive`, which older clients ignore. |
 | [After another store had held the count, a payment whose answer was lost was decided wrongly](bug-new-swapped-roles-cost-a-lost-answer.md) | After a change of holder, a payment that was open and would get less than its pair shows stays undecided until the previous holder's store joins, or for an hour. If that store never joins, the payment then gets no credit, even where the new holder's own earlier count would have given it. A member's report has one more field, in version 5 between instances and the store's format 9. |
 | [After the count had moved, a replay took another payer's credit while a member had yet to join](bug-new-tallies-not-handed-over.md) | The tallies go in the new message of version 6 between instances. A store also records its former names, in format 10. |
+| [A pair's tally can count another store's takings as untaken](bug-new-tally-counts-another-stores-takings.md) | That of [the baseline](bug-new-replay-of-a-step-that-the-holder-never-saw.md). |
 | [A test of early vouchers failed in one run of twelve, because it left out the link's backoff](bug-new-test-ignores-the-links-backoff.md) | None in the system. |
 | [A test made one payment wait through two outages of a whole hub](bug-new-test-runs-two-outages-together.md) | None. |
 | [A test that counts a relay's connections stalled its own proxy](bug-new-test-stalls-its-own-proxy.md) | None. |
