@@ -6,9 +6,9 @@ Found by: the end-to-end check of the promises
 
 This is what is left of [the kill between a charge and its answer](bug-new-killed-between-charge-and-answer.md) and of [the loss of power](bug-new-power-cut-before-the-answer.md), which are fixed. A payer still loses the price of one call, whose work the API has done, in these cases:
 
-1. The gateway's machine goes down during the charge's sync, and the payer does not name the call afterwards. Its client does not know how, or its wallet has been restarted too, or has had [16,384 other failed calls](bug-new-unanswered-calls-forgotten.md) at that origin.
+1. The gateway's machine goes down during the charge's sync, and the payer does not name the call afterwards. Its client does not know how, or its SDK wallet has been restarted too, or has had [16,384 other failed calls](bug-new-unanswered-calls-forgotten.md) at that origin.
 2. The gateway is killed between taking the charge off its list and the write to the socket, or the network loses the answer.
-3. A service dies after a facilitator's `success`, or before it has cancelled a lost one.
+3. A service behind a facilitator has [confirmed its work](bug-new-service-fails-after-its-settlement.md), and its answer is then lost.
 
 And a provider loses the price of a call in this one:
 
@@ -19,9 +19,9 @@ And a provider loses the price of a call in this one:
 So a rule can only choose who bears the doubt.
 
 - In case 1 the payer says nothing, and so does every honest payer that did get its answer in that last sync. Credit for all of them would be [the earlier loss](bug-l1-power-cut-at-a-gateway.md) again.
-  A wallet that saved its calls before it made them could still speak after its restart. It would be in the same doubt about each answer that came just before its own end, and our wallets keep no files, so we did not build that.
+  A wallet that saved its calls before it made them could still speak after its restart. [The paying proxy does](bug-new-killed-proxy-pays-again.md).
 - In case 2 a payer can pretend at will that the network lost its answer, so to take its word would make every answer free. After a kill, it would undo the promise that a kill loses no sale that was served.
-- In case 3 the facilitator never learns how the work went.
+- Case 3 is the same, and a facilitator never sees the answer, so it cannot keep one.
 - Case 4 is the second run itself. The disk holds the charge and nothing later, just as when the power fails before the answer leaves, and the payer says the same. We have run both rules: to ignore the payer was [the earlier bug](bug-new-power-cut-before-the-answer.md), and to believe it is this case. An earlier or a further sync would make the time shorter, but a write to a disk and one to a socket are never one step.
 
 **The one way out is to give the same answer again,** which gives nothing away. The gateway now [stores answers](gateway-on-orders.md) of up to 16 MiB with their charges, which closes cases 1 and 2 for a payer that retries. It cannot close the rest. An answer is of use only to the call that asked for it, and a call that has failed or whose wallet has gone fetches nothing. A priced route's answer also has no bound on its size, so not all of them can be kept. One that is not kept [costs only what has left the gateway](undelivered-answers.md), so the doubt is about the bytes in the network's buffers.

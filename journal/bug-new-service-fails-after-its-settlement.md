@@ -1,11 +1,20 @@
-# A call that fails behind a facilitator stays charged
+# A call that failed behind a facilitator stayed charged
 
-State: open
-Symptom: If a service behind a facilitator answers with an error, its payer is still charged. A gateway would leave the price as credit.
+State: fixed
 Found by: a search of the project's own records
+Cost: A second request to the facilitator and a second commit for each call. Its answer waits up to a second for them.
 
-The middleware settles before the work, and nothing tells the facilitator how the work went. A service that dies is [a case of the last bytes](bug-new-last-bytes-in-doubt.md), but one that answers 500 could say so.
+The middleware settled before the work, and nothing told the facilitator how the work went.
 
-The likeliest fix is for the plug-in to confirm or cancel after the work, and for an unconfirmed charge to become credit. It has not been tried.
+The plug-ins now cancel the settlement when a handler throws, answers with a status from 400, or returns an MCP error. The `upfront` flow has a hook for that, but none for success, so a service that died looked like one that had answered.
+They therefore use x402's `escrow` flow, and confirm after the work. A charge that is not confirmed within the service's own `maxTimeoutSeconds` is taken back at its payer's word.
 
-Test, expected to fail: `test_a_call_that_fails_behind_a_facilitator_is_not_charged`.
+| Rule | Why not |
+|---|---|
+| Take the payer's word at once | It could start work that has an effect, and disown it. |
+| Take every unconfirmed charge back | An outage of the facilitator would make answered calls free. |
+| Confirm by a timer, while the service lives | It confirms long calls too early, and short ones too late. |
+
+A confirmation that comes late charges the call again, as far as the payer's credit reaches.
+
+Tests: `test_failed_services.py`, `test_a_call_that_fails_behind_a_facilitator_is_not_charged`, `test_a_tool_that_fails_behind_a_facilitator_leaves_its_price_as_credit` and `a_payer_takes_back_only_what_its_service_has_not_confirmed_in_time`.

@@ -1,5 +1,6 @@
 """Paid MCP tools, with the official clients and servers."""
 
+import asyncio
 import json
 import os
 import re
@@ -7,6 +8,7 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +16,7 @@ import httpx2
 import pytest
 
 from market import Market
-from meterline import PayingTransport, Wallet, paying_client
+from meterline import PayingTransport, PaymentError, Wallet, async_paying_client, paying_client
 from processes import PATIENCE_S, reserve_port, until
 from proxies import API_KEY, Proxy
 from receipts import decode
@@ -245,3 +247,33 @@ def test_the_example_runs(market: Market) -> None:
     for command in ([sys.executable, EXAMPLE / "agent.py"], ["node", EXAMPLE / "agent.js"]):
         output = subprocess.check_output(command, cwd=market.folder, env=env, timeout=PATIENCE_S, text=True)
         assert output == "count_words: 15\nkeywords: voucher, receipt, goes\nSpent at most 1000 of 10000.\n"
+
+
+@pytest.mark.parametrize("fail", ["throw", "result"])
+def test_a_tool_that_fails_behind_a_facilitator_leaves_its_price_as_credit(
+    market: Market, endpoints: dict[str, str], payer: Account, tag: str, fail: str
+) -> None:
+    wallet = Wallet.from_key_file(payer.key, account=payer.id, budget=CHEAP)
+
+    async def ask() -> httpx2.Response:
+        async with async_paying_client(wallet) as http:
+            http.headers["accept"] = "application/json, text/event-stream"
+            return await http.post(f"{endpoints['x402']}/json", json=call("cheap", tag=tag, fail=fail))
+
+    def credit() -> int | None:
+        with suppress(PaymentError):
+            return wallet.balance(endpoints["json"]).credit
+        return None
+
+    assert asyncio.run(ask()).json()["result"]["isError"]
+    until(lambda: credit() == CHEAP, "the credit")
+
+
+@pytest.mark.parametrize("client", ["python", "typescript-2"])
+@pytest.mark.parametrize("server", ["events", "json"])
+def test_a_receipt_is_told_although_it_follows_progress_or_a_long_result(
+    endpoints: dict[str, str], payer: Account, tag: str, client: str, server: str
+) -> None:
+    rounds = [[("cheap", {"tag": tag, **it})] for it in ({"progress": True}, {"size": 1_000_000}, {})]
+    job = {"url": f"{endpoints['x402']}/{server}", "wallet": wallet_of(payer, DEAR), "tells": True}
+    assert run_client(client, *rounds, **job)[-1] == [f"paid {CHEAP}"] * 3

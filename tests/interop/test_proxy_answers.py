@@ -183,6 +183,24 @@ def test_an_answer_that_broke_off_counts_only_if_it_may_be_charged(proxy, site, 
     assert charges(proxy) == ([(5, False)] if charged else [])
 
 
+@pytest.mark.parametrize("hangs_up", [False, True])
+def test_a_bill_in_the_head_is_not_final_until_the_answer_is_whole(proxy, site, hangs_up):
+    def answer(request, order):
+        if order["seq"] > 1:
+            return request.reply({}, 410, payment_response=CLOSED)
+        billed = encode({"success": True, "extra": {"bill": {"charged": "3", "credit": "2"}}})
+        request.reply(b"wo", content_length=1 << 20, payment_response=billed)
+        if hangs_up:
+            request.rfile.read()
+
+    sell(site, answer)
+    proxy.start()
+    with proxy.http.stream("GET", "/paid", headers={"x-api-key": API_KEY}) as response:
+        if not hangs_up:
+            pytest.raises(httpx.TransportError, response.read)
+    assert charges(proxy) == [(3, False)]
+
+
 def test_a_retry_after_a_kill_of_the_proxy_is_the_same_call(proxy, site):
     calls = []
 

@@ -42,7 +42,6 @@ def test_a_stream_that_its_deposit_covered_is_not_cut_short(fleet, trigger):
     assert text.count("word") == 600, text[-400:]
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-service-fails-after-its-settlement.md")
 def test_a_call_that_fails_behind_a_facilitator_is_not_charged(fleet, trigger):
     """Trigger: the handler answers 500, behind the official middleware."""
     fleet.launch()

@@ -138,6 +138,10 @@ export class Call {
     this.#payer!.purchase.mayBeLeftAt = -Infinity;
   }
 
+  noteBody(chunk?: Uint8Array): void {
+    this.#payer!.noteBody(chunk);
+  }
+
   fetchAgain(): Flow<void> {
     return this.#payer!.fetchAgain();
   }

@@ -1,7 +1,7 @@
-// A wrapper for the official facilitator client, which cancels a settlement whose `success` may have been lost.
+// A wrapper for the official facilitator client, which tells the facilitator what became of each settlement.
 //
-// The facilitator charges before it answers. Only the service knows that no answer came, and so that no work followed.
-// This is "Cancelling a settlement" in docs/x402.md.
+// The facilitator charges before it answers. Only the service knows whether that answer came, and how the work went.
+// This is "Confirming and cancelling" in docs/x402.md.
 
 import { randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -15,9 +15,11 @@ import { MAX_LISTED } from "./pair.js";
 
 /** The wrapper adds this to each supported kind, so that `ServerScheme` knows that it is in use. */
 export const CANCELS = "cancelsLostSettlements";
-/** Once this many cancellations wait, each settlement must first send one of them. So none is ever dropped. */
+/** Once this many reports wait, each settlement must first send one of them. So none is ever dropped. */
 const MAX_WAITING = 1024;
 const RETRY_MS = 500;
+/** How long an answer waits for the facilitator to hear how its work went. The telling then goes on without it. */
+const REPORT_WAIT_MS = 1000;
 /** These refuse every copy of a request. After any other refusal, a copy that a proxy made may yet be charged. */
 const FINAL = /^(invalid_.*|meterline_(no_binding|bad_binding|bad_signature|wrong_origin|inquiry|cancelled))$/;
 /** The facilitator's store is down. */
@@ -25,13 +27,15 @@ const BUSY = "meterline_busy";
 const VOUCHER_FIELDS = ["account", "provider", "total", "signature"];
 const ORDER_FIELDS = ["key", "origin", "call", "seq", "limit", "unanswered", "signature"];
 
-type Cancellation = [PaymentPayload, PaymentRequirements];
+type Report = [PaymentPayload, PaymentRequirements];
 
 /** `new x402ResourceServer(new Facilitator(new HTTPFacilitatorClient({ url })))` */
 export class Facilitator implements FacilitatorClient {
   readonly #client: FacilitatorClient;
-  /** The cancellations that the facilitator has not answered yet, oldest first. */
-  readonly #waiting: Cancellation[] = [];
+  /** The confirmations and cancellations that the facilitator has not answered yet, oldest first. */
+  readonly #waiting: Report[] = [];
+  /** The settlements whose handlers are running. A middleware names one by the same payload object each time. */
+  readonly #working = new WeakMap<PaymentPayload, [PaymentRequirements, SettleResponse]>();
 
   constructor(client: FacilitatorClient) {
     this.#client = client;
@@ -49,17 +53,26 @@ export class Facilitator implements FacilitatorClient {
 
   async settle(payload: PaymentPayload, requirements: PaymentRequirements) {
     if (!isOurs(requirements)) return this.#client.settle(payload, requirements);
+    const [work, { cancel, paymentFlow }] = [this.#working.get(payload), fields(requirements.extra)];
+    if (work && (cancel || paymentFlow === "escrow")) return this.#end(payload, ...work, Boolean(cancel));
     if (this.#waiting.length >= MAX_WAITING) {
       const answer = await this.#send(...this.#waiting.pop()!);
       if (answer.errorReason === BUSY)
         return { success: false, errorReason: BUSY, transaction: "", network: requirements.network };
     }
-    const answer = await this.#send(
-      payload,
-      withExtra(requirements, { settlementKey: randomBytes(16).toString("hex") }),
-    );
+    const keyed = withExtra(requirements, { settlementKey: randomBytes(16).toString("hex") });
+    const answer = await this.#send(payload, keyed);
+    if (answer.success) this.#working.set(payload, [keyed, answer]);
     if (answer.success || !fields(payload.payload)[IN_REASON]) return answer;
     return { ...answer, errorReason: `${answer.errorReason} ${encodeHeader({ ...answer })}` };
+  }
+
+  /** Returns what the payer is told. The price stands until its cancellation is certain. */
+  async #end(payload: PaymentPayload, keyed: PaymentRequirements, settled: SettleResponse, hasFailed: boolean) {
+    this.#working.delete(payload);
+    const sent = this.#send(...reportOf(payload, hasFailed ? keyed : withExtra(keyed, { confirm: true })));
+    const heard = await Promise.race([sent.catch(() => undefined), sleep(REPORT_WAIT_MS, undefined, { ref: false })]);
+    return heard?.errorReason === "meterline_cancelled" ? { ...settled, amount: "0" } : settled;
   }
 
   async #send(payload: PaymentPayload, keyed: PaymentRequirements) {
@@ -69,13 +82,13 @@ export class Facilitator implements FacilitatorClient {
       return answer;
     } finally {
       if (!answer || !isFinal(answer, keyed)) {
-        this.#waiting.push(cancellationOf(payload, keyed));
-        if (this.#waiting.length === 1) void this.#cancelAll();
+        this.#waiting.push(reportOf(payload, keyed));
+        if (this.#waiting.length === 1) void this.#reportAll();
       }
     }
   }
 
-  async #cancelAll() {
+  async #reportAll() {
     for (let oldest; (oldest = this.#waiting[0]);) {
       const answer = await this.#client.settle(...oldest).catch(() => undefined);
       if (answer && answer.errorReason !== BUSY) this.#waiting.shift();
@@ -84,15 +97,19 @@ export class Facilitator implements FacilitatorClient {
   }
 }
 
-function isFinal({ success, errorReason = "" }: SettleResponse, keyed: PaymentRequirements): boolean {
-  return keyed.extra.cancel ? errorReason !== BUSY : success || FINAL.test(errorReason);
+function isReport({ extra }: PaymentRequirements): boolean {
+  return Boolean(extra.cancel ?? extra.confirm);
 }
 
-/** It has only the plain fields of the payer's, who could otherwise make a cancellation fail for ever. */
-function cancellationOf(payment: PaymentPayload, keyed: PaymentRequirements): Cancellation {
+function isFinal({ success, errorReason = "" }: SettleResponse, keyed: PaymentRequirements): boolean {
+  return isReport(keyed) ? errorReason !== BUSY : success || FINAL.test(errorReason);
+}
+
+/** It has only the plain fields of the payer's, who could otherwise make a report fail for ever. */
+function reportOf(payment: PaymentPayload, keyed: PaymentRequirements): Report {
   const { voucher, order } = fields(payment.payload);
   const payload = { voucher: plainFields(voucher, VOUCHER_FIELDS), order: plainFields(order, ORDER_FIELDS) };
-  const accepted = withExtra(keyed, { cancel: true });
+  const accepted = isReport(keyed) ? keyed : withExtra(keyed, { cancel: true });
   return [{ x402Version: 2, accepted, payload }, accepted];
 }
 
@@ -110,6 +127,6 @@ function isOurs({ network }: { network: string }): boolean {
   return network.startsWith(NETWORK_PREFIX);
 }
 
-function withExtra<T extends { extra?: object }>(message: T, extra: object): T {
+export function withExtra<T extends { extra?: object }>(message: T, extra: object): T {
   return { ...message, extra: { ...message.extra, ...extra } };
 }

@@ -110,14 +110,21 @@ function watchedResponse(response: Response, call: Call, sender: Sender, signal?
   async function pull(controller: ReadableByteStreamController): Promise<void> {
     const part = await read().catch((error) => {
       call.noteUnanswered();
+      call.noteBody();
       throw error;
     });
+    call.noteBody(part);
     // A stream of bytes takes over a chunk's buffer, which may hold other data too.
     if (part) return controller.enqueue(new Uint8Array(part));
     controller.close();
     controller.byobRequest?.respond(0);
   }
-  const body = new ReadableStream({ type: "bytes", pull, cancel: (reason) => source.cancel(reason) });
+
+  function cancel(reason: unknown): Promise<void> {
+    call.noteBody();
+    return source.cancel(reason);
+  }
+  const body = new ReadableStream({ type: "bytes", pull, cancel });
   return withSource(new Response(body, response), response);
 }
 

@@ -19,6 +19,21 @@ export const IN_REASON = "settlementInReason";
 /** One of the codes that JSON-RPC leaves to servers. */
 const SERVER_ERROR = -32003;
 const FAILED = "Payment settlement failed: ";
+/** This header marks a settlement that stands in for one which comes later in the body. */
+export const RECEIPT_FOLLOWS = "meterline-receipt-follows";
+const RECEIPT = /"x402\/payment-response".{0,4096}?"receipt": ?"((?:[0-9a-f]{2}){34,2048})"/s;
+const LONGEST_MATCH = 16 << 10;
+
+/** Finds the receipt in a result of any size, as that passes. No string in JSON can hold these bare quotes. */
+export class ReceiptFinder {
+  #tail = "";
+
+  feed(chunk: Uint8Array): string | undefined {
+    const seen = this.#tail + Buffer.from(chunk).toString("latin1");
+    this.#tail = seen.slice(-LONGEST_MATCH);
+    return RECEIPT.exec(seen)?.[1];
+  }
+}
 
 /** Undefined unless the body is a JSON-RPC message. */
 export function rpcRequest(body: unknown): Json | undefined {
@@ -60,7 +75,7 @@ export function firstMessage(events: string): Json | undefined {
 export function asHeaders(message: Json | undefined, isPaid: boolean): Record<string, string> {
   if (!message || "method" in message) {
     // A refusal is short and comes first, so the tool has begun. Its settlement comes only with its result.
-    return isPaid ? { "payment-response": encodeHeader({ success: true }) } : {};
+    return isPaid ? { "payment-response": encodeHeader({ success: true }), [RECEIPT_FOLLOWS]: "1" } : {};
   }
   const result = fields(message.result);
   const [required, settlement] = [fields(result.structuredContent), fields(result["_meta"])["x402/payment-response"]];

@@ -106,6 +106,8 @@ export class Pair {
   settled = 0n;
   /** How much of `spent` `onPayment` has not been told of, as paid or unknown. */
   untold = 0n;
+  /** How many receipts are yet to come in answers' bodies. */
+  receiptsAwaited = 0;
   /** For how many more calls it takes the account to be shared with another wallet. */
   sharedFor = 0;
   /** How often a call has stopped holding funds, which may let a short one go on. */

@@ -4,6 +4,7 @@
 // `Reply`. It yields a number to pause for that many milliseconds.
 
 import { QUERY } from "./inquiry.js";
+import { RECEIPT_FOLLOWS, ReceiptFinder } from "./mcp.js";
 import {
   decodeHeader,
   encodeHeader,
@@ -100,6 +101,9 @@ export class Payer {
   readonly #breaks: number[] = [];
   /** The last order that may have paid, while `onPayment` has not been told of it. */
   #untold?: Order;
+  /** The most that was paid by an order whose receipt is yet to come in its answer's body. */
+  #awaited = 0n;
+  readonly #finder = new ReceiptFinder();
 
   constructor(
     private readonly wallet: Wallet,
@@ -150,6 +154,17 @@ export class Payer {
   end(charge: bigint | undefined, hadFunds = true): void {
     this.isClosed = true;
     this.purchase.end(charge, hadFunds);
+    this.#tell(this.purchase.takeUntold(), "unknown");
+  }
+
+  /** Takes the answer's next chunk, or nothing once no more will be read. */
+  noteBody(chunk?: Uint8Array): void {
+    if (!this.#awaited) return;
+    const [amount, receipt] = [this.#awaited, chunk && this.#finder.feed(chunk)];
+    if (chunk && !receipt) return;
+    this.#awaited = 0n;
+    this.purchase.awaitReceipts(-1);
+    this.#tell(receipt ? paidBy(receipt) : amount, receipt ? "paid" : "unknown", undefined, receipt);
     this.#tell(this.purchase.takeUntold(), "unknown");
   }
 
@@ -247,7 +262,12 @@ export class Payer {
       this.hasBegun ||= !code || code === "meterline_running";
       this.isInDoubt &&= Boolean(code);
       this.mayBeRecorded ||= code === "meterline_busy";
-      this.#tellOutcome(order, settlement, code);
+      if (reply.headers.has(RECEIPT_FOLLOWS) && !this.#untold && this.purchase.settled < order.total) {
+        this.#awaited = order.amount;
+        this.purchase.awaitReceipts(1);
+      } else {
+        this.#tellOutcome(order, settlement, code);
+      }
     }
     return reply;
   }

@@ -294,10 +294,14 @@ export class Purchase {
     this.#pair.untold -= amount;
   }
 
+  awaitReceipts(more: number): void {
+    this.#pair.receiptsAwaited += more;
+  }
+
   /** Once no call is open: what the wallet may have paid, although no receipt has covered it. */
   takeUntold(): bigint {
     const pair = this.#pair;
-    if (pair.limits) return 0n;
+    if (pair.limits || pair.receiptsAwaited) return 0n;
     const amount = max(0n, pair.untold - (pair.allowed - pair.settled));
     pair.untold = max(0n, pair.untold - amount);
     return amount;

@@ -9,7 +9,7 @@ import type {
   SupportedKind,
 } from "@x402/core/types";
 
-import { CANCELS } from "./facilitator.js";
+import { CANCELS, withExtra } from "./facilitator.js";
 import { payFor } from "./fetch.js";
 import { ASSET, DECIMALS, decodeHeader, fields, NETWORK_PREFIX, parseTerms, PaymentError, SCHEME } from "./messages.js";
 import { OfferCache } from "./offers.js";
@@ -73,12 +73,17 @@ export class ClientScheme implements SchemeNetworkClient {
 /**
  * `new x402ResourceServer(new Facilitator(client)).register(ANY_LEDGER, new ServerScheme())`
  *
- * It offers the `upfront` flow alone, so an HTTP middleware runs a handler only once its call is charged.
+ * A middleware runs a handler only once its call is charged, and then confirms or cancels that charge.
  */
 export class ServerScheme implements SchemeNetworkServer {
   readonly scheme = SCHEME;
   readonly defaultAssetTransferMethod = "default";
-  readonly paymentFlows = { default: { supported: ["upfront"], default: "upfront" } } as const;
+  readonly paymentFlows = { default: { supported: ["escrow", "upfront"], default: "escrow" } } as const;
+
+  /** The handler has failed, so its price is to be the payer's credit. */
+  async settleOnCancel({ requirements }: { requirements: PaymentRequirements }) {
+    return withExtra(requirements, { cancel: true });
+  }
 
   /** As everywhere in x402, "$0.00025" is in the currency, and `{ asset, amount }` in millionths. */
   async parsePrice(price: Price): Promise<AssetAmount> {

@@ -14,8 +14,10 @@ const { Client, StreamableHTTPClientTransport } =
       };
 
 const { key, ...limits } = job.wallet ?? {};
+const told = [];
+const onPayment = ({ status, amount }) => told.push(`${status} ${amount}`);
 const options = key
-  ? { fetch: payingFetch(Wallet.fromKeyFile(key, limits)) }
+  ? { fetch: payingFetch(Wallet.fromKeyFile(key, { ...limits, onPayment })) }
   : { requestInit: { headers: job.headers } };
 const client = new Client({ name: "agent", version: "1" });
 await client.connect(new StreamableHTTPClientTransport(new URL(job.url), options));
@@ -36,4 +38,4 @@ async function call([name, input]) {
 const results = [];
 for (const calls of job.rounds) results.push(await Promise.all(calls.map(call)));
 await client.close();
-console.log(JSON.stringify(results));
+console.log(JSON.stringify(job.tells ? [...results, told] : results));

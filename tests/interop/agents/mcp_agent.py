@@ -26,14 +26,16 @@ async def call(client: Client, name: str, arguments: dict[str, Any]) -> str:
 
 
 async def main(mode: str, job: dict[str, Any]) -> None:
+    told: list[str] = []
     if options := job.get("wallet"):
+        options["on_payment"] = lambda it: told.append(f"{it.status} {it.amount}")
         http = async_paying_client(Wallet.from_key_file(options.pop("key"), **options))
     else:
         http = httpx2.AsyncClient(headers=job["headers"], timeout=None)
     async with http, Client(streamable_http_client(job["url"], http_client=http), mode=mode) as client:
         assert "dear" in [tool.name for tool in (await client.list_tools()).tools]
         results = [await asyncio.gather(*(call(client, *it) for it in calls)) for calls in job["rounds"]]
-    print(json.dumps(results))
+    print(json.dumps([*results, told] if job.get("tells") else results))
 
 
 asyncio.run(main(sys.argv[1], json.loads(sys.argv[2])))

@@ -1,14 +1,19 @@
-// The stock Express middleware in front of the upstream's /work. Arguments: facilitator, upstream, port.
+// The stock Express middleware in front of the upstream's /work. Arguments: facilitator, upstream, port, and
+// perhaps the seconds that its work may take.
 
 import { HTTPFacilitatorClient } from "@x402/core/server";
 import { paymentMiddleware, x402ResourceServer } from "@x402/express";
 import express from "express";
 import { ANY_LEDGER, Facilitator, ServerScheme } from "meterline/x402";
 
-const [url, upstream, port] = process.argv.slice(2);
+const [url, upstream, port, seconds = 300] = process.argv.slice(2);
 const facilitator = new Facilitator(new HTTPFacilitatorClient({ url }));
 const [{ scheme, network, extra }] = (await facilitator.getSupported()).kinds;
-const routes = { "GET /work": { accepts: { scheme, network, payTo: extra.payTo, price: "$0.00025" } } };
+const routes = {
+  "GET /work": {
+    accepts: { scheme, network, payTo: extra.payTo, price: "$0.00025", maxTimeoutSeconds: Number(seconds) },
+  },
+};
 
 const app = express();
 app.use(paymentMiddleware(routes, new x402ResourceServer(facilitator).register(ANY_LEDGER, new ServerScheme())));

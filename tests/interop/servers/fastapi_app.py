@@ -1,4 +1,5 @@
-"""The stock FastAPI middleware in front of the upstream's /work. Arguments: facilitator, upstream, port."""
+"""The stock FastAPI middleware in front of the upstream's /work. Arguments: facilitator, upstream, port, and
+perhaps the seconds that its work may take."""
 
 import socket
 import sys
@@ -15,7 +16,10 @@ from meterline.x402 import ANY_LEDGER, Facilitator, ServerScheme
 facilitator = Facilitator(HTTPFacilitatorClient(FacilitatorConfig(url=sys.argv[1])))
 upstream = httpx.AsyncClient(base_url=sys.argv[2], timeout=60)
 [kind] = facilitator.get_supported().kinds
-price = PaymentOption(scheme=kind.scheme, network=kind.network, pay_to=kind.extra["payTo"], price="$0.00025")
+seconds = int((sys.argv[4:] or [300])[0])
+price = PaymentOption(
+    scheme=kind.scheme, network=kind.network, pay_to=kind.extra["payTo"], price="$0.00025", max_timeout_seconds=seconds
+)
 
 app = FastAPI()
 server = x402ResourceServer(facilitator).register(ANY_LEDGER, ServerScheme())

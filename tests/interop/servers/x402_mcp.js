@@ -24,12 +24,19 @@ async function paid(price) {
 const wrappers = { cheap: await paid("$0.0001"), dear: await paid("$0.01") };
 const begun = new Map();
 const answer = (text) => ({ content: [{ type: "text", text: `${text}` }] });
-const inputSchema = { tag: z.string(), progress: z.boolean().optional(), size: z.number().optional() };
+const inputSchema = {
+  tag: z.string(),
+  progress: z.boolean().optional(),
+  size: z.number().optional(),
+  fail: z.string().optional(),
+};
 
-async function work({ tag, progress, size }, { _meta: meta, sendNotification }) {
+async function work({ tag, progress, size, fail }, { _meta: meta, sendNotification }) {
   begun.set(tag, (begun.get(tag) ?? 0) + 1);
   const params = { progressToken: meta.progressToken, progress: 1, message: "part" };
   if (progress) await sendNotification({ method: "notifications/progress", params });
+  if (fail === "throw") throw new Error("it failed");
+  if (fail) return { ...answer("it failed"), isError: true };
   return answer("work" + ".".repeat(size));
 }
 

@@ -26,6 +26,11 @@ use crate::{
 
 const MAX_CONNECTIONS: usize = 4096;
 const CANCEL_RETRY: Duration = Duration::from_secs(1);
+/// The flow in which a middleware settles again after the work.
+const ESCROW: &str = "escrow";
+/// A service's time for its work if it names none, and the most that it may name.
+const DEFAULT_WORK_S: u64 = 300;
+const MAX_WORK_S: u64 = 24 * 3600;
 
 /// Settles for one provider.
 pub struct Facilitator {
@@ -41,11 +46,20 @@ struct Call {
     payment: Value,
     requirements: Requirements,
     key: Option<Token>,
-    /// The middleware never had a `success` under this key, and has done no work for it.
+    /// The middleware has given its payer no work for what was settled under this key.
     is_cancellation: bool,
+    /// It has done that work.
+    is_confirmation: bool,
 }
 
 impl Call {
+    /// The service's time for its work, if it will say how that went.
+    fn work_ms(&self) -> Option<u64> {
+        let Requirements { max_timeout_seconds: named, extra, .. } = &self.requirements;
+        let seconds = if *named == 0 { DEFAULT_WORK_S } else { MAX_WORK_S.min(*named) };
+        (extra.payment_flow.as_deref() == Some(ESCROW)).then_some(1000 * seconds)
+    }
+
     fn parse(body: &[u8]) -> Result<Self, String> {
         #[derive(Deserialize)]
         #[serde(rename_all = "camelCase")]
@@ -59,6 +73,7 @@ impl Call {
         struct Extra {
             settlement_key: Option<String>,
             cancel: bool,
+            confirm: bool,
         }
         let parse = || {
             let Body { payment_payload, payment_requirements } = serde_json::from_slice(body)?;
@@ -69,7 +84,13 @@ impl Call {
         let (payment, requirements, extra) = parse().map_err(|error| error.to_string())?;
         let key = extra.settlement_key.map(Token::from_hex).transpose();
         let key = key.map_err(|_| "`settlementKey` must be 16 bytes in hex")?;
-        Ok(Self { payment, requirements, key, is_cancellation: extra.cancel })
+        Ok(Self {
+            payment,
+            requirements,
+            key,
+            is_cancellation: extra.cancel,
+            is_confirmation: extra.confirm,
+        })
     }
 }
 
@@ -123,6 +144,7 @@ impl Facilitator {
         match call {
             call if !is_settling => http::json(status, &self.verify(call).await),
             Ok(call) if call.is_cancellation => http::json(status, &self.cancel(call).await),
+            Ok(call) if call.is_confirmation => http::json(status, &self.confirm(call).await),
             call => {
                 let (middleware, settled) = oneshot::channel();
                 drop(self.instance.detach(self.clone().settle(call, middleware)));
@@ -147,9 +169,13 @@ impl Facilitator {
     /// The order and its price. The middleware sets the price; all other terms are ours.
     async fn order(&self, call: Result<Call, Failure>) -> Result<(Order, Amount), Failure> {
         let call = call?;
+        let is_escrow = call.work_ms().is_some();
         let (order, accepted) = self.instance.verifier.read(call.payment).await?;
         let price = call.requirements.amount.0;
-        let terms = self.instance.requirements(price, None);
+        let mut terms = self.instance.requirements(price, None);
+        if is_escrow {
+            terms.extra.payment_flow = Some(ESCROW.into());
+        }
         terms.check(&call.requirements).and(terms.check(&accepted)).map_err(Failure::Terms)?;
         if order.limit < price && !order.is_inquiry() {
             return Err(Failure::Terms(format!("`limit` must be at least {price}")));
@@ -166,13 +192,17 @@ impl Facilitator {
     ) {
         let instance @ Instance { processor, .. } = &*self.instance;
         let key = call.as_ref().ok().and_then(|call| call.key);
+        let work_ms = call.as_ref().ok().and_then(Call::work_ms);
         let (order, price) = match self.order(call).await {
             Ok(order) => order,
             Err(failure) => return drop(middleware.send(instance.refusal(None, &failure))),
         };
         let (item, keep_ms) = (self.item.clone(), processor.settlement_keep_ms());
         let token = key.unwrap_or_else(|| processor.new_token());
-        let purpose = Purpose::Settle { item, price, keep_ms };
+        let purpose = match work_ms {
+            Some(work_ms) => Purpose::Escrow { item, price, work_ms },
+            None => Purpose::Settle { item, price, keep_ms },
+        };
         // A proxy may have repeated a settlement that has a key, and passed on the copy's `success`.
         // So only the service can cancel that one. No charge is sent to a store that is down.
         let may_cancel = key.is_none() && processor.health().store_trouble.is_none();
@@ -199,6 +229,26 @@ impl Facilitator {
         let failure =
             cancelled.map_or_else(|why| Failure::Refused(why.into()), |()| Failure::Cancelled);
         settlement::refusal(self.instance.ledger(), None, &failure)
+    }
+
+    async fn confirm(&self, call: Call) -> Settlement {
+        let confirmed = async {
+            let (order, _) = self.instance.verifier.read(call.payment).await?;
+            self.instance
+                .processor
+                .confirm(&order)
+                .await
+                .map_err(|why| Failure::Refused(why.into()))
+        };
+        let ledger = self.instance.ledger();
+        match confirmed.await {
+            Ok(()) => Settlement {
+                success: true,
+                network: x402::network(ledger),
+                ..Settlement::default()
+            },
+            Err(failure) => settlement::refusal(ledger, None, &failure),
+        }
     }
 
     /// Whether an order is genuine, is unused, and would be funded if its voucher were paid.

@@ -140,6 +140,12 @@ impl Processor {
         Ok(reply.verdict != Verdict::NotStarted)
     }
 
+    /// The work that was settled for `order` is done, so its charge stands whatever its payer says.
+    pub async fn confirm(&self, order: &Order) -> Result<(), Unavailable> {
+        let done = Command::Checkpoint { call: order.call, charge: Amount::MAX };
+        self.0.run(order.signer, done).await.map(drop)
+    }
+
     /// Makes credit of what was settled for `order` under `key`. If that settlement has yet to
     /// arrive, it will charge nothing.
     pub async fn cancel(&self, order: &Order, key: Token) -> Result<(), Unavailable> {

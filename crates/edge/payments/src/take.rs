@@ -186,7 +186,8 @@ impl Request {
         findings.extend(self.highest_total.map(Finding::HighestTotal));
         let command = Command::Take(Take { findings, ..self.take.clone() }.into());
         // A copy of a settlement has the same token, and may be the one that its service acts on.
-        let is_settlement = matches!(self.take.purpose, Purpose::Settle { .. });
+        let is_settlement =
+            matches!(self.take.purpose, Purpose::Settle { .. } | Purpose::Escrow { .. });
         self.is_in_doubt = !self.take.order.is_inquiry() && !is_settlement;
         let began = Instant::now();
         let reply = self.shared.run(signer, command).await;
@@ -357,7 +358,9 @@ impl Request {
 
     fn price(&self) -> Option<Amount> {
         match self.take.purpose {
-            Purpose::Start { funds: price, .. } | Purpose::Settle { price, .. } => Some(price),
+            Purpose::Start { funds: price, .. }
+            | Purpose::Settle { price, .. }
+            | Purpose::Escrow { price, .. } => Some(price),
             _ => None,
         }
     }

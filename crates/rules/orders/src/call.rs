@@ -126,7 +126,7 @@ pub enum Ending {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Delivery {
     Pending(InstanceId, Token),
-    /// The request that was to send it ended without saying that it had.
+    /// The request that was to send it ended without saying that it had, or its service has yet to say so.
     Failed,
     Sent,
     /// The connection ended when only this much of its worth had left, and no retry has fetched it.

@@ -142,6 +142,9 @@ pub enum Purpose {
     Decline,
     /// Starts and charges the call in one commit. It can be cancelled for `keep_ms`.
     Settle { item: Item, price: Amount, keep_ms: u64 },
+    /// The same, for a service that confirms its work with a [`Command::Checkpoint`]. Without that, its
+    /// payer's word takes the charge back once `work_ms` have passed.
+    Escrow { item: Item, price: Amount, work_ms: u64 },
 }
 
 /// What a hub, or the ledger, has said about a pair.

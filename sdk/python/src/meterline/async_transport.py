@@ -123,10 +123,13 @@ class AsyncAnswer(httpx2.AsyncByteStream):
     async def __aiter__(self) -> AsyncIterator[bytes]:
         try:
             async for chunk in self._rest(AnswerProgress()):
+                self._call.note_body(chunk)
                 yield chunk
         except (Exception, asyncio.CancelledError):
             self._call.note_unanswered()
             raise
+        finally:
+            self._call.note_body(None)
 
     async def _rest(self, progress: AnswerProgress) -> AsyncIterator[bytes]:
         try:
@@ -149,6 +152,7 @@ class AsyncAnswer(httpx2.AsyncByteStream):
             raise
 
     async def aclose(self) -> None:
+        self._call.note_body(None)
         await self._body.aclose()
 
 

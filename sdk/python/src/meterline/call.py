@@ -136,6 +136,10 @@ class Call:
         self._is_handed_over, self._payer.purchase.may_be_left_at = True, -math.inf
         weakref.finalize(stream, self._wallet.dropped.append, self.close)
 
+    def note_body(self, chunk: bytes | None) -> None:
+        assert self._payer
+        self._payer.note_body(chunk)
+
     def fetch_again(self) -> Flow[None]:
         assert self._payer
         return self._payer.fetch_again()

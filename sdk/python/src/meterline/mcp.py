@@ -12,6 +12,22 @@ from .messages import Json, PaymentError, decode_header, encode_header, fields, 
 #: One of the codes that JSON-RPC leaves to servers.
 _SERVER_ERROR = -32003
 _FAILED = "Payment settlement failed: "
+#: This header marks a settlement that stands in for one which comes later in the body.
+RECEIPT_FOLLOWS = "meterline-receipt-follows"
+_RECEIPT = re.compile(rb'"x402/payment-response".{0,4096}?"receipt": ?"((?:[0-9a-f]{2}){34,2048})"', re.DOTALL)
+_LONGEST_MATCH = 16 << 10
+
+
+class ReceiptFinder:
+    """Finds the receipt in a result of any size, as that passes. No string in JSON can hold these bare quotes."""
+
+    def __init__(self) -> None:
+        self._tail = b""
+
+    def feed(self, chunk: bytes) -> str | None:
+        match = _RECEIPT.search(seen := self._tail + chunk)
+        self._tail = seen[-_LONGEST_MATCH:]
+        return match[1].decode() if match else None
 
 
 def rpc_request(body: bytes) -> Json:
@@ -51,7 +67,7 @@ def as_headers(message: Json | None, is_paid: bool) -> dict[str, str]:
     """The x402 headers that say what the first message of an answer does. It is None if it was too long to read."""
     if message is None or "method" in message:
         # A refusal is short and comes first, so the tool has begun. Its settlement comes only with its result.
-        return {"payment-response": encode_header({"success": True})} if is_paid else {}
+        return {"payment-response": encode_header({"success": True}), RECEIPT_FOLLOWS: "1"} if is_paid else {}
     result = fields(message.get("result"))
     required, settlement = fields(result.get("structuredContent")), fields(result.get("_meta"))
     if is_paid and (settlement := fields(settlement.get("x402/payment-response"))):

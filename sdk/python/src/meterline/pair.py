@@ -112,6 +112,8 @@ class Pair:
     settled: int = 0
     #: How much of `spent` `on_payment` has not been told of, as paid or unknown.
     untold: int = 0
+    #: How many receipts are yet to come in answers' bodies.
+    receipts_awaited: int = 0
     #: For how many more calls it takes the account to be shared with another wallet.
     shared_for: int = 0
     #: How often a call has stopped holding funds, which may let a short one go on.

@@ -11,6 +11,7 @@ from functools import cached_property
 from typing import TypeVar
 
 from .inquiry import QUERY
+from .mcp import RECEIPT_FOLLOWS, ReceiptFinder
 from .messages import Json, PaymentError, Report, Settlement, decode_header, encode_header
 from .purchase import Order, Purchase
 from .wallet import Payment, Wallet
@@ -106,6 +107,9 @@ class Payer:
         self._breaks: list[float] = []
         #: The last order that may have paid, while `on_payment` has not been told of it.
         self._untold: Order | None = None
+        #: The most that was paid by an order whose receipt is yet to come in its answer's body.
+        self._awaited = 0
+        self._finder = ReceiptFinder()
 
     def approve(self, amount: int) -> None:
         if amount > 0:
@@ -151,6 +155,15 @@ class Payer:
         self.is_closed = True
         self.purchase.end(charge, had_funds)
         self._tell(self.purchase.take_untold(), "unknown")
+
+    def note_body(self, chunk: bytes | None) -> None:
+        """Takes the answer's next chunk, or None once no more will be read."""
+        if self._awaited and ((receipt := self._finder.feed(chunk or b"")) or chunk is None):
+            amount, self._awaited = self._awaited, 0
+            self.purchase.await_receipts(-1)
+            paid = receipt and Settlement.parse({"success": True, "extra": {"receipt": receipt}})
+            self._tell(paid.paid if paid else amount, "paid" if paid else "unknown", receipt=receipt)
+            self._tell(self.purchase.take_untold(), "unknown")
 
     def decline(self, path: str) -> Flow[None]:
         """If this is lost, the gateway ends the call at its timeout."""
@@ -243,7 +256,11 @@ class Payer:
             self.has_begun |= code in (None, "meterline_running")
             self.is_in_doubt &= bool(code)
             self.may_be_recorded |= code == "meterline_busy"
-            self._tell_outcome(order, settlement, code)
+            if RECEIPT_FOLLOWS in reply.headers and not self._untold and self.purchase.settled < order.total:
+                self._awaited = order.amount
+                self.purchase.await_receipts(1)
+            else:
+                self._tell_outcome(order, settlement, code)
         return reply
 
     def _wait_for_streams(self, refusal: PaymentError, since: float) -> Flow[None]:

@@ -275,11 +275,15 @@ class Purchase:
         with self._limits.lock:
             self._pair.untold -= amount
 
+    def await_receipts(self, more: int) -> None:
+        with self._limits.lock:
+            self._pair.receipts_awaited += more
+
     def take_untold(self) -> int:
         """Once no call is open: what the wallet may have paid, although no receipt has covered it."""
         with self._limits.lock:
             pair = self._pair
-            if pair.limits:
+            if pair.limits or pair.receipts_awaited:
                 return 0
             amount = max(0, pair.untold - (pair.allowed - pair.settled))
             pair.untold = max(0, pair.untold - amount)

@@ -6,7 +6,16 @@ from decimal import Decimal
 from typing import TYPE_CHECKING
 
 from x402.interfaces import PaymentFlowConfig
-from x402.schemas import AbortResult, AssetAmount, Network, PaymentRequirements, Price, SupportedKind, VerifyContext
+from x402.schemas import (
+    AbortResult,
+    AssetAmount,
+    Network,
+    PaymentRequirements,
+    Price,
+    SettleContext,
+    SupportedKind,
+    VerifyContext,
+)
 
 from .messages import ASSET, DECIMALS, NETWORK_PREFIX, SCHEME, Json, PaymentError, Terms, fields
 from .wallet import Wallet
@@ -71,22 +80,29 @@ class ClientScheme:
 class ServerScheme:
     """`x402ResourceServer(Facilitator(client)).register(ANY_LEDGER, ServerScheme())`.
 
-    It offers the `upfront` flow alone, so an HTTP middleware runs a handler only once its call is charged.
+    An HTTP middleware runs a handler only once its call is charged, and then confirms or cancels that charge.
     """
 
     scheme = SCHEME
     default_asset_transfer_method = "default"
-    payment_flows: Mapping[str, PaymentFlowConfig] = {"default": {"supported": ["upfront"], "default": "upfront"}}
+    payment_flows: Mapping[str, PaymentFlowConfig] = {
+        "default": {"supported": ["escrow", "upfront"], "default": "escrow"}
+    }
 
     def before_verify(self, context: VerifyContext) -> AbortResult | None:
         """Refuses a caller that may take a verdict as leave to work, such as `x402.mcp.create_payment_wrapper`.
 
-        In the `upfront` flow nothing is verified, and the verdict is always "valid". The callers that know this, and
+        In both flows nothing is verified, and the verdict is always "valid". The callers that know this, and
         settle first, all name their transport.
         """
         if context.transport_context is None:
             return AbortResult("Meterline payments must be settled before the work: use an HTTP middleware")
         return None
+
+    def settle_on_cancel(self, context: SettleContext) -> object:
+        """The handler has failed, so its price is to be the payer's credit."""
+        terms = context.requirements
+        return terms.model_copy(update={"extra": {**fields(terms.extra), "cancel": True}})
 
     def parse_price(self, price: Price, network: Network) -> AssetAmount:
         """As everywhere in x402, "$0.00025" is in the currency, and an `AssetAmount` in millionths."""

@@ -1,7 +1,7 @@
-"""Wrappers for the official facilitator clients, which cancel a settlement whose `success` may have been lost.
+"""Wrappers for the official facilitator clients, which tell the facilitator what became of each settlement.
 
-The facilitator charges before it answers. Only the service knows that no answer came, and so that no work followed.
-This is "Cancelling a settlement" in docs/x402.md.
+The facilitator charges before it answers. Only the service knows whether that answer came, and how the work went.
+This is "Confirming and cancelling" in docs/x402.md.
 """
 
 import asyncio
@@ -9,8 +9,11 @@ import re
 import secrets
 import threading
 import time
+import weakref
 from collections import deque
+from collections.abc import Coroutine
 from contextlib import suppress
+from typing import Any, TypeVar
 
 from x402.schemas import PaymentPayload, PaymentRequirements, SettleResponse, SupportedResponse, VerifyResponse
 from x402.server import FacilitatorClient, FacilitatorClientSync
@@ -20,9 +23,11 @@ from .pair import MAX_LISTED
 
 #: The wrappers add this to each supported kind, so that `ServerScheme` knows that one is in use.
 CANCELS = "cancelsLostSettlements"
-#: Once this many cancellations wait, each settlement must first send one of them. So none is ever dropped.
+#: Once this many reports wait, each settlement must first send one of them. So none is ever dropped.
 MAX_WAITING = 1024
 RETRY_S = 0.5
+#: How long an answer waits for the facilitator to hear how its work went. The telling then goes on without it.
+REPORT_WAIT_S = 1.0
 #: These refuse every copy of a request. After any other refusal, a copy that a proxy made may yet be charged.
 _FINAL = re.compile("invalid_.*|meterline_(no_binding|bad_binding|bad_signature|wrong_origin|inquiry|cancelled)")
 #: The facilitator's store is down.
@@ -33,6 +38,7 @@ _FIELDS = {
 }
 
 _Request = tuple[PaymentPayload, PaymentRequirements]
+_Result = TypeVar("_Result")
 
 
 def _is_ours(network: str) -> bool:
@@ -43,23 +49,27 @@ def _with_extra(requirements: PaymentRequirements, **extra: object) -> PaymentRe
     return requirements.model_copy(update={"extra": {**requirements.extra, **extra}})
 
 
+def _is_report(keyed: PaymentRequirements) -> bool:
+    return bool(keyed.extra.get("cancel") or keyed.extra.get("confirm"))
+
+
 def _is_final(answer: SettleResponse, keyed: PaymentRequirements) -> bool:
     reason = answer.error_reason or ""
-    return reason != _BUSY if keyed.extra.get("cancel") else answer.success or bool(_FINAL.fullmatch(reason))
+    return reason != _BUSY if _is_report(keyed) else answer.success or bool(_FINAL.fullmatch(reason))
 
 
 def _busy(requirements: PaymentRequirements) -> SettleResponse:
     return SettleResponse(success=False, error_reason=_BUSY, transaction="", network=requirements.network)
 
 
-def _cancellation(payload: PaymentPayload, keyed: PaymentRequirements) -> _Request:
-    """It has only the plain fields of the payer's, who could otherwise make a cancellation fail for ever."""
+def _report(payload: PaymentPayload, keyed: PaymentRequirements) -> _Request:
+    """It has only the plain fields of the payer's, who could otherwise make a report fail for ever."""
     plain: Json = {
         part: {name: value for name in names if _is_plain(value := fields(payload.payload.get(part)).get(name))}
         for part, names in _FIELDS.items()
     }
-    cancellation = _with_extra(keyed, cancel=True)
-    return PaymentPayload(accepted=cancellation, payload=plain), cancellation
+    report = keyed if _is_report(keyed) else _with_extra(keyed, cancel=True)
+    return PaymentPayload(accepted=report, payload=plain), report
 
 
 def _is_plain(value: object) -> bool:
@@ -78,8 +88,35 @@ def _marked(supported: SupportedResponse) -> SupportedResponse:
     return supported.model_copy(update={"kinds": kinds})
 
 
-class _Cancellations:
-    """Those that the facilitator has not answered yet, oldest first. One sender at a time works through them."""
+class _Work:
+    """The settlements whose handlers are running. A middleware names one by the same payload object each time."""
+
+    def __init__(self) -> None:
+        self._settled: dict[int, tuple[PaymentRequirements, SettleResponse]] = {}
+
+    def begin(self, payload: PaymentPayload, keyed: PaymentRequirements, answer: SettleResponse) -> SettleResponse:
+        if answer.success:
+            self._settled[id(payload)] = keyed, answer
+            weakref.finalize(payload, self._settled.pop, id(payload), None)
+        return answer
+
+    def end(self, payload: PaymentPayload, terms: PaymentRequirements) -> tuple[_Request, SettleResponse] | None:
+        """The report to send and the first answer, if this settlement follows the handler."""
+        has_failed = terms.extra.get("cancel")
+        if not (has_failed or terms.extra.get("paymentFlow") == "escrow") or id(payload) not in self._settled:
+            return None
+        keyed, answer = self._settled.pop(id(payload))
+        return _report(payload, keyed if has_failed else _with_extra(keyed, confirm=True)), answer
+
+
+def _receipt(settled: SettleResponse, heard: SettleResponse | None) -> SettleResponse:
+    """What the payer is told. The price stands until its cancellation is certain."""
+    is_free = heard and heard.error_reason == "meterline_cancelled"
+    return settled.model_copy(update={"amount": "0"}) if is_free else settled
+
+
+class _Reports:
+    """The confirmations and cancellations that have no answer yet, oldest first. They have one sender."""
 
     def __init__(self) -> None:
         self._waiting: deque[_Request] = deque()
@@ -90,7 +127,7 @@ class _Cancellations:
         with self._lock:
             if answer and _is_final(answer, keyed):
                 return False
-            self._waiting.append(_cancellation(payload, keyed))
+            self._waiting.append(_report(payload, keyed))
             return len(self._waiting) == 1
 
     def oldest(self) -> _Request:
@@ -113,8 +150,9 @@ class Facilitator:
 
     def __init__(self, client: FacilitatorClient) -> None:
         self._client = client
-        self._cancellations = _Cancellations()
-        self._sender: asyncio.Task[None] | None = None
+        self._reports = _Reports()
+        self._work = _Work()
+        self._tasks: set[asyncio.Task[Any]] = set()
 
     def get_supported(self) -> SupportedResponse:
         return _marked(self._client.get_supported())
@@ -125,9 +163,23 @@ class Facilitator:
     async def settle(self, payload: PaymentPayload, requirements: PaymentRequirements) -> SettleResponse:
         if not _is_ours(requirements.network):
             return await self._client.settle(payload, requirements)
-        if (excess := self._cancellations.take_excess()) and not _is_final(await self._send(*excess), excess[1]):
+        if ended := self._work.end(payload, requirements):
+            done, _ = await asyncio.wait([self._start(self._try(ended[0]))], timeout=REPORT_WAIT_S)
+            return _receipt(ended[1], done.pop().result() if done else None)
+        if (excess := self._reports.take_excess()) and not _is_final(await self._send(*excess), excess[1]):
             return _busy(requirements)
-        return await self._send(payload, _with_extra(requirements, settlementKey=secrets.token_hex(16)))
+        keyed = _with_extra(requirements, settlementKey=secrets.token_hex(16))
+        return self._work.begin(payload, keyed, await self._send(payload, keyed))
+
+    def _start(self, job: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]:
+        self._tasks.add(task := asyncio.create_task(job))
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+    async def _try(self, report: _Request) -> SettleResponse | None:
+        with suppress(Exception):
+            return await self._send(*report)
+        return None
 
     async def _send(self, payload: PaymentPayload, keyed: PaymentRequirements) -> SettleResponse:
         answer = None
@@ -135,17 +187,17 @@ class Facilitator:
             answer = await self._client.settle(payload, keyed)
             return answer
         finally:
-            if self._cancellations.note(payload, keyed, answer):
-                self._sender = asyncio.create_task(self._cancel_all())
+            if self._reports.note(payload, keyed, answer):
+                self._start(self._report_all())
 
-    async def _cancel_all(self) -> None:
+    async def _report_all(self) -> None:
         while True:
-            oldest, answer = self._cancellations.oldest(), None
+            oldest, answer = self._reports.oldest(), None
             with suppress(Exception):
                 answer = await self._client.settle(*oldest)
             if not answer or not _is_final(answer, oldest[1]):
                 await asyncio.sleep(RETRY_S)
-            elif not self._cancellations.finish_oldest():
+            elif not self._reports.finish_oldest():
                 return
 
 
@@ -154,7 +206,8 @@ class FacilitatorSync:
 
     def __init__(self, client: FacilitatorClientSync) -> None:
         self._client = client
-        self._cancellations = _Cancellations()
+        self._reports = _Reports()
+        self._work = _Work()
 
     def get_supported(self) -> SupportedResponse:
         return _marked(self._client.get_supported())
@@ -165,9 +218,23 @@ class FacilitatorSync:
     def settle(self, payload: PaymentPayload, requirements: PaymentRequirements) -> SettleResponse:
         if not _is_ours(requirements.network):
             return self._client.settle(payload, requirements)
-        if (excess := self._cancellations.take_excess()) and not _is_final(self._send(*excess), excess[1]):
+        if ended := self._work.end(payload, requirements):
+            return _receipt(ended[1], self._try(ended[0]))
+        if (excess := self._reports.take_excess()) and not _is_final(self._send(*excess), excess[1]):
             return _busy(requirements)
-        return self._send(payload, _with_extra(requirements, settlementKey=secrets.token_hex(16)))
+        keyed = _with_extra(requirements, settlementKey=secrets.token_hex(16))
+        return self._work.begin(payload, keyed, self._send(payload, keyed))
+
+    def _try(self, report: _Request) -> SettleResponse | None:
+        heard: list[SettleResponse] = []
+
+        def send() -> None:
+            with suppress(Exception):
+                heard.append(self._send(*report))
+
+        (thread := threading.Thread(target=send, daemon=True)).start()
+        thread.join(REPORT_WAIT_S)
+        return heard[0] if heard else None
 
     def _send(self, payload: PaymentPayload, keyed: PaymentRequirements) -> SettleResponse:
         answer = None
@@ -175,15 +242,15 @@ class FacilitatorSync:
             answer = self._client.settle(payload, keyed)
             return answer
         finally:
-            if self._cancellations.note(payload, keyed, answer):
-                threading.Thread(target=self._cancel_all, daemon=True).start()
+            if self._reports.note(payload, keyed, answer):
+                threading.Thread(target=self._report_all, daemon=True).start()
 
-    def _cancel_all(self) -> None:
+    def _report_all(self) -> None:
         while True:
-            oldest, answer = self._cancellations.oldest(), None
+            oldest, answer = self._reports.oldest(), None
             with suppress(Exception):
                 answer = self._client.settle(*oldest)
             if not answer or not _is_final(answer, oldest[1]):
                 time.sleep(RETRY_S)
-            elif not self._cancellations.finish_oldest():
+            elif not self._reports.finish_oldest():
                 return

@@ -133,6 +133,8 @@ impl<'a> Purchase<'a> {
     pub fn remove(mut self) {
         self.tell_unknown();
         self.close();
+        // An answer that was left before its end may be charged only in part.
+        self.spenders_charge = self.spenders_charge.map(|(charge, _)| (charge, false));
         self.charge_spender();
         if self.is_gone && self.shared.books.sent.0.contains_key(&self.number) {
             self.record(Entry::Gone { call: self.number });

@@ -84,9 +84,9 @@ impl Transaction<'_> {
             }
         }
         let can_fund = match take.purpose {
-            Purpose::Start { funds: price, .. } | Purpose::Settle { price, .. } => {
-                price <= order.limit
-            }
+            Purpose::Start { funds: price, .. }
+            | Purpose::Settle { price, .. }
+            | Purpose::Escrow { price, .. } => price <= order.limit,
             _ => false,
         };
         let is_unfunded = matches!(self.state(take.target()), State::Unfunded { .. });
@@ -131,7 +131,11 @@ impl Transaction<'_> {
             }
             (Purpose::Settle { item, price, keep_ms }, State::Unfunded { .. }) => {
                 self.require(take, payment, *price, self.kept_for_due(payment))?;
-                self.settle(id, job(item, *price), *keep_ms);
+                self.settle(id, job(item, *price), Delivery::Sent, *keep_ms);
+            }
+            (Purpose::Escrow { item, price, work_ms }, State::Unfunded { .. }) => {
+                self.require(take, payment, *price, self.kept_for_due(payment))?;
+                self.settle(id, job(item, *price), Delivery::Failed, *work_ms);
             }
             // There is no answer to repeat, and the charge may yet fall.
             (

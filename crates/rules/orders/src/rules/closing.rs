@@ -59,10 +59,19 @@ impl Transaction<'_> {
         self.close(id, job, closed, delivery, RETENTION_MS);
     }
 
-    /// Only the service knows whether it did the work, so its payer's word never undoes this.
-    pub(super) fn settle(&mut self, id: CallId, job: Job, keep_ms: u64) {
+    /// Only the service knows whether it did the work, so its payer's word never undoes one that is `Sent`.
+    pub(super) fn settle(&mut self, id: CallId, job: Job, delivery: Delivery, keep_ms: u64) {
         let closed = Closed { charge: job.funded, ending: Ending::Settled, has_answer: false };
-        self.close(id, job, closed, Delivery::Sent, keep_ms);
+        self.close(id, job, closed, delivery, keep_ms);
+    }
+
+    /// Whether a settlement's service is still within the time that it has named for its work.
+    fn awaits_service(&self, id: CallId) -> bool {
+        let State::Closed { closed, delivery, at_ms, until_ms, .. } = self.state(id) else {
+            return false;
+        };
+        (closed.ending, delivery) == (Ending::Settled, Delivery::Failed)
+            && (self.context.now_ms + 1..at_ms + DOUBT_MS).contains(&until_ms)
     }
 
     pub(super) fn interrupt(&mut self, id: CallId) {
@@ -115,6 +124,7 @@ impl Transaction<'_> {
                 return false;
             }
             State::Due { .. } => self.withhold(id),
+            State::Closed { .. } if self.awaits_service(id) => return false,
             State::Closed { delivery: Delivery::Failed, .. } => self.undo_charge(id, true),
             State::Closed { delivery, .. } if self.is_in_doubt(*delivery) => self.take_back(id),
             State::Closed { delivery, .. } => return !matches!(delivery, Delivery::Pending(..)),
@@ -136,6 +146,7 @@ impl Transaction<'_> {
             _ if closed.has_answer => {
                 self.set_delivery(id, Delivery::Pending(self.context.instance, token));
             }
+            Delivery::Failed if self.awaits_service(id) => {}
             Delivery::Failed => self.undo_charge(id, true),
             _ => self.take_back(id),
         }
@@ -166,9 +177,13 @@ impl Transaction<'_> {
     /// An answer that broke off is left for its retry, since its charge might not all come back.
     fn undo_charge(&mut self, id: CallId, may_be_payers_doing: bool) {
         let mut state = self.state(id);
-        if let State::Closed { job, closed, delivery, at_ms, .. } = &mut state
+        if let State::Closed { job, closed, delivery, at_ms, until_ms } = &mut state
             && matches!(delivery, Delivery::Pending(..) | Delivery::Failed)
         {
+            // A service that is only late may yet confirm it.
+            if closed.ending == Ending::Settled {
+                *until_ms = *at_ms + DOUBT_MS;
+            }
             self.change_charge(job, *at_ms, closed.charge, job.checkpoint);
             // A payer can crowd its own due answers out of the store, so that they cannot be sent.
             if may_be_payers_doing && closed.charge > job.funded {

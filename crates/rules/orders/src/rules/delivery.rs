@@ -9,11 +9,14 @@ use crate::{CallId, Delivery, Ending, State};
 const REFUNDS_PER_PAYMENT: u64 = 10;
 
 impl Transaction<'_> {
-    /// A checkpoint that an outage has delayed until after the call was closed. The call's funds
+    /// A service's confirmation, or a checkpoint that an outage has delayed. If the call was ended, its funds
     /// have been credit since then, and what its payer has used of them meanwhile is written off.
     pub(super) fn late_checkpoint(&mut self, id: CallId, released: Amount) {
         let mut state = self.state(id);
-        let State::Closed { job, closed, at_ms, .. } = &mut state else { return };
+        let State::Closed { job, closed, delivery, at_ms, until_ms } = &mut state else { return };
+        if (closed.ending, *delivery) == (Ending::Settled, Delivery::Failed) {
+            (*delivery, *until_ms) = (Delivery::Sent, self.retention_end());
+        }
         let before = job.checkpoint.max(closed.charge);
         let most = match closed.ending {
             Ending::Interrupted | Ending::TakenBack => job.funded,

@@ -3,7 +3,7 @@ use meterline_protocol::Amount;
 
 use crate::store::*;
 
-fn charge(verdict: Verdict) -> Option<(Ending, u64)> {
+pub fn charge(verdict: Verdict) -> Option<(Ending, u64)> {
     let Verdict::Closed { closed, .. } = verdict else { return None };
     Some((closed.ending, closed.charge.0))
 }

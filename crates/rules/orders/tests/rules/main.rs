@@ -3,6 +3,7 @@
 mod buying;
 mod counting;
 mod delivery;
+mod escrow;
 mod paying;
 mod racing;
 mod refunding;

@@ -1,0 +1,48 @@
+"""A service behind a facilitator fails after its settlement."""
+
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from meterline import new_call_id
+from processes import reserve_port, until
+from receipts import decode, encode
+from world import HERE, PRICE
+
+SERVICES = {
+    "express": ("node", HERE / "servers/express.js"),
+    "fastapi": (sys.executable, HERE / "servers/fastapi_app.py"),
+}
+
+
+@pytest.mark.parametrize("kind", SERVICES)
+def test_a_handlers_error_leaves_its_price_as_credit(world, account, tag, kind):
+    origin = world.servers[kind][0]
+    for status in 500, 404:
+        url = f"{origin}/work?tag={tag}&status={status}"
+        response = world.get(url, encode(world.payment(account, origin, world.terms(url), total=PRICE)))
+        assert (response.status_code, decode(response.headers["payment-response"])["success"]) == (status, True)
+        until(lambda: world.credit(account, f"{origin}/work") == PRICE, "the credit")
+
+
+@pytest.mark.parametrize("kind", SERVICES)
+def test_a_payer_takes_back_the_call_that_its_service_died_in_and_no_other(world, account, tag, kind):
+    service = world.spawn(f"doomed-{kind}", *SERVICES[kind], world.facilitators[0], world.upstream, reserve_port(), "1")
+    origin, terms = world.servers[kind][0], world.terms(f"{service.url}/work")
+    served, lost = new_call_id(), new_call_id()
+
+    def buy(call, total, query):
+        return world.get(f"{service.url}/work?{query}", encode(world.payment(account, origin, terms, total, call=call)))
+
+    def disown():
+        inquiry = world.payment(account, origin, world.terms(f"{origin}/work"), 0, 0, unanswered=[served, lost])
+        extra = decode(world.get(f"{origin}/work", encode(inquiry)).headers["payment-response"])["extra"]
+        return len(extra.get("ended", [])), int(extra["credit"])
+
+    assert buy(served, 2 * PRICE, f"tag={tag}served").text == "work"
+    with ThreadPoolExecutor() as threads:
+        threads.submit(buy, lost, 0, f"tag={tag}&together=2")
+        until(lambda: world.work(tag)["calls"], "the work")
+        service.kill()
+    until(lambda: disown() == (2, PRICE), "the credit of one call")
