@@ -286,6 +286,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A gateway whose whole machine was restored to a recent snapshot served from old books](bug-new-machine-restored-with-its-store.md) | That of [the marks](marks.md) |
 | [One malformed field in a settlement hid a charge from the proxy](bug-new-malformed-field-hides-a-charge.md) | None. |
 | [Thousands of providers that had each paid themselves once stalled an established provider on a thread](bug-new-many-names-with-a-rate-of-one.md) | An established provider's rate is looked up before each turn too, and one that waits is kept in a second map. While a queue lasts, the lightest callers may wait twice as long. The effect on speed has not been measured. |
+| [A wallet called a payment unknown although its receipt came](bug-new-mcp-receipt-is-told-as-unknown.md) | The wallet searches such a result as it passes. |
 | [A member never joined a new count at a hub that it had retired, so its lost answer was never decided](bug-new-member-at-a-retired-hub.md) | None. |
 | [Far below the cap, a member left one of two parallel payments pending](bug-new-member-at-the-cap-with-room.md) | A payment may ask the holder more than once. |
 | [A member and its backup, both running, each sold the whole cap](bug-new-member-beside-its-backup.md) | A member whose backup has made a sale gets no more allowance, even while it runs. If the backup's clock is behind that of an earlier restore, it is refused, and must be restored again once the clock is right. |
@@ -359,6 +360,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A restored or replaced machine renewed the proxy's budgets](bug-new-proxy-budget-is-renewed-with-its-machine.md) | Proxies that share an account need different paths for new folders. Their vouchers are signed with `ed25519-dalek`. |
 | [A restart made the proxy pay a provider that had sent a false bill](bug-new-proxy-forgets-a-false-bill.md) | To pay that provider again takes `--forgive`. |
 | [The proxy counted charged calls as free, and free ones as charged](bug-new-proxy-guesses-a-keys-charge.md) | A call that a balancer turns away after its order has left counts against its key, as does the first call of a route that has become free. |
+| [The proxy listed a call as charged in full before its answer was whole](bug-new-proxy-takes-a-head-for-the-charge.md) | None. |
 | [Python gave up a lost answer after 5 s, so the caller's retry paid again](bug-new-python-gives-up-a-lost-answer-early.md) | A call whose answer was lost can take a minute to fail, whatever its timeouts. |
 | [After a broken connection, Python ignored the caller's timeout](bug-new-python-polls-past-its-timeout.md) | A call that times out so may still be charged, like any other that times out. |
 | [After one flipped bit, a read returned a signed receipt for a false total](bug-new-read-of-a-damaged-row.md) | Each pair and each account takes 8 more bytes of memory, which is 400 MB for 50 million pairs; an accepted voucher computes four short checksums, and the effect on speed was not measured; a replica that finds a damaged row exits. |
@@ -406,6 +408,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A running replica did not notice that one of its files was gone, so its next restart lost data](bug-new-scrub-misses-a-missing-file.md) | None. |
 | [A second `declare-lost` undoes the first](bug-new-second-declaration-undoes-the-first.md) | none |
 | [While the ledger was away, a payer was served as another account](bug-new-served-as-another-account.md) | While the ledger is away, an account that has never paid this provider cannot spend its key's credit unless it pays something. It gets `meterline_busy`. |
+| [A call that failed behind a facilitator stayed charged](bug-new-service-fails-after-its-settlement.md) | A second request to the facilitator and a second commit for each call. Its answer waits up to a second for them. |
 | [A `gate.toml` in Windows-1252 lost a route's price](bug-new-settings-in-another-encoding.md) | none. |
 | [The watcher spent the whole hot key on settling, and then could not present at another hub](bug-new-settling-empties-the-hot-key.md) | With 50 fees or fewer on the hot key, reserved receipts wait until it is given more, or until their payers take their refunds. |
 | [If every replica of five had a cut link, the clients of one follower could wait for the whole cut](bug-new-several-cut-links.md) | While a link is cut, a third replica carries that follower's log and commands too. The protocol between replicas has two more kinds of stream, and a replica takes a peer's word for whose stream it passes on. |
