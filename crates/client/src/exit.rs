@@ -297,7 +297,7 @@ impl Client {
     /// Freezes the account's hub if need be, waits while providers present their receipts, and has
     /// the owner paid all that is left. Returns what that was. Any key that can pay the fee will do.
     pub async fn refund(&self, key: &SecretKey, account: AccountId) -> Result<Amount, Error> {
-        let opened = self.account(account).await?.opened;
+        self.account(account).await?;
         let freeze = self.freeze(key, account.hub).await?;
         self.ledger().reach(freeze.closes).await?;
         let hub = self.hub(account.hub).await?;
@@ -305,22 +305,28 @@ impl Client {
         if hub.has_paid_out() {
             return Ok(Amount::ZERO);
         }
-        let mut proof = Proof::default();
-        if freeze.root.is_some_and(|root| opened <= root.seen) {
-            proof = self.account_leaves(&hub, &[account.index]).await?.items.remove(0).proof;
+        let (info, mut found) = (self.account(account).await?, None);
+        if freeze.root.is_some_and(|root| info.opened <= root.seen) {
+            found = self.account_leaves(&hub, &[account.index]).await?.items.pop();
         }
-        Ok(self.send_refund(key, &hub, account, proof, &OnceCell::new()).await?.refunded)
+        Ok(self.send_refund(key, &hub, info, found, &OnceCell::new()).await?.refunded)
     }
 
     /// Sends a refund, and first settles each receipt of the account that a provider has reserved.
+    /// It spends no fee on an account that has nothing left, since another may need that fee.
     pub(crate) async fn send_refund(
         &self,
         key: &SecretKey,
         hub: &HubInfo,
-        account: AccountId,
-        leaf: Proof<AccountLeaf>,
+        info: AccountInfo,
+        found: Option<ProvenLeaf<AccountLeaf>>,
         reservations: &OnceCell<Reservations>,
     ) -> Result<WoundUp, Error> {
+        let spent = found.as_ref().and_then(|it| it.leaf).unwrap_or_default().spent;
+        if info.deposited.saturating_sub(spent) <= info.withdrawn {
+            return Ok(WoundUp::default());
+        }
+        let (account, leaf) = (info.id, found.map_or_else(Proof::default, |it| it.proof));
         let mut claimed = Amount::ZERO;
         let refund = Action::Refund { account, proof: leaf.clone() };
         let mut outcome = self.ledger().execute(key, refund.clone()).await;

@@ -8,7 +8,7 @@ use std::iter::Sum;
 
 use futures_util::future::join_all;
 use meterline_protocol::{
-    AccountId, AccountIndex, Amount, Height, HubId, Proof, ProviderId, SecretKey,
+    AccountId, AccountIndex, Amount, Height, HubId, ProviderId, SecretKey,
     hub::{Finding, Party, Query, Retirement},
     ledger::{Action, ClaimRow, Effect, Failure, HubInfo},
 };
@@ -122,14 +122,9 @@ impl Client {
         let mut leaves = leaves.into_iter();
         let mut refunds = Vec::new();
         for &index in accounts {
-            let found = leaves.next();
-            let spent = found.as_ref().and_then(|it| it.leaf).unwrap_or_default().spent;
             let account = AccountId { hub: hub.id, index };
             let info = self.account(account).await?;
-            if info.deposited.saturating_sub(spent) > info.withdrawn {
-                let proof = found.map_or_else(Proof::default, |it| it.proof);
-                refunds.push(self.send_refund(key, hub, account, proof, reservations));
-            }
+            refunds.push(self.send_refund(key, hub, info, leaves.next(), reservations));
         }
         total(join_all(refunds).await)
     }

@@ -74,6 +74,9 @@ async fn exit_pays_a_provider_exactly_and_only_once() {
         tokio::join!(refund(0), refund(1)),
         (Ok(DEPOSIT - Amount(7)), Ok(DEPOSIT - Amount(10)))
     );
+    let before = shop.fee_money().await;
+    assert_eq!(refund(0).await, Ok(Amount::ZERO));
+    assert_eq!(shop.fee_money().await, before, "a fee was spent on an account with nothing left");
     for refunded in [DEPOSIT - Amount(10), Amount::ZERO] {
         let exit: Value =
             serde_json::from_str(&shop.run("exit --account 0/2 --json").await).unwrap();

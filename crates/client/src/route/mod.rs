@@ -14,6 +14,7 @@ mod tries;
 mod zone;
 
 use std::{
+    collections::VecDeque,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -25,6 +26,7 @@ use meterline_host::{Net, System};
 use meterline_protocol::{
     HubId, LedgerId, PublicKey,
     ledger::{HubInfo, MAX_ADDRESSES},
+    relay::RelayInfo,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -44,6 +46,7 @@ use crate::{Ledger, receipt_key::ReceiptKey};
 
 /// How many relays a provider tries before it goes to the hub's replicas.
 const RELAY_CHOICES: usize = 3;
+const LAST_RELAY: usize = MAX_ADDRESSES + RELAY_CHOICES - 1;
 /// Handshakes under way with one endpoint. More would only make each one slower, on both sides.
 const HANDSHAKES: usize = 256;
 /// Of those, the ones by links that still have a connection. A prompt replica takes thousands a
@@ -63,6 +66,8 @@ pub struct Route {
     pub(crate) receipt_key: Arc<ReceiptKey>,
     relay_pool: Arc<RelayPool>,
     endpoints: Vec<Endpoint>,
+    /// The relays from the last of our choices on. The first is in use, and the others stand by.
+    last_relays: Mutex<VecDeque<RelayInfo>>,
     replica_count: AtomicUsize,
     next_home: AtomicUsize,
     /// Where to look the hub up again, and when that was last done.
@@ -146,6 +151,7 @@ impl Route {
         let route = Self {
             next_home: usize::from(system.random() as u16).into(),
             endpoints: (0..MAX_ADDRESSES + RELAY_CHOICES).map(|_| Endpoint::new()).collect(),
+            last_relays: Mutex::default(),
             replica_count: 0.into(),
             source: OnceLock::new(),
             looked_up: Mutex::new(Instant::now()),
@@ -208,11 +214,35 @@ impl Route {
     /// Takes the addresses and the relays that the ledger now lists.
     pub(crate) fn update(&self, hub: &HubInfo) {
         self.set_addresses(&hub.addresses);
-        let relays = self.relay_pool.rank(&hub.relays);
+        let mut relays = self.relay_pool.rank(&hub.relays);
+        let (mut last_relays, rest) =
+            (self.last_relays.lock(), relays.get_mut(RELAY_CHOICES - 1..).unwrap_or_default());
+        // A relay that stands in for lost ones keeps its place.
+        let place = rest.iter().position(|it| Some(it) == last_relays.front());
+        rest.rotate_left(place.filter(|_| self.has_lost_relays(RELAY_CHOICES - 1)).unwrap_or(0));
+        *last_relays = rest.iter().cloned().collect();
         relays.iter().take(RELAY_CHOICES).for_each(|relay| self.net.prepare(&relay.address));
         let mut relays = relays.into_iter();
         for endpoint in &self.endpoints[MAX_ADDRESSES..] {
             *endpoint.target.lock() = relays.next().map(|relay| (relay.address, relay.key));
+        }
+    }
+
+    /// Whether the first `count` relays were all lost, and not heard from since.
+    fn has_lost_relays(&self, count: usize) -> bool {
+        (MAX_ADDRESSES..).take(count).all(|relay| self.is_lost(relay))
+    }
+
+    /// Gives the last choice to the next relay of the ranking, since the hub's own port may be closed.
+    fn replace_last_relay(&self) {
+        let mut relays = self.last_relays.lock();
+        if relays.len() > 1 {
+            relays.rotate_left(1);
+            let (RelayInfo { address, key }, endpoint) =
+                (relays[0].clone(), &self.endpoints[LAST_RELAY]);
+            self.net.prepare(&address);
+            *endpoint.target.lock() = Some((address, key));
+            (*endpoint.silent.lock(), *endpoint.lost.lock()) = (None, None);
         }
     }
 
@@ -255,14 +285,19 @@ impl Route {
 
     fn note_lost(&self, endpoint: usize) {
         *self.endpoints[endpoint].lost.lock() = Some(self.pulse(endpoint));
+        if self.is_relay(endpoint) && self.has_lost_relays(RELAY_CHOICES) {
+            self.replace_last_relay();
+        }
+    }
+
+    fn is_lost(&self, endpoint: usize) -> bool {
+        *self.endpoints[endpoint].lost.lock() == Some(self.pulse(endpoint))
     }
 
     /// Whether so many replicas were lost, and not heard from since, that the rest cannot elect a leader.
     pub(crate) fn has_lost_majority(&self) -> bool {
-        let is_lost =
-            |&replica: &usize| *self.endpoints[replica].lost.lock() == Some(self.pulse(replica));
         let count = self.replica_count();
-        2 * (0..count).filter(is_lost).count() >= count
+        2 * (0..count).filter(|&replica| self.is_lost(replica)).count() >= count
     }
 
     fn shun(&self, endpoint: usize) {

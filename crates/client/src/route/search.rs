@@ -184,6 +184,10 @@ impl Search {
 
     /// The client has left an endpoint that kept it waiting, for one that [`Self::escape`] found.
     pub fn escaped(&mut self) {
+        // Relays that welcome us and then keep us waiting may have been taken off the list.
+        if self.has_escaped && self.relays().next().is_some() {
+            self.route.refresh(Duration::ZERO);
+        }
         self.has_escaped = true;
     }
 

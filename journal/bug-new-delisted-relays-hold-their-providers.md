@@ -1,0 +1,13 @@
+# Delisted relays said that they served, and held their providers for a minute
+
+State: fixed
+Found by: an independent test of relays
+Cost: While a relay has no connection to one of its hubs, it reads the ledger's list every 2 s.
+
+The hub's own port was closed to providers. `fleet set-relays` replaced all relays, and the old ones ran on. A payment waited 60 s.
+
+**Cause.** A relay read the list once a minute. A provider looked at it only after a whole round of failed visits, but each old relay welcomed it.
+
+**The fix.** A relay reads the list when a hub has hung up on it, and a provider when a second relay keeps it waiting.
+
+Test: `test_relays_that_were_replaced_and_still_run_do_not_hold_a_provider`.

@@ -1,0 +1,13 @@
+# Three dead relays stopped a provider, although others served
+
+State: fixed
+Found by: an independent test of relays
+Cost: none.
+
+The hub's own port was closed to providers. With three of five relays down, a gateway answered 503 until one came back.
+
+**Cause.** A route held only the first three relays of its ranking, and relied on the hub's own port after those.
+
+**The fix.** Once all three are lost, the third place goes to each of the others in turn. That needs no ledger.
+
+Test: `test_a_provider_whose_three_relays_are_dead_uses_a_fourth`.

@@ -1,0 +1,57 @@
+"""Where a hub's own port is closed to providers, they reach it through whichever listed relay serves."""
+
+import re
+import signal
+import time
+import tomllib
+
+from callers import signer_for
+from fleet import PRICE, until
+from waits import within
+
+
+def behind_relays(fleet, count):
+    fleet.launch(relays=count)
+    relays, config = [f"relay-{n}" for n in range(count)], fleet.folder / fleet.folders["hub0-0"] / "node.toml"
+    fleet.kill("hub0-0", how=signal.SIGTERM)
+    config.write_text(config.read_text().replace(fleet.hubs[0][0][0]["clients"], fleet.address(), 1))
+    fleet.start("hub0-0")
+    until("the relays", lambda: all(map(fleet.is_ready, ["hub0-0", *relays])))
+    gate = fleet.gate()
+    signer = signer_for(fleet, gate)
+    return relays, lambda call: fleet.buy(gate, signer.header(call * PRICE))[0] == 200
+
+
+def seconds_until(condition):
+    began = time.monotonic()
+    within(30, condition)
+    return time.monotonic() - began
+
+
+def test_a_provider_whose_three_relays_are_dead_uses_a_fourth(fleet):
+    relays, buy = behind_relays(fleet, 5)
+
+    def has_relayed(name):
+        return any(value for key, value in fleet.metrics(name).items() if "receipt" in key)
+
+    for call in 1, 2, 3:
+        until("a sale", lambda call=call: buy(call))
+        used = until("the relay in use", lambda: next(filter(has_relayed, relays), None))
+        fleet.kill(used)
+        relays.remove(used)
+    assert seconds_until(lambda: buy(4)) < 10
+
+
+def test_relays_that_were_replaced_and_still_run_do_not_hold_a_provider(fleet):
+    relays, buy = behind_relays(fleet, 3)
+    until("a sale", lambda: buy(1))
+    file = fleet.folder / "out/fleet.toml"
+    lines = [f'{{address="{fleet.address()}"}}' for _ in tomllib.loads(file.read_text())["relays"]]
+    file.write_text(re.sub(r'(?m)^"?relays"? = .*', f"relays = [{','.join(lines)}]", file.read_text()))
+    fleet.do(f"fleet set-relays out/fleet.toml more {fleet.as_owner()}")
+    for name in relays:
+        fleet.folders[f"{name}-new"] = f"more/{name}"
+        fleet.start(f"{name}-new")
+    until("the new relays", lambda: all(fleet.is_ready(f"{name}-new") for name in relays))
+    assert within(10, lambda: all(fleet.look(name, "/readyz") != (200, "serving") for name in relays))
+    assert seconds_until(lambda: buy(2)) < 10
