@@ -2,7 +2,7 @@
 
 State: fixed
 Found by: an independent test of relays
-Cost: While a relay has no connection to one of its hubs, it reads the ledger's list every 2 s.
+Cost: While one of its hubs does not answer, a relay reads the ledger's list every 2 s.
 
 The hub's own port was closed to providers. `fleet set-relays` replaced all relays, and the old ones ran on. A payment waited 60 s.
 

@@ -76,8 +76,6 @@ def test_a_lost_payment_between_bare_vouchers_is_credited_just_its_own_step(flee
 
 def test_what_an_earlier_store_was_paid_is_no_room_for_a_second_credit(fleet, shop):
     counter = Counter(fleet, shop, "file", earlier=400_000)
-    # The pair's first bare voucher is not sent until the hub has answered a query.
-    counter.accept(1)
     counter.die_with_an_attempt(400_000 + PRICE + 700)
     counter.accept(1, 1, 1, 1)
     assert counter.given_after_a_restart() == PRICE + 704
@@ -88,6 +86,8 @@ def test_what_an_earlier_store_was_paid_is_no_room_for_a_second_credit(fleet, sh
 
 def test_a_recovered_voucher_is_no_credit_although_an_earlier_store_was_paid(fleet, shop):
     counter = Counter(fleet, shop, "file", earlier=400_000)
+    # The pair's first bare voucher is not sent until the hub has answered a query.
+    counter.accept(1)
     line = f"accept {fleet.voucher(BARE)} --price {BARE} --request one {counter.options}"
     counter.proxy.mutes_after = 3
     fleet.spawn("accept", line)

@@ -56,7 +56,8 @@ use self::{
     worker::{Task, Workers},
 };
 
-/// The ledger's list of hubs is read this often, and sooner if a provider asks for an unknown one.
+/// The ledger's list of hubs is read this often, and sooner if a provider asks for an unknown one, or
+/// a hub does not answer.
 const HUB_LOOKUP_INTERVAL: Duration = Duration::from_secs(60);
 const MIN_HUB_LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -77,7 +78,7 @@ struct Relay {
     /// The hubs that list this relay on the ledger.
     hubs: RwLock<BTreeMap<HubId, Arc<Upstream>>>,
     /// Asks for the list of hubs to be read again.
-    hub_is_missing: Notify,
+    hub_is_missing: Arc<Notify>,
     /// Says that some hub has become unreachable, or reachable again.
     reach_changed: watch::Sender<()>,
 }
@@ -113,7 +114,7 @@ pub async fn run_with(
         identity: Identity::new(Party::Relay, key.clone()),
         directory: Arc::default(),
         hubs: RwLock::default(),
-        hub_is_missing: Notify::new(),
+        hub_is_missing: Arc::default(),
         reach_changed: watch::Sender::new(()),
     });
     let probed = relay.clone();
@@ -200,7 +201,12 @@ fn update_hub(
         let inquirer = Inquirer::new(route.clone(), relay.identity.clone());
         *last_id += 1;
         let upstream = Arc::new(Upstream::open(*last_id, route, relay, hub.relays.len(), workers));
-        let following = rates::follow(Arc::downgrade(&upstream), relay.directory.clone(), inquirer);
+        let following = rates::follow(
+            Arc::downgrade(&upstream),
+            relay.directory.clone(),
+            inquirer,
+            relay.hub_is_missing.clone(),
+        );
         workers.spawn(usize::from(hub.id.0) % workers.count(), following.map(drop));
         relay.hubs.write().insert(hub.id, upstream);
     }

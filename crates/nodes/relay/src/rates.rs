@@ -16,7 +16,7 @@ use meterline_protocol::{
     ProviderId,
     hub::{Finding, Query},
 };
-use tokio::time::sleep;
+use tokio::{sync::Notify, time::sleep};
 
 use crate::{directory::Directory, upstream::Upstream};
 
@@ -30,6 +30,7 @@ pub async fn follow(
     upstream: Weak<Upstream>,
     directory: Arc<Directory>,
     mut inquirer: Inquirer,
+    hub_is_missing: Arc<Notify>,
 ) -> Option<()> {
     let rates = upstream.upgrade()?.rates.clone();
     let keys = upstream.upgrade()?.keys.clone();
@@ -45,6 +46,9 @@ pub async fn follow(
             if next.is_some() && !has_all_pages {
                 continue;
             }
+        } else {
+            // A hub hangs up on a relay that it no longer lists.
+            hub_is_missing.notify_one();
         }
         // If it fails, the next round asks for the same page.
         let _ = keys.update(&directory, &mut inquirer).await;

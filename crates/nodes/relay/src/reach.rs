@@ -38,10 +38,6 @@ pub async fn follow(relay: &Relay) -> Infallible {
         sleep(CHECK_INTERVAL).await;
         let hubs = relay.hubs.read();
         hubs.values().for_each(|upstream| upstream.absence.note(upstream.is_connected()));
-        // A hub hangs up on a relay that it no longer lists.
-        if hubs.values().any(|upstream| !upstream.is_connected()) {
-            relay.hub_is_missing.notify_one();
-        }
         let unreachable = hubs.iter().filter(|(_, upstream)| upstream.is_unreachable());
         let now = BTreeSet::from_iter(unreachable.map(|(hub, _)| *hub));
         if now != before {
