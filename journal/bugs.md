@@ -196,6 +196,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After a move by 0.2.0, a withdrawal from the old account cut nobody off](bug-new-cut-off-misses-an-old-move.md) | Such a withdrawal empties all of the signer's accounts. |
 | [One damaged stored answer stopped every instance until a backup was restored](bug-new-damaged-answer-stops-the-store.md) | None |
 | [A name that the database's encoding lacked stopped its sales](bug-new-database-encoding-stops-sales.md) | In such a database, new sales have percent-encoded names beyond ASCII. |
+| [Delisted relays said that they served, and held their providers for a minute](bug-new-delisted-relays-hold-their-providers.md) | While one of its hubs does not answer, a relay reads the ledger's list every 2 s. |
 | [`solana deploy` accepted blocks of 1.2 s](bug-new-deploy-accepts-short-blocks.md) | A deployment times the slots for 24 s, and not for 2 s. |
 | [An interrupted `solana deploy` could not be resumed if slots were slow](bug-new-deploy-cannot-resume-on-slow-slots.md) | None known. |
 | [A promoted standby was never used if it was far away and the old primary still ran](bug-new-distant-primary-is-never-used.md) | A command, or an instance that starts, waits up to `connect_timeout` for a host that is silent. |
@@ -220,6 +221,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A hostile site could get a quarter more from parallel calls than the sum of their ceilings](bug-new-exchange-passes-the-ceilings.md) | None. |
 | [A provider's `exit` exited with 1, and its receipts were then presented and paid](bug-new-exit-fails-although-it-presented.md) | None. |
 | [`exit` did not present a hidden receipt from a replaced store, and after the window said that it was paid](bug-new-exit-overlooks-a-covered-receipt.md) | After the window too, `exit`, `claim`, `statement` and `forget-store` fetch a proof for each pair with a covered receipt, until the watcher retires the hub. For that they and the watcher need a validator, even if the hub has paid out. |
+| [`exit` spent its owner's last fees on accounts that had nothing left](bug-new-exit-spends-fees-on-empty-accounts.md) | none. |
 | [A facilitator served anyone who could reach it](bug-new-facilitator-serves-anyone.md) | A facilitator that is not on loopback needs `--token-file`, and its service must send the token. |
 | [Each start that could not listen left a log file, until the replica could not start at all](bug-new-failed-starts-add-log-files.md) | None. |
 | [In an overload, senders on a crowded intake thread starved while another thread's had plenty](bug-new-few-links-share-a-thread.md) | A connection that moves to another thread's queue waits for one commit, and from then on its vouchers cross between two threads. On a relay's link in an overload, receipts share shorter proofs. Neither was measured on real processes. |
@@ -449,6 +451,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A test that counts a relay's connections stalled its own proxy](bug-new-test-stalls-its-own-proxy.md) | None. |
 | [Tests of replication that ran in two processes could take each other's ports](bug-new-tests-of-groups-share-ports.md) | None. |
 | [Tests that remove a node's witness could fail on the witnesses of other tests](bug-new-tests-read-other-tests-witnesses.md) | None. |
+| [Three dead relays stopped a provider, although others served](bug-new-three-dead-relays-stop-a-provider.md) | none. |
 | [The time to pay ran out while the gateway itself held the payment](bug-new-time-runs-out-during-a-payment.md) | A payer that sends early payments on purpose can keep its call's place for up to 14 s longer. |
 | [Behind `https`, an answer with no length was free if the API closed without `close_notify`](bug-new-tls-close-delimited.md) | An API that crashes during such an answer earns its price, as it does over plain HTTP. |
 | [A crash of the API looked like the end of its answer, because the gateway had told it to close](bug-new-told-to-close-for-every-body.md) | A paid request with a body of up to 64 KiB waits for that body, for at most a second, before it is passed on. |
