@@ -1,17 +1,17 @@
-# A provider that was away for long cannot learn what the ledger did meanwhile
+# A provider that was away for long could not learn whether a refund was paid
 
-State: open
-Symptom: If all instances are away for ten minutes, a busy ledger forgets a refund's outcome, and an operator's wrong word then pays it twice or never. The books can misdate that time's payouts, and miss its fees.
+State: fixed
 Found by: a review of the documented limits
+Cost: None beyond the ledger's count of refunds. A transfer that release 0.2.0 began still needs the operator's word.
 
-A busy ledger keeps its blocks for ten minutes. A gateway never guesses a forgotten transfer's outcome, but `refunds --paid` and `--unpaid` take the operator's word.
+A busy ledger keeps its blocks for ten minutes. After that, `refunds --paid` and `--unpaid` took the operator's word, and a wrong one paid twice or never.
 
 | Option | Outcome |
 |---|---|
 | Judge by the refund key's balance | A top-up, or another refund, makes paid and unpaid look alike. |
-| Pay through a key that is used once, and leave one unit on it | It is exact. It doubles each refund's fee, and on Solana adds the rent of an account. |
-| A sequence number for each key on the ledger | The cure. It changes the ledger's rules and the Solana program, and is not built. |
+| Pay through a key that is used once, and leave one unit on it | It is exact. It doubles each refund's fee, and on Solana adds the rent of an account each time. |
+| **Read [the ledger's count](bug-new-old-copy-refunds-after-two-faults.md)** | Chosen. The transfer was paid if the count has passed it. |
 
-The books have the same gap. A payout in a forgotten block counts on the day that it is noticed, and a top-up there hides as much in fees. So does a top-up of exactly the fees of the same ten seconds, since no block is then read.
+[The books](bug-new-books-miss-forgotten-blocks.md) have a like gap.
 
-Test, expected to fail: `a_sender_that_was_away_for_long_still_learns_whether_its_transfer_was_paid`.
+Tests: `forgotten_refunds_are_paid_once_and_a_stuck_one_holds_up_no_other` and `a_sender_that_was_away_for_long_still_learns_whether_its_transfer_was_paid`.

@@ -1,9 +1,13 @@
-# A mirror believes any one of its RPC nodes
+# A mirror believed any one of its RPC nodes
 
-State: open
-Symptom: One false RPC node can make a mirror show money that nobody paid in, although its other nodes are honest.
+State: fixed
 Found by: a reading of the documents
+Cost: With three nodes or more, each is asked about every instruction and every round, and a mirror stops serving unless half of them agree.
 
-**The cause.** The mirror follows one node at a time, and uses the others only to notice that it lags.
+One false node could make a mirror show money that nobody paid in, or a block that lacked a transaction, although its other nodes were honest. A false slot number could also stop it for good.
 
-**No fix was tried.** Two nodes would have to agree on each transaction's bytes, since the head holds no hash of the state. A mirror with two nodes would then stop when one fails.
+The mirror still follows one node. Others must now confirm each instruction, that a slot is final, and that no further instruction lies before it.
+
+The default quorum is half, rounded up. A strict majority would stop a mirror of two nodes whenever one fails, which is what the second is listed for. Two nodes cannot withstand both faults, since a silent node looks the same beside a liar as beside an honest one. `rpc_quorum = 2` makes the other choice.
+
+Tests: `what_one_node_of_three_invents_or_hides_is_not_shown` and `two_sound_nodes_of_three_keep_up_with_a_busy_program`.

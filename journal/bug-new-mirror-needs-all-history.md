@@ -1,11 +1,14 @@
-# A mirror that has lost its disk cannot start from a node that prunes
+# A mirror that had lost its disk could not start from a node that prunes
 
-State: open
-Symptom: A mirror with no checkpoint never serves if its RPC nodes have pruned the program's history. Give it an archive node, or a copy of another mirror's `checkpoint`.
+State: fixed
 Found by: an independent test of the Solana tools
+Cost: Such a mirror takes 12 s longer at each start, and keeps the program's accounts in memory. They must fit one answer of an RPC node.
 
-The tokens stay in the vault, but nobody can reach them through that mirror.
+The tokens stayed in the vault, but nobody could reach them through that mirror. Without a checkpoint, it replayed every instruction since the founding.
 
-**The cause.** Without a checkpoint a mirror replays every instruction since the founding.
+It now builds its book from the program's accounts, if all its nodes lack the history. A balance's account does not say whose it is, so it enters the book when a query or an instruction first names its key.
+Storing the key in each account was passed over: it costs rent, and older accounts would lack it. Fetching a checkpoint from a peer does nothing for a fleet's only mirror.
 
-**No fix was tried.** The program's accounts have the book, but not the hubs' feeds, which exist only as a result of the replay. So the state must come from another mirror, which needs a protocol for it.
+A transaction from before the restore is `Forgotten`, and never `Expired`. [Earlier feeds](bug-new-feeds-are-lost-with-the-history.md) are refused, and never shown as empty.
+
+Tests: `a_mirror_with_no_checkpoint_starts_from_a_node_that_prunes` and `a_transaction_in_the_lost_history_does_not_pass_for_expired`.

@@ -1,12 +1,28 @@
-# An old copy of a store can still repeat a refund in two rare cases
+# An old copy of a store could still repeat a refund
 
-State: open
-Symptom: A refund can be paid twice if a machine's old snapshot is named again after another store, or if two copies of a store run at once and their transactions overlap twice in a row.
+State: fixed
 Found by: the repair of the copy that refunded twice, and an independent test of it
+Cost: A new action and table of the ledger, which keeps about 80 bytes for each signer that a provider has refunded. On Solana that is an account, for about $0.13. A refund is two blocks and two fees cheaper than with leaps.
 
-The ledger keeps only the last store's position. So a machine's old snapshot passes again once its provider has named another store, and has then run `forget-store` for the snapshot. To avoid that, go on from a backup of the snapshot's file.
-The cure is to pledge a file's credit when it is named after another store. That needs a new kind of record in its log, and is not built.
+[Leaps of the store's position](bug-new-unnoticed-copy-refunds-twice.md) failed in three ways. A machine's snapshot refunded again once another store had been named in between: 398,000 came back for 200,250.
+Two primaries both refunded if their leaps overlapped. And an idle old primary's leap condemned the promoted store, which had 100 newer sales.
 
-The ledger also keeps the higher position, and compares nothing. Two copies that run at once can therefore both refund, if each of their two leaps overlaps the other's. That was only reasoned. The cure is a conditional action of the ledger.
+**The cause.** The transfer and the evidence of it were separate transactions, and the evidence was one number for all signers, which the next store overwrote.
 
-Test, expected to fail: `test_a_machines_snapshot_that_is_named_after_another_store_does_not_refund_again`.
+**The fix.** `Repay` pays and counts in one step. The ledger keeps a total for each provider, signer and store, and refuses a transfer that names a lower one. A copy that finds itself behind debits what the other has paid, and goes on. The leaps are gone.
+
+| The count is for each | Outcome |
+|---|---|
+| Provider | A round's refunds would need an order, and a copy that is behind could not tell whose credit has gone. It could only stop. |
+| Refund key | A new key would start at zero. |
+| Account | It needs no new account on Solana. But credit is a signer's, so two copies could pay it to two of its accounts. |
+| Signer | A new, empty store would take its predecessor's refunds out of new credit. |
+| **Signer and store** | Chosen. A backup gets a new name, but its credit is pledged, and `refunds --release` now reads the other names' counts. |
+
+The other copy may have refunded a payment that this one never saw. So the count also has the payer's totals as that copy knew them, and credit from later payments is never debited. As much of it as is in doubt is pledged.
+A refund still records the plain position, so that older copies do not sell the credit. A refund of idle credit does not, since no payer has shown that copy to be the one in use.
+
+The first version saved the new transaction as it is. In a rolling upgrade, an instance of 0.2.0 would have taken that row for damage, and stopped the whole database. It is now saved in a form which that release reads and leaves alone.
+
+Tests: `test_a_machines_snapshot_that_is_named_after_another_store_does_not_refund_again`, `test_two_primaries_refund_once_and_the_busier_goes_on`, `test_the_providers_word_releases_no_credit_that_was_refunded`,
+`no_copy_of_a_store_repeats_a_refund_whichever_was_named_in_between` and `what_another_copy_has_refunded_is_debited_once_and_what_is_in_doubt_is_pledged`.

@@ -1,11 +1,13 @@
-# Prepaid credit can be stranded at a provider
+# Small credit, and all credit behind one unpaid receipt, never went back
 
-State: open
-Symptom: Unused credit never goes back if it is under 0.10, or if the provider has no refund key, which is the default.
+State: fixed
 Found by: a search of the project's own records
+Cost: More transfers, since a wallet that closes now gets back any credit above the fee.
 
-Earnings go to a cold payee, so a refund needs a funded key that a gateway can start without. The least refund is a hundred times the transfer's fee. Pledged credit stays too, and so does that of a signer with a receipt that a frozen hub never paid.
+The least refund of 0.10 also applied when the payer asked, although the fee comes out of the credit. It now applies only to idle credit.
 
-The likeliest fix is to demand a refund key for selling models, and to refund any credit above the fee when its payer asks. It has not been tried.
+A signer with one receipt that a frozen hub never paid got no refund ever again. Now only that receipt's amount stays.
 
-Test, expected to fail: `test_unused_credit_goes_back_when_its_payer_asks`.
+A provider [without a refund key](bug-new-no-refund-key.md) still refunds nothing. Pledged credit stays by design, and buys work.
+
+Tests: `test_unused_credit_goes_back_when_its_payer_asks` and `test_a_receipt_that_a_frozen_hub_never_paid_holds_back_only_its_own_amount`.

@@ -6,4 +6,13 @@ Found by: a reading of the documents
 
 **The cause.** A provider's leaf is public, and is an unsalted hash of its pairs. A reserved pair's proof must reach the ledger before its payer can be refunded, and each step of a proof carries a sum. Accounts' leaves are public too, so what is left of a deposit is no secret.
 
-**No fix was tried.** A salt would stop the guessing, but changes every root, the validators' stored leaves and the proofs that the ledger and the Solana program check. It would not hide the sums in a proof.
+| Option | Outcome |
+|---|---|
+| Salt each provider's tree | Tried as a model, with the hashes left out altogether. The sums still name the customer: a provider that has earned 10 is matched with the account that has spent 10. From one root to the next, that works for any quiet provider. |
+| Also serve an account's leaf only to its owner | Its neighbour's proof carries its sum, and accounts can be bought. Nobody else could then refund it, so a hub could not be wound up. |
+| Serve a reserved pair's proof only to its two parties | A provider could then keep a wind-up from ever refunding an absent payer. The ledger shows the reserved total anyway, and on Solana the proof that settles it. |
+| Hide the sums, with commitments and range proofs | The cure. It replaces the trees that hubs, validators and the ledger check, and live hubs' roots could not be converted. Not built. |
+
+So the sums that let anyone check a hub and get everybody out are what leaks. A stranger gets no proof of a pair that its provider has not reserved, and where several payers share providers, the sums do not say who paid whom.
+
+Tests: `the_sums_name_an_only_customer_and_not_who_of_several_paid_whom`, and, expected to fail, `a_root_does_not_confirm_a_guess_at_a_providers_only_customer`.

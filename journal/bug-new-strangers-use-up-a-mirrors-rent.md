@@ -1,9 +1,14 @@
-# Strangers can use up what a mirror spends on rent, for less in fees
+# One sender could use up a mirror's allowance of new accounts
 
-State: open
-Symptom: On Solana, one sender can use up a mirror's hourly allowance of new accounts, and a payer and a provider can lock its SOL in reservations.
+State: fixed
 Found by: [a review of the Solana program](solana-review.md)
+Cost: A new instruction. Beyond the allowance, a transfer to a new key costs its sender a registration fee more.
 
-**The cause.** The carrier pays the rent, and the sender only a flat fee. Whoever carries its own registration also gets that fee back.
+The carrier pays the rent, and the sender paid only a flat fee. So a mirror made 100 such accounts an hour, and 0.10 in fees kept everyone else from paying a new key.
 
-**No fix was tried.** The sender should pay the rent. Mirrors replay history by today's rules, so each action whose price changes needs a new number.
+A share for each sender would not help, since keys are free. Repricing each action would need a new number for each, since mirrors replay history.
+So a mirror whose allowance is used up now carries by `ExecuteForRent`, which charges the sender for the accounts that the program really made. A hostile carrier gains nothing by that, since it pays as much in rent.
+
+[Reservations](bug-new-reservations-lock-a-mirrors-rent.md) are not covered.
+
+Tests: `one_sender_does_not_use_up_the_others_new_accounts` and `a_sender_pays_only_for_accounts_that_were_really_made`.

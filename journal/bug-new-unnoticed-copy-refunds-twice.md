@@ -2,12 +2,12 @@
 
 State: fixed
 Found by: a review of the documented limits
-Cost: Two blocks and two fees of the hot key for each round of refunds. Of two copies that both run, the first to refund makes the other old, even if that has more sales. Release 0.2.0 takes a file that has refunded since for an old copy.
+Cost: Refunds need a ledger of this release.
 
 A machine's snapshot, a base backup or a standby that lagged passed as the store if it was newer than the last position on the ledger. It then paid out credit that the store had already refunded.
 Instances also sent any transfer that they could read, although a primary that has restarted shows commits which its standby lacks. An independent test showed that a promotion then paid it again.
 
-Now no transfer is sent until the ledger has a position from after the commit that saved it. A position is read by a statement that also writes, so the standby has all that it counts.
+In the first fix, no transfer was sent until the ledger had a position from after the commit that saved it. A position is read by a statement that also writes, so the standby has all that it counts.
 
 | Option | Outcome |
 |---|---|
@@ -17,6 +17,6 @@ Now no transfer is sent until the ledger has a position from after the commit th
 | **Leap ahead by a random distance of over 2^32, and record that** | Chosen. No traffic catches up. A copy that leaps too finds the other's position above its own, or among those that it skipped. |
 
 An independent test broke the first version twice. With one leap, a second primary whose link to the ledger stalled for 6 s landed its position late, hid the first one's, and refunded again in three runs of four. So there are now two leaps.
-And a restored database kept its last leap while its position went back, so it took itself for an old copy. A restore now drops that record. [Two cases](bug-new-old-copy-refunds-after-two-faults.md) are still open.
+And a restored database kept its last leap while its position went back, so it took itself for an old copy. A restore now drops that record. [Three more cases](bug-new-old-copy-refunds-after-two-faults.md) then had the first option built after all, in place of the leaps.
 
-Tests: `test_a_copy_of_a_database_does_not_refund_again`, `test_a_machine_that_is_restored_with_its_file_does_not_refund_again`, `test_a_restored_database_that_had_refunded_refunds_new_credit`, `test_a_refund_needs_no_money_on_the_hot_key` and `two_copies_that_leap_each_notice_the_other_and_not_themselves`.
+Tests: `test_a_copy_of_a_database_does_not_refund_again`, `test_a_machine_that_is_restored_with_its_file_does_not_refund_again`, `test_a_restored_database_that_had_refunded_refunds_new_credit` and `test_a_refund_needs_no_money_on_the_hot_key`.

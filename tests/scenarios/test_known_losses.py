@@ -66,8 +66,10 @@ def test_a_call_that_fails_behind_a_facilitator_is_not_charged(fleet, trigger):
         assert within(5, lambda: facilitator.books() == (PRICE, 0 if trigger else PRICE)), facilitator.books()
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-stranded-credit.md")
-@pytest.mark.parametrize("cause", ["no refund key", "under 0.10"])
+NO_KEY = pytest.mark.xfail(reason="known bug: journal/bug-new-no-refund-key.md")
+
+
+@pytest.mark.parametrize("cause", [pytest.param("no refund key", marks=NO_KEY), "under 0.10"])
 def test_unused_credit_goes_back_when_its_payer_asks(fleet, trigger, cause):
     """Without its trigger, the gateway has a refund key and the credit is 0.20."""
     fleet.launch()

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from protocol import Key
 
 from callers import Signer
-from fleet import FEE, PRICE, Fleet, until, within
+from fleet import FEE, PRICE, SHORT_WINDOW, Fleet, until, within
 
 CREDIT = 200_000
 
@@ -26,6 +26,20 @@ def test_credit_that_only_a_presented_receipt_holds_is_refunded(fleet: Fleet) ->
     fleet.freeze()
     said = fleet.json(f"refund --to {gate} --key payer.key --account 0/0 --wait-s 140")
     assert (said["refunded"], fleet.balance("payer")) == (CREDIT, before + CREDIT - FEE)
+
+
+def test_a_receipt_that_a_frozen_hub_never_paid_holds_back_only_its_own_amount(fleet: Fleet) -> None:
+    fleet.launch(SHORT_WINDOW)
+    gate, before = fleet.gate(), fleet.balance("payer")
+    fleet.sell(gate, fleet.payment(gate, PRICE + CREDIT))
+    until("the root", lambda: fleet.json("statement --key payer.key")["lines"][0]["sealed"] == PRICE + CREDIT)
+    fleet.lose_the_hub(lambda: fleet.sell(gate, fleet.payment(gate, PRICE + 50_000)))
+    fleet.kill("gate")
+    fleet.reach(fleet.freeze() + 1)
+    fleet.gate(settings='refund_key_file = "other.key"')
+    said, owed = fleet.json(f"refund --to {gate} --key payer.key --account 0/0"), CREDIT - PRICE
+    assert (said["refunded"], fleet.balance("payer")) == (owed, before + owed - FEE)
+    assert fleet.json(f"refund --to {gate} --key payer.key --account 0/0")["refunded"] == 0
 
 
 def test_idle_credit_goes_back_although_a_full_page_of_other_refunds_cannot_be_paid(fleet: Fleet) -> None:

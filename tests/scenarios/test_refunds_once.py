@@ -1,5 +1,6 @@
 """No copy of a store refunds credit that another has refunded, whether or not its provider knows that it is one."""
 
+import json
 import shutil
 import signal
 from pathlib import Path
@@ -30,7 +31,7 @@ def assert_refuses_to_refund(fleet, name, gate):
     assert fleet.balance("payer") == before
 
 
-@pytest.mark.parametrize("copy", ["a base backup", "a standby that lagged", "a second primary"])
+@pytest.mark.parametrize("copy", ["a base backup", "a standby that lagged"])
 def test_a_copy_of_a_database_does_not_refund_again(fleet, shop, copy):
     fleet.launch()
     database, url = shop.database, shop.database.url()
@@ -41,18 +42,48 @@ def test_a_copy_of_a_database_does_not_refund_again(fleet, shop, copy):
         standby = database.standby(fleet.address(), is_synchronous=False)
         standby.promote()
         url = url.replace(database.address, standby.address)
-    if copy == "a second primary":
-        # It has more commits than the first will ever have.
-        second = shop.start(1, REFUNDS, url)
-        for _ in range(30):
-            shop.sell(second, 0)
     require(refund(fleet, gate) == CREDIT)
     shop.kill(0)
     if copy == "a base backup":
         database.roll_back()
-    if copy != "a second primary":
-        shop.spawn(1, REFUNDS, url)
+    shop.spawn(1, REFUNDS, url)
     assert_refuses_to_refund(fleet, shop.names[1], f"http://{fleet.host}:8403")
+
+
+@pytest.mark.parametrize("first", ["is asked", "is idle", "is asked at the same time"])
+def test_two_primaries_refund_once_and_the_busier_goes_on(fleet, shop, first):
+    fleet.launch()
+    shop.sell(gate := shop.start(0, REFUNDS), CALLS)
+    standby, before = shop.database.standby(fleet.address(), is_synchronous=False), fleet.balance("payer")
+    standby.promote()
+    second = shop.start(1, REFUNDS, url := shop.database.url().replace(shop.database.address, standby.address))
+    for _ in range(30):
+        shop.sell(second, 0)
+    if first == "is idle":
+        shop.kill(0), shop.start(0, f"{REFUNDS}\nrefund_after_s = 1")
+    for asked in {"is asked": [gate], "is idle": []}.get(first, [gate, second]):
+        fleet.run(f"refund --to {asked} --key payer.key --account 0/0 --wait-s 0")
+    until("the refund", lambda: fleet.balance("payer") > before)
+    ask = lambda at: fleet.run(f"refund --to {at} --key payer.key --account 0/0 --json")  # noqa: E731
+    until("the first's answer or end", lambda: ask(gate).code == 0 or "old copy" in fleet.log(shop.names[0]))
+    assert json.loads(ask(second).out)["credit"] == 0
+    assert fleet.balance("payer") - before in (CREDIT - FEE, CREDIT - 30 * PRICE - FEE)
+    shop.kill(0, 1)
+    shop.sell(shop.start(1, REFUNDS, url), 2 * CALLS)
+    assert refund(fleet, second) == CREDIT
+
+
+def test_the_providers_word_releases_no_credit_that_was_refunded(fleet):
+    fleet.launch()
+    gate = fleet.gate(settings=REFUNDS)
+    fleet.sell(gate, fleet.payment(gate, CALLS * PRICE))
+    back_up(fleet, "gate")
+    require(refund(fleet, gate) == CREDIT)
+    fleet.kill("gate"), restore(fleet, "gate")
+    fleet.do("forget-store --key shop.key")
+    fleet.gate(), fleet.kill("gate")
+    said = fleet.json(f"refunds --key shop.key --receipts {fleet.store()} --release {fleet.keys['payer']}")
+    assert (said["released"], refund(fleet, fleet.gate(settings=REFUNDS))) == (0, 0)
 
 
 def refund_and_restore_the_machine(fleet):
@@ -107,7 +138,6 @@ def test_a_refund_needs_no_money_on_the_hot_key(fleet):
     assert (refund(fleet, gate), fleet.balance("payer")) == (CREDIT, before + CREDIT - FEE)
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-old-copy-refunds-after-two-faults.md")
 def test_a_machines_snapshot_that_is_named_after_another_store_does_not_refund_again(fleet, trigger):
     """Trigger: its file is named as it is. Else a backup of it."""
     refund_and_restore_the_machine(fleet)

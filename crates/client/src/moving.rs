@@ -6,7 +6,10 @@ use std::future::pending;
 use futures_util::FutureExt;
 use meterline_protocol::{
     AccountId, Amount, Attestation, HubId, SecretKey,
-    ledger::{AccountInfo, AccountRecord, Action, Effect, Failure, PendingMove, move_message},
+    ledger::{
+        AccountInfo, AccountRecord, Action, Effect, Failure, MOVE_LIFE_S, Moves, PendingMove,
+        move_message,
+    },
 };
 
 use crate::{Client, Error, exit::is_frozen, ledger};
@@ -91,7 +94,7 @@ impl Client {
         })
     }
 
-    /// Returns the account as it was before.
+    /// Returns the account as it was before, but with its earlier moves counted.
     async fn begin_move(
         &self,
         owner: &SecretKey,
@@ -108,9 +111,16 @@ impl Client {
             },
             _ => {}
         }
-        let action = Action::BeginMove { from, hub, withdrawals: old.withdrawals() };
-        self.ledger().execute(owner, action).await?;
-        Ok(old)
+        // A move by release 0.2.0 was a plain request, which must not cut the successor off.
+        let (withdrawals, asked) = (old.withdrawals(), self.ledger().move_requests(from).await?);
+        let old_moves = asked.saturating_sub(moves.requests).min(withdrawals);
+        if self.account(from).await?.requests != info.requests {
+            return Err(STALE);
+        }
+        self.ledger()
+            .execute(owner, Action::BeginMove { from, hub, withdrawals, old_moves })
+            .await?;
+        Ok(AccountRecord { info, moves: Moves { requests: moves.requests + old_moves, ..moves } })
     }
 
     /// Has the owner paid for all of the account's requests so far, unless its hub is frozen.
@@ -169,8 +179,10 @@ impl Client {
         let recovered = withdrawn.saturating_sub(since);
         let fee = self.terms().await?.fee;
         let amount = recovered.min(self.depositable(owner.public(), fee).await?);
-        let signed = Attestation::sign(owner, &move_message(self.ledger().id(), from, to));
-        let action = Action::FinishMove { from, to, requests, withdrawn, amount, owner: signed };
+        let expires = ((self.system.unix_ms() / 1000) as u32).saturating_add(MOVE_LIFE_S);
+        let signed = Attestation::sign(owner, &move_message(self.ledger().id(), from, to, expires));
+        let action =
+            Action::FinishMove { from, to, requests, withdrawn, amount, expires, owner: signed };
         self.ledger().execute(owner, action).await?;
         Ok(Moved { recovered, account: to, deposited: amount, left: since.saturating_sub(moved) })
     }

@@ -7,11 +7,6 @@
 use std::{convert::Infallible, path::Path};
 
 use meterline_client::{KEPT_FEES, Provider};
-use meterline_host::{Os, System};
-use meterline_protocol::{
-    Height, SecretKey,
-    ledger::{Action, TransactionId},
-};
 use tokio::time::sleep;
 
 use crate::{
@@ -22,9 +17,6 @@ use crate::{
     postgres::Access,
     store::Store,
 };
-
-/// For so many blocks, only the instance that made a leap records it. That saves the others' fees.
-const RECORDING_BLOCKS: u64 = 3;
 
 impl Keeper {
     /// As [`Self::inspect`], for any copy of the store that the ledger names. The second value says
@@ -49,9 +41,8 @@ impl Keeper {
             Err(error) if error.is_fatal() => true,
             checked => checked.map(|()| false)?,
         };
-        let is_old = is_marked_old
-            || store.check_newest().is_err()
-            || store.last_leap().await?.shows_another_copy(ours, us.last_store);
+        let is_old =
+            is_marked_old || store.check_newest().is_err() || ours.is_behind(us.last_store);
         Ok((keeper, is_old))
     }
 
@@ -85,44 +76,6 @@ impl Keeper {
         record_position(provider, &store, &us).await?;
         // A replaced store must be adopted before it can start a new count, so this comes last.
         naming::check_name(&store, &us).map_err(|why| Error::Adopted(why.into()))
-    }
-
-    /// Returns once the ledger refuses every copy of the store that lacks one of these transfers.
-    /// If the hot key has no fee to spare for that, `sponsor` gives it one.
-    pub(crate) async fn outdate_copies_without(
-        &self,
-        transfers: &[TransactionId],
-        sponsor: Option<&SecretKey>,
-    ) -> Result<(), Error> {
-        let (store, ledger) = (self.store(), self.client().ledger());
-        let mut has_leapt = false;
-        loop {
-            let us = self.provider().info().await?;
-            // These come before the check, so it also covers a leap that another instance has just made.
-            let (leap, ours) = (store.last_leap().await?, store.position().await?);
-            self.hubs.check_store(&us).await?;
-            let now = ledger.reach(Height(0)).await?;
-            if us.store.is_none() {
-                self.hubs.ask_to_be_named().await?;
-            } else if leap.is_recorded(ours, us.last_store) {
-                if transfers.iter().all(|it| leap.covers(it)) {
-                    return Ok(());
-                }
-                let next = leap.next(ours, Os.random(), now, transfers);
-                has_leapt = store.leap(leap, next).await?;
-            } else if has_leapt || now.0 >= leap.height.0 + RECORDING_BLOCKS {
-                if let Some(sponsor) = sponsor
-                    && !self.has_fees(&us, 2 * KEPT_FEES).await?
-                {
-                    let amount = self.client().terms().await?.fee;
-                    ledger.execute(sponsor, Action::Transfer { to: us.key, amount }).await?;
-                }
-                record_position(self.provider(), store, &self.provider().info().await?).await?;
-                has_leapt = false;
-            } else {
-                ledger.reach(Height(now.0 + 1)).await?;
-            }
-        }
     }
 
     pub(crate) async fn keep_recording_position(&self) -> Result<Infallible, Error> {

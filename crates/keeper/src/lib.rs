@@ -27,7 +27,6 @@ mod exposure;
 mod guard;
 mod hubs;
 mod intervals;
-mod leap;
 mod line;
 mod location;
 mod marks;

@@ -144,6 +144,18 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "known bug: journal/bug-new-books-miss-forgotten-blocks.md"]
+    fn a_top_up_in_a_forgotten_block_hides_no_fee() {
+        let mut payouts = Payouts::default();
+        for (height, balance) in [(1, 90), (999, 90 - 1 + 500)] {
+            let (heights, key) = ((Height(height), Height(height)), PublicKey([0; 32]));
+            let (balance, (paid, movements)) = (Amount(balance), Default::default());
+            payouts.note(Day(0), &Reading { heights, key, balance, paid, movements });
+        }
+        assert_eq!(payouts.days.get(&Day(0)).map(|it| it.fees), Some(Amount(1)));
+    }
+
+    #[test]
     fn neither_a_stale_reading_nor_a_top_up_nor_a_new_key_counts_as_a_fee() {
         let mut payouts = Payouts::default();
         for (height, key, balance, paid) in [

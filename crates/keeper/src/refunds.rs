@@ -3,12 +3,12 @@
 //! Only a transaction that the store holds is ever sent, and it stays there until the ledger has
 //! executed it or never can. So any instance may do any step, at any time, and do it again.
 //!
-//! A copy of the store from before a transfer would pay the same credit again. So none is sent until
-//! [the ledger refuses](crate::leap) all such copies.
+//! A copy of the store from before a transfer would pay the same credit again. So each transfer names
+//! all that its signer has had back, and the ledger, which counts that too, refuses one that is behind.
 
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
-use futures_util::future::join_all;
+use futures_util::{StreamExt, future::join_all, stream};
 use meterline_client::ledger::Error as LedgerError;
 use meterline_host::{Os, System};
 use meterline_orders::{Command, RefundStep};
@@ -16,14 +16,17 @@ pub use meterline_orders::{MIN_REFUND, OpenRefund, Transfer};
 use meterline_payments::Unavailable;
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, HubId, PublicKey, SecretKey,
-    ledger::{Action, BLOCK_INTERVAL, Rejection},
+    ledger::{Action, BLOCK_INTERVAL, Rejection, Repaid, Repayment, StorePosition, TransactionId},
 };
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Error, Keeper};
+use crate::{Error, Keeper, exposure::sum};
 
 /// The most refunds in one round, which is a sixth of a block.
 const PAGE: usize = 1000;
+/// The most transfers that an instance waits for at once. That is half of what its ledger's client takes.
+const MAX_SENDING: usize = 4 * PAGE;
 /// All signers are searched this many times in an idle period: by default, every ten minutes.
 const SEARCHES_PER_PERIOD: u32 = 144;
 /// The longest that one hub's validators hold up the refunds at other hubs.
@@ -75,26 +78,52 @@ struct Search {
     after: Option<PublicKey>,
 }
 
+/// What one instance's rounds share with the transfers that they have started.
+#[derive(Default)]
+struct Progress {
+    sending: BTreeMap<TransactionId, Amount>,
+    /// The last trouble of any of them.
+    obstacle: Option<Obstacle>,
+}
+
+impl RefundPolicy {
+    fn idle_since_s(&self) -> u32 {
+        (Os.unix_ms() / 1000).saturating_sub(self.idle.as_secs()) as u32
+    }
+}
+
 impl Keeper {
     /// Pays the refunds that payers ask for, and those of idle credit. The keeper must have been
     /// [opened to sell](Self::open_to_sell). All trouble is logged, and outlasted.
     pub async fn keep_refunding(&self, policy: &RefundPolicy) -> Infallible {
-        let (mut after, mut warn_at) = (None, Instant::now());
-        let mut search = Search { at: Instant::now(), after: None };
-        loop {
-            let outcomes = [
-                self.request_for_idle(policy.idle, &mut search).await,
-                self.begin_transfers(&policy.key, after).await,
-                self.send_transfers(&policy.key, &mut after).await,
-            ];
+        let progress = &Mutex::new(Progress::default());
+        let start = (Search { at: Instant::now(), after: None }, None, Instant::now());
+        let rounds = stream::unfold(start, |(mut search, mut after, mut warn_at)| async move {
+            sleep(BLOCK_INTERVAL / 2).await;
+            let promised = sum(progress.lock().sending.values().copied());
+            let requested = self.request_for_idle(policy, &mut search).await;
+            let begun = self.begin_transfers(policy, promised, after).await;
+            let mut unsent = Vec::new();
+            let found = self.find_unsent(progress, &mut after).await.map(|it| unsent = it);
+            let obstacles =
+                [requested.err(), begun.err(), found.err(), progress.lock().obstacle.take()];
             if Instant::now() >= warn_at {
-                for why in outcomes.into_iter().filter_map(Result::err) {
+                for why in obstacles.into_iter().flatten() {
                     tracing::warn!(%why, "refunds are waiting");
                     warn_at = Instant::now() + WARNING_INTERVAL;
                 }
             }
-            sleep(BLOCK_INTERVAL / 2).await;
-        }
+            Some((stream::iter(unsent), (search, after, warn_at)))
+        });
+        // No round waits for a transfer, so one that is stuck holds up only its own signer.
+        let send = |(signer, transfer): (PublicKey, Transfer)| async move {
+            let sent = self.send_transfer(signer, &transfer).await;
+            let mut progress = progress.lock();
+            progress.sending.remove(&transfer.transaction.id());
+            progress.obstacle = sent.err().or(progress.obstacle.take());
+        };
+        rounds.flatten().for_each_concurrent(MAX_SENDING, send).await;
+        unreachable!("the rounds never end")
     }
 
     /// All refunds that are requested or under way.
@@ -109,31 +138,43 @@ impl Keeper {
         transfer: &Transfer,
         is_paid: bool,
     ) -> Result<bool> {
-        self.outdate_copies_without(&[transfer.transaction.id()], None).await?;
-        let is_paid = self.outcome_of(transfer).await?.unwrap_or(is_paid);
+        let is_paid = self.outcome_of(signer, transfer).await?.unwrap_or(is_paid);
         self.end_transfer(signer, transfer, is_paid).await.map(|()| is_paid)
     }
 
-    /// Lets a signer's pledged credit be refunded, on the caller's word that it is owed.
-    pub async fn release_credit(&self, signer: PublicKey) -> Result {
-        self.step(signer, RefundStep::Release).await
+    /// Lets a signer's pledged credit be refunded, on the caller's word that it is owed. As much stays
+    /// pledged as the provider's other stores have refunded without this one's knowing. Returns that.
+    pub async fn release_credit(&self, signer: PublicKey, known: Amount) -> Result<Amount> {
+        // From then on, the ledger takes no refund of another store.
+        self.hubs.ask_to_be_named().await?;
+        let mut others = self.repaid(signer).await?;
+        let ours = others.remove(&self.store().instance()).map(|it| it.total - it.sent);
+        let inherited = ours.unwrap_or(known);
+        let keep = sum(others.values().map(|it| it.total.saturating_sub(inherited).min(it.sent)));
+        self.step(signer, RefundStep::Release { keep }).await.map(|()| keep)
     }
 
-    async fn request_for_idle(&self, idle: Duration, search: &mut Search) -> Result {
+    async fn request_for_idle(&self, policy: &RefundPolicy, search: &mut Search) -> Result {
         if Instant::now() < search.at {
             return Ok(());
         }
-        let since_s = (Os.unix_ms() / 1000).saturating_sub(idle.as_secs()) as u32;
+        let since_s = policy.idle_since_s();
         let signers = self.store().idle_signers(since_s, search.after, PAGE).await?;
         search.after = signers.get(PAGE - 1).copied();
         if search.after.is_none() {
-            search.at = Instant::now() + idle / SEARCHES_PER_PERIOD;
+            search.at = Instant::now() + policy.idle / SEARCHES_PER_PERIOD;
         }
         all(signers.into_iter().map(|it| self.step(it, RefundStep::RequestIfIdle { since_s })))
             .await
     }
 
-    async fn begin_transfers(&self, key: &SecretKey, after: Option<PublicKey>) -> Result {
+    /// The transfers under way may yet take what is `promised` of the key's money.
+    async fn begin_transfers(
+        &self,
+        policy: &RefundPolicy,
+        promised: Amount,
+        after: Option<PublicKey>,
+    ) -> Result {
         let mut page = self.store().open_refunds(after, PAGE).await?;
         page.retain(|(_, refund)| refund.row.transfer.is_none());
         if page.is_empty() {
@@ -141,39 +182,87 @@ impl Keeper {
         }
         self.hubs.become_named().await?;
         let fee = self.client().terms().await?.fee;
-        let mut money = self.client().ledger().balance(key.public()).await?;
+        let mut page = self.catch_up(page).await?;
+        let key = policy.key.public();
+        let balance = self.client().ledger().balance(key).await?;
+        let mut money = balance.saturating_sub(promised);
         let amount_of = |refund: &OpenRefund| refund.next.map_or(Amount::ZERO, |it| it.1);
-        let lack = page.iter().map(|it| amount_of(&it.1)).sum::<Amount>().saturating_sub(money);
+        let lack = sum(page.iter().map(|it| amount_of(&it.1))).saturating_sub(balance);
         page.retain(|(_, refund)| amount_of(refund) <= money);
         let (secured, read_all) = self.read_secured(&page).await;
         let (mut transfers, mut dismissals) = (Vec::new(), Vec::new());
         for (signer, refund) in &page {
-            let short = Vec::from_iter(totals(refund).filter_map(|(account, total)| {
-                Some(secured.get(&account).copied().unwrap_or_default())
-                    .filter(|it| it.total < total)
-            }));
-            let (version, is_hopeless) = (refund.row.version, short.iter().any(|it| it.is_final));
-            match refund.next.filter(|(_, amount)| *amount > fee && !is_hopeless) {
+            let (mut unpaid, mut must_wait) = (Amount::ZERO, false);
+            for (account, total) in totals(refund) {
+                let Secured { total: secured, is_final } =
+                    secured.get(&account).copied().unwrap_or_default();
+                match is_final {
+                    true => unpaid = unpaid.saturating_add(total.saturating_sub(secured)),
+                    false => must_wait |= secured < total,
+                }
+            }
+            // What a frozen hub never paid us stays credit.
+            let next =
+                refund.next.map(|(account, amount)| (account, amount.saturating_sub(unpaid)));
+            let version = refund.row.version;
+            match next.filter(|(_, amount)| *amount > fee) {
                 None => dismissals.push(self.step(*signer, RefundStep::Dismiss { version })),
-                Some((_, amount)) if amount > money || !short.is_empty() => {}
+                Some((_, amount)) if amount > money || must_wait => {}
                 Some((account, amount)) => {
                     money -= amount;
-                    transfers.push(async move {
-                        let to = self.client().account(account).await?.owner;
-                        let action = Action::Transfer { to, amount: amount - fee };
-                        let transaction = self.client().ledger().sign(key, action).await?.into();
-                        let begin = RefundStep::Begin { version, account, amount, transaction };
-                        self.step(*signer, begin).await
-                    });
+                    transfers.push((*signer, refund, account, amount));
                 }
             }
         }
-        all(transfers).await.and(all(dismissals).await).and(read_all)?;
-        if lack > Amount::ZERO {
-            Err(Obstacle::Unfunded { key: key.public(), lack })
-        } else {
-            Ok(())
+        self.sign_transfers(policy, transfers).await.and(all(dismissals).await).and(read_all)?;
+        if lack > Amount::ZERO { Err(Obstacle::Unfunded { key, lack }) } else { Ok(()) }
+    }
+
+    /// Tells the store what its other copies have refunded, and leaves out the rows that this changes.
+    async fn catch_up(
+        &self,
+        page: Vec<(PublicKey, OpenRefund)>,
+    ) -> Result<Vec<(PublicKey, OpenRefund)>> {
+        let rows = page.into_iter().map(|(signer, refund)| async move {
+            let repaid = self.repaid(signer).await?.remove(&self.store().instance());
+            let Some(repaid) = repaid.filter(|it| it.total > refund.row.total()) else {
+                return Ok(Some((signer, refund)));
+            };
+            let amount = repaid.total - refund.row.total();
+            tracing::warn!(%signer, %amount, "another copy of this store has refunded credit");
+            self.step(signer, RefundStep::CatchUp(repaid)).await.map(|()| None)
+        });
+        join_all(rows).await.into_iter().filter_map(Result::transpose).collect()
+    }
+
+    async fn sign_transfers(
+        &self,
+        policy: &RefundPolicy,
+        transfers: Vec<(PublicKey, &OpenRefund, AccountId, Amount)>,
+    ) -> Result {
+        if transfers.is_empty() {
+            return Ok(());
         }
+        self.provider().check_key().await?;
+        self.hubs.ask_to_be_named().await?;
+        let (provider, fee) = (self.provider().id(), self.client().terms().await?.fee);
+        let now = self.store().durable_position().await?;
+        let mut steps = Vec::new();
+        for (signer, refund, account, amount) in transfers {
+            // The position stops older copies from selling this credit. But a copy that no payer
+            // uses must not outdate the one that they do, where the same credit is idle too.
+            let is_idle = refund.changed_s <= policy.idle_since_s();
+            let position = StorePosition { records: if is_idle { 0 } else { now.records }, ..now };
+            let (before, totals) = (refund.row.total(), sum(totals(refund).map(|it| it.1)));
+            let repayment =
+                Repayment { provider, position, account, amount: amount - fee, before, totals };
+            let (action, version) = (self.provider().repay(repayment), refund.row.version);
+            steps.push(async move {
+                let transaction = self.client().ledger().sign(&policy.key, action).await?.into();
+                self.step(signer, RefundStep::Begin { version, account, amount, transaction }).await
+            });
+        }
+        all(steps).await
     }
 
     /// It leaves out the pairs of hubs that cannot be asked, and says why.
@@ -202,47 +291,75 @@ impl Keeper {
         accounts.dedup();
         let info = &self.client().hub(hub).await?;
         let (_, leaves) = self.hubs.read_leaves(info, &accounts).await?;
+        // A reserved receipt is still to be paid. This is read first, since settling makes it a presented one.
+        let reserved = &match info.window_closed {
+            true => BTreeMap::from_iter(
+                self.client().ledger().reserved(hub, self.provider().id()).await?,
+            ),
+            false => BTreeMap::new(),
+        };
         let pairs = leaves.into_iter().map(|(index, mut total)| async move {
             let account = AccountId { hub, index };
             if info.frozen.is_some() {
                 let presented = self.client().ledger().presented(account, self.provider().id());
                 total = total.max(presented.await?.unwrap_or_default());
             }
-            Ok((account, Secured { total, is_final: info.window_closed }))
+            let is_final = info.window_closed && !reserved.contains_key(&account);
+            Ok((account, Secured { total, is_final }))
         });
         join_all(pairs).await.into_iter().collect()
     }
 
-    /// Sees one page's transfers into a block, and moves `after` on to the next page.
-    async fn send_transfers(&self, key: &SecretKey, after: &mut Option<PublicKey>) -> Result {
-        let start = *after;
-        let page = self.store().open_refunds(start, PAGE).await?;
+    /// Takes on one page's transfers that are not being sent, and moves `after` on to the next page.
+    async fn find_unsent(
+        &self,
+        progress: &Mutex<Progress>,
+        after: &mut Option<PublicKey>,
+    ) -> Result<Vec<(PublicKey, Transfer)>> {
+        let page = self.store().open_refunds(*after, PAGE).await?;
         *after = page.get(PAGE - 1).map(|(signer, _)| *signer);
-        let ids = Vec::from_iter(transfers(&page).map(|(_, it)| it.transaction.id()));
-        if ids.is_empty() {
-            return Ok(());
+        let mut unsent = Vec::from_iter(
+            page.into_iter().filter_map(|(signer, it)| Some((signer, it.row.transfer?))),
+        );
+        unsent.retain(|(_, it)| !progress.lock().sending.contains_key(&it.transaction.id()));
+        if !unsent.is_empty() {
+            // A failover that undid the debit would leave the credit to be spent again.
+            self.store().durable_position().await?;
         }
-        self.outdate_copies_without(&ids, Some(key)).await?;
-        // The first reading may have shown a commit that a failover has undone since.
-        let page = self.store().open_refunds(start, PAGE).await?;
-        let safe = transfers(&page).filter(|(_, it)| ids.contains(&it.transaction.id()));
-        all(safe.map(|(signer, transfer)| self.send_transfer(signer, transfer)).collect::<Vec<_>>())
-            .await
+        progress
+            .lock()
+            .sending
+            .extend(unsent.iter().map(|(_, it)| (it.transaction.id(), it.amount)));
+        Ok(unsent)
     }
 
     async fn send_transfer(&self, signer: PublicKey, transfer: &Transfer) -> Result {
-        let is_paid = self.outcome_of(transfer).await?.ok_or(Obstacle::Forgotten(signer))?;
+        let is_paid =
+            self.outcome_of(signer, transfer).await?.ok_or(Obstacle::Forgotten(signer))?;
         self.end_transfer(signer, transfer, is_paid).await
     }
 
-    /// Sends the transfer, and says whether it was paid, unless the ledger has forgotten.
-    async fn outcome_of(&self, transfer: &Transfer) -> Result<Option<bool>> {
+    /// Sends the transfer, and says whether it was paid. The ledger can forget that only of a plain
+    /// transfer, which release 0.2.0 made.
+    async fn outcome_of(&self, signer: PublicKey, transfer: &Transfer) -> Result<Option<bool>> {
         match self.client().ledger().send(&transfer.transaction).await {
             Ok(executed) => Ok(Some(executed.outcome.is_ok())),
             Err(LedgerError::Rejected(why)) if why.is_final() => Ok(Some(false)),
-            Err(LedgerError::Undecided(it)) if it.why == Rejection::Forgotten.into() => Ok(None),
+            Err(LedgerError::Undecided(it)) if it.why == Rejection::Forgotten.into() => {
+                let Action::Repay { repayment, .. } = &transfer.transaction.body.action else {
+                    return Ok(None);
+                };
+                let repaid = self.repaid(signer).await?.remove(&repayment.position.store);
+                let since = repaid.map(|it| it.total.saturating_sub(repayment.before));
+                Ok(Some(since >= Some(transfer.amount)))
+            }
             Err(error) => Err(error.into()),
         }
+    }
+
+    async fn repaid(&self, signer: PublicKey) -> Result<BTreeMap<u64, Repaid>> {
+        let stores = self.client().ledger().repaid(self.provider().id(), signer).await?;
+        Ok(stores.into_iter().map(|it| (it.store, it)).collect())
     }
 
     async fn end_transfer(&self, signer: PublicKey, transfer: &Transfer, is_paid: bool) -> Result {
@@ -255,10 +372,6 @@ impl Keeper {
         self.orders().run(signer, Command::Refund(step), None).await?;
         Ok(())
     }
-}
-
-fn transfers(page: &Page) -> impl Iterator<Item = (PublicKey, &Transfer)> {
-    page.iter().filter_map(|(signer, refund)| Some((*signer, refund.row.transfer.as_ref()?)))
 }
 
 /// The totals that roots must hold. A pair whose first voucher is undecided has none yet.

@@ -18,7 +18,6 @@ use meterline_protocol::{
 use crate::{
     Error, Location, Request,
     exposure::Takings,
-    leap::Leap,
     marks::Progress,
     memory::{self, MemoryStore},
     payouts::{Payouts, Reading},
@@ -95,8 +94,6 @@ impl Storage {
                 most: usize,
             ) -> Result<Vec<(PublicKey, OpenRefund)>>;
             pub(crate) async fn idle_signers(&self, since_s: u32, after: Option<PublicKey>, most: usize) -> Result<Vec<PublicKey>>;
-            pub(crate) async fn last_leap(&self) -> Result<Leap>;
-            pub(crate) async fn leap(&self, last: Leap, next: Leap) -> Result<bool>;
             pub(crate) async fn check_marks(&self, marks: &[Mark]) -> Result<()>;
             pub(crate) async fn trading(&self) -> Result<Trading>;
             pub(crate) async fn payouts(&self) -> Result<Payouts>;

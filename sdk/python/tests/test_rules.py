@@ -31,9 +31,9 @@ def key_of(byte):
     return Ed25519PrivateKey.from_private_bytes(bytes([int(byte)] * 32))
 
 
-def signed_move(key, old, new):
-    accounts = struct.pack("<HIHI", *map(int, f"{old}/{new}".split("/")))
-    return {"to": new, "signature": key_of(key).sign(b"\x04MLa1" + LEDGER + accounts).hex()}
+def signed_move(key, old, new, expires=2**32 - 1):
+    accounts = struct.pack("<HIHII", *map(int, f"{old}/{new}/{expires}".split("/")))
+    return {"to": new, "expires": int(expires), "signature": key_of(key).sign(b"\x04MLa1" + LEDGER + accounts).hex()}
 
 
 class Caller:

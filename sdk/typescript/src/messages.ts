@@ -127,6 +127,8 @@ export interface Settlement {
 /** An account's move, with its owner's signature. */
 export interface Move {
   readonly to: string;
+  /** In Unix seconds. */
+  readonly expires: number;
   readonly signature: string;
 }
 
@@ -148,7 +150,7 @@ export function parseSettlement(body: Json): Settlement | undefined {
     isOutage: Boolean(extra.outage),
     moves: items(extra.moves)
       .slice(0, MAX_MOVES)
-      .map((it) => ({ to: text(it.to), signature: text(it.signature) })),
+      .map((it) => ({ to: text(it.to), expires: Number(whole(it.expires) ?? 0n), signature: text(it.signature) })),
     receipt: /^([0-9a-f]{2}){34,}$/.exec(text(extra.receipt))?.[0],
     due: extra.due ? fields(extra.due) : undefined,
     bill: extra.bill ? fields(extra.bill) : undefined,

@@ -70,8 +70,10 @@ export class Signer {
   /** The same key, for the last account to which the owner's signatures lead from this one. */
   afterMoves(ledger: Uint8Array, [move, ...later]: readonly Move[]): Signer {
     if (!move || !isAccount(move.to)) return this;
-    const moved = this.forAccount(move.to);
-    const message = Buffer.concat([MOVE_TAG, ledger, this.#accountBytes(), moved.#accountBytes()]);
+    if (move.expires <= Date.now() / 1000 || move.expires >= 2 ** 32) return this;
+    const [moved, expires] = [this.forAccount(move.to), Buffer.alloc(4)];
+    expires.writeUInt32LE(move.expires);
+    const message = Buffer.concat([MOVE_TAG, ledger, this.#accountBytes(), moved.#accountBytes(), expires]);
     const isSigned = verify(null, message, this.#owner, Buffer.from(move.signature, "hex"));
     return isSigned ? moved.afterMoves(ledger, later) : this;
   }

@@ -36,11 +36,12 @@ const publicKeyOf = (byte: string) =>
 
 /** The cases' hubs and indexes are below 256. */
 function signedMove(move: string) {
-  const [key = "", from = "", to = ""] = move.split(":");
+  const [key = "", from = "", to = "", expires = 2 ** 32 - 1] = move.split(":");
   const bytes = ([hub = 0, index = 0]: number[]) => Buffer.from([hub, 0, index, 0, 0, 0]);
   const accounts = [from, to].map((it) => bytes(it.split("/").map(Number)));
-  const message = Buffer.concat([Buffer.from("\x04MLa1"), LEDGER, ...accounts]);
-  return { to, signature: sign(null, message, keyOf(key)).toString("hex") };
+  const message = Buffer.concat([Buffer.from("\x04MLa1"), LEDGER, ...accounts, Buffer.alloc(4)]);
+  message.writeUInt32LE(Number(expires), message.length - 4);
+  return { to, expires: Number(expires), signature: sign(null, message, keyOf(key)).toString("hex") };
 }
 
 /** One call, with the test in the place of its transport. */

@@ -33,7 +33,7 @@ pub fn initialize(accounts: &'static Accounts, setup: &Setup) -> ProgramResult {
     require(is_sound && !is_weak(&setup.admin.0), Fault::BAD_SETUP);
     let change = Change::new(accounts, Head::new(&accounts.program, setup, Clock::get()?.slot))?;
     vault::create(accounts, &setup.mint)?;
-    change.finish(None)
+    change.finish(None, 0)
 }
 
 #[inline(never)]
@@ -48,11 +48,15 @@ pub fn fund(
     let mut book = change.book();
     require(book.fund(to, amount).is_ok(), Fault::BAD_FUNDING);
     book.commit();
-    change.finish(None)
+    change.finish(None, 0)
 }
 
 #[inline(never)]
-pub fn execute(accounts: &'static Accounts, transaction: &[u8]) -> ProgramResult {
+pub fn execute(
+    accounts: &'static Accounts,
+    transaction: &[u8],
+    is_for_rent: bool,
+) -> ProgramResult {
     let change = Change::next(accounts)?;
     let envelope =
         Envelope::decode_with_vault(change.head.ledger, transaction).map_err(rejected)?;
@@ -65,8 +69,16 @@ pub fn execute(accounts: &'static Accounts, transaction: &[u8]) -> ProgramResult
     };
 
     let mut book = change.book();
+    let most_rented = if is_for_rent { book.unpaid_accounts(envelope.action()) } else { 0 };
+    let (sender, owned) = (envelope.sender(), is_for_rent.then(|| change.others_accounts()));
     let outcome = book.carry(PublicKey(change.payer.0), &verify(envelope)?).map_err(rejected)?;
     book.commit();
+    let rented = owned.map_or(0, |before| most_rented.min(change.others_accounts() - before));
+    if rented > 0 {
+        let mut book = change.book();
+        book.charge_rent(sender, PublicKey(change.payer.0), rented).map_err(rejected)?;
+        book.commit();
+    }
     match outcome {
         Ok(Effect::CashedOut { amount }) => {
             vault::pay(accounts, &cash_out.expect("only that action has this effect"), amount)?;
@@ -79,7 +91,7 @@ pub fn execute(accounts: &'static Accounts, transaction: &[u8]) -> ProgramResult
         }
         _ => {}
     }
-    change.finish(Some(outcome))
+    change.finish(Some(outcome), rented)
 }
 
 /// It changes nothing that a rule can read, so mirrors need not hear of it.
@@ -140,6 +152,12 @@ impl Change {
         Self::new(accounts, Head { sequence: head.sequence + 1, last_slot, ..head })
     }
 
+    /// How many of the instruction's accounts the program has made, apart from the payer's balance.
+    fn others_accounts(&self) -> u8 {
+        let own = self.accounts.of(Seed::Balance(PublicKey(self.payer.0)));
+        self.accounts.owned().filter(|it| *it != own).count() as u8
+    }
+
     fn book(&self) -> Box<Book> {
         let Head { ledger, admin, terms, .. } = self.head;
         // A pair is created after its hub's freeze, so by then the window has closed.
@@ -149,11 +167,11 @@ impl Change {
     }
 
     #[inline(never)]
-    fn finish(&self, outcome: Option<Outcome>) -> ProgramResult {
+    fn finish(&self, outcome: Option<Outcome>, rented: u8) -> ProgramResult {
         self.accounts.set(Seed::Head, Table::Head, &self.head);
         self.accounts.pay_rent()?;
         let (sequence, carrier) = (self.head.sequence, PublicKey(self.payer.0));
-        set_return_data(&encode(&Report { sequence, height: self.now, carrier, outcome }));
+        set_return_data(&encode(&Report { sequence, height: self.now, carrier, outcome, rented }));
         Ok(())
     }
 }

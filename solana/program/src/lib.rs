@@ -31,7 +31,8 @@ fn run(program: &Address, accounts: &mut [AccountView], data: &[u8]) -> ProgramR
     match borsh::from_slice(data).unwrap_or_else(|_| refuse(Fault::MALFORMED)) {
         Instruction::Initialize(setup) => instructions::initialize(accounts, &setup),
         Instruction::Fund { from, to, amount } => instructions::fund(accounts, &from, to, amount),
-        Instruction::Execute(transaction) => instructions::execute(accounts, &transaction),
+        Instruction::Execute(transaction) => instructions::execute(accounts, &transaction, false),
+        Instruction::ExecuteForRent(it) => instructions::execute(accounts, &it, true),
         Instruction::Sweep => instructions::sweep(accounts),
     }
 }

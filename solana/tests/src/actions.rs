@@ -299,6 +299,31 @@ impl Generator {
         (self.or(sender, Self::anyone), action)
     }
 
+    /// Refunds of credit, and the naming that they need.
+    pub fn next_of_refunds(&mut self) -> Sent {
+        let (provider, hot, _) = self.provider();
+        let Some(store) = self.book.provider(provider).and_then(|it| it.store) else {
+            return (hot, Action::NameStore { store: Some(self.rng.u64(..2)) });
+        };
+        let Some(hub) = self.hub(|hub| hub.accounts > 0) else { return self.next() };
+        if self.one_in(8) {
+            return (hot, Action::NameStore { store: None });
+        }
+        let ((account, _, signer), amount, totals) =
+            (self.account(&hub), self.amount(), self.amount());
+        let repaid =
+            self.book.repaid(provider, key(signer)).into_iter().find(|it| it.store == store);
+        let before = repaid.filter(|_| !self.one_in(4)).map_or(totals, |it| it.total);
+        let position = StorePosition {
+            store: self.or(store, |_| 2),
+            generation: 1,
+            records: self.rng.u64(..),
+        };
+        let repayment = Repayment { provider, position, account, amount, before, totals };
+        let hot_key = self.attest(key(hot), &repayment.message(self.book.ledger()));
+        (self.anyone(), Action::Repay { repayment: repayment.into(), hot_key })
+    }
+
     fn of_a_new_key(&mut self) -> Sent {
         let (anyone, (provider, _, payee)) = (self.anyone(), self.provider());
         if self.one_in(3) {
@@ -317,7 +342,12 @@ impl Generator {
             (0, _) => Action::TopUp { account: from, amount },
             (_, None) => {
                 let hub = self.hub(|hub| hub.frozen.is_none() && hub.id != from.hub)?.id;
-                Action::BeginMove { from, hub, withdrawals: self.or(old.withdrawals(), |_| 9) }
+                Action::BeginMove {
+                    from,
+                    hub,
+                    withdrawals: self.or(old.withdrawals(), |_| 9),
+                    old_moves: 0,
+                }
             }
             (1, _) => Action::RequestWithdrawal { account: from, amount },
             (2, _) => {
@@ -330,9 +360,18 @@ impl Generator {
                 let Some(to) = self.book.accounts_of(key(owner), None).find(is_new) else {
                     return Some((owner, Action::OpenAccount { hub, signer, deposit: amount }));
                 };
-                let owner = self.attest(key(owner), &move_message(self.book.ledger(), from, to.id));
+                let owner =
+                    self.attest(key(owner), &move_message(self.book.ledger(), from, to.id, 9));
                 let amount = self.or(withdrawn - since, |_| amount);
-                Action::FinishMove { from, to: to.id, requests, withdrawn, amount, owner }
+                Action::FinishMove {
+                    from,
+                    to: to.id,
+                    requests,
+                    withdrawn,
+                    amount,
+                    expires: 9,
+                    owner,
+                }
             }
         };
         Some((owner, action))

@@ -168,6 +168,7 @@ fn the_program_agrees_with_the_mock() {
         let mut run = Run::new(seed, &tally);
         (0..TRANSACTIONS).for_each(|_| run.step(Generator::next));
         (0..TRANSACTIONS / 5).for_each(|_| run.step(Generator::next_of_moves));
+        (0..TRANSACTIONS / 20).for_each(|_| run.step(Generator::next_of_refunds));
     };
     thread::scope(|scope| {
         for _ in 0..thread::available_parallelism().unwrap().get() {
@@ -186,6 +187,6 @@ fn the_program_agrees_with_the_mock() {
         // All but `TooManyHubs` and `TooLarge`, which are in `sizes`, and the mock's `QueueFull`.
         let kinds =
             ["succeeded", "failed", "bad rows", "rejected", "others"].map(|kind| tally[kind].len());
-        assert_eq!(kinds, [32, 48, 5, 7, 2], "some kind of action or answer never came up");
+        assert_eq!(kinds, [33, 49, 5, 7, 2], "some kind of action or answer never came up");
     }
 }

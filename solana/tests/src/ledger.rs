@@ -106,7 +106,7 @@ impl Ledger {
         let done =
             self.vm.send(&Call::fund(program(), wallet(0), TOKENS, to, Amount(amount))).unwrap();
         self.mirror.book_mut().fund(to, Amount(amount)).unwrap();
-        self.check_report(&done, wallet(0), None);
+        self.check_report(&done, wallet(0), None, 0);
         done
     }
 
@@ -133,6 +133,23 @@ impl Ledger {
         }
     }
 
+    /// Has the sender pay for its new accounts, of which there must be `rented`.
+    #[track_caller]
+    pub fn act_for_rent(
+        &mut self,
+        sender: usize,
+        action: Action,
+        rented: u8,
+    ) -> Result<(), Refused> {
+        let transaction = self.sign(&KEYS[sender], action);
+        let done = self.vm.send(&self.call(&transaction).for_rent(&transaction))?;
+        let Ok(Fate::Executed(outcome)) = self.replay(&encode(&transaction)) else { panic!() };
+        self.mirror.book_mut().charge_rent(key(sender), PublicKey(self.carrier.0), rented).unwrap();
+        self.check_report(&done, self.carrier, Some(outcome), rented);
+        self.audit();
+        Ok(())
+    }
+
     pub fn execute(&mut self, call: &Call) -> Fate {
         let result = self.vm.send(call);
         self.compare(call, &result)
@@ -144,7 +161,7 @@ impl Ledger {
         let fate = self.replay(&bytes).unwrap_or_else(Fate::Rejected);
         match (&fate, result) {
             (Fate::Executed(outcome), Ok(done)) => {
-                self.check_report(done, self.carrier, Some(outcome.clone()))
+                self.check_report(done, self.carrier, Some(outcome.clone()), 0)
             }
             (Fate::Unpayable, Err(refused)) if refused.says(Fault::WRONG_OWNER.0) => {}
             (Fate::Repeated, Err(refused)) if refused.says(Fault::EXECUTED.0) => {}
@@ -206,11 +223,14 @@ impl Ledger {
         (outcome, book)
     }
 
-    fn check_report(&mut self, done: &Done, payer: Address, outcome: Option<Outcome>) {
+    fn check_report(&mut self, done: &Done, payer: Address, outcome: Option<Outcome>, rented: u8) {
         self.head.sequence += 1;
         self.head.last_slot = self.vm.slot;
         let (sequence, carrier) = (self.head.sequence, PublicKey(payer.0));
-        assert_eq!(done.report, Some(Report { sequence, height: self.now(), carrier, outcome }));
+        assert_eq!(
+            done.report,
+            Some(Report { sequence, height: self.now(), carrier, outcome, rented })
+        );
     }
 
     /// Offers `Sweep` every account of the program, and the vault. Returns how many it closed.

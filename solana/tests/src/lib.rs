@@ -8,6 +8,7 @@ mod agreement;
 mod attacks;
 mod ledger;
 mod limits;
+mod rent;
 mod samples;
 mod sizes;
 mod story;

@@ -189,7 +189,11 @@ impl<'a> Story<'a> {
 
     fn moves(&mut self) {
         let (from, to) = (account(0, 2), account(3, 1));
-        self.act("`BeginMove`", PAYER, Action::BeginMove { from, hub: to.hub, withdrawals: 0 });
+        self.act(
+            "`BeginMove`",
+            PAYER,
+            Action::BeginMove { from, hub: to.hub, withdrawals: 0, old_moves: 0 },
+        );
         self.act(
             "",
             PAYER,
@@ -197,6 +201,13 @@ impl<'a> Story<'a> {
         );
         self.act("`FinishMove`", PAYER, finish_move(self.ledger.book(), PAYER, from, to, 0));
         self.act("`TopUp`", PAYER, Action::TopUp { account: to, amount: Amount(5) });
+        let position = StorePosition { store: 1, generation: 1, records: 2 };
+        let refund = Repayment { position, ..repayment(PROVIDER.0, to, 0) };
+        self.act(
+            "`Repay`, a signer's first",
+            PAYER,
+            repay(self.ledger.book().ledger(), HOT, refund),
+        );
     }
 
     pub fn exits(&mut self) {

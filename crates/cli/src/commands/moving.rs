@@ -110,7 +110,8 @@ fn report(old: AccountId, Moved { recovered, account, deposited, left }: Moved) 
         ),
         _ => format!(
             "Took {} out of account {old}, and deposited {} in account {account}. It has the \
-             same signer, and running wallets that know its owner follow it there.",
+             same signer, and running wallets that know its owner follow it there. They do so \
+             for 30 days, so put the new id in their settings.",
             units(recovered),
             units(deposited)
         ),

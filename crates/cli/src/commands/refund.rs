@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use meterline_client::{Client, Provider};
 use meterline_gate::Origin;
-use meterline_keeper::{Keeper, Policy, refunds::MIN_REFUND};
+use meterline_keeper::{Keeper, Policy};
 use meterline_protocol::{AccountId, Amount, PublicKey};
 use meterline_proxy::{RefundRoute, input};
 use meterline_wallet::RefundState;
@@ -62,7 +62,7 @@ impl Request {
             "account": account, "refunded": refunded, "pending": pending, "credit": credit,
             "refunded_ever": paid,
         });
-        let [refunded, waiting, credit, least] = [refunded, pending, credit, MIN_REFUND].map(units);
+        let [refunded, waiting, credit] = [refunded, pending, credit].map(units);
         if pending > Amount::ZERO {
             let text = format!(
                 "{origin} has yet to refund {waiting}. That waits for the hub's next root, and for \
@@ -76,7 +76,7 @@ impl Request {
                  {credit} of credit is left."
             ),
             false => format!(
-                "Nothing to refund: {credit} of credit is left at {origin}, and under {least} of it is free."
+                "Nothing to refund: {credit} of credit is left at {origin}, and no more of it is free than the ledger's fee."
             ),
         };
         Ok(Report::new(text, json))
@@ -84,7 +84,7 @@ impl Request {
 }
 
 /// Gateways pay refunds by themselves. They need your word only on credit from a backup, and on a transfer
-/// that was under way when all instances stopped for over ten minutes, which a busy ledger forgets.
+/// that release 0.2.0 left under way for over ten minutes, which a busy ledger forgets.
 #[derive(clap::Args)]
 pub struct List {
     #[command(flatten)]
@@ -109,10 +109,18 @@ impl List {
     async fn release(&self, client: &Client, signer: PublicKey) -> Result<Report> {
         let keeper = self.open_to_sell(client).await?;
         let rows = keeper.store().accounts().await?.signers.remove(&signer);
-        let pledged = rows.context("the store knows no such signer")?.balance.pledged;
-        keeper.release_credit(signer).await?;
-        let text = format!("Released {}. Its payer can now ask for a refund.", units(pledged));
-        Ok(Report::new(text, json!({ "released": pledged })))
+        let rows = rows.context("the store knows no such signer")?;
+        let (pledged, known) = (rows.balance.pledged, rows.refunds.unwrap_or_default().total());
+        let kept = keeper.release_credit(signer, known).await?.min(pledged);
+        let released = pledged - kept;
+        let mut text = format!("Released {}. Its payer can now ask for a refund.", units(released));
+        if kept > Amount::ZERO {
+            text += &format!(
+                " {} stays pledged, since another store has refunded that much.",
+                units(kept)
+            );
+        }
+        Ok(Report::new(text, json!({ "released": released })))
     }
 
     pub async fn run(self, client: &Client) -> Result<Report> {

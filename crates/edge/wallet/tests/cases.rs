@@ -35,9 +35,12 @@ fn account() -> AccountId {
 }
 
 fn signed_move(text: &str) -> SignedMove {
-    let [key, from, to] = Vec::from_iter(text.split(':'))[..] else { panic!("cannot read {text}") };
+    let [key, from, to, ref rest @ ..] = Vec::from_iter(text.split(':'))[..] else {
+        panic!("cannot read {text}")
+    };
     let (key, to) = (SecretKey::from_seed([parse(key); 32]), parse(to));
-    SignedMove { to, signature: key.sign(&move_message(LEDGER, parse(from), to)) }
+    let expires = rest.first().map_or(u32::MAX, |it| parse(it));
+    SignedMove { to, expires, signature: key.sign(&move_message(LEDGER, parse(from), to, expires)) }
 }
 
 fn bill(charged: &str) -> Value {

@@ -159,8 +159,8 @@ impl Head {
         db: &Connection,
         last: Option<StorePosition>,
     ) -> Result<Option<String>> {
-        let (ours, leap) = position::read(self, &db.query(position::READ, &[]).await?)?;
-        if !leap.shows_another_copy(ours, last) {
+        let ours = position::read(self, &db.query(position::READ, &[]).await?)?;
+        if !ours.is_behind(last) {
             return Ok(None);
         }
         let why = old_copy("the ledger shows that another copy has come further");
@@ -227,8 +227,6 @@ async fn is_original(db: &Connection) -> Result<bool> {
 async fn restore(db: &Connection, owner: &Owner) -> Result<()> {
     tracing::warn!("restoring a backup, without its calls and its undecided payments");
     db.script("DELETE FROM session; DELETE FROM lease; TRUNCATE call, answer").await?;
-    // The position has just gone back, perhaps to one that the old store had skipped.
-    db.script("DELETE FROM record WHERE name = 'leap'").await?;
     let page = "SELECT key, body, now_ms() FROM signer WHERE key > $1 ORDER BY key LIMIT 4096";
     let mut last = Vec::<u8>::new();
     loop {

@@ -12,26 +12,10 @@ use super::{
     explain,
     witness::{Witness, old_copy},
 };
-use crate::{Error, leap::Leap};
+use crate::Error;
 
 const IN_USE: &str = "another process has it open, so nothing was changed. Stop that, or run commands as its \
                       gateway's user, and in that gateway's container";
-
-/// The sum of the store's leaps, and the last of them.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-struct Leaps {
-    distance: u64,
-    last: Leap,
-}
-
-impl Singleton for Leaps {
-    const ID: u64 = 8;
-
-    /// Only a store that has refunded has this record.
-    fn load(db: &Connection) -> db::Result<Self> {
-        Self::load_or_default(db)
-    }
-}
 
 /// The first position of the copy in PostgreSQL that is to take the file's place.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -52,34 +36,13 @@ impl Successor {
 impl Store {
     /// How far the log has come. It may not be synced yet.
     pub(crate) async fn position(&self) -> Result<StorePosition, Error> {
-        self.blocking(|shared| {
-            let db = shared.writer.lock();
-            Ok(shared.owner.position(Head::load(&db)?.log_end + Leaps::load(&db)?.distance))
-        })
-        .await
-    }
-
-    pub(crate) async fn last_leap(&self) -> Result<Leap, Error> {
-        self.blocking(|shared| Ok(Leaps::load(&shared.writer.lock())?.last)).await
-    }
-
-    /// Makes the `next` leap, unless another has followed the `last`. Returns whether it did.
-    pub(crate) async fn leap(&self, last: Leap, next: Leap) -> Result<bool, Error> {
-        let leap = move |db: &Connection, _: &mut Head| {
-            let leaps = Leaps::load(db)?;
-            if leaps.last == last {
-                Leaps { distance: leaps.distance + next.distance, last: next }.save(db)?;
-            }
-            Ok(leaps.last == last)
-        };
-        let made = self.blocking(|shared| db::commit(&mut shared.writer.lock(), leap)).await?;
-        self.witnessed().await.map(|()| made.0)
+        let head = self.blocking(|shared| Head::load(&shared.writer.lock())).await?;
+        Ok(self.shared.owner.position(head.log_end))
     }
 
     /// Fails if some copy of this store has come further than this one.
     pub(crate) async fn check_position(&self, last: Option<StorePosition>) -> Result<(), Error> {
-        let (ours, leap) = (self.position().await?, self.last_leap().await?);
-        check(ours, &leap, last).map_err(|fault| explain(self.file(), fault))
+        check(self.position().await?, last).map_err(|fault| explain(self.file(), fault))
     }
 
     /// Keeps other processes out for as long as the store is open. It refuses a copy that this machine
@@ -130,8 +93,8 @@ impl Shared {
 }
 
 /// Fails if the ledger's `last` position is that of another copy of the same store.
-pub fn check(ours: StorePosition, leap: &Leap, last: Option<StorePosition>) -> db::Result<()> {
-    if leap.shows_another_copy(ours, last) {
+pub fn check(ours: StorePosition, last: Option<StorePosition>) -> db::Result<()> {
+    if ours.is_behind(last) {
         return Err(old_copy(
             "the ledger shows that another copy has come further, or was adopted",
         ));

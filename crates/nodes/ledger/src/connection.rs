@@ -266,12 +266,9 @@ impl<B: Backend> Node<B> {
             }
             Ready::Ask { id, query: None } => Reply::NotYet { id },
             Ready::Ask { id, query: Some(query) } => {
-                let chain = self.view.chain();
-                Reply::Found {
-                    id,
-                    height: chain.height(),
-                    finding: chain.read(|it| it.find(query)),
-                }
+                let (height, finding) =
+                    self.backend.find(&self.view, query).ok_or(Goodbye::Elsewhere)?;
+                Reply::Found { id, height, finding }
             }
             Ready::Status { id } => Reply::Status { id, status: self.status() },
             Ready::Waiting { id, .. } => Reply::Waiting { id },

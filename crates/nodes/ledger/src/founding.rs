@@ -5,8 +5,14 @@ use std::{collections::BTreeMap, time::Duration};
 use futures_util::future::join_all;
 use meterline_client::Route;
 use meterline_host::Host;
-use meterline_protocol::{Awaited, Epoch, HubId, LedgerId, ledger::Admission};
+use meterline_protocol::{
+    Awaited, Epoch, Height, HubId, LedgerId, PublicKey,
+    ledger::{Admission, BadGenesis, Failure},
+};
+use meterline_replica::Replica;
 use tokio::time::sleep;
+
+use crate::machine::{Mock, View};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 const ASK_EVERY: Duration = Duration::from_millis(250);
@@ -41,4 +47,20 @@ pub async fn has_never_run(host: &Host, ledger: LedgerId, hubs: Vec<Admission>) 
         }
         sleep(ASK_EVERY).await;
     }
+}
+
+/// A genesis with a key that anyone can sign for gets no first block. A ledger that has one goes on.
+pub async fn refuse_if_new(
+    replica: &Replica<Mock>,
+    view: &View,
+    key: PublicKey,
+) -> Result<(), BadGenesis> {
+    while replica.read(|_| ()).await.is_err() {
+        sleep(ASK_EVERY).await;
+    }
+    if view.latest().height() == Height(0) {
+        return Err(BadGenesis::Entry { key, failure: Failure::WeakKey });
+    }
+    tracing::error!(%key, "anyone can sign for this key of an account in the genesis file");
+    Ok(())
 }

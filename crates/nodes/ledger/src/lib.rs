@@ -67,6 +67,7 @@ pub async fn run_with(
 ) -> Result<(), Error> {
     let (machine, view) = Mock::new(Chain::new(&genesis)?);
     let first_hubs = Vec::from_iter(genesis.hubs.iter().map(|hub| hub.admission.clone()));
+    let forgeable = genesis.forgeable_key();
     drop(genesis);
     let (id, ledger) = (config.replica.id, view.chain().read(|chain| chain.book().ledger()));
     let addresses = [&*config.listen, &*config.admitted_listen];
@@ -82,10 +83,17 @@ pub async fn run_with(
     });
     let serving = server.start(&host, &view, backends, &probe);
     let has_never_run = founding::has_never_run(&host, ledger, first_hubs);
+    let make_blocks = async {
+        if let Some(key) = forgeable {
+            founding::refuse_if_new(&replica, &view, key).await?;
+        }
+        pacer::run(&replica, view.clone(), &*host.system).await;
+        Ok(())
+    };
     let result = tokio::select! {
         () = shutdown => Ok(()),
         error = replica.failed() => Err(error.into()),
-        () = pacer::run(&replica, view, &*host.system) => Ok(()),
+        result = make_blocks => result,
         never = replicated::follow_serving(&replica, &is_serving) => match never {},
         never = replica.confirm_founding(has_never_run) => match never {},
         never = serving => match never {},

@@ -4,7 +4,13 @@ use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use meterline_host::{Host, Priority, Probe};
 use meterline_listener::{Class, Listener, Listening, Settings};
-use meterline_protocol::{SecretKey, ledger::Status};
+use meterline_protocol::{
+    Height, SecretKey,
+    ledger::{
+        Status,
+        wire::{Finding, Query},
+    },
+};
 use tokio::sync::oneshot;
 
 use crate::connection::{self, Audience, Node};
@@ -26,6 +32,11 @@ pub trait Backend: Send + Sync + 'static {
     fn stops_serving(&self) -> impl Future<Output = ()> + Send;
     /// Waits until the view has every block that was finished before this call, if it can.
     fn catch_up(&self) -> impl Future<Output = bool> + Send;
+    /// The answer as of some block, no older than the view's. `None` if only another node can know.
+    fn find(&self, view: &View, query: Query) -> Option<(Height, Finding)> {
+        let chain = view.chain();
+        Some((chain.height(), chain.read(|it| it.find(query))))
+    }
     /// Takes a transaction. Its connection reads nothing meanwhile, so if this takes long, it must
     /// call `still_waiting` every few seconds.
     fn offer(

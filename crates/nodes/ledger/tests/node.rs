@@ -425,3 +425,23 @@ async fn a_ledger_that_knows_no_quiet_hello_and_no_pause_still_serves() {
     let answers = tokio::join!(ledger.paused_hubs(), ledger.balance(key(1).public()));
     assert_eq!(answers, (Ok(Vec::new()), Ok(Amount(3))));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_genesis_with_a_key_that_anyone_can_sign_for_gets_no_block() {
+    let mut group = Group::start(1, 10).await;
+    group.stop(0).await;
+    let (Action::AdmitHub(admission), weak) = (admission(), PublicKey([0; 32])) else { panic!() };
+    let accounts =
+        vec![GenesisAccount { owner: key(1).public(), signer: weak, deposit: Amount(1), pairs: 1 }];
+    let genesis = Genesis { hubs: vec![GenesisHub { admission, accounts }], ..genesis() };
+    let config = group.configs[0].clone();
+    let host = Host::os(&group.folder.path().join("weak")).unwrap();
+    meterline_replica::create(&host, &config.replica.clone().of_ledger(genesis.id()))
+        .await
+        .unwrap();
+    let identity =
+        Identity { key: key(99), replica_key: replica_key(&group.folder, &config.replica.listen) };
+    let patience = tokio::time::sleep(Duration::from_secs(60));
+    let ended = run_with(host, config, identity, genesis, Default::default(), patience).await;
+    assert!(ended.unwrap_err().to_string().contains("anyone could sign"));
+}

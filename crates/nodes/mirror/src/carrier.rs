@@ -12,10 +12,13 @@ use std::{
 };
 
 use futures_util::{FutureExt, StreamExt, stream};
-use meterline_ledger::server::{Backend, Decision, Standing, Verdict, View};
+use meterline_ledger::server::{Backend, Copies, Decision, Standing, Verdict, View};
 use meterline_protocol::{
-    PublicKey, SecretKey,
-    ledger::{Rejection, Transaction, TransactionId},
+    Height, PublicKey, SecretKey,
+    ledger::{
+        Rejection, Transaction, TransactionId,
+        wire::{Finding, Query},
+    },
 };
 use meterline_settlement::{Authentic, Envelope};
 use meterline_solana_layout::{
@@ -24,13 +27,15 @@ use meterline_solana_layout::{
 };
 use parking_lot::Mutex;
 use tokio::{
-    sync::Semaphore,
+    sync::{Semaphore, watch},
     time::{Instant, sleep, timeout},
 };
 
 use crate::{
     Config,
-    rent::Budget,
+    bids::{Bids, is_urgent},
+    rent::{Budget, can_pay_rent},
+    replay::Finished,
     solana::{self, Commitment::Confirmed, Rpc, address_of, wire},
     stakes::{Fate, Stake, Stakes},
     sync::Freshness,
@@ -58,12 +63,15 @@ struct Shared {
     program: Address,
     wallet: SecretKey,
     view: View,
+    newest: watch::Receiver<Finished>,
     freshness: Freshness,
     budget: Mutex<Budget>,
     stakes: Mutex<Stakes>,
-    priority_lamports: u64,
+    bids: Bids,
     /// The transactions that are being carried, by sender.
     in_flight: Mutex<BTreeMap<PublicKey, BTreeSet<TransactionId>>>,
+    /// Those of them whose senders pay for their new accounts.
+    renting: Mutex<BTreeSet<TransactionId>>,
     sends: Semaphore,
     blockhash: Mutex<Option<(Instant, [u8; 32])>>,
 }
@@ -76,6 +84,7 @@ impl Drop for Place<'_> {
         let (mut in_flight, sender) = (self.0.in_flight.lock(), self.1.sender());
         let ids = in_flight.entry(sender).or_default();
         ids.remove(&self.1.id());
+        self.0.renting.lock().remove(&self.1.id());
         if ids.is_empty() {
             in_flight.remove(&sender);
         }
@@ -83,16 +92,24 @@ impl Drop for Place<'_> {
 }
 
 impl Carrier {
-    pub fn new(config: &Config, wallet: SecretKey, view: View, freshness: Freshness) -> Self {
+    pub fn new(
+        config: &Config,
+        wallet: SecretKey,
+        view: View,
+        newest: watch::Receiver<Finished>,
+        freshness: Freshness,
+    ) -> Self {
         Self(Arc::new(Shared {
             program: config.program,
             wallet,
             view,
+            newest,
             freshness,
             budget: Mutex::new(Budget::new(config.free_accounts_per_hour)),
             stakes: Mutex::default(),
-            priority_lamports: config.priority_lamports,
+            bids: Bids { usual: config.priority_lamports, most: config.max_priority_lamports },
             in_flight: Mutex::default(),
+            renting: Mutex::default(),
             sends: Semaphore::new(SENDS_AT_ONCE),
             blockhash: Mutex::default(),
         }))
@@ -137,6 +154,11 @@ impl Backend for Carrier {
         self.0.freshness.catch_up().await
     }
 
+    fn find(&self, _: &View, query: Query) -> Option<(Height, Finding)> {
+        let newest = self.0.newest.borrow().clone();
+        newest.find(query)
+    }
+
     /// The transaction is carried for as long as its connection waits for the decision.
     async fn offer(&self, bytes: Vec<u8>, _: impl Fn() + Send + Sync) -> Decision {
         // Connections take turns at checking signatures.
@@ -157,7 +179,12 @@ impl Shared {
             return Err(Rejection::TooLarge);
         }
         let ledger = self.view.chain().read(|chain| chain.book().ledger());
-        let authentic = Envelope::decode_with_vault(ledger, bytes)?.authenticate()?;
+        let envelope = Envelope::decode_with_vault(ledger, bytes)?;
+        // As on the mock, this comes before the signature, since that rejection would be final.
+        if envelope.expires() == Height(u64::MAX) {
+            return Err(Rejection::TooEarly { height: self.view.height() });
+        }
+        let authentic = envelope.authenticate()?;
         Ok((authentic, borsh::from_slice(bytes).map_err(|_| Rejection::Malformed)?))
     }
 
@@ -168,25 +195,25 @@ impl Shared {
             self.freshness.catch_up().await.then_some(())?;
             admitted = self.admit(envelope, transaction);
         }
-        let _place = match admitted {
-            Ok(place) => place,
+        let (_place, is_for_rent) = match admitted {
+            Ok(admitted) => admitted,
             Err(verdict) => return Some(verdict),
         };
         tokio::select! {
             biased;
             verdict = self.final_verdict(envelope) => verdict,
-            () = self.keep_sending(transaction) => None,
+            () = self.keep_sending(transaction, is_for_rent) => None,
         }
     }
 
     /// Takes a transaction on, unless it can be answered at once. A copy of one that is in flight
-    /// needs no place.
+    /// needs no place. The second value says whether its sender pays for its new accounts.
     fn admit<'a>(
         &'a self,
         envelope: &'a Envelope,
         transaction: &Transaction,
-    ) -> Result<Option<Place<'a>>, Verdict> {
-        let chain = self.view.chain();
+    ) -> Result<(Option<Place<'a>>, bool), Verdict> {
+        let chain = self.chain_for(transaction);
         chain.read(|chain| chain.screen(envelope)).map_or(Ok(()), Err)?;
         if !self.wrap(transaction).can_run(envelope.action()) {
             return Err(Err(Rejection::TooLarge));
@@ -194,17 +221,28 @@ impl Shared {
         let mut in_flight = self.in_flight.lock();
         if let Some(ahead) = in_flight.get(&envelope.sender()) {
             if ahead.contains(&envelope.id()) {
-                return Ok(None);
+                return Ok((None, self.renting.lock().contains(&envelope.id())));
             }
             // Or they would all pass their simulations, and then fail at the wallet's expense.
             chain.read(|chain| chain.can_pay_behind(envelope, ahead)).map_err(Err)?;
         }
         let is_budgeted = chain.read(|chain| Budget::covers(chain.book(), envelope.action()));
-        if is_budgeted && !self.budget.lock().take(Instant::now()) {
-            return Err(Err(Rejection::QueueFull));
+        let is_for_rent = is_budgeted && !self.budget.lock().take(Instant::now());
+        if is_for_rent {
+            if !chain.read(|chain| can_pay_rent(chain.book(), &transaction.body)) {
+                return Err(Err(Rejection::QueueFull));
+            }
+            self.renting.lock().insert(envelope.id());
         }
         in_flight.entry(envelope.sender()).or_default().insert(envelope.id());
-        Ok(Some(Place(self, envelope)))
+        Ok((Some(Place(self, envelope)), is_for_rent))
+    }
+
+    /// The newest block, with every row that the transaction may touch.
+    fn chain_for(&self, Transaction { body, .. }: &Transaction) -> Copies {
+        let Finished { mut chain, mut restored, .. } = self.newest.borrow().clone();
+        restored.name_for(&mut chain, body.sender, &body.action);
+        chain
     }
 
     /// Whoever has seen a transaction can carry it until it expires. So once it has been sent, no
@@ -223,10 +261,10 @@ impl Shared {
     }
 
     /// Returns only when it gives up.
-    async fn keep_sending(&self, transaction: &Transaction) {
+    async fn keep_sending(&self, transaction: &Transaction, is_for_rent: bool) {
         let (mut attempt, mut pause, mut since) = (0, RESEND, Instant::now());
         loop {
-            match self.send(self.freshness.node(attempt), transaction, since).await {
+            match self.send(self.freshness.node(attempt), transaction, is_for_rent, since).await {
                 Ok(true) => since = Instant::now(),
                 sent if since.elapsed() > PATIENCE => {
                     let why = sent.map_or_else(|it| it.to_string(), |_| "it does not land".into());
@@ -248,6 +286,7 @@ impl Shared {
         &self,
         rpc: &dyn Rpc,
         transaction: &Transaction,
+        is_for_rent: bool,
         since: Instant,
     ) -> solana::Result<bool> {
         let _turn = self.sends.acquire().await;
@@ -257,8 +296,16 @@ impl Shared {
         }
         let (fetched, blockhash) = self.blockhash(rpc).await?;
         // The bid changes only with the blockhash, or it would make one more copy that can land.
-        let bid = if fetched >= since + RESEND { self.priority_lamports } else { 0 };
-        let signed = wire::sign_bidding(&[self.wrap(transaction)], &[&self.wallet], blockhash, bid);
+        let is_urgent =
+            || self.chain_for(transaction).read(|it| is_urgent(it.book(), &transaction.body));
+        let bid = match fetched.checked_duration_since(since + RESEND) {
+            None => 0,
+            Some(waited) if is_urgent() => self.bids.rising(waited, BLOCKHASH_USE),
+            Some(_) => self.bids.usual,
+        };
+        let call = self.wrap(transaction);
+        let call = if is_for_rent { call.for_rent(transaction) } else { call };
+        let signed = wire::sign_bidding(&[call], &[&self.wallet], blockhash, bid);
         let stake = Stake { sender, id, signature: signed.signature, placed: Instant::now() };
         if !self.stakes.lock().place(stake) {
             return Err(solana::Error::NoCredit);

@@ -11,16 +11,21 @@ use std::{io, sync::Arc, time::Duration};
 
 use meterline_host::{Disk, File};
 use meterline_ledger::server::Copies;
-use meterline_protocol::{Hash, encode};
+use meterline_protocol::{Hash, Height, encode};
 use meterline_solana_layout::Head;
 use tokio::{
     sync::watch,
     time::{Instant, timeout},
 };
 
-use crate::replay::{Finished, constants};
+use crate::{
+    replay::{Finished, constants},
+    restore::Restored,
+};
 
-const NAME: &str = "checkpoint";
+pub const WHOLE: &str = "checkpoint";
+/// A ledger that lacks its history has a file of its own, whose first record also says what it lacks.
+pub const RESTORED: &str = "restored";
 const DRAFT: &str = "checkpoint.new";
 const LEAST_PAUSE: Duration = Duration::from_secs(10);
 /// The pause after a checkpoint is this many times as long as writing it took.
@@ -66,14 +71,18 @@ impl Records {
     }
 }
 
-pub fn load(disk: &dyn Disk, head: &Head) -> Option<Finished> {
+pub fn load(disk: &dyn Disk, name: &str, head: &Head) -> Option<Finished> {
     let load = || -> io::Result<_> {
-        let mut records = Records::new(disk.open_to_read(NAME)?, head);
-        let (sequence, mut chain) = (borsh::from_slice(&records.read()?)?, Copies::default());
+        let mut records = Records::new(disk.open_to_read(name)?, head);
+        let (first, mut chain) = (records.read()?, Copies::default());
+        let (sequence, restored) = match name {
+            RESTORED => borsh::from_slice(&first)?,
+            _ => (borsh::from_slice(&first)?, Restored::default()),
+        };
         while let chunk @ [_, ..] = &records.read()?[..] {
             chain.load(chunk)?;
         }
-        Ok(Finished { chain, sequence })
+        Ok(Finished { chain, sequence, restored })
     };
     let warn = |error: &io::Error| {
         if error.kind() != io::ErrorKind::NotFound {
@@ -97,10 +106,14 @@ pub async fn keep(disk: Arc<dyn Disk>, head: Head, mut newest: watch::Receiver<F
 
 async fn save(disk: &dyn Disk, head: &Head, finished: Finished) -> io::Result<()> {
     let mut records = Records::new(disk.create(DRAFT)?, head);
-    records.write(&encode(&finished.sequence))?;
+    let (name, first) = match finished.restored.since {
+        Height(0) => (WHOLE, encode(&finished.sequence)),
+        _ => (RESTORED, encode(&(finished.sequence, &finished.restored))),
+    };
+    records.write(&first)?;
     finished.chain.save().try_for_each(|chunk| records.write(&chunk))?;
     records.write(&[])?;
     records.file.sync().await?;
-    disk.rename(DRAFT, NAME)?;
+    disk.rename(DRAFT, name)?;
     disk.sync().await
 }

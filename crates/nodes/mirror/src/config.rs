@@ -1,6 +1,6 @@
 //! One mirror's TOML file.
 
-use std::path::PathBuf;
+use std::{num::NonZeroUsize, path::PathBuf};
 
 use meterline_protocol::{LedgerId, SecretKey};
 use meterline_solana_layout::Address;
@@ -19,8 +19,10 @@ pub struct Config {
     pub key_file: PathBuf,
     /// The file of [`Identity::wallet`].
     pub wallet_file: PathBuf,
-    /// The URLs of Solana's RPC nodes. It follows one at a time, and trusts each to invent nothing.
+    /// The URLs of Solana's RPC nodes. It follows one at a time.
     pub rpc: Vec<String>,
+    /// How many of them must agree on whatever it shows. The default is half of them, rounded up.
+    pub rpc_quorum: Option<NonZeroUsize>,
     #[serde(deserialize_with = "address")]
     pub program: Address,
     /// It stops if the program holds any other.
@@ -31,6 +33,9 @@ pub struct Config {
     /// The priority fee for a transaction that has not landed without one.
     #[serde(default = "default_priority")]
     pub priority_lamports: u64,
+    /// The most to which that rises for a root or an exit.
+    #[serde(default = "default_max_priority")]
+    pub max_priority_lamports: u64,
     #[serde(default)]
     pub listener: meterline_listener::Settings,
 }
@@ -50,6 +55,11 @@ fn default_free_accounts() -> u32 {
 /// What the default fee leaves after a signature, with SOL at $100.
 fn default_priority() -> u64 {
     5_000
+}
+
+/// A hundredth of a SOL.
+fn default_max_priority() -> u64 {
+    10_000_000
 }
 
 fn address<'a, D: Deserializer<'a>>(from: D) -> Result<Address, D::Error> {

@@ -1,4 +1,4 @@
-//! Reads the program's finalized instructions from one RPC node.
+//! Reads the program's finalized instructions from one RPC node, and has others confirm them.
 //!
 //! The node's list of transactions is only a hint. The program numbers its instructions, and a
 //! block is finished only when the numbers show that it lacks none: either the head has no higher
@@ -11,6 +11,7 @@ use meterline_host::System;
 use meterline_solana_layout::{Address, Head, Seed};
 
 use crate::{
+    quorum::Checkers,
     replay::{Diverged, Replay, Step, constants},
     solana::{self, Commitment::Finalized, Listed, Rpc},
 };
@@ -20,6 +21,8 @@ const PAGE: usize = 1000;
 /// Room in the first page for transactions that took no number, and for one that is known.
 const SPARE: usize = 16;
 const FETCHES_AT_ONCE: usize = 16;
+/// A node that is this many slots behind the others is neither followed nor waited for.
+pub const MAX_LAG: u64 = 32;
 /// The most transactions that are remembered. Most have no instruction, and take about 100 bytes.
 const MOST_FETCHED: usize = 1 << 20;
 
@@ -29,6 +32,10 @@ pub enum Trouble {
     Rpc(#[from] solana::Error),
     #[error("the node does not show instruction {0}: if that lasts, check that it keeps history")]
     Gap(u64),
+    #[error("the node no longer has instruction {0}: list one that has, or restart the mirror")]
+    Pruned(u64),
+    #[error("too few other nodes confirm what the node shows: check them, and `rpc_quorum`")]
+    Unconfirmed,
     #[error("the node is behind the mirror, or behind another node")]
     Behind,
     #[error("the node has another ledger at the program's address")]
@@ -54,6 +61,7 @@ pub async fn look(rpc: &dyn Rpc, program: Address, ours: &Head) -> Result<(u64, 
 pub struct Follower<'a> {
     pub program: Address,
     pub rpc: &'a dyn Rpc,
+    pub checkers: &'a Checkers,
     pub system: &'a dyn System,
     pub replay: &'a mut Replay,
     pub fetched: &'a mut Fetched,
@@ -69,7 +77,7 @@ pub type Fetched = BTreeMap<(u64, [u8; 64]), Option<Box<Step>>>;
 type Early = BTreeMap<u64, Step>;
 
 impl Follower<'_> {
-    /// Replays all that is final at the node, and returns its finalized slot. What was applied
+    /// Replays all that is final at the node, and returns the last slot of that. What was applied
     /// before an error stands.
     pub async fn catch_up(&mut self) -> Result<u64, Trouble> {
         let caught_up = self.read_all().await;
@@ -84,40 +92,69 @@ impl Follower<'_> {
         let (finalized, head) = look(self.rpc, self.program, self.replay.head()).await?;
         let lacking = head.sequence.checked_sub(self.replay.sequence());
         let lacking = lacking.filter(|_| finalized + 1 >= self.replay.open_slot());
-        if let lacking @ 1.. = lacking.ok_or(Trouble::Behind)? {
-            let is_next_later = self.read_history(lacking, finalized).await?;
-            if !is_next_later && self.replay.sequence() < head.sequence {
-                return Err(self.gap());
-            }
+        let lacking = lacking.ok_or(Trouble::Behind)?;
+        let least = finalized.saturating_sub(MAX_LAG / 2);
+        let finalized =
+            finalized.min(self.checkers.finalized(least).await.ok_or(Trouble::Unconfirmed)?);
+        let mut next = None;
+        if lacking > 0 {
+            let mut begins = 0;
+            let read = self.read_history(lacking, finalized, &mut begins).await;
+            next = match read {
+                Ok(None) if self.replay.sequence() >= head.sequence => None,
+                Ok(None) | Err(Trouble::Gap(_)) if begins > self.replay.open_slot() => {
+                    return Err(Trouble::Pruned(self.replay.sequence() + 1));
+                }
+                read => Some(read?.ok_or_else(|| self.gap())?),
+            };
+        }
+        let (Self { program, checkers, .. }, sequence) = (&*self, self.replay.sequence());
+        let mut is_whole = checkers.confirm_end(*program, &head, sequence, finalized).await;
+        if let Some(next) = next.filter(|_| !is_whole) {
+            is_whole = checkers.confirm(*program, &next).await;
+        }
+        if !is_whole {
+            // The others may only be ahead. If the node hides something, its slot stands still.
+            return Ok(self.replay.open_slot().saturating_sub(1));
         }
         self.replay.advance(finalized + 1, self.system.unix_ms());
         Ok(finalized)
     }
 
-    /// Applies what the node lists, and says whether the next instruction is beyond `finalized`.
+    /// Applies what the node lists, and returns the next instruction if that is beyond `finalized`.
     ///
     /// History is listed backwards and replayed forwards. So this keeps only where each page
-    /// begins, and lists the pages between the two ends twice.
-    async fn read_history(&mut self, lacking: u64, finalized: u64) -> Result<bool, Trouble> {
+    /// begins, and lists the pages between the two ends twice. If the list runs out, `begins` is its oldest slot.
+    async fn read_history(
+        &mut self,
+        lacking: u64,
+        finalized: u64,
+        begins: &mut u64,
+    ) -> Result<Option<Step>, Trouble> {
         let (rpc, head) = (self.rpc, Seed::Head.address(&self.program));
         let newest = rpc.history(head, None, PAGE.min(lacking as usize + SPARE)).await?;
         let (mut page, mut starts) = (newest.clone(), Vec::new());
-        while let Some(oldest) = page.last().filter(|it| it.slot >= self.replay.open_slot()) {
+        let (open_slot, mut lowest) = (self.replay.open_slot(), u64::MAX);
+        while let Some(oldest) = page.last().filter(|it| it.slot >= open_slot) {
             if starts.contains(&oldest.signature) {
                 return Err(Trouble::Endless);
             }
             starts.push(oldest.signature);
+            lowest = oldest.slot;
             page = rpc.history(head, Some(oldest.signature), PAGE).await?;
         }
+        *begins = if page.is_empty() { lowest } else { 0 };
         let mut early = Early::new();
-        while !self.read_page(page, finalized, &mut early).await? {
+        loop {
+            if let next @ Some(_) = self.read_page(page, finalized, &mut early).await? {
+                return Ok(next);
+            }
             page = match (starts.pop(), starts.last()) {
-                (None, _) => return Ok(false),
+                (None, _) => return Ok(None),
                 (_, None) => newest.clone(),
                 (_, Some(&start)) => rpc.history(head, Some(start), PAGE).await?,
             };
         }
-        Ok(true)
     }
 
     async fn read_page(
@@ -125,10 +162,10 @@ impl Follower<'_> {
         mut page: Vec<Listed>,
         finalized: u64,
         early: &mut Early,
-    ) -> Result<bool, Trouble> {
+    ) -> Result<Option<Step>, Trouble> {
         page.retain(|listed| !listed.has_failed && listed.slot >= self.replay.open_slot());
         *self.fetched = self.fetched.split_off(&(self.replay.open_slot(), [0; 64]));
-        let (rpc, program) = (self.rpc, self.program);
+        let (rpc, checkers, program) = (self.rpc, self.checkers, self.program);
         let fetch = |Listed { signature, slot, .. }| {
             let known = self.fetched.get(&(slot, signature.0)).cloned();
             async move {
@@ -137,6 +174,12 @@ impl Follower<'_> {
                     None => rpc.transaction(signature, Finalized).await?.map(read),
                     known => known,
                 };
+                if let Some(Some(step)) = &shown
+                    && step.slot <= finalized
+                    && !checkers.confirm(program, step).await
+                {
+                    return Err(Trouble::Unconfirmed);
+                }
                 Ok::<_, Trouble>(shown.map(|step| ((slot, signature.0), step)))
             }
         };
@@ -157,13 +200,13 @@ impl Follower<'_> {
             early.insert(step.report.sequence, *step);
             while let Some(next) = early.remove(&(self.replay.sequence() + 1)) {
                 if next.slot > finalized {
-                    return Ok(true);
+                    return Ok(Some(next));
                 }
                 self.replay.apply(&next, self.system.unix_ms())?;
                 (self.applied)(&next);
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     fn gap(&self) -> Trouble {

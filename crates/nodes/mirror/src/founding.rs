@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     Error, RETRY,
     follower::{Fetched, Follower},
+    quorum::Checkers,
     replay::{Finished, Replay, Step},
     solana::{self, Address, Call, Commitment::Confirmed, Rpc, Setup, Wallet, address_of},
 };
@@ -149,9 +150,9 @@ impl<'a> Founder<'a> {
     ) -> Result<(), Error> {
         wallet.await_block(replay.head(), slot).await?;
         let (began, applied) = (Instant::now(), &mut |step: &Step| self.strike_off(step));
-        let fetched = &mut Fetched::new();
+        let (fetched, checkers) = (&mut Fetched::new(), &Checkers::default());
         let mut follower =
-            Follower { program, rpc: &wallet.rpc, system: &Os, replay, fetched, applied };
+            Follower { program, rpc: &wallet.rpc, checkers, system: &Os, replay, fetched, applied };
         loop {
             let why = match follower.catch_up().await {
                 Ok(finalized) if finalized >= slot => return Ok(()),

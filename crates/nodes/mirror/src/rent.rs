@@ -3,8 +3,11 @@
 use std::{convert::Infallible, time::Duration};
 
 use meterline_ledger::server::View;
-use meterline_protocol::{Amount, SecretKey, ledger::Action};
-use meterline_settlement::Book;
+use meterline_protocol::{
+    SecretKey,
+    ledger::{Action, Body},
+};
+use meterline_settlement::{Book, Operation};
 use meterline_solana_layout::{Address, Call, MAX_TRANSACTION_ADDRESSES, Rent};
 use tokio::time::{Instant, sleep};
 
@@ -21,6 +24,7 @@ const SWEPT_TOGETHER: usize = MAX_TRANSACTION_ADDRESSES - 3;
 const LOW_LAMPORTS: u64 = 1_000_000_000;
 
 /// Limits the actions that make an account for the price of a fee, which is far below its rent.
+/// Beyond it, their senders pay.
 pub struct Budget {
     per_hour: u32,
     /// When all that was taken will have been earned back.
@@ -35,14 +39,8 @@ impl Budget {
     /// Other accounts follow from a registration fee, or return their rent when they are swept.
     /// So nothing that has a deadline is ever held up.
     pub fn covers(book: &Book, action: &Action) -> bool {
-        match action {
-            Action::Transfer { to, .. } => book.balance(to) == Amount::ZERO,
-            // A validator chooses the length of its addresses, and can lengthen them for one fee.
-            Action::ReplaceProviderKey { .. }
-            | Action::SwapProviderKey { .. }
-            | Action::RegisterValidator { .. } => true,
-            _ => false,
-        }
+        // A validator chooses the length of its addresses, and can lengthen them for one fee.
+        book.unpaid_accounts(action) > 0 || matches!(action, Action::RegisterValidator { .. })
     }
 
     /// Whether there was room for one more.
@@ -50,6 +48,16 @@ impl Budget {
         let whole_at = HOUR.checked_div(self.per_hour).map(|each| self.whole_at.max(now) + each);
         whole_at.filter(|at| *at <= now + HOUR).map(|at| self.whole_at = at).is_some()
     }
+}
+
+/// Whether the transaction would leave its sender enough to pay for its new accounts.
+pub fn can_pay_rent(book: &Book, body: &Body) -> bool {
+    let (accounts, sender, mut after) =
+        (book.unpaid_accounts(&body.action), body.sender, book.clone());
+    let is_charged = after.charge_fee(sender).is_ok();
+    let _ = after.execute(sender, &Operation::of(body.ledger, body.action.clone()));
+    let rent = book.terms().registration_fee.0.saturating_mul(accounts.into());
+    accounts > 0 && is_charged && after.balance(&sender).0 >= rent
 }
 
 /// Closes the wallet's expired marks and finished pairs, which returns their rent.

@@ -4,18 +4,25 @@ use std::mem::take;
 
 use borsh::BorshDeserialize;
 use meterline_ledger::server::Copies;
-use meterline_protocol::ledger::{BadGenesis, Entry};
+use meterline_protocol::{
+    Signature,
+    ledger::{BadGenesis, Entry, Rejection},
+};
 use meterline_settlement::{Chain, Envelope};
-use meterline_solana_layout::{Address, Head, Instruction, Report};
+use meterline_solana_layout::{Address, Head, Instruction, Report, Seed};
 
-use crate::solana::{Landed, wire};
+use crate::{
+    restore::Restored,
+    solana::{Landed, wire},
+};
 
 /// The most that a program can return.
 const MAX_RETURNED: usize = 1024;
 
 /// An instruction that the program has executed, with its answer.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Step {
+    pub signature: Signature,
     pub slot: u64,
     pub instruction: Instruction,
     pub report: Report,
@@ -25,7 +32,8 @@ impl Step {
     /// `None` for any transaction but one in which `program` succeeded and reported. Only the
     /// program can set its own return data, and it does so only as the last instruction.
     pub fn of(program: Address, landed: Landed) -> Option<Self> {
-        let Landed { slot, bytes, failure: None, returned: Some((from, mut data)), .. } = landed
+        let Landed { signature, slot, bytes, failure: None, returned: Some((from, mut data)) } =
+            landed
         else {
             return None;
         };
@@ -33,7 +41,7 @@ impl Step {
         data.resize(MAX_RETURNED, 0);
         let report = Report::deserialize(&mut &data[..]).ok().filter(|_| from == program)?;
         let instruction = borsh::from_slice(wire::last_instruction(&bytes)?).ok()?;
-        Some(Self { slot, instruction, report })
+        Some(Self { signature, slot, instruction, report })
     }
 }
 
@@ -54,11 +62,16 @@ pub struct Finished {
     pub chain: Copies,
     /// The number of the newest instruction in it.
     pub sequence: u64,
+    pub restored: Restored,
 }
 
 impl Finished {
     pub fn genesis(head: &Head) -> Result<Self, BadGenesis> {
-        Ok(Self { chain: Copies::of(Chain::new(&head.genesis())?), sequence: 0 })
+        Ok(Self {
+            chain: Copies::of(Chain::new(&head.genesis())?),
+            sequence: 0,
+            restored: Restored::default(),
+        })
     }
 }
 
@@ -69,6 +82,7 @@ pub struct Replay {
     /// The same, with the instructions of the unfinished block.
     chain: Copies,
     sequence: u64,
+    restored: Restored,
     entries: Vec<Entry>,
     bytes: u64,
     open_slot: u64,
@@ -76,9 +90,9 @@ pub struct Replay {
 
 impl Replay {
     pub fn resume(head: Head, finished: Finished) -> Self {
-        let Finished { chain, sequence } = finished.clone();
+        let Finished { chain, sequence, restored } = finished.clone();
         let open_slot = head.first_slot + chain.height().0 * u64::from(head.slots_per_height);
-        Self { head, finished, chain, sequence, entries: Vec::new(), bytes: 0, open_slot }
+        Self { head, finished, chain, sequence, restored, entries: Vec::new(), bytes: 0, open_slot }
     }
 
     pub fn finished(&self) -> &Finished {
@@ -110,13 +124,18 @@ impl Replay {
         for _ in self.chain.height().0 + 1..self.head.height_at(slot).0 {
             let (bytes, entries) = (take(&mut self.bytes), take(&mut self.entries));
             self.chain.change(|chain| chain.finish_block(unix_ms, bytes, entries.clone()));
-            self.finished = Finished { chain: self.chain.clone(), sequence: self.sequence };
+            self.chain.change(|chain| chain.forget_before(self.restored.since));
+            self.finished = Finished {
+                chain: self.chain.clone(),
+                sequence: self.sequence,
+                restored: self.restored.clone(),
+            };
         }
     }
 
     /// Applies the next instruction, which is final. After an error, only [`Self::finished`] holds.
     pub fn apply(&mut self, step: &Step, unix_ms: u64) -> Result<(), Diverged> {
-        let Step { slot, ref instruction, ref report } = *step;
+        let Step { slot, ref instruction, ref report, .. } = *step;
         assert_eq!(report.sequence, self.sequence + 1, "instructions are applied in order");
         let diverged = |why| Diverged { sequence: report.sequence, slot, why };
         if slot < self.open_slot || self.head.height_at(slot) != report.height {
@@ -131,15 +150,22 @@ impl Replay {
     fn execute(&mut self, instruction: &Instruction, report: &Report) -> Result<(), String> {
         let outcome = match *instruction {
             Instruction::Fund { to, amount, .. } => {
+                self.restored.name(&mut self.chain, [Seed::Balance(to)]);
                 self.chain.change(|chain| chain.book_mut().fund(to, amount)).map_err(text)?;
                 None
             }
-            Instruction::Execute(ref bytes) => {
+            Instruction::Execute(ref bytes) | Instruction::ExecuteForRent(ref bytes) => {
                 let envelope =
                     Envelope::decode_with_vault(self.head.ledger, bytes).map_err(text)?;
                 let (id, sender) = (envelope.id(), envelope.sender());
+                self.restored.name(&mut self.chain, [Seed::Balance(report.carrier)]);
+                self.restored.name_for(&mut self.chain, sender, envelope.action());
                 let checked = envelope.authenticate().map_err(text)?.verify();
-                let carry = |chain: &mut Chain| chain.book_mut().carry(report.carrier, &checked);
+                let carry = |chain: &mut Chain| {
+                    let outcome = chain.book_mut().carry(report.carrier, &checked)?;
+                    chain.book_mut().charge_rent(sender, report.carrier, report.rented)?;
+                    Ok::<_, Rejection>(outcome)
+                };
                 let outcome = self.chain.change(carry).map_err(text)?;
                 self.entries.push(Entry { id, sender, outcome: outcome.clone() });
                 self.bytes += bytes.len() as u64;

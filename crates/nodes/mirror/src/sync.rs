@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures_util::future::join_all;
-use meterline_host::System;
+use meterline_host::Host;
 use meterline_ledger::server::Publisher;
 use meterline_solana_layout::Address;
 use tokio::{
@@ -18,16 +18,17 @@ use tokio::{
 };
 
 use crate::{
-    follower::{Fetched, Follower, Trouble, look},
+    checkpoint,
+    follower::{Fetched, Follower, MAX_LAG, Trouble, look},
+    quorum::Checkers,
     replay::{Diverged, Finished, Replay},
+    restore,
     solana::Rpc,
 };
 
 const POLL: Duration = Duration::from_millis(200);
 /// A node whose finalized slot stands still for this long is left for the next.
 const STUCK: Duration = Duration::from_secs(3);
-/// So is one that is this many slots behind another, and a mirror does not serve from it.
-const MAX_LAG: u64 = 32;
 /// How often every node is asked for its finalized slot.
 const SURVEY: Duration = Duration::from_secs(2);
 /// A mirror that has seen no new finalized slot for this long stops serving.
@@ -35,6 +36,8 @@ const STALE: Duration = Duration::from_secs(15);
 /// Enough to try another node, and less than a client waits for a greeting or an answer.
 const CATCH_UP: Duration = Duration::from_millis(1800);
 const WARN_EVERY: Duration = Duration::from_secs(10);
+/// For this long, all nodes must lack the history that a starting mirror needs before it does without.
+const PRUNED: Duration = Duration::from_secs(12);
 
 /// Each instant is the start of a round that replayed all that was final.
 #[derive(Clone, Copy, Default)]
@@ -83,17 +86,18 @@ impl Freshness {
 }
 
 pub struct Syncer {
-    /// The newest slot that any node has called final.
+    /// The newest slot that a quorum has called final.
     highest: AtomicU64,
+    quorum: usize,
     rounds: watch::Sender<Rounds>,
     nodes: Arc<[Arc<dyn Rpc>]>,
 }
 
 impl Syncer {
-    pub fn new(nodes: Arc<[Arc<dyn Rpc>]>) -> (Self, Freshness) {
+    pub fn new(nodes: Arc<[Arc<dyn Rpc>]>, quorum: usize) -> (Self, Freshness) {
         let (sender, rounds) = watch::channel(Rounds::default());
         (
-            Self { highest: 0.into(), rounds: sender, nodes: nodes.clone() },
+            Self { highest: 0.into(), quorum, rounds: sender, nodes: nodes.clone() },
             Freshness { rounds, nodes },
         )
     }
@@ -102,7 +106,7 @@ impl Syncer {
     pub async fn run(
         self,
         program: Address,
-        system: &dyn System,
+        host: &Host,
         replay: Replay,
         publisher: Publisher,
         to_save: watch::Sender<Finished>,
@@ -110,9 +114,11 @@ impl Syncer {
         let head = *replay.head();
         let survey = async || {
             let looks = Vec::from_iter(self.nodes.iter().map(|rpc| look(&**rpc, program, &head)));
-            for (slot, _) in join_all(looks).await.into_iter().flatten() {
-                self.highest.fetch_max(slot, Relaxed);
-            }
+            let mut slots =
+                Vec::from_iter(join_all(looks).await.into_iter().flatten().map(|it| it.0));
+            slots.sort_unstable();
+            self.highest
+                .fetch_max(slots.into_iter().nth_back(self.quorum - 1).unwrap_or(0), Relaxed);
         };
         survey().await;
         let keep_surveying = async {
@@ -122,41 +128,55 @@ impl Syncer {
             }
         };
         let publish = |finished: &Finished| {
-            if finished.chain.height() > to_save.borrow().chain.height() {
-                publisher.publish(&finished.chain);
+            if finished.chain.height() > to_save.borrow().chain.height() && finished.is_whole() {
                 to_save.send_replace(finished.clone());
+                publisher.publish(&finished.chain);
             }
         };
         tokio::select! {
             biased;
             never = keep_surveying => never,
-            diverged = self.follow(program, system, replay, publish) => diverged,
+            diverged = self.follow(program, host, replay, publish) => diverged,
         }
     }
 
     async fn follow(
         &self,
         program: Address,
-        system: &dyn System,
+        host: &Host,
         mut replay: Replay,
         publish: impl Fn(&Finished),
     ) -> Diverged {
         let mut warned: Option<Instant> = None;
         let mut slots = vec![None; self.nodes.len()];
         let mut fetched = vec![Fetched::new(); self.nodes.len()];
+        let mut had_history = Instant::now();
         for (node, rpc) in self.nodes.iter().enumerate().cycle() {
+            let (checkers, system) = (&Checkers::of(node, &self.nodes, self.quorum), &*host.system);
             let mut moved = Instant::now();
             let trouble = loop {
                 let (began, least) =
                     (Instant::now(), self.highest.load(Relaxed).saturating_sub(MAX_LAG));
                 let (rpc, fetched, applied) = (&**rpc, &mut fetched[node], &mut |_: &_| {});
-                let mut follower =
-                    Follower { program, rpc, system, replay: &mut replay, fetched, applied };
+                let mut follower = Follower {
+                    program,
+                    rpc,
+                    checkers,
+                    system,
+                    replay: &mut replay,
+                    fetched,
+                    applied,
+                };
                 let caught_up = follower.catch_up().await;
                 let caught_up = caught_up
                     .and_then(|slot| (slot >= least).then_some(slot).ok_or(Trouble::Behind));
                 publish(replay.finished());
-                if let Ok(slot) = caught_up {
+                if !matches!(caught_up, Err(Trouble::Pruned(_))) {
+                    had_history = Instant::now();
+                }
+                if let Ok(slot) = caught_up
+                    && replay.finished().is_whole()
+                {
                     let mut rounds = Rounds { newest: Some(began), ..*self.rounds.borrow() };
                     if slots[node].replace(slot).is_some_and(|before| before < slot) {
                         (rounds.advanced, rounds.node, moved) = (Some(began), node, Instant::now());
@@ -175,7 +195,24 @@ impl Syncer {
                 tracing::warn!(node, trouble, "cannot follow Solana, so trying the next RPC node");
                 warned = Some(Instant::now());
             }
+            // A mirror that has served keeps its feeds, and waits for a node that has the history.
+            if had_history.elapsed() > PRUNED
+                && self.rounds.borrow().advanced.is_none()
+                && let Some(start) = self.restore(program, host, &replay).await
+            {
+                let since = start.restored.since;
+                tracing::warn!(%since, "no node has the history, so the mirror serves no feed from before this block");
+                (replay, had_history) = (Replay::resume(*replay.head(), start), Instant::now());
+            }
         }
         unreachable!("there is a node")
+    }
+
+    async fn restore(&self, program: Address, host: &Host, stuck: &Replay) -> Option<Finished> {
+        let saved = checkpoint::load(&*host.disk, checkpoint::RESTORED, stuck.head());
+        match saved.filter(|it| it.sequence > stuck.sequence()) {
+            None => restore::fetch(program, stuck.head(), &self.nodes, self.quorum).await,
+            saved => saved,
+        }
     }
 }

@@ -13,7 +13,8 @@ use meterline_protocol::{
     feed::{Cursor, Page},
     ledger::{
         AccountInfo, AccountRecord, Action, Block, Effect, Executed, Failure, Freeze, HubInfo,
-        PostedRoot, ProviderInfo, Rejection, Status, Transaction, ValidatorInfo, wire::Goodbye,
+        PostedRoot, ProviderInfo, Rejection, Repaid, Status, Transaction, ValidatorInfo,
+        wire::Goodbye,
     },
 };
 use serde::{Deserialize, Deserializer, Serialize, de};
@@ -151,8 +152,12 @@ pub trait Ledger: Send + Sync {
     /// An account with the record of its moves.
     async fn record(&self, account: AccountId) -> Result<Option<AccountRecord>, Error>;
     async fn records_of(&self, owner: PublicKey) -> Result<Vec<AccountRecord>, Error>;
+    /// How many of the account's requests, while its hub was live, asked for what a move asks for.
+    async fn move_requests(&self, account: AccountId) -> Result<u64, Error>;
     async fn provider(&self, provider: ProviderId) -> Result<Option<ProviderInfo>, Error>;
     async fn provider_of(&self, key: PublicKey) -> Result<Option<ProviderInfo>, Error>;
+    /// The first provider whose hot key this was.
+    async fn first_provider_of(&self, key: PublicKey) -> Result<Option<ProviderId>, Error>;
     /// `None` while the hub is not frozen.
     async fn freeze(&self, hub: HubId) -> Result<Option<Freeze>, Error>;
     async fn validator(&self, key: PublicKey) -> Result<Option<ValidatorInfo>, Error>;
@@ -170,6 +175,8 @@ pub trait Ledger: Send + Sync {
         hub: HubId,
         provider: ProviderId,
     ) -> Result<Vec<(AccountId, Amount)>, Error>;
+    /// What each of a provider's stores has refunded to a signer.
+    async fn repaid(&self, provider: ProviderId, signer: PublicKey) -> Result<Vec<Repaid>, Error>;
     /// The terms, the queue and who leads.
     async fn status(&self) -> Result<Status, Error>;
 }

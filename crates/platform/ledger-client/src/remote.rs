@@ -10,8 +10,8 @@ use meterline_protocol::{
     feed::{Cursor, Page},
     ledger::{
         AccountInfo, AccountRecord, Action, Block, Executed, Freeze, HubInfo, MAX_LIFETIME,
-        MAX_TRANSACTION, PostedRoot, ProviderInfo, Rejection, Status, Transaction, TransactionId,
-        ValidatorInfo,
+        MAX_TRANSACTION, PostedRoot, ProviderInfo, Rejection, Repaid, Status, Transaction,
+        TransactionId, ValidatorInfo,
         wire::{
             Admitted, Finding, Goodbye, MAX_ENTRIES, MAX_LISTED_HUBS, MAX_UNANSWERED, Query, Reply,
             Request,
@@ -366,6 +366,18 @@ impl Ledger for Remote {
                 return Ok(reserved);
             }
         }
+    }
+
+    async fn repaid(&self, provider: ProviderId, signer: PublicKey) -> Result<Vec<Repaid>, Error> {
+        Ok(find!(self, Query::Repaid { provider, signer }, Repaid))
+    }
+
+    async fn move_requests(&self, account: AccountId) -> Result<u64, Error> {
+        Ok(find!(self, Query::MoveRequests(account), MoveRequests))
+    }
+
+    async fn first_provider_of(&self, key: PublicKey) -> Result<Option<ProviderId>, Error> {
+        Ok(find!(self, Query::FirstProviderOf(key), FirstProvider))
     }
 
     async fn status(&self) -> Result<Status, Error> {

@@ -19,6 +19,7 @@ mod refund;
 mod reply;
 mod rows;
 mod rules;
+mod saved_transaction;
 mod table;
 
 pub use crate::{

@@ -7,14 +7,18 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
-    AccountId, Amount,
-    ledger::{Transaction, TransactionId},
+    AccountId, AccountIndex, Amount, HubId,
+    ledger::{Repaid, Transaction, TransactionId},
 };
 
-use crate::{Balance, Rows};
+use crate::{Balance, Rows, saved_transaction};
 
-/// 0.10 of the currency. Less stays credit.
+/// 0.10 of the currency. Less goes back only if its payer asks.
 pub const MIN_REFUND: Amount = Amount(100_000);
+
+/// No account has this id. Under it, [`Refunds::paid`] has the part that other copies of the store paid.
+pub(crate) const ELSEWHERE: AccountId =
+    AccountId { hub: HubId(u16::MAX), index: AccountIndex(u32::MAX) };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Refunds {
@@ -41,6 +45,10 @@ pub struct Transfer {
     /// With the ledger's fee.
     pub amount: Amount,
     pub at_ms: u64,
+    #[borsh(
+        serialize_with = "saved_transaction::write",
+        deserialize_with = "saved_transaction::read"
+    )]
     pub transaction: Transaction,
 }
 
@@ -54,15 +62,17 @@ pub enum RefundStep {
     End { transaction: TransactionId, is_paid: bool },
     /// Ends a request that cannot be paid.
     Dismiss { version: u64 },
-    /// The provider's word that the signer's pledged credit is owed, and may be refunded.
-    Release,
+    /// The ledger's count, if another copy of the store has refunded what this one does not know of.
+    CatchUp(Repaid),
+    /// The provider's word that the signer's pledged credit is owed, and may be refunded, but for `keep`.
+    Release { keep: Amount },
 }
 
 /// What a payer is told. Both amounts include the fees.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RefundStatus {
     pub pending: Amount,
-    /// Over all time.
+    /// Over all time, by this copy of the store.
     pub paid: Amount,
 }
 
@@ -72,6 +82,8 @@ pub struct OpenRefund {
     pub row: Refunds,
     /// The transfer that could begin now, roots permitting.
     pub next: Option<(AccountId, Amount)>,
+    /// When the signer's balance last changed.
+    pub changed_s: u32,
 }
 
 impl Refunds {
@@ -80,10 +92,17 @@ impl Refunds {
         self.transfer.is_some() && self.request.is_none()
     }
 
+    /// All that is known to have gone back, from any copy of the store.
+    pub fn total(&self) -> Amount {
+        let paid = self.paid.range(..ELSEWHERE).map(|(_, paid)| *paid);
+        paid.fold(Amount::ZERO, Amount::saturating_add)
+    }
+
     pub fn status(&self) -> RefundStatus {
         let requested = self.request.as_ref().map(|it| it.amount);
         let pending = requested.max(self.transfer.as_ref().map(|it| it.amount));
-        let paid = self.paid.values().copied().fold(Amount::ZERO, Amount::saturating_add);
+        let paid =
+            self.total().saturating_sub(self.paid.get(&ELSEWHERE).copied().unwrap_or_default());
         RefundStatus { pending: pending.unwrap_or_default(), paid }
     }
 }
@@ -96,12 +115,13 @@ impl Rows {
     pub fn open_refund(&self) -> Option<OpenRefund> {
         let row = self.refunds.as_deref().filter(|_| self.has_open_refund())?;
         let request = row.request.as_ref().filter(|_| row.transfer.is_none());
-        Some(OpenRefund { row: row.clone(), next: request.and_then(|it| self.next_transfer(it)) })
+        let next = request.and_then(|it| self.next_transfer(it));
+        Some(OpenRefund { row: row.clone(), next, changed_s: self.balance.changed_s })
     }
 
     /// When its balance last changed, if it has credit to refund and no open refund.
     pub fn idle_since_s(&self) -> Option<u32> {
-        let has_credit = self.refundable().is_some();
+        let has_credit = self.refundable() >= MIN_REFUND;
         (has_credit && !self.has_open_refund()).then_some(self.balance.changed_s)
     }
 
@@ -111,18 +131,17 @@ impl Rows {
         [held, due, pledged, reserved].into_iter().fold(unspent, Amount::saturating_sub)
     }
 
-    /// What a request would send back, if that is enough. The least applies to all accounts together.
-    pub(crate) fn refundable(&self) -> Option<Amount> {
+    /// What a request would send back, to all accounts together.
+    pub(crate) fn refundable(&self) -> Amount {
         let paid = self.shares().map(|(share, _)| share).fold(Amount::ZERO, Amount::saturating_add);
-        Some(self.free_credit().min(paid)).filter(|&it| it >= MIN_REFUND)
+        self.free_credit().min(paid)
     }
 
-    /// It is under the least only if it is all that is left of the request, or of the account's share.
     fn next_transfer(&self, request: &RefundRequest) -> Option<(AccountId, Amount)> {
         let (share, account) = self.shares().max()?;
         let wanted = share.min(request.amount);
         let amount = self.free_credit().min(wanted);
-        (amount > Amount::ZERO && amount >= MIN_REFUND.min(wanted)).then_some((account, amount))
+        (amount > Amount::ZERO).then_some((account, amount))
     }
 
     /// Anyone can open an account for any signer, so no account gets back more than it has paid.

@@ -33,6 +33,8 @@ pub enum Domain {
     PairLimit,
     /// An owner's statement that one of its accounts has moved to another.
     Move,
+    /// A provider's refund of credit.
+    Repayment,
 }
 
 impl Domain {
@@ -49,6 +51,7 @@ impl Domain {
             Self::ProviderKey => *b"\x04MLp1",
             Self::Delegation => *b"\x04MLd1",
             Self::PairLimit => *b"\x04MLm1",
+            Self::Repayment => *b"\x04MLb1",
             Self::Move => *b"\x04MLa1",
         }
     }

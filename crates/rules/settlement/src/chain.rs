@@ -141,6 +141,19 @@ impl Chain {
         self.record(unix_ms, bytes, entries, next_digest);
     }
 
+    /// Passes over the blocks up to `height`, for a mirror that has only their result. It must have
+    /// them [forgotten](Self::forget_before) before it answers anything.
+    pub fn skip_to(&mut self, height: Height) {
+        self.history.record(Header { height, ..Header::default() }, Vec::new(), next_digest);
+        self.book.skip_to(Height(height.0 + 1));
+    }
+
+    pub fn forget_before(&mut self, height: Height) {
+        while self.history.oldest() < height.min(self.newest().height) {
+            self.history.forget(self.history.oldest());
+        }
+    }
+
     fn record(&mut self, unix_ms: u64, bytes: u64, entries: Vec<Entry>, digest: NextDigest) {
         let (height, transactions) = (Height(self.newest().height.0 + 1), entries.len() as u32);
         self.history.record(Header { height, unix_ms, transactions, bytes }, entries, digest);
@@ -167,6 +180,9 @@ impl Chain {
                 let page = book.accounts_of(owner, after).take(MAX_ENTRIES);
                 Finding::Records(page.filter_map(|it| book.record(it.id)).collect())
             }
+            Query::Repaid { provider, signer } => Finding::Repaid(book.repaid(provider, signer)),
+            Query::MoveRequests(account) => Finding::MoveRequests(book.move_requests(account)),
+            Query::FirstProviderOf(key) => Finding::FirstProvider(book.first_provider_of(&key)),
             Query::Provider(provider) => Finding::Provider(book.provider(provider)),
             Query::ProviderOf(key) => Finding::Provider(book.provider_of(&key)),
             Query::Validator(key) => Finding::Validator(book.validator(&key)),

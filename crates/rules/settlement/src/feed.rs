@@ -8,8 +8,9 @@ use std::{io, iter};
 use borsh::BorshDeserialize;
 use imbl::OrdMap;
 use meterline_protocol::{
-    Epoch, Height, HubId,
+    AccountId, Epoch, Height, HubId, ProviderId, PublicKey,
     feed::{Cursor, Event, KEPT_ROOT_IDS, MAX_PAGE, Page},
+    ledger::ALL_FOR_A_MOVE,
 };
 
 use crate::table::{Chunks, Table};
@@ -22,6 +23,9 @@ pub(crate) struct Feed {
     events: OrdMap<Place, Event>,
     /// An index of the events of roots.
     roots: OrdMap<(HubId, Epoch), Place>,
+    /// These two indexes know what release 0.2.0 left out of its rows. No rule may read them.
+    pub move_requests: OrdMap<AccountId, u64>,
+    pub first_providers: OrdMap<PublicKey, ProviderId>,
 }
 
 impl Feed {
@@ -31,7 +35,23 @@ impl Feed {
 
     fn insert(&mut self, place: Place, event: Event) {
         self.events.insert(place, event);
-        let (Some(hub), Event::RootPosted { epoch, .. }) = (place.0, event) else { return };
+        match (place.0, event) {
+            (Some(hub), Event::RootPosted { epoch, .. }) => self.index_root(hub, epoch, place),
+            (Some(hub), Event::WithdrawalRequested { account: index, amount: ALL_FOR_A_MOVE }) => {
+                *self.move_requests.entry(AccountId { hub, index }).or_default() += 1;
+            }
+            (
+                _,
+                Event::ProviderRegistered { provider, key }
+                | Event::ProviderKeyReplaced { provider, key },
+            ) => {
+                self.first_providers.entry(key).or_insert(provider);
+            }
+            _ => {}
+        }
+    }
+
+    fn index_root(&mut self, hub: HubId, epoch: Epoch, place: Place) {
         self.roots.insert((hub, epoch), place);
         if let Some(old) = epoch.0.checked_sub(KEPT_ROOT_IDS)
             && let Some(place) = self.roots.remove(&(hub, Epoch(old)))

@@ -66,7 +66,7 @@ impl History {
         }
     }
 
-    fn forget(&mut self, height: Height) {
+    pub fn forget(&mut self, height: Height) {
         let header = self.headers.remove(&height).expect("the oldest block is kept");
         for order in 0..header.transactions {
             let entry = self.entries.remove(&(height, order)).expect("a block is kept whole");

@@ -4,7 +4,7 @@ use alloc::{vec, vec::Vec};
 
 use meterline_protocol::{
     AccountId, Amount, HubId, ProviderId, PublicKey, encode,
-    ledger::{AccountInfo, Action, MAX_VALIDATORS, PresentedRow, Transaction},
+    ledger::{AccountInfo, Action, MAX_VALIDATORS, PresentedRow, Repayment, Transaction},
 };
 use meterline_settlement::Book;
 
@@ -68,14 +68,17 @@ impl Call {
         let mut call = Self::reported(program, carrier, &Instruction::Execute(encode(transaction)));
         call.add_own([Seed::Mark(transaction.id())]);
         call.add_own([sender, PublicKey(carrier.0)].map(Seed::Balance));
-        let mut needs = Needs { book, seeds: Vec::new() };
-        needs.action(sender, action);
-        call.add_own(needs.seeds);
+        call.add_own(Seed::touched_by(book, sender, action));
         if let Action::CashOut { to, .. } = *action {
             call.add(Address(to), true);
             call.add_vault();
         }
         call
+    }
+
+    /// Turns the call that executes `transaction` into one that charges its sender for new accounts.
+    pub fn for_rent(self, transaction: &Transaction) -> Self {
+        Self { data: encode(&Instruction::ExecuteForRent(encode(transaction))), ..self }
     }
 
     /// Returns the rent of up to 60 marks and pairs to `payer`, who need not sign.
@@ -137,6 +140,15 @@ impl Call {
     }
 }
 
+impl Seed {
+    /// The accounts that the rule of `action` may touch, apart from its sender's balance.
+    pub fn touched_by(book: &Book, sender: PublicKey, action: &Action) -> Vec<Self> {
+        let mut needs = Needs { book, seeds: Vec::new() };
+        needs.action(sender, action);
+        needs.seeds
+    }
+}
+
 /// Collects the accounts that an action's rule may touch. The program does not rely on this list.
 struct Needs<'a> {
     book: &'a Book,
@@ -144,6 +156,7 @@ struct Needs<'a> {
 }
 
 impl Needs<'_> {
+    #[expect(clippy::too_many_lines, reason = "it has one arm for each action")]
     fn action(&mut self, sender: PublicKey, action: &Action) -> &mut Self {
         let book = self.book;
         match *action {
@@ -182,6 +195,7 @@ impl Needs<'_> {
             Action::NameStore { .. } | Action::AdvanceStore { .. } => self
                 .add([Seed::ProviderName(sender)])
                 .add(book.provider_of(&sender).map(|provider| Seed::Provider(provider.id))),
+            Action::Repay { ref repayment, .. } => self.repayment(repayment),
             Action::OpenAccount { hub, signer, .. } => self.opening(sender, hub, signer),
             Action::Redeposit { from, hub, .. } => match book.account(from) {
                 Some(old) => self.account(from).opening(old.owner, hub, old.signer),
@@ -241,6 +255,19 @@ impl Needs<'_> {
             hub,
             signer: it.signer,
         }))
+    }
+
+    fn repayment(&mut self, repayment: &Repayment) -> &mut Self {
+        let &Repayment { provider, account, .. } = repayment;
+        let (hub, needs) = (account.hub, self.add([Seed::Provider(provider)]));
+        let Some(AccountInfo { owner, signer, .. }) = needs.book.account(account) else {
+            return needs.add([Seed::Hub(hub)]);
+        };
+        needs.add([
+            Seed::Account { owner, hub, signer },
+            Seed::Balance(owner),
+            Seed::Repaid(provider, signer),
+        ])
     }
 
     fn payee(&mut self, id: ProviderId) -> &mut Self {

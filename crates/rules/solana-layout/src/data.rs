@@ -43,6 +43,7 @@ pub enum Table {
     Paused,
     ReplacedKey,
     Moves,
+    Repaid,
 }
 
 /// Where a table is, or where it would be if it had a row.
@@ -108,6 +109,13 @@ pub fn read<T: BorshDeserialize>(data: &[u8], table: Table) -> Option<T> {
 pub fn first(data: &[u8], table: Table) -> Option<u32> {
     let span = Span::of(data, table);
     (span.count > 0).then(|| span.number(data, 0))
+}
+
+/// A table's rows, with their numbers.
+pub fn rows(data: &[u8], table: Table) -> impl Iterator<Item = (u32, &[u8])> {
+    let span = Span::of(data, table);
+    (0..span.count)
+        .map(move |at| (span.number(data, at), &data[span.row(at) + NUMBER..span.row(at + 1)]))
 }
 
 /// The ranges to replace, in this order, so as to set a row or remove it.

@@ -24,6 +24,8 @@ pub enum Instruction {
     Execute(Vec<u8>),
     /// Closes those of its accounts whose [`crate::Rent`] is due to the payer, and skips the rest.
     Sweep,
+    /// As `Execute`, and the sender also pays for the accounts that [`Report::rented`] counts.
+    ExecuteForRent(Vec<u8>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -47,6 +49,8 @@ pub struct Report {
     pub carrier: PublicKey,
     /// Only an `Execute` has one. A rule's failure is a success to Solana, and keeps the fee.
     pub outcome: Option<Outcome>,
+    /// For how many new accounts the sender has paid the carrier a registration fee.
+    pub rented: u8,
 }
 
 /// Why the program refused an instruction, which then changed nothing. It logs this text and

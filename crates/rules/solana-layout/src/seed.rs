@@ -29,6 +29,8 @@ pub enum Seed {
     },
     /// What was presented or reserved for a pair, after a freeze.
     Pair(AccountId, ProviderId),
+    /// A provider's refunds to one signer.
+    Repaid(ProviderId, PublicKey),
 }
 
 impl Seed {
@@ -72,6 +74,7 @@ impl Place {
             Key::AccountId((owner, hub, signer)) => {
                 at(Seed::Account { owner, hub, signer }, Table::AccountId, 0)
             }
+            Key::Repaid((id, signer)) => at(Seed::Repaid(id, signer), Table::Repaid, 0),
             Key::Account(id) => of_account(id, Table::Account, 0),
             Key::Moves(id) => of_account(id, Table::Moves, 0),
             Key::Charged(id) => of_account(id, Table::Charged, 0),

@@ -140,8 +140,8 @@ class Settlement:
     now_ms: int
     #: Whether the refusal is for a fault, which a failover or another instance may soon end.
     is_outage: bool
-    #: Each account to which the server says that the order's has moved in turn, with its owner's signature.
-    moves: list[tuple[str, str]]
+    #: Each account to which the server says that the order's has moved in turn, with an expiry and a signature.
+    moves: list[tuple[str, int, str]]
     #: The hub's receipt for the order's voucher, in hex.
     receipt: str | None
     #: What must still be paid before the gateway hands over the answer. It is empty if nothing is due.
@@ -174,7 +174,10 @@ class Settlement:
             report=Report.parse(extra, code),
             now_ms=whole(extra.get("now")) or 0,
             is_outage=bool(extra.get("outage")),
-            moves=[(text(it.get("to")), text(it.get("signature"))) for it in items(extra.get("moves"))[:_MAX_MOVES]],
+            moves=[
+                (text(it.get("to")), whole(it.get("expires")) or 0, text(it.get("signature")))
+                for it in items(extra.get("moves"))[:_MAX_MOVES]
+            ],
             receipt=receipt if re.fullmatch("([0-9a-f]{2}){34,}", receipt) else None,
             due=fields(extra.get("due")),
             bill=fields(extra.get("bill")),

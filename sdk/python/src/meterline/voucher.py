@@ -76,14 +76,16 @@ class Signer:
         other._owner = Ed25519PublicKey.from_public_bytes(bytes.fromhex(owner))
         return other
 
-    def after_moves(self, ledger: bytes, moves: Sequence[tuple[str, str]]) -> Self:
+    def after_moves(self, ledger: bytes, moves: Sequence[tuple[str, int, str]]) -> Self:
         """The same key, for the last account to which the owner's signatures lead from this one."""
         signer = self
-        for account, signature in moves:
+        for account, expires, signature in moves:
+            if not time.time() < expires < 2**32:
+                break
             try:
                 moved = signer.for_account(account)
                 message = _MOVE_TAG + ledger + signer._account_bytes + moved._account_bytes
-                self._owner.verify(bytes.fromhex(signature), message)
+                self._owner.verify(bytes.fromhex(signature), message + expires.to_bytes(4, "little"))
             except (InvalidSignature, ValueError):
                 break
             signer = moved

@@ -3,9 +3,9 @@
 use std::{fs, path::Path};
 
 use anyhow::{Result, bail};
-use meterline_client::{Client, Error, Provider};
+use meterline_client::{Client, Error, Provider, ledger::Error::Failed};
 use meterline_keeper::despite_outages;
-use meterline_protocol::{LedgerId, ProviderId, SecretKey};
+use meterline_protocol::{LedgerId, ProviderId, SecretKey, ledger::Failure};
 
 /// The name of a store's file, in its provider's part of the folder.
 pub const STORE_FILE: &str = "provider.receipts";
@@ -26,7 +26,9 @@ pub async fn find(
     // In this order a replacement between the two questions is not missed, and its key is the one kept.
     for key in [key].into_iter().chain(next_key) {
         match despite_outages(|| Provider::resume(client, key.clone())).await {
-            Err(meterline_keeper::Error::Client(Error::NotRegistered(_))) => {}
+            Err(meterline_keeper::Error::Client(
+                Error::NotRegistered(_) | Error::Ledger(Failed(Failure::ReplacedKey { .. })),
+            )) => {}
             resumed => registered.insert(0, resumed?),
         }
     }

@@ -146,8 +146,10 @@ impl<'a> Purchase<'a> {
     fn after(&self, moves: &[SignedMove]) -> AccountId {
         let owner = || self.wallet.options.owner.unwrap_or_else(|| self.wallet.signer.public());
         let mut account = self.account;
-        for SignedMove { to, signature } in moves {
-            if !owner().verifies(&move_message(self.terms.ledger, account, *to), signature) {
+        for SignedMove { to, expires, signature } in moves {
+            let message = move_message(self.terms.ledger, account, *to, *expires);
+            let has_expired = self.wallet.environment.unix_ms() / 1000 >= u64::from(*expires);
+            if has_expired || !owner().verifies(&message, signature) {
                 break;
             }
             account = *to;

@@ -25,7 +25,7 @@ use super::{
     position,
     witness::Witness,
 };
-use crate::{Error, leap::Leap};
+use crate::Error;
 
 const OLD_FORMATS: [u32; 2] = [format1::FORMAT, format10::FORMAT];
 
@@ -122,7 +122,7 @@ impl Merger {
     fn read_newest(&self, db: &Connection, file: &Path, mark: &Mark) -> Result<Contents> {
         let old = read(db, file, mark, self.ours)?;
         if !old.is_backup {
-            position::check(old.owner.position(old.log_end), &Leap::default(), self.position)?;
+            position::check(old.owner.position(old.log_end), self.position)?;
             let witness = Witness::open(file, old.owner, || Ok(old.log_end))?;
             if !witness.needs_word() {
                 witness.check()?;

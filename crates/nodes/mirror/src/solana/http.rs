@@ -81,6 +81,16 @@ impl Http {
         failure.map_or(Ok(()), |why| Err(Error::Refused(why)))
     }
 
+    async fn program_accounts(
+        &self,
+        program: Address,
+        settings: Value,
+    ) -> Result<Vec<(Address, Account)>> {
+        let one = |it: &Value| Some((address(&it["pubkey"])?, account(&it["account"])?));
+        let read = |all: &Value| all.as_array()?.iter().map(one).collect();
+        self.call("getProgramAccounts", json!([program.to_string(), settings]), read).await
+    }
+
     /// `read` takes what is wanted out of the result, unless that is malformed.
     pub(super) async fn call<T>(
         &self,
@@ -174,6 +184,11 @@ impl Rpc for Http {
         self.call("sendTransaction", params, |_| Some(())).await
     }
 
+    async fn accounts(&self, program: Address) -> Result<Vec<(Address, Account)>> {
+        self.program_accounts(program, json!({ "commitment": "finalized", "encoding": "base64" }))
+            .await
+    }
+
     async fn rented(&self, program: Address, payer: Address) -> Result<Vec<(Address, Account)>> {
         let has = |offset: usize, bytes: &[u8]| {
             let bytes = bs58::encode(bytes).into_string();
@@ -182,9 +197,7 @@ impl Rpc for Http {
         let filters = [has(0, &[Table::Rent as u8]), has(FIRST_VALUE, &payer.0)];
         let settings =
             json!({ "commitment": "confirmed", "encoding": "base64", "filters": filters });
-        let one = |it: &Value| Some((address(&it["pubkey"])?, account(&it["account"])?));
-        let read = |all: &Value| all.as_array()?.iter().map(one).collect();
-        self.call("getProgramAccounts", json!([program.to_string(), settings]), read).await
+        self.program_accounts(program, settings).await
     }
 }
 

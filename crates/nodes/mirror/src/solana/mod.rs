@@ -68,7 +68,7 @@ pub struct Landed {
     pub returned: Option<(Address, Vec<u8>)>,
 }
 
-/// One RPC node. It may fail, lag, repeat itself and leave things out, but it must invent nothing.
+/// One RPC node. It may fail, lag, repeat itself and leave things out. A quorum must invent nothing.
 /// Every call ends within a few seconds.
 #[async_trait]
 pub trait Rpc: Send + Sync {
@@ -87,6 +87,8 @@ pub trait Rpc: Send + Sync {
     async fn blockhash(&self) -> Result<[u8; 32]>;
     /// Sends a transaction on, if it succeeds in a simulation. It may still never land.
     async fn send(&self, transaction: &[u8]) -> Result<()>;
+    /// All of the program's accounts, as of one finalized slot.
+    async fn accounts(&self, program: Address) -> Result<Vec<(Address, Account)>>;
     /// The program's marks and pairs whose rent `payer` has paid.
     async fn rented(&self, program: Address, payer: Address) -> Result<Vec<(Address, Account)>>;
 

@@ -2,11 +2,13 @@
 
 use futures_util::future::join_all;
 use meterline_ledger_client::Ledger;
-use meterline_protocol::ledger::Action;
+use meterline_protocol::{Amount, HubId, ledger::Action};
 use tokio::join;
 
 use crate::{
-    FEE, FUNDS, funded, pay, within,
+    FEE, FUNDS, funded, pay,
+    samples::history,
+    within,
     world::{FREE_ACCOUNTS, PRIORITY, World, key, pass, wallet},
 };
 
@@ -73,4 +75,44 @@ async fn a_validators_addresses_count_against_the_budget_for_rent() {
         within(30, ledger.execute(&sender, Action::RegisterValidator { address, proof_address }))
     });
     assert_eq!(join_all(changes).await.iter().flatten().count(), FREE_ACCOUNTS as usize);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_exit_gets_in_although_others_bid_more_than_usual() {
+    for least_bid in [2 * PRIORITY, 1000 * PRIORITY] {
+        let world = history().await;
+        let nodes = [world.node()];
+        let (_mirror, freeze) = (world.start(0, &nodes), Action::Freeze { hub: HubId(0) });
+        nodes[0].faults.lock().least_bid = least_bid;
+        let send = async |sender| {
+            within(100, world.client(&[0]).execute(&key(sender), freeze.clone())).await
+        };
+        assert_eq!(send(2).await, None, "a stranger's is bound to fail");
+        send(1).await.unwrap().unwrap();
+        assert!(
+            crate::solana::bid(&world.solana.log.lock().last().unwrap().0.bytes) < 10 * least_bid
+        );
+        assert_eq!(send(1).await, None, "a repeat achieves nothing");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_sender_does_not_use_up_the_others_new_accounts() {
+    let world = funded().await;
+    let (_mirror, ledger, stranger) = (world.start(0, &[world.node()]), world.client(&[0]), key(1));
+    join_all((0..FREE_ACCOUNTS as u8).map(|n| ledger.execute(&stranger, pay(20 + n, 1)))).await;
+    assert!(matches!(within(60, ledger.execute(&key(2), pay(3, 1))).await, Some(Ok(_))));
+    let earned = u64::from(FREE_ACCOUNTS + 1) * FEE + 100_000;
+    assert_eq!(world.balance(&wallet(0)), earned);
+    assert_eq!(ledger.balance(wallet(0).public()).await, Ok(Amount(earned)));
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug: journal/bug-new-reservations-lock-a-mirrors-rent.md"]
+async fn strangers_do_not_hold_up_a_new_validator() {
+    let world = funded().await;
+    let (_mirror, ledger, stranger) = (world.start(0, &[world.node()]), world.client(&[0]), key(1));
+    join_all((0..FREE_ACCOUNTS as u8).map(|n| ledger.execute(&stranger, pay(20 + n, 1)))).await;
+    let register = Action::RegisterValidator { address: "v:1".into(), proof_address: "v:2".into() };
+    assert!(within(60, ledger.execute(&key(2), register)).await.is_some());
 }

@@ -1,9 +1,10 @@
-//! Whatever an RPC node does, short of inventing, costs time and no money.
+//! Whatever an RPC node does costs time and no money.
 
 mod fees;
 mod host;
-mod open_bugs;
 mod pace;
+mod pruned;
+mod quorum;
 mod samples;
 mod solana;
 mod wallet;
@@ -288,6 +289,8 @@ async fn the_wallet_pays_for_nothing_hopeless_and_for_few_free_accounts() {
     assert_eq!(attempts.iter().filter(is_unpaid).count(), 8);
     assert!(world.solana.log.lock().iter().all(|(landed, _)| landed.failure.is_none()));
 
+    // This leaves the sender too little to pay for an account.
+    ledger.execute(&key(1), pay(2, FUNDS - 100 * FEE)).await.unwrap();
     let gifts = (10..20).map(async |to| within(30, ledger.execute(&key(1), pay(to, 1))).await);
     assert_eq!(join_all(gifts).await.iter().flatten().count(), FREE_ACCOUNTS as usize);
     within(15, ledger.execute(&key(1), pay(2, 1))).await.unwrap().unwrap();

@@ -21,7 +21,7 @@ const OLD_HOT_KEY: u8 = 2;
 const VALIDATOR: u8 = 3;
 
 /// Never change this: the sample holds its outcomes.
-async fn history() -> World {
+pub async fn history() -> World {
     let world = World::new();
     for party in [ADMIN, OWNER, OLD_HOT_KEY, VALIDATOR] {
         world.fund(&key(party), 1_000_000_000);

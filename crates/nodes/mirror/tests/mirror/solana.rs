@@ -1,13 +1,18 @@
 //! A model of Solana with the program on it, and RPC nodes that misbehave.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use meterline_mirror::solana::{Account, Commitment, Error, Landed, Listed, Result, Rpc, wire};
 use meterline_protocol::{PublicKey, SecretKey, Signature, encode};
 use meterline_settlement::{Chain, Envelope};
 use meterline_solana_layout::{
-    Address, Call, Head, Instruction, Rent, Report, Seed, Setup, data::Table,
+    Address, Call, Head, Holder, Instruction, Place, Rent, Report, Seed, Setup,
+    data::{self, Table},
 };
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
@@ -45,15 +50,22 @@ impl State {
             self.chain.finish_block(0, 0, Vec::new());
         }
         let (book, carrier) = (self.chain.book_mut(), PublicKey(payer.0));
-        let outcome = match borsh::from_slice(wire::last_instruction(transaction)?).ok()? {
+        let instruction = borsh::from_slice(wire::last_instruction(transaction)?).ok()?;
+        let (is_for_rent, mut rented) = (matches!(instruction, Instruction::ExecuteForRent(_)), 0);
+        let outcome = match instruction {
             Instruction::Initialize(_) => return None,
             Instruction::Fund { to, amount, .. } => book.fund(to, amount).map(|()| None).ok()?,
-            Instruction::Execute(bytes) => {
+            Instruction::Execute(bytes) | Instruction::ExecuteForRent(bytes) => {
                 let envelope = Envelope::decode_with_vault(self.head.ledger, &bytes).ok()?;
                 let mark = Seed::Mark(envelope.id()).address(&PROGRAM);
                 self.marks.iter().all(|(known, _)| *known != mark).then_some(())?;
                 self.marks.push((mark, Rent { payer, until: envelope.expires() }));
-                Some(book.carry(carrier, &envelope.authenticate().ok()?.verify()).ok()?)
+                let (sender, accounts) =
+                    (envelope.sender(), book.unpaid_accounts(envelope.action()));
+                let outcome = book.carry(carrier, &envelope.authenticate().ok()?.verify()).ok()?;
+                rented = if is_for_rent && outcome.is_ok() { accounts } else { 0 };
+                book.charge_rent(sender, carrier, rented).ok()?;
+                Some(outcome)
             }
             Instruction::Sweep => {
                 let is_due = |rent: &Rent| rent.payer == payer && rent.until < height;
@@ -62,7 +74,7 @@ impl State {
             }
         };
         (self.head.sequence, self.head.last_slot) = (self.head.sequence + 1, slot);
-        Some(encode(&Report { sequence: self.head.sequence, height, carrier, outcome }))
+        Some(encode(&Report { sequence: self.head.sequence, height, carrier, outcome, rented }))
     }
 }
 
@@ -273,6 +285,30 @@ impl Rpc for Node {
             });
         }
         self.answer(()).await
+    }
+
+    async fn accounts(&self, _: Address) -> Result<Vec<(Address, Account)>> {
+        let State { head, chain, .. } = self.solana.state_at(self.slot(Commitment::Finalized));
+        let mut all = BTreeMap::from([(Seed::Head, account(Table::Head, &head))]);
+        for (key, value) in chain.book().rows() {
+            let Place { holder, table, number } = Place::of(key);
+            let seed = match holder {
+                Holder::Seed(seed) => seed,
+                Holder::Account(id) => {
+                    let it = chain.book().account(id).unwrap();
+                    Seed::Account { owner: it.owner, hub: id.hub, signer: it.signer }
+                }
+            };
+            let bytes = &mut all
+                .entry(seed)
+                .or_insert(Account { owner: PROGRAM, lamports: 1, data: Vec::new() })
+                .data;
+            for (range, new) in data::edits(bytes, table, number, Some(&value)) {
+                bytes.splice(range, new);
+            }
+        }
+        let all = Vec::from_iter(all.into_iter().map(|(seed, it)| (seed.address(&PROGRAM), it)));
+        self.answer(all).await
     }
 
     async fn rented(&self, _: Address, payer: Address) -> Result<Vec<(Address, Account)>> {

@@ -97,10 +97,12 @@ impl World {
             key_file: PathBuf::new(),
             wallet_file: PathBuf::new(),
             rpc: Vec::new(),
+            rpc_quorum: None,
             program: PROGRAM,
             ledger: self.network(&[]).ledger,
             free_accounts_per_hour: FREE_ACCOUNTS,
             priority_lamports: PRIORITY,
+            max_priority_lamports: 1000 * PRIORITY,
             listener: Default::default(),
         };
         let identity = Identity { key: key(101), wallet: wallet(mirror) };

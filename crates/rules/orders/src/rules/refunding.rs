@@ -1,11 +1,14 @@
 //! The steps by which credit becomes a transfer on the ledger, once.
 
-use meterline_protocol::{Amount, ledger::TransactionId};
+use meterline_protocol::{
+    AccountId, Amount,
+    ledger::{Repaid, TransactionId},
+};
 
 use super::{Transaction, books::signed};
 use crate::{
-    Finding, Item, MIN_REFUND, Payment, RefundRequest, RefundStep, Refunds, Sale, State, Take,
-    Transfer, Verdict,
+    Finding, Item, Payment, RefundRequest, RefundStep, Refunds, Sale, State, Take, Transfer,
+    Verdict, refund::ELSEWHERE,
 };
 
 impl Transaction<'_> {
@@ -17,7 +20,7 @@ impl Transaction<'_> {
         }
         // Credit that was converted or restored has no pair's row, and a frozen hub gives none.
         if take.payment == Payment::Frozen
-            && self.rows.free_credit() >= MIN_REFUND
+            && self.rows.free_credit() > Amount::ZERO
             && self.pair(take.order.voucher.account).signature.is_none()
             && !take.findings.iter().any(|it| matches!(it, Finding::Secured(_)))
         {
@@ -47,7 +50,7 @@ impl Transaction<'_> {
                     let (at_ms, transaction) = (self.context.now_ms, (**transaction).clone());
                     let transfer = Transfer { account, amount, at_ms, transaction };
                     self.rows.balance.unspent -= amount;
-                    self.record_refund(&transfer, signed(amount), 0);
+                    self.record_refund((account, at_ms), signed(amount), 0);
                     self.refunds().transfer = Some(transfer);
                 }
             }
@@ -57,13 +60,46 @@ impl Transaction<'_> {
                     self.refunds().request = None;
                 }
             }
-            RefundStep::Release => self.rows.balance.pledged = Amount::ZERO,
+            RefundStep::CatchUp(ref repaid) => self.catch_up(repaid),
+            RefundStep::Release { keep } => {
+                self.rows.balance.pledged = self.rows.balance.pledged.min(keep);
+            }
+        }
+    }
+
+    /// Credit that both copies had is debited. Of any other, nobody knows whether it is the same
+    /// money, so it is pledged.
+    fn catch_up(&mut self, &Repaid { total, sent, account, totals, .. }: &Repaid) {
+        let Some(row) = self.rows.refunds.as_ref().filter(|it| it.transfer.is_none()) else {
+            return;
+        };
+        let news = total.saturating_sub(row.total());
+        if news == Amount::ZERO {
+            return;
+        }
+        let ours = self.rows.pairs.values().map(|it| it.newest);
+        let paid_since = ours.fold(Amount::ZERO, Amount::saturating_add).saturating_sub(totals);
+        let share = self.rows.shares().find(|it| it.1 == account).map_or(Amount::ZERO, |it| it.0);
+        let gone = news.min(sent);
+        let debit = self.rows.free_credit().saturating_sub(paid_since).min(share).min(gone);
+        self.rows.balance.unspent -= debit;
+        self.pledge((gone - debit).min(self.rows.balance.unspent));
+        if debit > Amount::ZERO {
+            self.record_refund((account, self.context.now_ms), signed(debit), 1);
+        }
+        let row = self.refunds();
+        for key in [account, ELSEWHERE] {
+            let paid = row.paid.entry(key).or_default();
+            *paid = paid.saturating_add(news);
+        }
+        if row.request.take().is_some() {
+            self.request_refund();
         }
     }
 
     fn request_refund(&mut self) {
         let must_wait = self.rows.refunds.as_ref().is_some_and(|it| it.has_restored_transfer());
-        if !must_wait && self.rows.refundable().is_some() {
+        if !must_wait && self.rows.refundable() > Amount::ZERO {
             let totals =
                 self.rows.pairs.iter().map(|(account, it)| (*account, it.newest)).collect();
             let (free, row) = (self.rows.free_credit(), self.refunds());
@@ -80,17 +116,14 @@ impl Transaction<'_> {
         row.transfer = None;
         if is_paid {
             *row.paid.entry(transfer.account).or_default() += amount;
-            let is_share_repaid =
-                self.rows.shares().any(|it| it == (Amount::ZERO, transfer.account));
-            let least = if is_share_repaid { Amount(1) } else { MIN_REFUND };
             self.rows.refunds.get_or_insert_default().request.take_if(|request| {
                 request.amount = request.amount.saturating_sub(amount);
-                request.amount < least
+                request.amount == Amount::ZERO
             });
-            self.record_refund(&transfer, 0, 1);
+            self.record_refund((transfer.account, transfer.at_ms), 0, 1);
         } else {
             self.rows.balance.unspent += amount;
-            self.record_refund(&transfer, -signed(amount), 0);
+            self.record_refund((transfer.account, transfer.at_ms), -signed(amount), 0);
             // The store that went on would have paid it by another transaction.
             if is_restored {
                 self.pledge(amount);
@@ -98,9 +131,8 @@ impl Transaction<'_> {
         }
     }
 
-    fn record_refund(&mut self, transfer: &Transfer, charged: i64, calls: i32) {
-        let (&Transfer { account, at_ms: unix_ms, .. }, written_off) = (transfer, Amount::ZERO);
-        let item = Item::refund();
+    fn record_refund(&mut self, (account, unix_ms): (AccountId, u64), charged: i64, calls: i32) {
+        let (item, written_off) = (Item::refund(), Amount::ZERO);
         self.effects.sales.push(Sale { unix_ms, item, account, charged, calls, written_off });
     }
 

@@ -1,7 +1,7 @@
 use meterline_orders::*;
 use meterline_protocol::{
-    Amount, Height, LedgerId, SecretKey,
-    ledger::{Action, Transaction},
+    Amount, Attestation, Height, LedgerId, ProviderId, SecretKey, encode,
+    ledger::{Action, Repaid, Repayment, StorePosition, Transaction},
 };
 
 use crate::store::{ACCOUNT, Store, receipt, wholly};
@@ -26,7 +26,7 @@ fn next(store: &Store) -> Option<u64> {
 
 /// The commands that begin the next transfer, and that end it.
 fn transfer(store: &Store, nonce: u64) -> (Command, impl Fn(bool) -> Command + use<>) {
-    let OpenRefund { row: Refunds { version, .. }, next } = store.rows.open_refund().unwrap();
+    let OpenRefund { row: Refunds { version, .. }, next, .. } = store.rows.open_refund().unwrap();
     let ((account, amount), key) = (next.unwrap(), SecretKey::from_seed([2; 32]));
     let action = Action::Transfer { to: key.public(), amount };
     let signed = Transaction::sign(&key, LedgerId::default(), Height(1), nonce, action);
@@ -78,7 +78,7 @@ fn credit_can_be_spent_until_its_transfer_begins_and_only_what_is_free_goes_back
     assert!(store.give_up(call));
     assert_eq!((store.credit(), next(&store)), (500_000, Some(350_000)), "they are pledged");
     store.start(250_001).unwrap();
-    assert_eq!(next(&store), None);
+    assert_eq!(next(&store), Some(99_999));
 }
 
 #[test]
@@ -136,7 +136,7 @@ fn a_backups_credit_buys_work_and_is_cash_only_on_the_providers_word() {
     ask(&mut store);
     assert_eq!(next(&store), Some(150_000), "what it has paid since goes back as ever");
 
-    store.run(Command::Refund(RefundStep::Release));
+    store.run(Command::Refund(RefundStep::Release { keep: Amount::ZERO }));
     ask(&mut store);
     assert_eq!(next(&store), Some(450_000));
 }
@@ -178,11 +178,12 @@ fn a_charge_that_is_undone_does_not_turn_a_backups_credit_into_cash() {
 #[test]
 fn the_least_refund_is_for_all_of_a_signers_accounts_together() {
     let mut store = paid(80_000, 70_000);
-    ask(&mut store);
+    let if_idle = Command::Refund(RefundStep::RequestIfIdle { since_s: u32::MAX });
+    store.run(if_idle.clone());
     assert_eq!(next(&store), None);
     let pair = Pair { newest: Amount(70_000), ..*store.rows.pairs[&ACCOUNT].clone() };
     store.rows.pairs.insert("1/0".parse().unwrap(), pair.into());
-    ask(&mut store);
+    store.run(if_idle);
     for share in [80_000, 70_000] {
         assert_eq!(next(&store), Some(share));
         let (begin, end) = transfer(&store, share);
@@ -204,4 +205,39 @@ fn credit_with_no_pair_is_refunded_at_a_frozen_hub_up_to_what_its_account_paid()
         assert_eq!(store.take(&take), Verdict::Done);
         assert_eq!((next(&store), store.credit()), (refund, 300_000));
     }
+}
+
+#[test]
+fn what_another_copy_has_refunded_is_debited_once_and_what_is_in_doubt_is_pledged() {
+    // The other copy has refunded 200,000, when it knew of these totals.
+    for (totals, credit) in [(500_000, 300_000), (200_000, 300_000), (50_000, 450_000)] {
+        let (mut store, total) = (paid(500_000, 0), Amount(200_000));
+        ask(&mut store);
+        let (stale, _) = transfer(&store, 1);
+        let repaid =
+            Repaid { store: 1, total, sent: total, account: ACCOUNT, totals: Amount(totals) };
+        let catch_up = Command::Refund(RefundStep::CatchUp(repaid));
+        for command in [catch_up.clone(), catch_up, stale] {
+            store.run(command);
+            assert_eq!((store.credit(), next(&store)), (credit, Some(300_000)));
+        }
+        let row = store.rows.refunds.unwrap();
+        assert_eq!((row.total(), row.status().paid), (total, Amount::ZERO));
+    }
+}
+
+#[test]
+fn a_saved_repayment_is_a_transaction_that_the_earlier_release_reads_and_cannot_send() {
+    let (key, account, amount) = (SecretKey::from_seed([2; 32]), ACCOUNT, Amount(255));
+    let (provider, position) =
+        (ProviderId(0), StorePosition { store: 1, generation: 0, records: 0 });
+    let repayment =
+        Repayment { provider, position, account, amount, before: amount, totals: amount };
+    let action =
+        Action::Repay { repayment: repayment.into(), hot_key: Attestation::sign(&key, &[]) };
+    let transaction = Transaction::sign(&key, LedgerId::default(), Height(1), 0, action);
+    let transfer = Transfer { account, amount, at_ms: 0, transaction };
+    assert_eq!(borsh::from_slice::<Transfer>(&encode(&transfer)).unwrap(), transfer);
+    let (_, plain): ([u8; 22], Transaction) = borsh::from_slice(&encode(&transfer)).unwrap();
+    assert!(encode(&plain.body.action)[0] < 28 && plain.body.expires == Height(u64::MAX));
 }

@@ -11,6 +11,16 @@ use super::{Admission, BadTerms, Terms, ValidatorInfo};
 use crate::{Amount, Hash, LedgerId, PublicKey, encode};
 
 const MAGIC: [u8; 8] = *b"MLgenes3";
+/// Every encoding of the `y` of a point of small order, as its high and its low half.
+const SMALL_ORDER: [[u128; 2]; 7] = [
+    [0x0, 0x0],
+    [0x0, 0x1],
+    [0x7fff_ffff_ffff_ffff_ffff_ffff_ffff_ffff, 0xffff_ffff_ffff_ffff_ffff_ffff_ffff_ffec],
+    [0x7fff_ffff_ffff_ffff_ffff_ffff_ffff_ffff, 0xffff_ffff_ffff_ffff_ffff_ffff_ffff_ffed],
+    [0x7fff_ffff_ffff_ffff_ffff_ffff_ffff_ffff, 0xffff_ffff_ffff_ffff_ffff_ffff_ffff_ffee],
+    [0x5fc_536d_8802_38b1_3933_c6d3_05ac_dfd5, 0xf098_eff2_89f4_c345_b027_b2c2_8f95_e826],
+    [0x7a03_ac92_77fd_c74e_c6cc_392c_fa53_202a, 0xf67_100d_760b_3cba_4fd8_4d3d_706a_17c7],
+];
 
 /// A ledger's first state. Hubs, providers and accounts are numbered by their places here, and
 /// nothing here pays a fee.
@@ -41,8 +51,8 @@ pub struct GenesisHub {
     pub accounts: Vec<GenesisAccount>,
 }
 
-/// An account that exists from the start. Its keys are not tested for weakness, because for
-/// millions of accounts that would take minutes at every start.
+/// An account that exists from the start. Its keys get no full test for weakness, because for
+/// millions of accounts that would take minutes at every start. See [`Genesis::forgeable_key`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GenesisAccount {
     pub owner: PublicKey,
@@ -78,6 +88,17 @@ impl Genesis {
             validators: Vec::new(),
             hubs: Vec::new(),
         }
+    }
+
+    /// A key of some account that is of small order, so that anyone can sign for it.
+    pub fn forgeable_key(&self) -> Option<PublicKey> {
+        let accounts = self.hubs.iter().flat_map(|hub| &hub.accounts);
+        accounts.flat_map(|it| [it.owner, it.signer]).find(|key| {
+            let mut y = key.0;
+            y[31] &= 0x7f;
+            let halves = y.as_chunks().0.iter().rev().copied().map(u128::from_le_bytes);
+            SMALL_ORDER.iter().any(|it| halves.clone().eq(*it))
+        })
     }
 
     /// The contents of a genesis file.

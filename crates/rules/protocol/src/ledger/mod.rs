@@ -8,6 +8,7 @@ mod freeze;
 mod genesis;
 mod moves;
 mod outcome;
+mod repayment;
 mod terms;
 mod transaction;
 mod view;
@@ -21,9 +22,10 @@ pub use committee::{Admission, PairLimit, PendingReplacement, Replacement, Valid
 pub use freeze::{Cause, FraudProof, Freeze, PresentedRow};
 pub use genesis::{BadGenesis, Genesis, GenesisAccount, GenesisHub, GenesisProvider};
 pub use moves::{
-    AccountRecord, MAX_MOVES, Moves, PendingMove, SignedMove, Successor, move_message,
+    AccountRecord, MAX_MOVES, MOVE_LIFE_S, Moves, PendingMove, SignedMove, Successor, move_message,
 };
 pub use outcome::{BadRow, Effect, Executed, Failure, Outcome, Rejection};
+pub use repayment::{MAX_REPAYING_STORES, Repaid, Repayment};
 pub use terms::{BadTerms, Terms};
 pub use transaction::{
     ALL_FOR_A_MOVE, Action, Body, ClaimRow, Transaction, TransactionId, provider_key_message,

@@ -9,9 +9,13 @@ use crate::{AccountId, Amount, Domain, HubId, LedgerId, Signature, encode_array}
 /// The most moves in a provider's answer. A wallet that is further behind goes on with its next call.
 pub const MAX_MOVES: usize = 4;
 
+/// For how many seconds wallets follow a move. They cannot see the ledger, so until then they also follow
+/// one that a later move has undone.
+pub const MOVE_LIFE_S: u32 = 30 * 86_400;
+
 /// What an owner signs to say that the account `to` takes the place of `from`.
-pub fn move_message(ledger: LedgerId, from: AccountId, to: AccountId) -> [u8; 25] {
-    encode_array(&(Domain::Move.prefix(), ledger, from, to))
+pub fn move_message(ledger: LedgerId, from: AccountId, to: AccountId, expires: u32) -> [u8; 29] {
+    encode_array(&(Domain::Move.prefix(), ledger, from, to, expires))
 }
 
 /// A finished move, which a wallet can check without the ledger.
@@ -19,6 +23,8 @@ pub fn move_message(ledger: LedgerId, from: AccountId, to: AccountId) -> [u8; 25
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct SignedMove {
     pub to: AccountId,
+    /// In Unix seconds. Only wallets read it.
+    pub expires: u32,
     /// The owner's, of [`move_message`].
     pub signature: Signature,
 }

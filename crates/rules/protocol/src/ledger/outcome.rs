@@ -243,6 +243,8 @@ pub enum Failure {
     StaleMove,
     #[error("the account has had a withdrawal or a move, so it takes no top-up")]
     CutOff,
+    #[error("another copy of the store has refunded this signer since: count that first")]
+    AlreadyRepaid,
 }
 
 fn successor_name(successor: Option<HubId>) -> String {

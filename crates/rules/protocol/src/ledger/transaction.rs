@@ -9,7 +9,7 @@ use core::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{Admission, FraudProof, PairLimit, PresentedRow, Replacement};
+use super::{Admission, FraudProof, PairLimit, PresentedRow, Repayment, Replacement};
 use crate::{
     AccountId, AccountLeaf, Amount, Attestation, Certificate, Domain, Epoch, Hash, Height, HubId,
     LedgerId, PairProof, Proof, ProviderId, ProviderLeaf, PublicKey, Root, SecretKey, Signature,
@@ -106,8 +106,9 @@ pub enum Action {
     /// must be its payee, and the new key must have signed [`provider_key_message`].
     ReplaceProviderKey { provider: ProviderId, new_key: Attestation },
     /// Records that `from` is moving to `hub`, and asks its own hub to release everything. The
-    /// sender must be its owner, and has collected for that many earlier `withdrawals`.
-    BeginMove { from: AccountId, hub: HubId, withdrawals: u64 },
+    /// sender must be its owner, and has collected for that many earlier `withdrawals`. It says
+    /// that `old_moves` of those were in truth the requests of moves without a record.
+    BeginMove { from: AccountId, hub: HubId, withdrawals: u64, old_moves: u64 },
     /// Deposits up to what `from` has paid since its move began, and makes `to` its successor. It
     /// must still have these `requests` and `withdrawn`. The sender must be the owner of both, and
     /// have signed [`super::move_message`].
@@ -117,10 +118,14 @@ pub enum Action {
         requests: u64,
         withdrawn: Amount,
         amount: Amount,
+        expires: u32,
         owner: Attestation,
     },
     /// As `Deposit`, but it fails if the account has been cut off, has moved or is moving.
     TopUp { account: AccountId, amount: Amount },
+    /// Pays credit back to an account's owner, from the sender's balance, unless the named store has
+    /// refunded more than it knows of. The provider's hot key must have signed [`Repayment::message`].
+    Repay { repayment: Box<Repayment>, hot_key: Attestation },
 }
 
 /// What a move asks for, where a withdrawal of everything asks for [`Amount::MAX`]. No rule treats

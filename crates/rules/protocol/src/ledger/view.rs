@@ -119,6 +119,13 @@ pub struct StorePosition {
     pub records: u64,
 }
 
+impl StorePosition {
+    /// Whether the ledger's `last` position is that of a copy which has come further.
+    pub fn is_behind(self, last: Option<Self>) -> bool {
+        last.is_some_and(|last| last.store == self.store && self < last)
+    }
+}
+
 impl ProviderInfo {
     pub fn paid_by(&self, hub: HubId) -> Amount {
         self.paid.iter().find(|(payer, _)| *payer == hub).map_or(Amount::ZERO, |(_, paid)| *paid)

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
     AccountInfo, AccountRecord, Entry, Executed, Freeze, Header, HubInfo, PostedRoot, ProviderInfo,
-    Rejection, Status, TransactionId, ValidatorInfo,
+    Rejection, Repaid, Status, TransactionId, ValidatorInfo,
 };
 use crate::{
     AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey,
@@ -182,6 +182,15 @@ pub enum Query {
         owner: PublicKey,
         after: Option<AccountId>,
     },
+    /// What each of the provider's stores has refunded to a signer.
+    Repaid {
+        provider: ProviderId,
+        signer: PublicKey,
+    },
+    /// How many of the account's requests in its hub's feed are for [`super::ALL_FOR_A_MOVE`].
+    MoveRequests(AccountId),
+    /// The first provider whose hot key this was.
+    FirstProviderOf(PublicKey),
 }
 
 /// `None` means that the ledger has no such thing.
@@ -206,4 +215,7 @@ pub enum Finding {
     Paused(Vec<HubId>),
     Record(Option<Box<AccountRecord>>),
     Records(Vec<AccountRecord>),
+    Repaid(Vec<Repaid>),
+    MoveRequests(u64),
+    FirstProvider(Option<ProviderId>),
 }

@@ -34,6 +34,8 @@ pub enum Key {
     /// The provider whose hot key this was.
     ReplacedKey(PublicKey),
     Moves(AccountId),
+    /// What this provider has refunded to this signer.
+    Repaid((ProviderId, PublicKey)),
 }
 
 /// Where a program keeps the rows. If a row is out of its reach, it must abort the transaction.
@@ -51,6 +53,41 @@ pub trait Storage {
 
 #[cfg(not(target_arch = "bpf"))]
 impl super::Book {
+    /// Takes over one row of a [`Storage`]. No feed hears of it.
+    pub fn set_row(&mut self, key: Key, value: &[u8]) -> std::io::Result<()> {
+        fn set<K: Ord + Clone, V: Clone + borsh::BorshDeserialize>(
+            table: &mut imbl::OrdMap<K, V>,
+            key: K,
+            value: &[u8],
+        ) -> std::io::Result<()> {
+            borsh::from_slice(value).map(|value| drop(table.insert(key, value)))
+        }
+
+        let reservations = &mut self.exits.reservations;
+        match key {
+            Key::Counts | Key::HubId(_) => Ok(()),
+            Key::Balance(at) => set(&mut self.balances, at, value),
+            Key::Validator(at) => set(&mut self.validators, at, value),
+            Key::Hub(at) => set(&mut self.hubs, at, value),
+            Key::Paused(at) => set(&mut self.paused, at, value),
+            Key::Root(at) => set(&mut self.roots, at, value),
+            Key::Provider(at) => set(&mut self.providers, at, value),
+            Key::ProviderId(at) => set(&mut self.provider_ids, at, value),
+            Key::ReplacedKey(at) => set(&mut self.replaced_keys, at, value),
+            Key::Moves(at) => set(&mut self.moves, at, value),
+            Key::Repaid(at) => set(&mut self.repaid, at, value),
+            Key::Paid(at) => set(&mut self.paid, at, value),
+            Key::Account(at) => set(&mut self.accounts, at, value),
+            Key::AccountId(at) => set(&mut self.account_ids, at, value),
+            Key::Recovered(at) => set(&mut self.exits.recovered, at, value),
+            Key::Charged(at) => set(&mut self.exits.charged, at, value),
+            Key::Presented(at) => set(&mut self.exits.presented, at, value),
+            Key::Reserving(at) => set(&mut reservations.by_account, at, value),
+            Key::Reserved(at) => set(&mut reservations.totals, at, value),
+            Key::FreeToSettle(at) => set(&mut reservations.free_to_settle, at, value),
+        }
+    }
+
     /// All that a [`Storage`] holds once it has executed what this book has.
     pub fn rows(&self) -> impl Iterator<Item = (Key, Vec<u8>)> {
         use meterline_protocol::encode;
@@ -77,6 +114,7 @@ impl super::Book {
             .chain(of(&self.provider_ids, Key::ProviderId))
             .chain(of(&self.replaced_keys, Key::ReplacedKey))
             .chain(of(&self.moves, Key::Moves))
+            .chain(of(&self.repaid, Key::Repaid))
             .chain(of(&self.paid, Key::Paid))
             .chain(of(&self.accounts, Key::Account))
             .chain(of(&self.account_ids, Key::AccountId))

@@ -16,6 +16,7 @@ mod lookup;
 mod moves;
 mod payouts;
 mod providers;
+mod repayments;
 mod reservations;
 mod roots;
 #[cfg(not(target_arch = "bpf"))]
@@ -24,6 +25,8 @@ mod scans;
 mod stored;
 mod vault;
 
+use alloc::vec::Vec;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 #[cfg(not(target_arch = "bpf"))]
 use imbl::OrdMap;
@@ -31,7 +34,8 @@ use meterline_protocol::{
     AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey,
     feed::Event,
     ledger::{
-        AccountInfo, Effect, Failure, Moves, Outcome, PostedRoot, Rejection, Terms, ValidatorInfo,
+        AccountInfo, Effect, Failure, Moves, Outcome, PostedRoot, Rejection, Repaid, Terms,
+        ValidatorInfo,
     },
 };
 
@@ -66,6 +70,8 @@ pub struct Book {
     roots: OrdMap<(HubId, Epoch), PostedRoot>,
     /// What claims have been paid. A provider's rows are neighbours, as one claim touches them all.
     paid: OrdMap<(ProviderId, HubId), Amount>,
+    /// Refunds of credit, by provider and signer.
+    repaid: OrdMap<(ProviderId, PublicKey), Vec<Repaid>>,
     exits: Exits,
     feed: Feed,
 }
@@ -139,11 +145,12 @@ impl Book {
             Op::Redeposit { from, since, until, hub, amount } => {
                 self.redeposit(sender, from, since..until, hub, amount)
             }
-            Op::BeginMove { from, hub, withdrawals } => {
-                self.begin_move(sender, from, hub, withdrawals)
+            Op::BeginMove { from, hub, withdrawals, old_moves } => {
+                self.begin_move(sender, from, hub, withdrawals, old_moves)
             }
             Op::FinishMove(ref arrival) => self.finish_move(sender, arrival),
             Op::TopUp { account, amount } => self.top_up(sender, account, amount),
+            Op::Repay { ref repayment, hot_key } => self.repay(sender, repayment, hot_key),
             Op::BuyPairs { account, pairs } => self.buy_pairs(sender, account, pairs),
             Op::RequestWithdrawal { account, amount } => self.request(sender, account, amount),
             Op::PostRoot { ref root, hub_key, ref signers } => {

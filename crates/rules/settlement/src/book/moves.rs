@@ -28,6 +28,7 @@ impl Book {
         from: AccountId,
         hub: HubId,
         withdrawals: u64,
+        old_moves: u64,
     ) -> Outcome {
         let old @ AccountRecord { info, moves } = self.owned_record(sender, from)?;
         if hub == from.hub {
@@ -38,11 +39,12 @@ impl Book {
             Err(failure) => return Err(failure),
         }
         // The payout of a withdrawal that the sender has not collected would pass for the move's.
-        if withdrawals != old.withdrawals() {
+        if withdrawals != old.withdrawals() || old_moves > withdrawals {
             return Err(Failure::StaleMove);
         }
         let since = moves.pending.map_or(info.withdrawn, |begun| begun.since);
-        let (pending, requests) = (Some(PendingMove { hub, since }), moves.requests + 1);
+        let (pending, requests) =
+            (Some(PendingMove { hub, since }), moves.requests + old_moves + 1);
         self.moves.insert(from, Moves { pending, requests, emptied: info.deposited, ..moves });
         Ok(self.add_request(from, ALL_FOR_A_MOVE))
     }

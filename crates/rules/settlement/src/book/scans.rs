@@ -4,9 +4,9 @@
 use std::ops::Bound;
 
 use meterline_protocol::{
-    AccountId, Amount, HubId, ProviderId, PublicKey,
+    AccountId, Amount, Height, HubId, ProviderId, PublicKey,
     feed::{Cursor, Page},
-    ledger::{AccountInfo, HubInfo, ProviderInfo},
+    ledger::{AccountInfo, HubInfo, ProviderInfo, Repaid},
 };
 
 use super::{Book, Provider};
@@ -100,6 +100,24 @@ impl Book {
             .map(|((_, account), total)| (*account, *total))
     }
 
+    /// What each of the provider's stores has refunded to `signer`.
+    pub fn repaid(&self, provider: ProviderId, signer: PublicKey) -> Vec<Repaid> {
+        self.repaid.get(&(provider, signer)).cloned().unwrap_or_default()
+    }
+
+    /// How many of the account's requests, while its hub was live, asked for what a move asks for.
+    pub fn move_requests(&self, account: AccountId) -> u64 {
+        self.feed.move_requests.get(&account).copied().unwrap_or_default()
+    }
+
+    pub fn first_provider_of(&self, key: &PublicKey) -> Option<ProviderId> {
+        self.feed.first_providers.get(key).copied()
+    }
+
+    pub(crate) fn skip_to(&mut self, now: Height) {
+        self.head.now = now;
+    }
+
     pub(crate) fn tables(&mut self) -> impl Iterator<Item = &mut dyn Table> {
         let tables: [&mut dyn Table; _] = [
             &mut self.head,
@@ -122,6 +140,7 @@ impl Book {
             &mut self.paused,
             &mut self.replaced_keys,
             &mut self.moves,
+            &mut self.repaid,
         ];
         tables.into_iter()
     }

@@ -6,7 +6,7 @@ use core::mem;
 
 use meterline_protocol::{
     Amount, Height, PublicKey,
-    ledger::{Effect, Failure, Outcome, Rejection},
+    ledger::{Action, Effect, Failure, Outcome, Rejection},
 };
 
 use super::{Book, positive};
@@ -44,6 +44,39 @@ impl Book {
         }
         self.credit(carrier, fees);
         Ok(outcome)
+    }
+
+    /// The most lasting accounts that `action` can make on a chain, and that no fee of it pays for.
+    /// Nothing that has a deadline makes any.
+    #[inline(never)]
+    pub fn unpaid_accounts(&self, action: &Action) -> u8 {
+        let of_balance = |key| u8::from(self.balance(&key) == Amount::ZERO);
+        match action {
+            Action::Transfer { to, .. } => of_balance(*to),
+            Action::ReplaceProviderKey { .. } | Action::SwapProviderKey { .. } => 1,
+            Action::Repay { repayment, .. } => self.account(repayment.account).map_or(0, |it| {
+                let is_first = !self.repaid.contains_key(&(repayment.provider, it.signer));
+                of_balance(it.owner) + u8::from(is_first)
+            }),
+            _ => 0,
+        }
+    }
+
+    /// Pays `carrier` a registration fee for each of the `accounts` whose rent it has paid.
+    #[inline(never)]
+    pub fn charge_rent(
+        &mut self,
+        sender: PublicKey,
+        carrier: PublicKey,
+        accounts: u8,
+    ) -> Result<(), Rejection> {
+        let fee = self.head.terms.registration_fee;
+        for _ in 0..accounts {
+            let balance = self.balance(&sender);
+            self.debit(sender, fee).map_err(|_| Rejection::CannotPayFee { balance, fee })?;
+            self.credit(carrier, fee);
+        }
+        Ok(())
     }
 
     pub(super) fn cash_out(&mut self, from: PublicKey, amount: Amount) -> Outcome {

@@ -12,8 +12,8 @@ use meterline_protocol::{
     AccountId, AccountLeaf, Amount, Attestation, Certificate, Epoch, HubId, LedgerId, Proof,
     ProviderId, PublicKey, Root,
     ledger::{
-        Action, Admission, BadRow, Failure, MAX_VALIDATORS, PairLimit, Replacement, SignedMove,
-        StorePosition, addresses_fit, move_message, provider_key_message,
+        Action, Admission, BadRow, Failure, MAX_VALIDATORS, PairLimit, Repayment, Replacement,
+        SignedMove, StorePosition, addresses_fit, move_message, provider_key_message,
     },
     relay::{MAX_RELAYS, RelayInfo},
 };
@@ -153,11 +153,17 @@ pub(crate) enum Op {
         from: AccountId,
         hub: HubId,
         withdrawals: u64,
+        old_moves: u64,
     },
     FinishMove(Box<Arrival>),
     TopUp {
         account: AccountId,
         amount: Amount,
+    },
+    /// `hot_key` has signed the repayment.
+    Repay {
+        repayment: Box<Repayment>,
+        hot_key: PublicKey,
     },
 }
 
@@ -205,12 +211,16 @@ fn reduce(ledger: LedgerId, action: Action) -> Result<Op, Failure> {
         Action::ReplaceProviderKey { provider, ref new_key } => {
             Op::ReplaceProviderKey { provider, key: consenting(ledger, provider, new_key)? }
         }
-        Action::BeginMove { from, hub, withdrawals } => Op::BeginMove { from, hub, withdrawals },
-        Action::FinishMove { from, to, requests, withdrawn, amount, owner } => {
-            let (signed, owner) = (SignedMove { to, signature: owner.signature }, owner.key);
+        Action::BeginMove { from, hub, withdrawals, old_moves } => {
+            Op::BeginMove { from, hub, withdrawals, old_moves }
+        }
+        Action::FinishMove { from, to, requests, withdrawn, amount, expires, owner } => {
+            let (signed, owner) =
+                (SignedMove { to, expires, signature: owner.signature }, owner.key);
             arrival(ledger, Arrival { from, signed, owner, requests, withdrawn, amount })?
         }
         Action::TopUp { account, amount } => Op::TopUp { account, amount },
+        Action::Repay { repayment, ref hot_key } => attested(ledger, repayment, hot_key)?,
         Action::CashOut { amount, .. } => Op::CashOut { amount },
         Action::NameStore { store } => Op::NameStore { store },
         Action::AdvanceStore { position } => Op::AdvanceStore { position },
@@ -269,10 +279,17 @@ fn consenting(
 
 fn arrival(ledger: LedgerId, arrival: Arrival) -> Result<Op, Failure> {
     let Arrival { from, signed, owner, .. } = arrival;
-    if !owner.verifies(&move_message(ledger, from, signed.to), &signed.signature) {
+    if !owner.verifies(&move_message(ledger, from, signed.to, signed.expires), &signed.signature) {
         return Err(Failure::BadAttestation { key: owner });
     }
     Ok(Op::FinishMove(Box::new(arrival)))
+}
+
+fn attested(ledger: LedgerId, repayment: Box<Repayment>, by: &Attestation) -> Result<Op, Failure> {
+    if !by.verifies(&repayment.message(ledger)) {
+        return Err(Failure::BadAttestation { key: by.key });
+    }
+    Ok(Op::Repay { repayment, hot_key: by.key })
 }
 
 /// Checks the keys and addresses that an action names. The sender's key was tested already.

@@ -266,3 +266,13 @@ fn one_payout_is_deposited_at_another_hub_once() {
         assert_eq!(money(&book), SUPPLY);
     }
 }
+
+#[test]
+fn every_key_of_small_order_is_found_in_a_genesis() {
+    assert_eq!(genesis().forgeable_key(), None);
+    for weak in meterline_odd_signatures::SMALL_ORDER.iter().copied().map(PublicKey) {
+        let [mut first, mut second] = [genesis(), genesis()];
+        (first.hubs[0].accounts[1].owner, second.hubs[1].accounts[0].signer) = (weak, weak);
+        assert_eq!([first, second].map(|it| it.forgeable_key()), [Some(weak); 2]);
+    }
+}

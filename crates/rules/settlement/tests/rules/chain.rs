@@ -246,16 +246,3 @@ fn a_batch_is_authenticated_exactly_as_its_transactions_are_alone() {
         assert!(rejections.eq((0..9).map(|place| expected.filter(|_| place == 5))), "{expected:?}");
     }
 }
-
-#[test]
-#[ignore = "known bug: journal/bug-new-ledger-forgets-outcomes.md"]
-fn a_sender_that_was_away_for_long_still_learns_whether_its_transfer_was_paid() {
-    let mut chain = chain();
-    let once = checked(&chain, RICH, MAX_LIFETIME, transfer());
-    chain.admit(once.clone()).unwrap();
-    while chain.find(Query::Block { height: Height(0), skip: 0 }) != Finding::Block(None) {
-        chain.make_block(0);
-    }
-    chain.make_block(0);
-    assert_ne!(chain.admit(once), Err(Rejection::Forgotten));
-}

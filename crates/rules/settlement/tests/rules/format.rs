@@ -11,7 +11,7 @@ use crate::{
 };
 
 const PAYER: usize = OWNERS[0][0];
-const TABLES: u8 = 25;
+const TABLES: u8 = 26;
 
 /// A hub's life and end, block by block, with every kind of action but those on its limits.
 fn story() -> Vec<Vec<(usize, Action)>> {
@@ -72,16 +72,26 @@ fn a_move_and_a_new_key() -> Vec<(usize, Action)> {
     let (ledger, provider) = (book().ledger(), ProviderId(3));
     let (from, to, zero) = (account(0, 2), account(1, 2), Amount::ZERO);
     let new_key = Attestation::sign(&KEYS[STRANGER], &provider_key_message(ledger, provider));
-    let owner = Attestation::sign(&KEYS[RICH], &move_message(ledger, from, to));
+    let owner = Attestation::sign(&KEYS[RICH], &move_message(ledger, from, to, 9));
     let actions = [
         Action::RegisterProvider { payee: key(RICH) },
+        Action::NameStore { store: Some(7) },
+        repay(ledger, RICH, repayment(3, account(0, 0), 4)),
         Action::ReplaceProviderKey { provider, new_key },
         Action::OpenAccount { hub: from.hub, signer: key(RICH), deposit: Amount(5) },
         Action::OpenAccount { hub: to.hub, signer: key(RICH), deposit: zero },
-        Action::BeginMove { from, hub: to.hub, withdrawals: 0 },
-        Action::FinishMove { from, to, requests: 1, withdrawn: zero, amount: zero, owner },
+        Action::BeginMove { from, hub: to.hub, withdrawals: 0, old_moves: 0 },
+        Action::FinishMove {
+            from,
+            to,
+            requests: 1,
+            withdrawn: zero,
+            amount: zero,
+            expires: 9,
+            owner,
+        },
         Action::TopUp { account: to, amount: Amount(6) },
-        Action::BeginMove { from: to, hub: from.hub, withdrawals: 0 },
+        Action::BeginMove { from: to, hub: from.hub, withdrawals: 0, old_moves: 0 },
     ];
     actions.map(|it| (RICH, it)).into()
 }
@@ -117,8 +127,8 @@ fn the_bytes_of_transactions_and_checkpoints_never_change() {
     assert_eq!(
         of_moves,
         [
-            "ce696283cb907472ebc12ddf0461f8ac37a9ffbef20ae5731e68c66b542dc463",
-            "c84a9e0b1914e35548331953f51fa7c38d5bf313dadd14dd7e38c988956c8f21"
+            "d0e463a781e1eb31c87c9ec0fdd9ce97bd3a0b0d3cd8927d39aef5938b6df21a",
+            "f6d5d62587464ba71c3fd13e272e8b84247bae32da5e049c082488c54b2a1801"
         ]
     );
     // An empty table leaves no chunk, and would not be pinned.

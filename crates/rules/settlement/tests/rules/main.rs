@@ -8,6 +8,7 @@ mod hubs;
 mod model;
 mod moves;
 mod privacy;
+mod repayments;
 mod roots;
 mod vectors;
 mod world;

@@ -10,7 +10,7 @@ const OLD: AccountId = AccountId { hub: HUB, index: AccountIndex(0) };
 const NEW: AccountId = AccountId { hub: HubId(1), index: AccountIndex(2) };
 
 fn begin(withdrawals: u64) -> Action {
-    Action::BeginMove { from: OLD, hub: NEW.hub, withdrawals }
+    Action::BeginMove { from: OLD, hub: NEW.hub, withdrawals, old_moves: 0 }
 }
 
 fn request(amount: Amount) -> Action {
@@ -62,8 +62,11 @@ fn a_move_deposits_its_payout_once_and_leaves_the_owners_signature() {
     assert_eq!(finish(&mut book, OLD, NEW, DEPOSIT), Err(Failure::StaleMove));
 
     let (old, new) = (book.record(OLD).unwrap(), book.record(NEW).unwrap());
-    let SignedMove { to, signature } = old.signed_move().unwrap();
-    assert!(to == NEW && key(OWNER).verifies(&move_message(book.ledger(), OLD, NEW), &signature));
+    let SignedMove { to, expires, signature } = old.signed_move().unwrap();
+    assert!(
+        to == NEW
+            && key(OWNER).verifies(&move_message(book.ledger(), OLD, NEW, expires), &signature)
+    );
     assert_eq!((new.info.deposited.0, new.new_money().0, money(&book)), (DEPOSIT, 0, SUPPLY));
 }
 
@@ -80,7 +83,12 @@ fn a_move_to_a_hub_that_would_refuse_it_asks_for_nothing() {
 fn top_ups_follow_a_move_there_and_back() {
     let mut book = with_both_accounts();
     for (from, to) in [(OLD, NEW), (NEW, OLD)] {
-        act(&mut book, OWNER, Action::BeginMove { from, hub: to.hub, withdrawals: 0 }).unwrap();
+        act(
+            &mut book,
+            OWNER,
+            Action::BeginMove { from, hub: to.hub, withdrawals: 0, old_moves: 0 },
+        )
+        .unwrap();
         assert_eq!(top_up(&mut book, from), Err(Failure::CutOff));
         finish(&mut book, from, to, 0).unwrap();
         assert_eq!(
@@ -102,12 +110,13 @@ fn a_withdrawal_ends_top_ups_also_after_a_move() {
 }
 
 #[test]
-#[ignore = "known bug: journal/bug-new-old-moves-pass-for-withdrawals.md"]
 fn the_request_of_an_earlier_releases_move_ends_no_top_ups() {
     let mut book = with_both_accounts();
     act(&mut book, OWNER, request(ALL_FOR_A_MOVE)).unwrap();
     let withdrawals = book.record(OLD).unwrap().withdrawals();
-    act(&mut book, OWNER, begin(withdrawals)).unwrap();
+    let old_moves = book.move_requests(OLD);
+    act(&mut book, OWNER, Action::BeginMove { from: OLD, hub: NEW.hub, withdrawals, old_moves })
+        .unwrap();
     finish(&mut book, OLD, NEW, 0).unwrap();
     assert_eq!(top_up(&mut book, NEW), Ok(()));
 }

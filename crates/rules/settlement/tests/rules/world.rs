@@ -137,8 +137,27 @@ pub fn finish_move(
     amount: u64,
 ) -> Action {
     let AccountInfo { requests, withdrawn, .. } = book.account(from).unwrap();
-    let owner = Attestation::sign(&KEYS[owner], &move_message(book.ledger(), from, to));
-    Action::FinishMove { from, to, requests, withdrawn, amount: Amount(amount), owner }
+    let owner = Attestation::sign(&KEYS[owner], &move_message(book.ledger(), from, to, 9));
+    Action::FinishMove { from, to, requests, withdrawn, amount: Amount(amount), expires: 9, owner }
+}
+
+/// A refund of 5 by `provider`, from the store that is named 7.
+pub fn repayment(provider: u32, account: AccountId, before: u64) -> Repayment {
+    let (provider, position) =
+        (ProviderId(provider), StorePosition { store: 7, generation: 0, records: 9 });
+    Repayment {
+        provider,
+        position,
+        account,
+        amount: Amount(5),
+        before: Amount(before),
+        totals: Amount(50),
+    }
+}
+
+pub fn repay(ledger: LedgerId, hot_key: usize, repayment: Repayment) -> Action {
+    let hot_key = Attestation::sign(&KEYS[hot_key], &repayment.message(ledger));
+    Action::Repay { repayment: repayment.into(), hot_key }
 }
 
 /// Posts `root` with the signatures of `hot_key` and `validators`.

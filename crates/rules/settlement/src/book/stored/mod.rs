@@ -64,6 +64,7 @@ impl Book {
             account_ids: OrdMap::new(storage, Key::AccountId),
             roots: OrdMap::new(storage, Key::Root),
             paid: OrdMap::new(storage, Key::Paid),
+            repaid: OrdMap::new(storage, Key::Repaid),
             exits: Exits {
                 presented: OrdMap::new(storage, Key::Presented),
                 charged: OrdMap::new(storage, Key::Charged),
@@ -97,6 +98,7 @@ impl Book {
             account_ids,
             roots,
             paid,
+            repaid,
             exits,
             feed: _,
         } = &*self;
@@ -114,6 +116,7 @@ impl Book {
         moves.commit();
         roots.commit();
         paid.commit();
+        repaid.commit();
         presented.commit();
         charged.commit();
         recovered.commit();

@@ -1,0 +1,81 @@
+//! A mirror whose nodes have the program's accounts, and not its history.
+
+use meterline_ledger_client::{Error, Ledger};
+use meterline_protocol::{
+    AccountId, Amount, Height, HubId,
+    feed::{Cursor, Event},
+    ledger::Action,
+};
+
+use crate::{
+    FEE, FUNDS, funded, pay,
+    samples::history,
+    solana::{Faults, Node},
+    within,
+    world::{Mirror, World, key, pass},
+};
+
+fn start_pruned(world: &World) -> Mirror {
+    let faults = Faults { pruned_to: world.solana.finalized(), ..Faults::default() };
+    world.start(0, &[Node::new(&world.solana, 0, faults)])
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_with_no_checkpoint_starts_from_a_node_that_prunes() {
+    let world = history().await;
+    let (mut mirror, _whole) = (start_pruned(&world), world.start(1, &[world.node()]));
+    let shown = async |mirror| {
+        let (ledger, mut parties) = (world.client(&[mirror]), Vec::new());
+        for key in (1..=6).map(|party| key(party).public()) {
+            let (balance, records) = (ledger.balance(key).await, ledger.records_of(key).await);
+            parties.push((
+                balance,
+                records,
+                ledger.provider_of(key).await,
+                ledger.validator(key).await,
+            ));
+        }
+        (parties, ledger.hubs().await.unwrap())
+    };
+    assert_eq!(within(60, shown(0)).await, Some(shown(1).await));
+
+    let (ledger, from) = (world.client(&[0]), Cursor { height: world.final_height(), offset: 0 });
+    let (account, amount) = ("0/0".parse::<AccountId>().unwrap(), Amount(5));
+    for (sender, action) in
+        [(1, Action::Deposit { account, amount }), (2, pay(3, world.balance(&key(2)) - FEE))]
+    {
+        within(60, ledger.execute(&key(sender), action)).await.unwrap().unwrap();
+        pass(30).await;
+        mirror.kill().await;
+        mirror = start_pruned(&world);
+        assert_eq!(within(60, shown(0)).await, Some(shown(1).await));
+        let events = ledger.feed(HubId(0), from).await.unwrap().unwrap().events;
+        assert_eq!(events[1..], [Event::Deposited { account: account.index, amount }]);
+    }
+    let first = Cursor { height: Height(0), offset: 0 };
+    let events =
+        async |mirrors| world.client(mirrors).feed(HubId(0), first).await.unwrap().unwrap().events;
+    assert_eq!(within(60, events(&[0])).await, None, "it must not pass for empty");
+    assert_eq!(within(60, events(&[0, 1])).await, Some(events(&[1]).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_in_the_lost_history_does_not_pass_for_expired() {
+    let world = funded().await;
+    let (_whole, ledger) = (world.start(1, &[world.node()]), world.client(&[1]));
+    let transaction = ledger.sign(&key(1), pay(2, 1)).await.unwrap();
+    ledger.send(&transaction).await.unwrap();
+    pass(5).await;
+    let _mirror = start_pruned(&world);
+    let again = within(400, world.client(&[0]).send(&transaction)).await;
+    assert!(matches!(again, Some(Err(Error::Undecided(_)))), "{again:?}");
+    assert_eq!(world.balance(&key(2)), FUNDS + 1);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug: journal/bug-new-feeds-are-lost-with-the-history.md"]
+async fn a_hubs_feed_outlasts_all_checkpoints_and_all_history() {
+    let world = history().await;
+    let (_mirror, first) = (start_pruned(&world), Cursor { height: Height(0), offset: 0 });
+    assert!(within(60, world.client(&[0]).feed(HubId(0), first)).await.is_some());
+}

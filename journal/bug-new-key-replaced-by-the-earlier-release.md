@@ -1,0 +1,11 @@
+# A hot key that 0.2.0 had replaced could still sell for its thief
+
+State: fixed
+Found by: the repair of replaced hot keys
+Cost: One more lookup at a provider's start. A provider that has itself reused another's old key must replace it.
+
+The ledger bars only keys that the new action replaces. A thief could register an older one, and a gateway that still listed it then sold for the thief's payee.
+
+The rule cannot bar those, since histories must replay as they ran and the Solana program has no record of them. But the feed has every key that a provider ever had. So the client asks whose a key was first, and neither registers it nor acts with it for any other provider.
+
+Test: `a_hot_key_that_it_replaced_never_sells_for_its_thief`.
