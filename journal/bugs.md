@@ -222,6 +222,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A provider's `exit` exited with 1, and its receipts were then presented and paid](bug-new-exit-fails-although-it-presented.md) | None. |
 | [`exit` did not present a hidden receipt from a replaced store, and after the window said that it was paid](bug-new-exit-overlooks-a-covered-receipt.md) | After the window too, `exit`, `claim`, `statement` and `forget-store` fetch a proof for each pair with a covered receipt, until the watcher retires the hub. For that they and the watcher need a validator, even if the hub has paid out. |
 | [`exit` spent its owner's last fees on accounts that had nothing left](bug-new-exit-spends-fees-on-empty-accounts.md) | none. |
+| [On Solana, a small bid kept roots and exits out until a window ended](bug-new-exits-can-be-outbid.md) | While nothing lands, a mirror may pay up to 0.01 SOL for each root or exit. |
 | [A facilitator served anyone who could reach it](bug-new-facilitator-serves-anyone.md) | A facilitator that is not on loopback needs `--token-file`, and its service must send the token. |
 | [Each start that could not listen left a log file, until the replica could not start at all](bug-new-failed-starts-add-log-files.md) | None. |
 | [In an overload, senders on a crowded intake thread starved while another thread's had plenty](bug-new-few-links-share-a-thread.md) | A connection that moves to another thread's queue waits for one commit, and from then on its vouchers cross between two threads. On a relay's link in an overload, receipts share shorter proofs. Neither was measured on real processes. |
@@ -262,12 +263,14 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After an interrupted migration, neither the file nor the database could be the store](bug-new-interrupted-migration-strands-the-store.md) | The file that stays behind can no longer be read by `sales`, as is true of other old copies. |
 | [An interrupted move left its user to work out what to deposit](bug-new-interrupted-move-leaves-money-on-the-key.md) | A move to a new account costs one more fee. One that overlaps an earlier withdrawal waits for one more root, and a partial withdrawal fails during a move. |
 | [A validator that started on a kept store with another key erased every hub that had paid out](bug-new-kept-store-erased.md) | A validator that was replaced while it was down keeps that hub's objects until its operator deletes them. |
+| [A hot key that 0.2.0 had replaced could still sell for its thief](bug-new-key-replaced-by-the-earlier-release.md) | One more lookup at a provider's start. A provider that has itself reused another's old key must replace it. |
 | [A gateway that was killed or stopped while it synced a charge kept that charge, though the payer got no answer](bug-new-killed-between-charge-and-answer.md) | Each call makes two small writes to a file in `/dev/shm`, and adds two records to the store's log. Not measured. |
 | [A call under way when the proxy was killed was charged again at its retry](bug-new-killed-proxy-pays-again.md) | Format 3 of the proxy's folder. Each request is hashed, and each answer waits for one write to the log, with no sync. |
 | [A short lack of descriptors aborts all of a hub's replicas](bug-new-lack-of-descriptors-aborts-a-hub.md) | none |
 | [A large answer on a narrow link cost a live instance its calls](bug-new-large-answer-ends-a-lease.md) | One more connection, from the first time that a commit with an answer takes over a second. |
 | [A voucher that landed after its wallet had taken it for lost used up another call's ceiling](bug-new-late-voucher-uses-up-a-ceiling.md) | In one of 40,000 random histories a hostile site got more than before, within the sum of the calls' ceilings. |
 | [A leader whose link was too narrow for the load kept the lead, and vouchers waited up to 25 s](bug-new-leader-behind-a-narrow-link.md) | The entries that are on their way at the handover are sent again. |
+| [A provider that was away for long could not learn whether a refund was paid](bug-new-ledger-forgets-outcomes.md) | None beyond the ledger's count of refunds. A transfer that release 0.2.0 began still needs the operator's word. |
 | [Streams that were aborted or left unread used up a wallet's budget](bug-new-left-streams-use-up-the-budget.md) | A call beside an unread stream asks before it pays, which is one more request. |
 | [URLs that psql takes were refused](bug-new-libpq-url-is-refused.md) | None |
 | [A follower could purge the log that a peer needed, if that peer had only just fallen silent](bug-new-log-purged-for-a-follower-just-gone.md) | A purge waits for the peers' next reports. |
@@ -303,6 +306,8 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A member's loss was reported as nothing once the hub had paid out](bug-new-members-loss-hidden-after-the-payout.md) | Those commands need a validator while a store has open receipts at a hub that has paid out. |
 | [Behind a middleware, both wallets said `refused` of a voucher that was charged](bug-new-middleware-error-taken-for-a-refusal.md) | A failure with a code that the binding does not have is tried five times before the call fails. |
 | [A payer paid for an answer that a migration had dropped](bug-new-migration-drops-a-due-answer.md) | A migration also copies up to 1 GiB of answers. |
+| [A mirror believed any one of its RPC nodes](bug-new-mirror-believes-one-node.md) | With three nodes or more, each is asked about every instruction and every round, and a mirror stops serving unless half of them agree. |
+| [A mirror that had lost its disk could not start from a node that prunes](bug-new-mirror-needs-all-history.md) | Such a mirror takes 12 s longer at each start, and keeps the program's accounts in memory. They must fit one answer of an RPC node. |
 | [A mirror never got past 300 empty sweeps at a node that limits its rate](bug-new-mirror-stuck-behind-unnumbered-transactions.md) | While its calls fail, a mirror remembers up to 2^20 transactions for each node. |
 | [The tests could read a garbled address of the model server](bug-new-model-servers-address-garbled.md) | None. |
 | [A further `move` exited with 0 although an earlier one had left a move's money on the key](bug-new-move-forgets-skipped-money.md) | A move of an account that has been moved before exits with 3 if it had by then paid out for several moves, even if all of that was deposited. If the hub is frozen or does not answer, each earlier request and a refund count as such a payout. The move still deposits what it should. |
@@ -312,6 +317,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A paused `move` was told that another move had deposited its money, which was still on the key](bug-new-move-told-it-was-deposited.md) | Of two moves that wait for one payout, the later exits with 3 and no longer with 1, even if the other has deposited everything. |
 | [`move` did not finish if the hub's public port was out of reach and its epochs were long](bug-new-move-with-a-closed-port.md) | A repeated move that gets no answer from the hub fetches one more proof, and may read the hub's feed since the account opened, for up to 15 s. |
 | [A wallet could not follow a finished move while the old hub was down](bug-new-moved-wallet-waits-for-its-old-hub.md) | While a hub cannot be reached, a gateway asks the ledger about each of its paying accounts every 2 s. So it does for any order that gets `meterline_busy` for want of a hub. |
+| [A provider could replay an account's move for ever](bug-new-moves-signature-never-expires.md) | A wallet whose settings still name the old account after 30 days no longer follows it. |
 | [A mistaken `count_address` on the named store wiped its count](bug-new-named-store-joins-a-count.md) | A member looks the provider up on the ledger when it starts. |
 | [A leader whose link falls to 50 or 100 Mbit/s keeps the lead, although the load needs more](bug-new-narrow-leader-at-a-high-rate.md) | The messages between replicas change. |
 | [A leader with a narrow link waited 5 s in vain before it gave way, so commands could wait over 10 s](bug-new-narrow-leader-drains-in-vain.md) | If every link is too narrow for the load, the first successor sends the entries again; a burst through such links took 28 to 37 s in a test, and 14 to 31 s before. |
@@ -331,10 +337,12 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [`exit` refused a member's files once its backup had sold, and their receipts were lost](bug-new-old-copy-cannot-exit.md) | None. |
 | [An old copy of a holder's folder passed if only its members had sold since](bug-new-old-copy-of-a-holder.md) | Each grant, saved tally and round of recovery adds an empty record to the holder's log. |
 | [On another machine, a gateway that was started on an old copy of its folder served from old books](bug-new-old-copy-on-another-machine.md) | A store that moves to another machine, or to a container without the host's `/var/tmp`, waits for `adopt-store`. Each commit syncs one more file, beside the mark. A provider that sells pays a fee every ten minutes. The ledger has a new action, so the protocol's version is 6, and the folders' format 12. |
+| [An old copy of a store could still repeat a refund](bug-new-old-copy-refunds-after-two-faults.md) | A new action and table of the ledger, which keeps about 80 bytes for each signer that a provider has refunded. On Solana that is an account, for about $0.13. A refund is two blocks and two fees cheaper than with leaps. |
 | [Converted or restored credit was not refunded once its hub was frozen](bug-new-old-credit-at-a-frozen-hub.md) | Such a request for a refund needs the ledger and a validator. |
 | [A group whose disks are mostly old copies serves from them on other machines](bug-new-old-disks-on-other-machines.md) | A group needs `member adopt` when half or more of it moves at once, and after a power cut if its machines keep no `/var/tmp`. A ledger that was founded on another machine waits for a hub. Each replica syncs 40 bytes a second there, off the vouchers' way. |
 | [A group served from old disks, although its machines had just proved them old](bug-new-old-disks-on-their-own-machines.md) | Each replica has one more thread, and writes a few bytes to `/var/tmp` each second, so its service may not have a private one. A group with a majority of old disks now waits for an operator, even if the rest could have repaired it. |
 | [A replica exited if a log file that it no longer needed had been removed](bug-new-old-log-file-removed.md) | None. |
+| [The requests of a move by 0.2.0 passed for withdrawals](bug-new-old-moves-pass-for-withdrawals.md) | A move makes two more lookups. |
 | [After `forget-store`, a member's older backup cost a later lost answer its credit](bug-new-older-backup-in-a-new-count.md) | None. |
 | [At the proxy, a stream waited a minute for another key's budget](bug-new-one-keys-budget-stalls-another.md) | Streams that wait for the same key's budget start in any order. |
 | [One replica with another genesis or hub number made up to half of all calls fail](bug-new-one-misconfigured-replica.md) | A client with a wrong network file hears so only after most replicas have said it. If most are down, it waits out its patience first. |
@@ -439,9 +447,12 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A stream whose first payment was under way when its gateway was stopped could not make its second](bug-new-stop-during-a-first-payment.md) | None. |
 | [A stream that its gateway's stop cut off was charged for far more than it had released](bug-new-stopped-gateway-charges-a-cover.md) | None. |
 | [A gateway that was told to stop ended every stream that pays as it goes, instead of giving it 10 s](bug-new-stopping-gateway-takes-no-payments.md) | For up to 10 s a stopping gateway answers new requests with 503, where it used to refuse their connections. |
+| [Small credit, and all credit behind one unpaid receipt, never went back](bug-new-stranded-credit.md) | More transfers, since a wallet that closes now gets back any credit above the fee. |
 | [A stranger who knew the URL of a held answer could fetch it with its payer's credit](bug-new-stranger-fetches-a-held-answer.md) | None. |
+| [One sender could use up a mirror's allowance of new accounts](bug-new-strangers-use-up-a-mirrors-rent.md) | A new instruction. Beyond the allowance, a transfer to a new key costs its sender a registration fee more. |
 | [A stream that its hub's outage stopped was charged for its whole answer](bug-new-stream-stopped-by-an-outage.md) | The provider writes off the part of such an answer that it did not release. |
 | [A stream that another gateway had closed was charged, and had no bill](bug-new-stream-without-a-bill.md) | None. |
+| [One stuck transfer held up all refunds](bug-new-stuck-transfer-holds-up-refunds.md) | None. |
 | [Past the retry horizon, a wallet told its owner `refused` of a voucher that was charged](bug-new-superseded-is-told-refused.md) | A settlement's `extra` has one more field, `inconclusive`, which older clients ignore. |
 | [After another store had held the count, a payment whose answer was lost was decided wrongly](bug-new-swapped-roles-cost-a-lost-answer.md) | After a change of holder, a payment that was open and would get less than its pair shows stays undecided until the previous holder's store joins, or for an hour. If that store never joins, the payment then gets no credit, even where the new holder's own earlier count would have given it. A member's report has one more field, in version 5 between instances and the store's format 9. |
 | [After the count had moved, a replay took another payer's credit while a member had yet to join](bug-new-tallies-not-handed-over.md) | The tallies go in the new message of version 6 between instances. A store also records its former names, in format 10. |
@@ -470,7 +481,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [The check of the promises demanded that a hub know of a deposit that it had not been able to read](bug-new-unconfirmed-deposit-counted-by-the-check.md) | None in the system. After a fault that kept a hub from the ledger, the check allows it up to 10 s to read a deposit that it has not confirmed. |
 | [The books counted a call whose charge was undone](bug-new-undone-charge-stays-counted.md) | None. The count has the same bytes, and is now signed. Counts that were saved too high stay so. |
 | [If a member was killed before it heard a decision, and the count then moved, that payment got no credit](bug-new-unheard-decision-lost-in-a-swap.md) | A former holder sends its decisions and its saved tallies before it joins the next count, in a new message of version 6 between instances. |
-| [A copy of a store that nobody had noticed refunded the same credit again](bug-new-unnoticed-copy-refunds-twice.md) | Two blocks and two fees of the hot key for each round of refunds. Of two copies that both run, the first to refund makes the other old, even if that has more sales. Release 0.2.0 takes a file that has refunded since for an old copy. |
+| [A copy of a store that nobody had noticed refunded the same credit again](bug-new-unnoticed-copy-refunds-twice.md) | Refunds need a ledger of this release. |
 | [Refunds that could never be paid kept other idle credit from going back](bug-new-unpayable-refunds-stop-others.md) | None |
 | [`accept --attempt` with no price reported 30 for a step of 10, and refused the next step](bug-new-unpriced-step-takes-a-later-one.md) | None. |
 | [A witness that could not be reached for a moment was removed first](bug-new-unreachable-witness-removed.md) | None. |
