@@ -69,7 +69,8 @@ const MAX_DEFERRED: usize = 128;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// The most connections to the public port. By default, as `ulimit -n` allows, up to 65,536.
+    /// The most connections to the public port. The default is 65,536. It takes no more than
+    /// `ulimit -n` allows.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub connections: Option<NonZeroUsize>,
     /// The most that the buffers and queues of all the node's connections may hold together.
@@ -114,8 +115,8 @@ impl Listener {
     /// For a port that anyone can reach. `descriptors` is how many this process may have open.
     pub fn public(settings: Settings, descriptors: usize) -> Self {
         let spare = descriptors.saturating_sub(RESERVED_DESCRIPTORS).max(descriptors / 4);
-        let default = spare.min(MAX_DEFAULT_CONNECTIONS);
-        let connections = settings.connections.map_or(default, NonZeroUsize::get);
+        let wanted = settings.connections.map_or(MAX_DEFAULT_CONNECTIONS, NonZeroUsize::get);
+        let connections = wanted.min(spare);
         let max_bytes = settings.buffer_mib.get().saturating_mul(1 << 20);
         Self::new(connections, max_bytes, Class::Anonymous, None)
     }
@@ -321,7 +322,10 @@ mod tests {
 
     fn listener(connections: usize) -> Listener {
         let buffer_mib = NonZeroUsize::MIN;
-        Listener::public(Settings { connections: NonZeroUsize::new(connections), buffer_mib }, 0)
+        Listener::public(
+            Settings { connections: NonZeroUsize::new(connections), buffer_mib },
+            usize::MAX,
+        )
     }
 
     /// Starts a connection that holds `bytes`. The receiver is closed when the connection ends.
@@ -351,6 +355,9 @@ mod tests {
         {
             let listener = Listener::public(Settings::default(), descriptors);
             assert_eq!(listener.report().max_connections, places);
+            let settings = Settings { connections: NonZeroUsize::new(9000), ..Settings::default() };
+            let listener = Listener::public(settings, descriptors);
+            assert_eq!(listener.report().max_connections, places.min(9000));
         }
     }
 

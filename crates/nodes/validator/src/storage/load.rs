@@ -55,13 +55,31 @@ impl Storage {
 
     /// Loads the store again for as long as the newest root is missing and the store may have it.
     /// Its fault may pass, and nobody else may have a copy.
+    ///
+    /// It also loads what a start passed over, because its view of the ledger was behind its store.
     pub async fn keep_reloading(&self, hub: &ServedHub) {
+        let stored = self.catalog.lock().names().map(|it| it.epoch).max().unwrap_or_default();
+        let mut tried = hub.state.borrow().held().epoch();
+        self.reload_while_unread(hub).await;
+        while tried < stored {
+            hub.wait_until(|state| state.status().newest > tried).await;
+            tried = hub.state.borrow().status().newest;
+            self.reload_unless_refilled(hub).await;
+            self.reload_while_unread(hub).await;
+        }
+    }
+
+    async fn reload_unless_refilled(&self, hub: &ServedHub) {
+        tokio::select! {
+            biased;
+            () = hub.wait_until(|state| !state.needs_refill()) => {}
+            () = self.reload(hub) => {}
+        }
+    }
+
+    async fn reload_while_unread(&self, hub: &ServedHub) {
         while self.has_unread() && hub.state.borrow().needs_refill() {
-            tokio::select! {
-                biased;
-                () = hub.wait_until(|state| !state.needs_refill()) => {}
-                () = self.reload(hub) => {}
-            }
+            self.reload_unless_refilled(hub).await;
         }
         self.has_unread.store(false, Relaxed);
     }

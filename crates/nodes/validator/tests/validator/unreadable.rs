@@ -1,4 +1,4 @@
-//! A store that cannot be read for a while.
+//! A store that cannot be read for a while, or not all at the start.
 
 use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 
@@ -28,6 +28,22 @@ async fn the_last_copy_of_a_frozen_root_is_loaded_once_the_store_can_be_read_aga
     let holds = timeout(Duration::from_secs(60), validator.until_it_holds(&root)).await;
     assert!(holds.is_ok(), "it never read its intact store again");
     assert_proves(validator, &root).await;
+}
+
+#[tokio::test]
+async fn a_start_behind_a_lagging_ledger_loads_its_newest_root_when_that_shows() {
+    let mut fleet = Fleet::started(1).await;
+    fleet.land(&[0]).await;
+    let behind = fleet.ledger.0.borrow().clone();
+    fleet.land(&[0]).await;
+    let root = fleet.land(&[0]).await;
+    fleet.validators[0].kill().await;
+
+    let current = fleet.ledger.0.send_replace(behind);
+    fleet.start(0).await;
+    fleet.ledger.0.send_replace(current);
+    fleet.validators[0].until_it_holds(&root).await;
+    assert_proves(&fleet.validators[0], &root).await;
 }
 
 #[tokio::test]
