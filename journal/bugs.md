@@ -178,6 +178,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After `wind-up`, `exit` said only "refunded 0", and `withdraw --collect` blamed the validators](bug-new-commands-after-a-wind-up.md) | None. |
 | [After a move there and back, commands acted on the empty account](bug-new-commands-stay-with-the-empty-account.md) | None known. |
 | [A paid request could fail because the gateway had closed the connection of its 402 without saying so](bug-new-connection-closed-unannounced.md) | A request whose body is not read before its answer, such as an unpaid `POST`, now always ends its connection. |
+| [Idle callers ended a hub whose `listener.connections` was above `ulimit -n`](bug-new-connections-above-the-limit-end-a-hub.md) | none. |
 | [A read-only validator could not serve a copy that was mounted read-only](bug-new-copy-on-a-read-only-mount.md) | None. |
 | [In two more changes of holder, a payment whose answer was lost got no credit](bug-new-count-dropped-before-its-handover.md) | None in speed or formats. A former holder's store counts as a member's only once a holder has answered it, so until then commands treat it as a store that was replaced. |
 | [A restored store could begin its new count at an old root, and then pass its cap for good](bug-new-count-from-an-old-root.md) | The store's format changed. |
@@ -487,6 +488,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A witness that could not be reached for a moment was removed first](bug-new-unreachable-witness-removed.md) | None. |
 | [With `upstream_drains_bodies`, a junk body still got much of an answer and its price back](bug-new-unread-body-with-draining.md) | An API that resets its connection in a crash, after a request with a body, now earns its price with this setting too. |
 | [A payer that added a body to its request got most of a sound API's answer, and its price back](bug-new-unread-body.md) | An honest payer whose request has a body pays for an answer that ends in a reset, unless `upstream_drains_bodies` is set. |
+| [Validators that restarted behind a lagging mirror overlooked their own leaves](bug-new-validator-overlooks-its-own-leaves.md) | none. |
 | [`hub freeze` advised stopping validators that providers still need, and `status` left them out](bug-new-validators-of-a-paid-out-hub-hidden.md) | None. |
 | [If one wallet's vouchers land out of order, a call that is close to its ceiling can pay for no answer](bug-new-vouchers-out-of-order-use-up-a-ceiling.md) | A call whose ceiling has no room for a wasted payment takes one more request for each payment. |
 | [`forget-store` and `accept` took a long epoch for a hub that posts no roots](bug-new-waits-ignore-the-epoch.md) | They may wait for up to two epochs longer, and never for more than the lease. |
