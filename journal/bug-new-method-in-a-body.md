@@ -1,11 +1,13 @@
-# A `_method` in a request's body can buy one route's work at another's price
+# A request's body could buy one route's work at another's price
 
-State: open
-Symptom: If your framework obeys `_method` in a request's body, a payer can have a dearer method's work at the price of a POST. With `upstream_drains_bodies` set wrongly, a body can run as an unpaid request.
+State: fixed
 Found by: a search of the project's own records
+Cost: Where another method of a path is dearer, bodies are scanned, and a compressed form or JSON body is refused. With `upstream_drains_bodies`, a request waits up to a second for its body, and some no longer share connections.
 
-The gateway now refuses a `_method` in the query that names another priced route, and does not start with `n_predict`, `best_of` or `background` in `allow_fields`. The tests of those are `test_a_parameter_cannot_turn_a_free_route_into_a_priced_one` and `a_wrong_file_is_told_what_to_change`.
+Rack, Laravel and others obey `_method` in a form or in JSON, and the gateway passed bodies on unread. With `upstream_drains_bodies` set wrongly, an unread body ran as an unpaid request.
 
-Bodies are streamed unread. To refuse the parameter there, the gateway would have to hold and parse forms, multipart bodies and JSON on each path whose methods differ in price. That has not been tried.
+To hold and parse bodies would have bounded uploads, and needed each framework's parser. But a framework reads the whole body before it routes. So the gateway scans the body as it passes, with every escape undone, and breaks it off before the piece that names a dearer method. A text that merely quotes such a form is refused too.
 
-`tests/scenarios/test_unfair_charges.py` shows it.
+`upstream_drains_bodies` no longer vouches for a body. A connection is shared only after a body that the gateway has seen whole, and that holds nothing like a request.
+
+The tests are `test_a_body_cannot_name_a_dearer_method`, `a_dearer_method_is_found_in_any_spelling_wherever_the_body_is_cut` and `test_a_body_that_the_api_does_not_read_is_not_run_as_a_request`. For the query and `allow_fields` they are `test_a_parameter_cannot_turn_a_free_route_into_a_priced_one` and `a_wrong_file_is_told_what_to_change`.

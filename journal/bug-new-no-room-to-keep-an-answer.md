@@ -1,11 +1,14 @@
-# Under load, a charged answer is not kept for its retry
+# Under load, a charged answer was not kept for its retry
 
-State: open
-Symptom: While 256 MiB of answers are being copied, or the store's room for answers is full, a charged answer is not kept for ten minutes, and its retry gets 410. Slow readers that are cut off to make room stay charged.
+State: fixed
 Found by: a search of the project's own records
+Cost: A large answer can wait 25 s for memory, and then fails uncharged, where it was sold with no copy.
 
-The gateway drops an answer's copy when the memory for copies runs out, and still sells the answer.
+While 256 MiB of answers were being copied, the gateway dropped a new answer's copy and still sold it. Its retry got 410. Slow readers that were cut off to make room stayed charged.
 
-The cure is to reserve the room first, and to refuse the call uncharged. It has not been built. With one shared budget, sixteen unread answers would then shut out every other payer's large ones, so it needs a share for each signer, in memory and in the store.
+A copy now takes its room before the answer's head leaves, or as it grows if the length is unknown. It also asks the store. With no room the call fails uncharged, and so does one that is cut off before its answer could be stored.
 
-`tests/scenarios/test_unfair_charges.py` shows it.
+A share for each signer was the first idea, but signers are cheap. So a copy takes room from one whose payer has not read for 2 s, as whole answers do. If that one is complete, it is stored at once, and its reader goes on.
+The store is asked only about answers of over 64 KiB. Otherwise 64 calls that hang up on large answers would stop every sale for ten minutes.
+
+The tests are `test_a_large_answer_is_kept_for_its_retry_or_not_charged_however_many_are_unread` and `test_a_models_answer_that_is_not_kept_costs_its_share_and_nothing_if_it_is_cut_off`.

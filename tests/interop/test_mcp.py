@@ -45,12 +45,12 @@ Json = dict[str, Any]
 
 @pytest.fixture(scope="module")
 def endpoints(market: Market) -> dict[str, str]:
-    """One provider's: three gateways, of which `down` has no server, and a server that charges by itself."""
+    """One provider's: four gateways, of which `down` has no server, and a server that charges by itself."""
     market.new_key("tools.key")
     market.run("register", "--key", "tools.key")
     store, started = market.databases.new("tools"), []
-    gates, ports = {}, {name: reserve_port() for name in ("events", "json", "down", "x402")}
-    for name, more in {"events": 'free_errors = ["lenient"]', "json": "", "down": ""}.items():
+    gates, ports = {}, {name: reserve_port() for name in ("events", "json", "resumable", "down", "x402")}
+    for name, more in {"events": 'free_errors = ["lenient"]', "json": "", "resumable": "", "down": ""}.items():
         (market.folder / f"{name}.toml").write_text(GATE.format(port=ports[name], store=store) + more)
         gates[name] = market.spawn(f"gate-{name}", PROGRAM, "gate", f"{name}.toml")
         if name != "down":
@@ -210,8 +210,9 @@ def test_progress_passes_while_its_tool_runs(endpoints: dict[str, str], http: ht
 
 @pytest.mark.parametrize("how", ["notification", "end of session"])
 def test_a_cancelled_call_is_charged(endpoints: dict[str, str], http: httpx2.Client, tag: str, how: str) -> None:
+    """The tool is silent, so it goes on until a call in another session lets it end."""
     open_session(http, url := endpoints["json"])
-    endless = call("dear", tag=tag, end="never")
+    endless = call("dear", tag=tag, after=2)
     with ThreadPoolExecutor() as threads:
         answer = threads.submit(http.post, url, json=endless, timeout=PATIENCE_S)
         until(lambda: runs(http, url, tag), "the tool to begin")
@@ -219,7 +220,20 @@ def test_a_cancelled_call_is_charged(endpoints: dict[str, str], http: httpx2.Cli
             http.post(url, json=message("notifications/cancelled", requestId=endless["id"])).raise_for_status()
         else:
             http.delete(url).raise_for_status()
-        assert "error" in answer.result().json() and charge(answer.result()) == DEAR
+        del http.headers["mcp-session-id"]
+        open_session(http, url)
+        http.post(url, json=call("gift", tag=tag)).raise_for_status()
+        assert "result" in answer.result().json() and charge(answer.result()) == DEAR
+
+
+@pytest.mark.parametrize("client", ["python-legacy", "typescript-1"])
+def test_a_client_finds_its_paid_calls_result_in_a_resumed_stream(
+    market: Market, endpoints: dict[str, str], payer: Account, tag: str, client: str
+) -> None:
+    count, resumed = [("runs", {"tag": "replays"})], [("dear", {"tag": tag, "end": "resumed"})]
+    job = {"url": endpoints["resumable"], "wallet": wallet_of(payer, DEAR)}
+    [before], [result], [after] = run_client(client, count, resumed, count, **job)
+    assert (result, int(after) > int(before), market.charged(payer)) == ("resumed", True, DEAR)
 
 
 def test_a_call_is_not_credited_for_the_failure_of_another_with_its_id(

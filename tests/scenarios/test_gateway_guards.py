@@ -1,12 +1,13 @@
 """What a gateway must keep to itself, whom it sells for, and what it waits for when it is stopped."""
 
 import signal
+import time
 
 import httpx
 from x402.http import CreateHeadersAuthProvider, FacilitatorConfig, HTTPFacilitatorClientSync
 
 from fleet import require, until, within
-from gateways import Api, Gateway
+from gateways import Api, Gateway, settlement
 from meterline import new_call_id
 from meterline.x402 import FacilitatorSync
 
@@ -105,3 +106,32 @@ def test_the_body_of_a_redirect_does_not_show_the_providers_key(fleet):
     for path, payment in ("/free", None), ("/work", gate.signer("/work").header(250)):
         answer = gate.send(path, payment)
         assert (answer.status, answer.headers["location"], answer.read()) == (302, path, b"")
+
+
+def test_no_answer_repeats_the_providers_key(fleet):
+    class Echoing(Api):
+        def do_GET(self):
+            if "chunks" not in self.path:
+                return self.send(f"No {self.path}", 302, location="/login", x_url=self.path)
+            self.begin_events()
+            for piece in (*f"No {self.path} key", ""):
+                self.chunk(piece)
+
+    fleet.launch()
+    gate, stars = Gateway(fleet, Echoing, query=f"?key={KEY}").start(WORK), "*" * len(KEY)
+    signer = gate.signer("/work")
+    answer = gate.send("/work", signer.header(500))
+    assert (answer.headers["x-url"], answer.read().decode()) == (f"/work?key={stars}", f"No /work?key={stars}")
+    assert gate.send("/work?chunks", signer.header(500)).read().decode() == f"No /work?chunks&key={stars} key"
+
+
+def test_a_used_header_tells_nothing_of_its_pair(fleet):
+    fleet.launch()
+    gate = Gateway(fleet).start(WORK)
+    signer = gate.signer("/work")
+    require(gate.send("/work", used := signer.header(1000)).status == 200)
+    old = f"{int(time.time() - 1200) * 1000:012x}".ljust(32, "0")
+    headers = used, signer.header(0, call=old), signer.header(0, 0, call=old, seq=2**32 - 2)
+    told = [settlement(gate.send("/work", it)) for it in headers]
+    assert [it["errorReason"] for it in told] == ["meterline_replay", "meterline_expired", "meterline_expired"]
+    assert [list(it["extra"]) for it in told] == [["now"]] * 3

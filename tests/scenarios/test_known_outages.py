@@ -56,7 +56,6 @@ def test_a_validator_that_restarts_on_its_own_store_is_not_faulty(fleet, trigger
     assert is_sound, fleet.look(validator, "/readyz")
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-restart-forgets-old-prices.md")
 def test_a_price_that_was_just_named_stays_good_through_a_restart(fleet, trigger):
     """Trigger: the gateway is restarted after the reload, within `price_grace_s`."""
     fleet.launch()

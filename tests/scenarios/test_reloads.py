@@ -1,5 +1,7 @@
 """A payment keeps the terms that it accepted, and a call its answer, whatever a reload changes."""
 
+import signal
+
 import pytest
 
 from gateways import CHAT, Gateway, settlement
@@ -50,3 +52,22 @@ def test_a_retry_gets_its_answer_although_its_item_is_no_longer_sold(fleet, trig
             gate.reload(f"price_grace_s = 0\n{settings}")
         retry = gate.send(path, signer.header(10_000, call=call, seq=seq), body)
         assert (retry.status, retry.read(), len(gate.api.seen)) == (200, first, 1), settings
+
+
+@pytest.mark.parametrize("is_shared", [False, True], ids=["file", "database"])
+def test_replaced_prices_stay_good_through_a_restart(fleet, shop, is_shared):
+    def prices(price):
+        return f"{ROUTE % ('/work', price)}\n{(MODEL % 'tiny').replace('$1', f'${600 // price}')}"
+
+    fleet.launch()
+    gate = Gateway(fleet, store=shop.database.url() if is_shared else None).start(prices(200))
+    route, model = gate.signer("/work"), gate.signer(CHAT, QUESTION)
+    gate.reload(prices(300))
+    fleet.kill("gate", how=signal.SIGTERM)
+    gate.start(prices(300))
+    assert settlement(gate.send("/work", route.header(20_000)))["amount"] == "200"
+    assert settlement(gate.send(CHAT, model.header(20_000), QUESTION))["amount"] == "3"
+    # A stock client pays no more than it is told, also at a gateway that still has the higher price.
+    assert gate.signer(CHAT, QUESTION).terms["amount"] == model.terms["amount"]
+    fleet.kill("gate", how=signal.SIGTERM)
+    assert gate.start(f"price_grace_s = 0\n{prices(300)}").send("/work", route.header(20_000)).status == 402

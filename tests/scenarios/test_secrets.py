@@ -27,6 +27,7 @@ def test_a_mistake_in_a_gateways_file_shows_no_secret(fleet):
     mistakes += [("store", URL), ("store", f'"{URL}'), ("store", f'["{URL}"]'), ("origins", f'["{URL}"]')]
     mistakes += [("key_file", f'"{KEY}"'), ("drain_s", f'"{WORD}"'), ("server", f'"{WORD}"')]
     mistakes += [("upstream_headers", it % WORD) for it in ('"%s"', "{ a = %s }", '{ "key: %s" = "" }')]
+    mistakes += [(KEY, "1"), ("upstream_headers", f'"{WORD}.abc"'), ("folder", f'"shop:{WORD}@db"')]
     for name, value in mistakes:
         (fleet.folder / "gate.toml").write_text("".join(f"{a} = {b}\n" for a, b in {**GATE, name: value}.items()))
         assert not leaks(fleet, "gate"), name
@@ -50,6 +51,10 @@ def test_a_secret_in_the_wrong_argument_is_not_repeated(fleet):
         f"books {WORD}",
         f"books --receipts {URL.removeprefix('postgres://')}",
         f"status --key {KEY} --json",
+        f"books --receipts shop:{WORD}@db",
+        f"gate --http {KEY}",
+        f"status --{KEY}",
+        f"facilitator --key a --origin https://shop.example --listen {KEY}",
         f"keys show {KEY}",
         f"keys new {KEY}",
         f"gate {URL}",

@@ -1,12 +1,14 @@
-"""Each row of the table in docs/mcp.md that says when a tool's call is charged."""
+"""Each row of the table in docs/charges.md that says when a tool's call is charged."""
 
 import json
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from fleet import until, within
-from gateways import Api, Gateway, rest_of
+from gateways import Api, Gateway, rest_of, settlement
+from meterline import new_call_id
 
 PRICE = 100
 SETTINGS = 'upstream_timeout_s = 5\nroute = [{ path = "/mcp", tools = { a = 100, lenient = 100 }, free_errors = %s }]'
@@ -43,15 +45,21 @@ class Tools(Api):
         self.server.sessions[self.headers["mcp-session-id"]] = 404
         self.send("")
 
+    def do_GET(self):
+        self.begin_events()
+        self.event({"result": {}, "id": self.headers["last-event-id"]})
+        self.chunk("")
+
     def answer(self, asked):
         session, sessions = self.headers["mcp-session-id"], self.server.sessions
-        if asked["method"] == "notifications/cancelled":
+        if asked["method"] == "notifications/cancelled" and asked["params"]["requestId"] != 1:
             sessions[session] = 202
         if asked["method"] == "ping" and "leave" in session:
             self.server.gate.send("/mcp", headers={"mcp-session-id": session}, method="DELETE")
         if asked["method"] != "tools/call":
             return self.send("", sessions[session])
         sessions[session], text, self.close_connection = 200, "", True
+        self.server.alias = asked["id"]
         say = self.event if "events" in session else lambda it: self.send(json.dumps(it))
         for step in session.split():
             text = "x" * {"long": 300_000, "huge": 34 << 20}.get(step, len(text))
@@ -70,6 +78,16 @@ class Tools(Api):
                     sessions[session] = 503
                 case "wait":
                     within(60, lambda: sessions[session] != 200)
+                case "work":
+                    while sessions[session] == 200:
+                        say(PROGRESS)
+                        time.sleep(0.05)
+                case "hang":
+                    while sessions[session] == 200:
+                        self.chunk(": ping\n\n")
+                        time.sleep(0.05)
+                case "forget":
+                    sessions[session] = 404
                 case "end":
                     self.chunk("")
                 case "404" | "500":
@@ -99,20 +117,86 @@ def test_a_tool_is_charged_only_if_its_payer_has_its_response(fleet):
     assert [(tool, steps) for tool, steps, is_paid in ROWS if cost_of(gate, tool, steps) != PRICE * is_paid] == []
 
 
-@pytest.mark.parametrize("how", ["cancel", "end the session", "end it at another gateway"])
-def test_a_tool_that_its_payer_stops_is_charged(fleet, shop, how):
+CANCELLATION = {"jsonrpc": "2.0", "method": "notifications/cancelled", "params": {"requestId": 1}}
+STOPS = {"cancel": {"body": CANCELLATION}, "delete": {"method": "DELETE"}}
+
+
+def two_gateways(fleet, shop):
     fleet.launch()
-    store = shop.database.url() if "another" in how else None
-    gate = other = Gateway(fleet, Tools, store=store).start(SETTINGS % [])
-    if store:
-        other = Gateway(fleet, name="other", port=8403, store=store).start(SETTINGS % [])
+    gate = Gateway(fleet, Tools, store=shop.database.url()).start(SETTINGS % [])
+    other = Gateway(fleet, name="other", port=8403, store=shop.database.url()).start(SETTINGS % [])
     gate.api.sessions = {}
-    cancellation = {"jsonrpc": "2.0", "method": "notifications/cancelled", "params": {"requestId": 1}}
-    stop = {"body": cancellation} if how == "cancel" else {"method": "DELETE"}
+    return gate, other
+
+
+def test_a_tool_that_its_payer_stops_at_any_gateway_is_charged_and_a_lost_session_is_free(fleet, shop):
+    gate, other = two_gateways(fleet, shop)
+    cases = [(at, how, "events work end") for at in (gate, other) for how in STOPS]
+    cases += [(other, "delete", it) for it in ("wait 500", "events wait end", "events progress wait end")]
     with ThreadPoolExecutor() as threads:
-        for steps in "wait 500", "events wait end", "events progress wait end":
-            cost = threads.submit(cost_of, gate, "a", steps)
-            until("the tool to begin", lambda steps=steps: steps in gate.api.sessions)
-            other.send("/mcp", headers={"mcp-session-id": steps}, **stop)
-            assert cost.result() == PRICE, steps
-    assert cost_of(gate, "a", "events progress end") == 0
+        for at, how, steps in cases:
+            cost = threads.submit(cost_of, gate, "a", session := f"{steps} {at.name} {how}")
+            until("the tool to begin", lambda session=session: session in gate.api.sessions)
+            at.send("/mcp", headers={"mcp-session-id": session}, **STOPS[how])
+            assert cost.result() == PRICE, session
+    for steps in "events progress end", "forget 500", "events forget end", "events id progress forget end":
+        assert cost_of(gate, "a", steps) == 0, steps
+
+
+def test_a_payer_that_gives_up_on_a_hung_tool_pays_nothing(fleet):
+    fleet.launch()
+    gate = Gateway(fleet, Tools).start(SETTINGS % [])
+    gate.api.sessions, signer = {}, gate.signer("/mcp", call("a"))
+    assert cost_of(gate, "a", "result") == PRICE
+
+    def give_up(session):
+        headers, name, seqs = {"mcp-session-id": session}, new_call_id(), iter(range(1, 10_000))
+
+        def order():
+            return gate.ask("/mcp", signer.header(10_000, call=name, seq=next(seqs)), call("a"), headers)
+
+        link = order()
+        until("the tool to begin", lambda: session in gate.api.sessions)
+        if "progress" in session:
+            link.getresponse().close()
+        if stop := STOPS.get(session.split()[-1]):
+            assert gate.send("/mcp", headers=headers, **stop).status in (200, 202)
+        link.close()
+        told = until("the call's end", lambda: (it := order().getresponse()).status != 409 and settlement(it))
+        until("the server to be told", lambda: gate.api.sessions[session] != 200)
+        return int(told.get("amount") or told["extra"]["bill"]["charged"])
+
+    cases = [f"{it} {how}" for it in ("wait", "events hang", "events progress hang") for how in (*STOPS, "close")]
+    with ThreadPoolExecutor(len(cases)) as threads:
+        assert dict(zip(cases, threads.map(give_up, cases), strict=True)) == dict.fromkeys(cases, 0)
+
+
+def test_a_call_that_outlives_its_gateway_is_charged_once_its_response_is_fetched(fleet):
+    fleet.launch()
+    gate = Gateway(fleet, Tools).start(SETTINGS % [])
+    gate.api.sessions, signer = {}, gate.signer("/mcp", call("a"))
+    with gate.send("/mcp", signer.header(PRICE), call("a"), {"mcp-session-id": "events id progress hang"}):
+        fleet.kill("gate")
+    gate.start(SETTINGS % [])
+    assert gate.standing(signer)["credit"] == str(PRICE)
+    assert '"id": 1 ' in rest_of(gate.send("/mcp", headers={"last-event-id": gate.api.alias}))
+    until("the charge", lambda: gate.standing(signer)["credit"] == "0")
+
+
+def test_a_message_that_only_one_of_two_parses_takes_ends_no_gateway(fleet):
+    fleet.launch()
+    gate = Gateway(fleet).start(SETTINGS % [])
+    odd = {"$serde_json::private::RawValue": "x"}
+    for method, params in ("ping", odd), ("tools/call", {"name": "a", "arguments": odd}):
+        assert gate.send("/mcp", body={**call("a"), "method": method, "params": params}).status in (200, 400, 402)
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-hung-tools-session-ended-elsewhere.md")
+def test_a_hung_tool_whose_session_is_ended_at_another_gateway_is_free(fleet, shop, trigger):
+    """Trigger: the session is ended at another gateway than the one that runs the call."""
+    gate, other = two_gateways(fleet, shop)
+    with ThreadPoolExecutor() as threads:
+        cost = threads.submit(cost_of, gate, "a", session := "events hang end")
+        until("the tool to begin", lambda: session in gate.api.sessions)
+        (other if trigger else gate).send("/mcp", headers={"mcp-session-id": session}, method="DELETE")
+        assert cost.result() == 0

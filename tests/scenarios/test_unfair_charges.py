@@ -1,11 +1,13 @@
 """What a route's request is charged, by the table in docs/charges.md, and the charges that are known to be unfair."""
 
 import socket
+import struct
 from contextlib import ExitStack, suppress
+from itertools import count
 
 import pytest
 
-from fleet import require, until, within
+from fleet import require, until
 from gateways import CHAT, Api, Gateway, rest_of, settlement
 from meterline import new_call_id
 
@@ -16,6 +18,8 @@ model = [{ name = "tiny", input = 0, output = "$1 / 1M", max_output = 1000 }]
 route = [
     { path = "/work", method = "POST", per_request = 0 },
     { path = "/work", per_request = 250 },
+    { path = "/cheap", method = "POST", per_request = 100 },
+    { path = "/cheap", per_request = 250 },
     { path = "/firm", per_request = 250, earned_at_first_byte = true },
     { path = "/metered", most = 250, cost_header = "x-cost" },
 ]
@@ -33,6 +37,8 @@ ROWS = {
     "/firm?break": 250,
     "/metered?200": 7,
     "/metered?500": 7,
+    "/metered?fraction": 0,
+    "/work?unframed": 0,
 }
 
 
@@ -44,10 +50,26 @@ class Scripted(Api):
                 self.send("work", int(step), x_cost=7, location="/firm", connection="close")
             elif step == "large":
                 self.send("x" * (15 << 20), connection="close")
-                self.server.seen.append(step)
             elif step == "break":
                 self.begin_events()
                 self.event("half")
+            elif step == "fraction":
+                self.send("work", x_cost=0.5, connection="close")
+            elif step == "unframed":
+                self.server.seen.append(step)
+                self.wfile.write(b"HTTP/1.1 200 OK\r\n\r\nwork")
+            elif step in ("quiet", "reset"):
+                self.rfile.read(int(self.headers["content-length"] or 0))
+                self.begin_events()
+                self.event("half")
+                self.server.may_answer.wait(120)
+                self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                self.rfile.close()
+                self.connection.close()
+            elif step == "feed":
+                self.begin_events()
+                while not self.server.may_answer.wait(0.05):
+                    self.event("news")
             elif step == "hang":
                 self.rfile.read(1)
 
@@ -77,31 +99,99 @@ def test_a_request_is_charged_by_what_its_api_does(fleet):
     assert charges == ROWS
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-method-in-a-body.md")
 def test_a_body_cannot_name_a_dearer_method(fleet):
-    assert begin(fleet).send("/work", body={"_method": "PUT"}).status == 400
+    class Recording(Api):
+        def do_POST(self):
+            length = int(self.headers["content-length"])
+            if len(self.rfile.read(length)) == length:
+                self.server.seen.append(length)
+                self.send("work")
+
+    gate = begin(fleet, api=Recording)
+    for filler in "", "x" * (5 << 20):
+        assert gate.send("/work", body={"a": filler, "_method": "PUT"}).status == 400
+        assert gate.send("/work", body={"a": filler, "payment_method": "PUT", "_method": "POST"}).status == 200
+    assert gate.send("/work", body={"a": 1}, headers={"content-encoding": "gzip"}).status == 400
+    signer = gate.signer("/cheap", {"a": 1})
+    refused = gate.send("/cheap", signer.header(100), {"_method": "put"})
+    assert (refused.status, settlement(refused)["amount"], len(gate.api.seen)) == (400, "0", 2)
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-no-room-to-keep-an-answer.md")
-def test_an_answer_that_finds_no_room_to_be_kept_is_not_charged(fleet):
+def orders(gate, signer, target, body=None):
+    """Sends one call's orders, and gives the connection of each."""
+    call = new_call_id()
+    return (gate.ask(target, signer.header(10_000, call=call, seq=seq), body, method="GET") for seq in count(1))
+
+
+def last_charge(retries):
+    """What a call was charged, and whether a retry gets its answer."""
+    answer = until("the call's end", lambda: (it := next(retries).getresponse()).status != 409 and it)
+    with answer:
+        told = settlement(answer)
+    return int(told.get("amount") or told["extra"]["bill"]["charged"]), answer.status == 200
+
+
+def test_an_answer_of_unknown_length_is_charged_only_if_its_api_lives_on(fleet):
+    gate = begin(fleet, timeout_s=3)
+    signer = gate.signer("/work")
+    gate.api.may_answer.clear()
+    for step, charge in ("feed", 250), ("quiet", 0), ("reset", 0):
+        link = next(retries := orders(gate, signer, f"/work?{step}", {"a": 1}))
+        with link.getresponse() as answer:
+            require(answer.readline())
+            if step == "reset":
+                gate.api.may_answer.set()
+                rest_of(answer)
+        link.close()
+        assert last_charge(retries) == (charge, False), step
+    # A payer could have brought the last two about, so a tenth of each is pledged.
+    assert [gate.standing(signer)[it] for it in ("credit", "standing")] == ["9750", "300"]
+
+
+def test_a_large_answer_is_kept_for_its_retry_or_not_charged_however_many_are_unread(fleet):
     gate = begin(fleet)
-    signer, call = gate.signer("/work"), new_call_id()
+    signer = gate.signer("/work")
+    calls = [orders(gate, signer, "/work?large") for _ in range(40)]
     with ExitStack() as unread:
-        for count in range(18):
-            unread.callback(gate.ask("/work?large", signer.header(10_000)).close)
-            within(3, lambda count=count: len(gate.api.seen) > count)
-        rest_of(first := gate.send("/work?large", signer.header(10_000, call=call, seq=1)))
-        retry = gate.send("/work?large", signer.header(10_000, call=call, seq=2))
-        assert retry.status == 200 or settlement(first).get("amount", "0") == "0"
+        for retries in calls:
+            last = unread.enter_context(next(retries).getresponse())
+        assert len(last.read()) == 15 << 20 and last_charge(calls[-1]) == (250, True)
+    assert set(map(last_charge, calls)) <= {(250, True), (0, False)}
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-unfinished-answer-costs-all.md")
+def test_a_models_answer_that_is_not_kept_costs_its_share_and_nothing_if_it_is_cut_off(fleet):
+    class Long(Api):
+        def answer(self, _):
+            self.send('{"usage": {"prompt_tokens": 1, "completion_tokens": 1000}, "a": "%s"}' % ("x" * (60 << 20)))
+
+    gate, question = begin(fleet, api=Long), {**QUESTION, "stream": False}
+    signer, calls = gate.signer(CHAT, question), [new_call_id() for _ in range(9)]
+
+    def charge(call):
+        return last_charge(gate.ask(CHAT, signer.header(9000, call=call, seq=it), question) for it in count(2))[0]
+
+    # Eight of these fill the memory for answers.
+    unread = [gate.send(CHAT, signer.header(9000, call=call, seq=1), question) for call in calls]
+    assert charge(calls[0]) == 0
+    with unread[-1] as answer:
+        answer.read(6 << 20)
+    assert 100 <= charge(calls[-1]) < 900
+
+
 def test_a_payer_that_leaves_a_stream_without_counts_pays_for_what_it_got(fleet):
     signer, link = half_a_stream(gate := begin(fleet, "generic"))
     link.sock.shutdown(socket.SHUT_WR)
     until("the gateway to hang up too", lambda: not link.sock.recv(4096))
     gate.api.may_answer.set()
-    assert until("the charge", lambda: int(gate.standing(signer)["standing"])) < 100
+    until("the charge", lambda: gate.standing(signer)["credit"] == "990")
+    assert gate.standing(signer)["standing"] == str(10 + 590 // 10)
+
+
+def test_an_api_whose_answers_cannot_be_sold_is_not_asked_on_and_on(fleet):
+    gate = begin(fleet)
+    signer = gate.signer("/work")
+    assert {gate.send("/work?unframed", signer.header(250)).status for _ in range(10)} == {502}
+    assert (len(gate.api.seen), gate.send("/firm?200", signer.header(250)).status) == (3, 200)
 
 
 @pytest.mark.xfail(reason="known bug: journal/bug-new-unpaid-work.md")
@@ -111,7 +201,18 @@ def test_a_gateways_death_gives_no_tokens_away(fleet):
     assert gate.start(SETTINGS % (300, "vllm")).standing(signer)["credit"] == "990"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-guessed-bills.md")
+def test_a_gateways_death_gives_away_only_its_last_moments_tokens(fleet, shop):
+    fleet.launch()
+    gate = Gateway(fleet, store=shop.database.url()).start(settings := SETTINGS % (300, "vllm"))
+    signer, _link = half_a_stream(gate)
+    # In a call's row, its funds of 1,000 and its reserve of 0 come just before its checkpoint.
+    saved = f"SELECT position('\\x{struct.pack('<3Q', 1000, 0, 10).hex()}' IN body) > 0 FROM meterline.call"
+    until("the checkpoint", lambda: shop.database.sql(saved) == "t")
+    fleet.kill("gate")
+    gate.start(settings)
+    assert until("the charge", lambda: int(gate.standing(signer)["credit"])) == 990
+
+
 def test_a_stream_that_fails_after_one_token_is_billed_for_one(fleet):
     class Failing(Api):
         def answer(self, _):

@@ -38,6 +38,13 @@ fn hide_variables(command: Command) -> Command {
 
 fn check_paths(command: &Command, matches: &ArgMatches) -> Result<(), Error> {
     for arg in command.get_arguments() {
+        let address = matches.try_get_one::<String>(arg.get_id().as_str()).ok().flatten();
+        if matches!(arg.get_long(), Some("listen" | "http" | "page"))
+            && address.is_some_and(|it| secrets::is_no_address(it))
+        {
+            let why = format!("'{arg}' takes a host and a port, such as 127.0.0.1:8000\n");
+            return Err(Error::raw(ErrorKind::InvalidValue, why));
+        }
         let takes_url = arg.get_value_names().is_some_and(|names| names[0] == "STORE");
         let paths = matches.try_get_many::<PathBuf>(arg.get_id().as_str()).ok().flatten();
         for path in paths.into_iter().flatten().filter(|path| !path.exists()) {
@@ -66,7 +73,8 @@ fn without_values(error: &Error) -> String {
                 error.kind() != ErrorKind::MissingSubcommand
             }
             ContextKind::InvalidArg => {
-                error.kind() == ErrorKind::UnknownArgument && !value.starts_with('-')
+                error.kind() == ErrorKind::UnknownArgument
+                    && !(value.starts_with('-') && secrets::is_name(value))
             }
             _ => false,
         };

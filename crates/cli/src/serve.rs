@@ -86,7 +86,7 @@ impl GateArgs {
     }
 }
 
-fn reload(gate: &Gate, file: &Path) {
+fn reload(gate: &Arc<Gate>, file: &Path) {
     match Config::read(file).and_then(|config| gate.reload(&config)) {
         Ok(()) => {
             tracing::info!("reloaded the prices");

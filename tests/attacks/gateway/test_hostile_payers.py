@@ -145,7 +145,9 @@ def test_a_speed_that_is_set_too_low_is_logged(start_gateway, stand_in, account)
     gateway.process.prints("faster than `tokens_per_s`")
 
 
-def test_hanging_up_on_a_stream_without_counts_pays_for_the_whole_answer(world, start_gateway, stand_in, account, tag):
+def test_hanging_up_on_a_stream_without_counts_uses_up_a_tenth_of_the_rest(
+    world, start_gateway, stand_in, account, tag
+):
     gateway = start_gateway(stand_in)
     payer = Payer(gateway, account)
     with payer.begin(ask(f"tag={tag} hold=0 tokens=50", stream=True)) as response:
@@ -154,8 +156,9 @@ def test_hanging_up_on_a_stream_without_counts_pays_for_the_whole_answer(world, 
         next(it for it in lines if it.startswith("data: "))
     world.http.get(f"{stand_in}/release", params={"tag": tag})
     until(lambda: gateway.metric("gate_calls_total", "reported"), "the bill")
-    cost = price({"input": 17, "cached": 11, "written": 7, "output": 50})
-    assert gateway.metric("till_owed") == payer.total - cost
+    prompt = price({"input": 17, "cached": 11, "written": 7})
+    until(lambda: payer.used() == prompt + 50 * RATES["output"] // 10, "the refund")
+    assert gateway.metric("till_owed") == payer.total - prompt
 
 
 def test_hanging_up_on_its_first_need_uses_up_the_whole_answers_worth(world, start_gateway, stand_in, account, tag):
@@ -191,17 +194,20 @@ def test_a_server_that_works_in_silence_is_stopped_unless_the_call_is_prepaid(st
     assert haul.charged == 0 < payer.used()
 
 
-def test_making_the_server_fail_after_its_answer_still_pays_for_the_text(start_gateway, stand_in, account):
-    payer = Payer(start_gateway(stand_in), account)
-    haul = payer.call(ask("crash=1000 batch=100", stream=True), on_need=payer.top_up)
+@pytest.mark.parametrize("batch, model", [(1, ""), (100, "earned_at_first_byte = true")])
+def test_making_the_server_fail_after_its_answer_still_pays_for_the_text(
+    start_gateway, stand_in, account, batch, model
+):
+    payer = Payer(start_gateway(stand_in, model=model), account)
+    haul = payer.call(ask(f"crash=1000 batch={batch}", stream=True), on_need=payer.top_up)
     assert (haul.text, haul.bill["basis"]) == (numbered(1000), "estimated")
-    assert haul.bill["usage"]["output"] == len(haul.text.encode()) // 4
+    assert haul.bill["usage"]["output"] == (MAX_OUTPUT if model else 1000)
     assert haul.charged == price(haul.bill["usage"])
 
 
-def test_an_answer_that_is_too_long_to_hold_is_not_free(start_gateway, stand_in, account):
+def test_an_answer_that_is_too_long_to_hold_uses_up_its_first_payment(start_gateway, stand_in, account):
     """A payer can ask for one, with many embeddings or many `top_logprobs`, and the server does all the work."""
     payer = Payer(start_gateway(stand_in), account)
     haul = payer.call(ask("pad=65"))
     assert (haul.status, haul.text, haul.bill["basis"]) == (413, "", "estimated")
-    assert 0.99 * payer.total <= haul.charged <= payer.total
+    assert haul.charged == 0 and 0.99 * payer.total <= payer.used() <= payer.total

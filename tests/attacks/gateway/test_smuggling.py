@@ -42,9 +42,12 @@ def careless():
 
 
 @pytest.mark.parametrize("method, path", [("GET", "/free"), ("POST", "/free"), ("POST", "/work?refuse")])
-def test_a_body_that_the_api_does_not_read_is_not_run_as_a_request(start_gateway, careless, account, method, path):
+@pytest.mark.parametrize("settings", ["", "upstream_drains_bodies = true"])
+def test_a_body_that_the_api_does_not_read_is_not_run_as_a_request(
+    start_gateway, careless, account, method, path, settings
+):
     """A paid route is as good as a free one for this, because a request that the API refuses is refunded."""
-    gateway = start_gateway(f"http://127.0.0.1:{careless.server_port}")
+    gateway = start_gateway(f"http://127.0.0.1:{careless.server_port}", settings=settings)
     payer = Payer(gateway, account)
     headers = {} if path == "/free" else payer.pay(gateway.terms, int(gateway.terms["amount"]))
     response = payer.http.request(method, gateway.url + path, content=SMUGGLED, headers=headers)

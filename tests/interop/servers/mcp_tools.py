@@ -1,4 +1,4 @@
-"""The official Python MCP server, with tools that end in every way. Arguments: its port, and `json` or `events`."""
+"""The official Python MCP server, whose tools end in every way. Arguments: a port, and json, events or resumable."""
 
 import sys
 from collections import Counter
@@ -6,9 +6,30 @@ from collections import Counter
 import anyio
 from mcp.server import MCPServer
 from mcp.server.mcpserver import Context
+from mcp.server.streamable_http import EventMessage, EventStore
 
 server = MCPServer("tools")
 begun: Counter[str] = Counter()
+
+
+class Events(EventStore):
+    def __init__(self):
+        self.all, self.replays = [], 0
+
+    async def store_event(self, stream_id, message):
+        self.all.append((stream_id, message))
+        return str(len(self.all) - 1)
+
+    async def replay_events_after(self, last_event_id, send_callback):
+        stream = self.all[last := int(last_event_id)][0]
+        for number, (owner, message) in enumerate(self.all):
+            if number > last and owner == stream and message:
+                await send_callback(EventMessage(message, str(number)))
+        self.replays += 1
+        return stream
+
+
+events = Events() if sys.argv[2] == "resumable" else None
 
 
 async def work(
@@ -22,6 +43,8 @@ async def work(
     if end == "error":
         begun[f"{tag} failed"] += 1
         raise ValueError("it failed")
+    if end == "resumed":
+        await context.close_sse_stream()
     if end == "never":
         await anyio.sleep_forever()
     return end + "." * size
@@ -33,7 +56,7 @@ for name in ("cheap", "dear", "lenient", "gift", "unlisted"):
 
 @server.tool()
 def runs(tag: str) -> int:
-    return begun[tag]
+    return events.replays if tag == "replays" else begun[tag]
 
 
-server.run("streamable-http", port=int(sys.argv[1]), json_response=sys.argv[2] == "json")
+server.run("streamable-http", port=int(sys.argv[1]), json_response=sys.argv[2] == "json", event_store=events)

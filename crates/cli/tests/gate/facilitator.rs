@@ -56,9 +56,10 @@ async fn a_payment_succeeds_once() {
     let answers = join_all((0..10).map(|_| post(&shop, &settle, &payment, &terms))).await;
     let (paid, refused): (Vec<_>, Vec<_>) = answers.iter().partition(|it| it["success"] == true);
     assert_eq!((paid.len(), &paid[0]["transaction"]), (1, &json!("0/0:0:10")));
+    assert_eq!(paid[0]["extra"]["voucher"], json!(payment.payload.voucher));
     for answer in refused {
         assert_eq!(answer["errorReason"], "meterline_replay");
-        assert_eq!(answer["extra"]["voucher"], json!(payment.payload.voucher));
+        assert_eq!(answer["extra"]["voucher"], Value::Null);
     }
     assert_eq!(post(&shop, &verify, &payment, &terms).await["isValid"], false);
     let cheap = post(&shop, &settle, &agent.payment(&terms, PRICE + 1, PRICE), &terms).await;

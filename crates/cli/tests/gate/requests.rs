@@ -203,7 +203,10 @@ async fn a_failed_request_is_credit_that_survives_a_crash_and_only_its_payer_can
     let work = format!("{}/work", gate.url);
     for copy in used {
         let answer = agent.send(&work, &copy, &Null).await;
-        assert_eq!((answer.reason(), answer.credit()), ("meterline_replay".into(), 2 * PRICE));
+        assert_eq!(
+            (answer.reason(), shop.credit(&gate, 0).await),
+            ("meterline_replay".into(), 2 * PRICE)
+        );
     }
     let (stranger, short) = (shop.agent(1), "meterline_short");
     let story = [

@@ -67,10 +67,9 @@ async fn a_retry_gets_the_same_answer_and_no_second_charge_even_after_a_crash_an
                 assert_eq!(agent.send(&url, copy, body).await.status(), 402);
                 let other_route = Payment { accepted: fixed.clone(), ..copy.clone() };
                 let refused = agent.send(&format!("{origin}/work/3"), &other_route, &Null).await;
-                assert_eq!(
-                    (refused.reason(), refused.credit()),
-                    ("meterline_replay".into(), credit)
-                );
+                let inquiry = agent.payment(&fixed, 0, 0);
+                let told = agent.send(&format!("{origin}/work"), &inquiry, &Null).await;
+                assert_eq!((refused.reason(), told.credit()), ("meterline_replay".into(), credit));
             }
         }
     };

@@ -196,7 +196,7 @@ async fn a_report_below_the_checkpoints_estimate_is_what_is_charged() {
     reader.read_to(299).await;
     let permits = reader.permits.take().unwrap();
     reader.read_to(300).await;
-    // These tokens have far more than four bytes each, so their estimate is above their price.
+    // These tokens have two words each, so their estimate is above their price.
     sleep(CHECKPOINT_TIME).await;
     permits.add_permits(1);
     reader.read_to(301).await;
@@ -213,7 +213,6 @@ async fn a_gate_that_crashes_mid_stream_keeps_the_price_of_what_it_released() {
     reader.read_to(199).await;
     reader.permits = None;
     reader.read_to(200).await;
-    // A checkpoint is taken only when the cost has risen by 100 tokens.
     sleep(CHECKPOINT_TIME).await;
     // A request that fails is answered only when all credit is on disk.
     let failed = shop

@@ -309,6 +309,9 @@ pub struct CallBill {
     pub model: String,
     #[serde(flatten)]
     pub outcome: Outcome,
+    /// How many of the written tokens had the price `written5m`, if the model has one.
+    #[serde(rename = "written5m", skip_serializing_if = "Option::is_none")]
+    pub written_5m: Option<u64>,
     /// The part of the cost that the payer's money did not reach. It is written off.
     pub unpaid: Text<Amount>,
 }

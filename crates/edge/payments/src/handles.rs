@@ -283,6 +283,21 @@ impl Unconfirmed {
         self.end(Command::BreakOff { call, released }, saved);
     }
 
+    /// As [`Self::break_off_then`], and gives the call's last charge and where its payer then stands.
+    pub async fn break_off(mut self, released: Amount) -> Result<(Amount, Standing), Unavailable> {
+        let call = self.id();
+        self.0.run(Command::BreakOff { call, released }, None).await?;
+        self.0.is_armed = false;
+        // It changes nothing in a call that is closed.
+        let repeat = Command::Finish { call, work: Work::default(), has_answer: false };
+        match self.0.run(repeat, None).await? {
+            Reply { verdict: Verdict::Closed { closed, .. }, standing, .. } => {
+                Ok((closed.charge, standing))
+            }
+            _ => Err(Unavailable("the store no longer has the call".into())),
+        }
+    }
+
     /// The answer will not leave, through no fault of its payer's.
     pub fn take_back(self) {
         let call = self.id();

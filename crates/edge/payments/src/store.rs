@@ -32,6 +32,11 @@ pub trait Store: Send + Sync {
 
     async fn answer(&self, signer: PublicKey, call: CallId) -> Result<Option<Bytes>, Unavailable>;
 
+    /// Whether it can keep one more answer of this size until that is delivered. It does no I/O, and may lag.
+    fn has_room_for(&self, _bytes: u64) -> bool {
+        true
+    }
+
     /// It is asked about once a second.
     async fn survey(&self) -> Result<Survey, Unavailable>;
 

@@ -8,7 +8,7 @@ use meterline_protocol::{AccountId, AccountIndex, Amount, HubId};
 use tokio_postgres::Row;
 
 use super::{
-    Fault, Result, Shared,
+    Database, Fault, Result, Shared,
     checksum::{check_sums, seal, unseal},
     hubs,
 };
@@ -23,6 +23,18 @@ pub const SALES: &str = "
     UNION ALL SELECT NULL, id, NULL, total, NULL, NULL, NULL, NULL, NULL FROM hub WHERE $3
     UNION ALL SELECT NULL, NULL, NULL, (SELECT coalesce(sum(unspent), 0)::int8 FROM signer),
         NULL, NULL, NULL, NULL, NULL WHERE $3";
+
+impl Database {
+    /// Reads or atomically changes a small record by which instances tell each other what is not
+    /// about money. It starts out as the default, also after a migration.
+    pub async fn update_memo<R: BorshSerialize + BorshDeserialize + Default, T>(
+        &self,
+        name: &str,
+        change: impl Fn(&mut R) -> T,
+    ) -> std::result::Result<T, crate::Error> {
+        self.shared.checked(self.shared.update_record(&format!("memo {name}"), change)).await
+    }
+}
 
 impl Shared {
     /// Changes a record atomically. It writes only if something changed.

@@ -26,6 +26,10 @@ static KEY: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"^\s*([[:alnum:]]{64,}|\[[\d,\s]{64,}\]?)\s*$").expect("it is a constant")
 });
 
+/// The start of a database's URL that lacks its scheme.
+static LOGIN: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"^[\w-]+:.+@").expect("it is a constant"));
+
 /// A host with at most a scheme and a port.
 static ADDRESS: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"^\s*([a-z]+://)?(localhost|[a-z\d-]+(\.[a-z\d-]+)+)(:\d+)?\s*$")
@@ -43,15 +47,32 @@ pub fn holds_secret(text: &str) -> bool {
 
 /// Whether a text that was given as a path is more likely the secret that the file should hold.
 pub fn is_no_path(text: &str) -> bool {
-    holds_secret(text) || text.contains("://") || KEY.is_match(text)
+    holds_secret(text) || text.contains("://") || KEY.is_match(text) || LOGIN.is_match(text)
+}
+
+/// Whether a text that was given as a host and a port is more likely a secret.
+pub fn is_no_address(text: &str) -> bool {
+    let port = text.trim().rsplit_once(':').map(|(_, port)| port.parse::<u64>());
+    !(ADDRESS.is_match(text) || port.is_some_and(|it| it.is_ok()) || text.parse::<u16>().is_ok())
+        || text.contains('@')
+}
+
+/// Whether a word that was not understood looks like a mistyped option or setting, and may be shown.
+pub fn is_name(word: &str) -> bool {
+    let is_part = |it: &str| {
+        it.len() <= 12 && (it.len() <= 4 || it.bytes().all(|byte| byte.is_ascii_alphabetic()))
+    };
+    word.len() <= 32 && word.split(['-', '_']).all(is_part)
 }
 
 /// Hides `value` where a parser's message quotes it, unless it is plainly an address. Any other value
 /// that was not understood could be a secret.
 pub fn unquote(message: &str, value: &str) -> String {
-    if ADDRESS.is_match(value) {
-        return message.into();
-    }
+    if ADDRESS.is_match(value) { message.into() } else { hide(message, value) }
+}
+
+/// As [`unquote`], whatever the value looks like.
+pub fn hide(message: &str, value: &str) -> String {
     let quoted = [format!("{value:?}"), format!("'{value}'"), format!("`{value}`")];
     quoted.iter().fold(message.into(), |message, it| message.replace(it, HIDDEN))
 }

@@ -30,9 +30,15 @@ pub fn parse<T: DeserializeOwned>(file: &[u8], for_secrets: &[&str]) -> io::Resu
     toml::from_str(text).map_err(|error| {
         let wrong = error.span().unwrap_or(0..text.len());
         let values = leaves("", &root, &[]).into_iter().filter(|it| wrong.contains(&it.span.start));
-        let message = values.fold(error.message().to_owned(), |message, leaf| {
-            secrets::unquote(&message, leaf.value.unwrap_or(&text[leaf.span]))
+        let mut message = values.fold(error.message().to_owned(), |message, leaf| {
+            let hide =
+                if for_secrets.contains(&leaf.name) { secrets::hide } else { secrets::unquote };
+            hide(&message, leaf.value.unwrap_or(&text[leaf.span]))
         });
+        let name = text.get(wrong).unwrap_or_default().trim_matches(['"', '\'']);
+        if message.starts_with("unknown field") && !secrets::is_name(name) {
+            message = secrets::hide(&message, name);
+        }
         at(text, error.span(), &message)
     })
 }

@@ -11,6 +11,7 @@ pub struct Counts {
     pub input: Option<u64>,
     pub cached: Option<u64>,
     pub written: Option<u64>,
+    pub written_5m: Option<u64>,
     pub output: Option<u64>,
 }
 
@@ -35,6 +36,7 @@ impl Counts {
         self.input = newest(self.input, later.input);
         self.cached = newest(self.cached, later.cached);
         self.written = newest(self.written, later.written);
+        self.written_5m = newest(self.written_5m, later.written_5m);
         self.output = newest(self.output, later.output);
     }
 
@@ -49,7 +51,7 @@ impl Counts {
             Format::Messages => self.input?,
             _ => without(without(self.input?, cached), written),
         };
-        Some(Usage { input, cached, written, output })
+        Some(Usage { input, cached, written, output, written_5m: self.written_5m.unwrap_or(0) })
     }
 
     fn in_cache(&self) -> u64 {
@@ -85,10 +87,17 @@ struct WireUsage {
     output_tokens_details: Option<Details>,
     cache_read_input_tokens: Option<Count>,
     cache_creation_input_tokens: Option<Count>,
+    cache_creation: Option<CacheCreation>,
     /// DeepSeek's name for the tokens read from the cache.
     prompt_cache_hit_tokens: Option<Count>,
     /// Moonshot's name for them.
     cached_tokens: Option<Count>,
+}
+
+/// How Anthropic divides the tokens that are written to the cache.
+#[derive(Clone, Copy, Deserialize)]
+struct CacheCreation {
+    ephemeral_5m_input_tokens: Option<Count>,
 }
 
 #[derive(Clone, Copy, Default, Deserialize)]
@@ -147,6 +156,7 @@ impl WireUsage {
             input: largest([self.prompt_tokens, self.input_tokens]),
             cached: largest(cached.into_iter().chain(details.map(|it| it.cached_tokens))),
             written: largest(written.chain([self.cache_creation_input_tokens])),
+            written_5m: largest(self.cache_creation.map(|it| it.ephemeral_5m_input_tokens)),
             output: largest([self.completion_tokens, self.output_tokens]),
         }
     }

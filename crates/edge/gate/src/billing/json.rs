@@ -71,10 +71,25 @@ impl<'de> Visitor<'de> for UnambiguousVisitor {
     }
 }
 
-/// The bytes of text in an event's `delta`: those of all its strings, except labels such as `role`.
+/// The text in an event's `delta`: that of all its strings, except labels such as `role`.
 /// This runs for every token, so it allocates nothing.
 #[derive(Clone, Copy, Default)]
-pub struct TextBytes(pub u64);
+pub struct TextSize {
+    pub bytes: u64,
+    pub words: u64,
+}
+
+impl TextSize {
+    pub fn of(text: &str) -> Self {
+        // Tokenizers split at blanks first, so each word is at least one token.
+        let words = text.split_ascii_whitespace().filter(|it| it.contains(char::is_alphanumeric));
+        Self { bytes: text.len() as u64, words: words.count() as u64 }
+    }
+
+    pub fn and(self, more: Self) -> Self {
+        Self { bytes: self.bytes + more.bytes, words: self.words + more.words }
+    }
+}
 
 #[derive(Deserialize)]
 #[serde(field_identifier, rename_all = "snake_case")]
@@ -87,13 +102,13 @@ enum DeltaKey {
     Text,
 }
 
-impl<'de> Deserialize<'de> for TextBytes {
+impl<'de> Deserialize<'de> for TextSize {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        from.deserialize_any(Self(0))
+        from.deserialize_any(Self::default())
     }
 }
 
-impl<'de> Visitor<'de> for TextBytes {
+impl<'de> Visitor<'de> for TextSize {
     type Value = Self;
 
     fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
@@ -121,12 +136,12 @@ impl<'de> Visitor<'de> for TextBytes {
     }
 
     fn visit_str<E>(self, text: &str) -> Result<Self, E> {
-        Ok(Self(text.len() as u64))
+        Ok(Self::of(text))
     }
 
     fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Self, A::Error> {
-        while let Some(Self(bytes)) = items.next_element()? {
-            self.0 += bytes;
+        while let Some(more) = items.next_element()? {
+            self = self.and(more);
         }
         Ok(self)
     }
@@ -134,7 +149,7 @@ impl<'de> Visitor<'de> for TextBytes {
     fn visit_map<A: MapAccess<'de>>(mut self, mut entries: A) -> Result<Self, A::Error> {
         while let Some(key) = entries.next_key()? {
             match key {
-                DeltaKey::Text => self.0 += entries.next_value::<Self>()?.0,
+                DeltaKey::Text => self = self.and(entries.next_value()?),
                 _ => _ = entries.next_value::<IgnoredAny>()?,
             }
         }

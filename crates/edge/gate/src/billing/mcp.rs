@@ -56,8 +56,8 @@ pub struct Message {
     /// The `id` that a cancellation names.
     pub cancelled: Option<Value>,
     pub has_free_errors: bool,
-    /// What the server gets, less the `id` of a paid call. It is `None` if the message is only acknowledged.
-    pub body: Option<Vec<u8>>,
+    /// What the server gets, less the `id` of a paid call.
+    pub body: Vec<u8>,
 }
 
 /// An error in JSON-RPC's shape, which is the only one whose message MCP clients show.
@@ -137,8 +137,10 @@ impl ToolPrices {
             return refuse(INVALID_REQUEST, "invalid_request", "a paid call's `id` is too long");
         }
         let cancelled = fields.get("params").and_then(|it| it.get("requestId"));
-        // A payer could cancel a tool to make it fail. MCP lets a receiver ignore a cancellation.
-        let is_ignored = method == CANCEL && !self.free_errors.is_empty();
+        let body = match rewrite(body, method, name, price) {
+            Ok(body) => body,
+            Err(error) => return refuse(PARSE_ERROR, "invalid_request", &not_json(&error)),
+        };
         Ok(Message {
             id,
             name: name.into(),
@@ -146,8 +148,7 @@ impl ToolPrices {
             price,
             cancelled: cancelled.filter(|_| method == CANCEL).cloned(),
             has_free_errors: method == CALL && self.free_errors.iter().any(|it| it == name),
-            body: (!is_ignored)
-                .then(|| rewrite(body, method, name, price).expect("it has been parsed")),
+            body,
         })
     }
 }
@@ -183,6 +184,10 @@ fn is_among(list: &str, name: &str) -> bool {
     list.split(' ').any(|it| it == name)
 }
 
+fn not_json(error: &serde_json::Error) -> String {
+    format!("the body is not valid JSON: {error}")
+}
+
 fn parse(body: &[u8]) -> Result<Map<String, Value>, RpcError> {
     let (number, why) = match serde_json::from_slice(body) {
         Ok(Unambiguous(Value::Object(fields))) => return Ok(fields),
@@ -190,7 +195,7 @@ fn parse(body: &[u8]) -> Result<Map<String, Value>, RpcError> {
             (INVALID_REQUEST, "a batch is not accepted: send each message by itself".into())
         }
         Ok(_) => (INVALID_REQUEST, "the body must be a JSON-RPC message".into()),
-        Err(error) => (PARSE_ERROR, format!("the body is not valid JSON: {error}")),
+        Err(error) => (PARSE_ERROR, not_json(&error)),
     };
     Err(RpcError { number, ..RpcError::new(Value::Null, "invalid_request", &why) })
 }
@@ -322,7 +327,7 @@ mod tests {
         let params =
             r"{'n\u0061me':'d\u0065ar','arguments':{'z':12345678901234567890123,'a':1.10}}";
         let message = check(&format!(r"'id':1,'method':'tools\/call','params':{params}")).unwrap();
-        let mut body = message.body.unwrap();
+        let mut body = message.body;
         Message::insert_id(&mut body, &message.id);
         assert_eq!(
             String::from_utf8(body).unwrap().replace('"', "'"),

@@ -3,17 +3,19 @@
 
 use std::mem::take;
 
-use super::mcp::REFUSALS;
-
-/// No field's name, key or value that matters is longer.
-const MAX_WORD_BYTES: usize = 16;
+use super::{
+    mcp::REFUSALS,
+    scan::{Scanner, Step, keep},
+};
 
 /// What one message of the answer is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Said {
-    /// Progress, a log line or a question for the client.
+    /// Progress or a log line.
     #[default]
     Interim,
+    /// A request, to which the client owes a reply.
+    Question,
     /// Any result or error but the next two.
     Response,
     /// A result with `isError`.
@@ -30,6 +32,8 @@ pub struct AnswerReader {
     message: MessageReader,
     /// How many messages came before the response.
     pub interim: usize,
+    /// Whether the last of those was a question.
+    pub has_asked: bool,
     pub response: Option<Said>,
     /// Whether the event that holds the response has ended too.
     pub is_over: bool,
@@ -69,7 +73,10 @@ impl AnswerReader {
                 (Some(Line::Name(name)), _) => keep(name, byte),
                 (None | Some(Line::Data), _) if self.response.is_none() => {
                     match self.message.read(byte) {
-                        Some(Said::Interim) => self.interim += 1,
+                        Some(said @ (Said::Interim | Said::Question)) => {
+                            self.interim += 1;
+                            self.has_asked = said == Said::Question;
+                        }
                         said => self.response = said,
                     }
                     self.is_over = self.line.is_none() && self.response.is_some();
@@ -82,65 +89,26 @@ impl AnswerReader {
 
 #[derive(Default)]
 struct MessageReader {
-    depth: usize,
-    is_in_string: bool,
-    is_escaped: bool,
-    /// The key or the plain value that is being read, with any quotes.
-    word: Vec<u8>,
-    /// The keys of the two outermost members that are open.
-    keys: [Vec<u8>; 2],
+    json: Scanner,
     said: Said,
 }
 
 impl MessageReader {
     /// Returns what the message is, at its last byte.
     fn read(&mut self, byte: u8) -> Option<Said> {
-        if self.is_in_string {
-            self.is_in_string = self.is_escaped || byte != b'"';
-            self.is_escaped = !self.is_escaped && byte == b'\\';
-            keep(&mut self.word, byte);
-            return None;
-        }
-        match byte {
-            b':' if matches!(self.depth, 1 | 2) => {
-                self.keys[self.depth - 1] = take(&mut self.word);
-            }
-            b'{' | b'[' => {
-                self.word.clear();
-                self.depth += 1;
-            }
-            b',' | b'}' | b']' if self.depth > 0 => {
-                self.said = self.said.max(self.said_by_value());
-                self.word.clear();
-                self.depth -= usize::from(byte != b',');
-                return (self.depth == 0).then(|| take(self).said);
-            }
-            _ if byte.is_ascii_whitespace() => {}
-            _ => {
-                self.is_in_string = byte == b'"';
-                keep(&mut self.word, byte);
-            }
-        }
-        None
-    }
-
-    fn said_by_value(&self) -> Said {
-        match (self.depth, &self.keys[0][..], &self.keys[1][..]) {
-            (1, b"\"result\"" | b"\"error\"", _) => Said::Response,
-            (2, b"\"result\"", b"\"isError\"") if self.word == b"true" => Said::ToolError,
-            (2, b"\"error\"", b"\"code\"")
-                if REFUSALS.iter().any(|code| code.to_string().as_bytes() == self.word) =>
+        let Step::Ended { depth, word, is_last } = self.json.read(byte)? else { return None };
+        self.said = self.said.max(match (depth, self.json.keys()) {
+            (1, [b"\"id\"", _]) => Said::Question,
+            (1, [b"\"result\"" | b"\"error\"", _]) => Said::Response,
+            (2, [b"\"result\"", b"\"isError\""]) if word == b"true" => Said::ToolError,
+            (2, [b"\"error\"", b"\"code\""])
+                if REFUSALS.iter().any(|code| code.to_string().as_bytes() == word) =>
             {
                 Said::Refusal
             }
             _ => Said::Interim,
-        }
-    }
-}
-
-fn keep(word: &mut Vec<u8>, byte: u8) {
-    if word.len() < MAX_WORD_BYTES {
-        word.push(byte);
+        });
+        (is_last && depth == 1).then(|| take(self).said)
     }
 }
 

@@ -21,6 +21,7 @@ use super::{
     Call, Format, NOTE_PREFIX, STEP_TOKENS, Usage,
     counts::Counts,
     events::{self, Splitter},
+    json::TextSize,
     quote::percent,
     report::{Event, EventKind, member_span},
     server::RunningCounts,
@@ -62,6 +63,8 @@ pub struct Meter {
     report: Option<Report>,
     received_text: u64,
     events_with_text: u64,
+    /// The fewest tokens that all this text can have taken: one for each word, and for each event.
+    least_output: u64,
     finished_answers: u64,
     /// When the first event came. Until then the server is loading, queueing or reading the prompt.
     started: Option<Duration>,
@@ -83,6 +86,7 @@ struct Held {
     arrived: Duration,
     /// The bytes of text in the stream, up to and including this event.
     text: u64,
+    least_output: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -91,6 +95,7 @@ struct Report {
     arrived: Duration,
     /// The bytes of text that the report accounts for.
     text: u64,
+    least_output: u64,
 }
 
 impl Meter {
@@ -108,6 +113,7 @@ impl Meter {
             report: None,
             received_text: 0,
             events_with_text: 0,
+            least_output: 0,
             finished_answers: 0,
             started: None,
             may_leave_free: false,
@@ -252,7 +258,7 @@ impl Meter {
             let output = self.report.map_or(0, |report| report.usage.output);
             self.may_leave_free = is_early && output <= STEP_TOKENS && !self.has_released_text();
             let arrived = since.max(now - timeout / 2);
-            self.held.push_front(Held { length: 0, cover, arrived, text: self.released.text });
+            self.held.push_front(Held { length: 0, cover, arrived, ..self.released });
         } else if self.is_abandoned && !is_early {
             self.fail("it was stopped before its next report");
         }
@@ -293,7 +299,7 @@ impl Meter {
         let Some(counts) = skimmer.usage.take().and_then(parse) else { return };
         self.counts.update(counts, format);
         if let Some(usage) = self.counts.usage(format) {
-            self.report = Some(Report { usage, arrived: now, text: self.received_text });
+            self.note_report(usage, now);
             let price = self.call.price(usage);
             self.cover_held_events(price);
             self.hold(&[], Some(price), now);
@@ -317,9 +323,11 @@ impl Meter {
         let Some(event) = Event::parse(&data) else {
             // What cannot be read may well be output, so it is not free.
             self.received_text += data.len() as u64;
+            self.least_output += 1;
             return self.hold(&[bytes], self.cover_by_time(now), now);
         };
-        let text = event.text_bytes();
+        let TextSize { bytes: text, words } = event.text();
+        self.least_output += words.max((text > 0).into());
         self.received_text += text;
         self.events_with_text += u64::from(text > 0);
         self.finished_answers += event.finished_answers();
@@ -362,14 +370,23 @@ impl Meter {
         if usage == Usage::default() {
             return None;
         }
-        self.report = Some(Report { usage, arrived: now, text: self.received_text });
+        self.note_report(usage, now);
         self.may_leave_free = false;
         Some(self.call.price(usage))
     }
 
+    fn note_report(&mut self, usage: Usage, arrived: Duration) {
+        let (text, least_output) = (self.received_text, self.least_output);
+        self.report = Some(Report { usage, arrived, text, least_output });
+    }
+
     /// The cover of an event with no count. It is `None` if the event must wait for the next count.
     fn cover_by_time(&self, now: Duration) -> Option<Amount> {
-        (!self.is_counted).then(|| self.call.price(self.worst_usage(now)))
+        (!self.is_counted).then(|| {
+            // The text shows a server that is faster than its `tokens_per_s`.
+            let usage = self.worst_usage(now);
+            self.call.price(Usage { output: usage.output.max(self.least_output), ..usage })
+        })
     }
 
     /// Notes that no event so far can have cost more than `price`.
@@ -422,6 +439,7 @@ impl Meter {
             cover: cover.unwrap_or(Amount::MAX),
             arrived: now,
             text: self.received_text,
+            least_output: self.least_output,
         });
         self.awaiting_count += usize::from(cover.is_none());
         if self.awaiting_count >= MAX_EVENTS_WITHOUT_COUNT {

@@ -11,6 +11,7 @@
 //! 3. A [`Meter`] holds a stream's events back until they are covered.
 //! 4. The server's last report gives the [`Outcome`], which is what the call is charged for.
 
+mod charges;
 mod counts;
 mod events;
 mod json;
@@ -23,15 +24,17 @@ mod prompt;
 mod quote;
 mod report;
 mod request;
+mod scan;
 mod server;
 mod skim;
 
 pub use self::{
+    charges::{Cause, Charge, Ending, Sent},
     events::{Splitter, data as event_data},
     mcp::{MAX_ID_BYTES, Message, RpcError, RpcRequest, ToolPrices},
     meter::{End, MAX_BUFFERED, Meter},
     model::{Model, Usage},
-    money::{CostUnit, Money, dollars},
+    money::{BadCost, CostUnit, Money, dollars},
     quote::Quote,
     report::{Basis, Outcome, usage_of_answer},
     request::{BadRequest, Call, Endpoint, PriceTable, Priced},

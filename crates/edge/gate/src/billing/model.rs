@@ -20,6 +20,9 @@ pub struct Usage {
     pub written: u64,
     /// Output, including hidden reasoning.
     pub output: u64,
+    /// How many of the written tokens are kept for only five minutes. A bill has it beside the usage.
+    #[serde(skip)]
+    pub written_5m: u64,
 }
 
 impl Usage {
@@ -40,6 +43,8 @@ pub struct Model {
     input: Rate,
     cached: Option<Rate>,
     written: Option<Rate>,
+    /// It is at most `written`, so wallets need not know it to bound a call.
+    pub written_5m: Option<Rate>,
     /// A model without this price is sold only for embeddings.
     output: Option<Rate>,
     #[serde(default)]
@@ -105,8 +110,10 @@ impl Model {
     /// The fee plus the four products, rounded up once. It saturates, since a server can report
     /// any counts.
     pub fn price(&self, usage: Usage) -> Amount {
-        let counts = [usage.input, usage.cached, usage.written, usage.output];
-        let mut sum = 0_u128;
+        let (rate, brief) =
+            self.written_5m.map_or((0, 0), |rate| (rate.0, usage.written_5m.min(usage.written)));
+        let counts = [usage.input, usage.cached, usage.written - brief, usage.output];
+        let mut sum = u128::from(rate) * u128::from(brief);
         for (rate, count) in self.rates().into_iter().zip(counts) {
             sum = sum.saturating_add(u128::from(rate) * u128::from(count));
         }
@@ -139,7 +146,7 @@ impl Model {
     /// This model's row of the price table that a 402 gives to wallets.
     pub fn table_row(&self) -> Value {
         let [input, cached, written, output] = self.rates().map(Text);
-        json!({
+        let mut row = json!({
             "input": input,
             "cached": cached,
             "written": written,
@@ -150,7 +157,11 @@ impl Model {
             "templateTokens": self.template_tokens,
             "imageTokens": self.image_tokens,
             "prepayPercent": self.prepay_percent,
-        })
+        });
+        if let Some(Rate(rate)) = self.written_5m {
+            row["written5m"] = json!(Text(rate));
+        }
+        row
     }
 }
 
@@ -180,6 +191,7 @@ impl TableRow {
             input: Rate(self.input.0),
             cached: Some(Rate(self.cached.0)),
             written: Some(Rate(self.written.0)),
+            written_5m: None,
             output: Some(Rate(self.output.0)),
             fee: Money(self.fee.0),
             context: self.context,
@@ -214,7 +226,10 @@ mod tests {
             ([u64::MAX; 4], u64::MAX),
         ];
         for ([input, cached, written, output], price) in cases {
-            assert_eq!(model.price(Usage { input, cached, written, output }), Amount(price));
+            assert_eq!(
+                model.price(Usage { input, cached, written, output, written_5m: 5 }),
+                Amount(price)
+            );
         }
     }
 }

@@ -24,6 +24,12 @@ pub enum CostUnit {
     Units,
 }
 
+#[derive(Debug, PartialEq, Eq)]
+pub enum BadCost {
+    Unreadable,
+    UnknownUnit,
+}
+
 impl FromStr for Money {
     type Err = String;
 
@@ -42,19 +48,23 @@ impl Money {
     /// Reads a cost that an API has worked out, perhaps in floating point: `122.5`, `$0.0001225` or
     /// `$1.225e-04`. A fraction of a unit is rounded up, and a cost that is too large saturates.
     ///
-    /// With no `$` and no `unit`, a whole number counts units. A decimal counts dollars if it is below
-    /// 1, or if that many dollars are within `most`: as units it would be next to nothing.
-    pub fn of_cost(text: &str, unit: Option<CostUnit>, most: Amount) -> Option<Self> {
+    /// With no `$` and no `unit`, a whole number counts units. A decimal has the one reading that
+    /// lies between a unit and `most`. If both or neither do, a guess could be a million times off.
+    pub fn of_cost(text: &str, unit: Option<CostUnit>, most: Amount) -> Result<Self, BadCost> {
         let text = text.trim();
-        if let Some(dollars) = text.strip_prefix('$') {
-            return Self::rounded_up(dollars, DECIMALS);
-        }
-        let dollars = Self::rounded_up(text, DECIMALS)?;
-        let fits = dollars.0 <= most || dollars.0 < Amount(UNITS_PER_DOLLAR);
+        let (number, unit) =
+            text.strip_prefix('$').map_or((text, unit), |it| (it, Some(CostUnit::Dollars)));
+        let read = |decimals| Self::rounded_up(number, decimals).ok_or(BadCost::Unreadable);
+        let (dollars, units) = (read(DECIMALS)?, read(0)?);
+        let is_fraction = dollars.0 < Amount(UNITS_PER_DOLLAR);
         match unit {
-            Some(CostUnit::Dollars) => Some(dollars),
-            None if fits && text.contains(['.', 'e', 'E']) => Some(dollars),
-            _ => Self::rounded_up(text, 0),
+            Some(CostUnit::Dollars) => Ok(dollars),
+            None if number.contains(['.', 'e', 'E']) => match (dollars.0 <= most, is_fraction) {
+                (true, true) => Ok(dollars),
+                (false, false) => Ok(units),
+                _ => Err(BadCost::UnknownUnit),
+            },
+            _ => Ok(units),
         }
     }
 
@@ -188,7 +198,7 @@ mod tests {
         let unreadable = ["", "$", ".", "-1", "NaN", "1e", "1.2.3", "1,000", "3 USD"];
         for (text, cost) in cases.into_iter().chain(unreadable.map(|text| (text, None))) {
             assert_eq!(
-                Money::of_cost(text, None, Amount(50_000)).map(|Money(it)| it.0),
+                Money::of_cost(text, None, Amount(50_000)).ok().map(|Money(it)| it.0),
                 cost,
                 "{text}"
             );
@@ -196,15 +206,12 @@ mod tests {
     }
 
     #[test]
-    fn a_cost_in_dollars_is_not_read_a_million_times_too_low() {
+    fn no_cost_is_read_a_million_times_too_low_or_too_high() {
         use CostUnit::{Dollars, Units};
         // The header, the route's `cost_unit` and `most`, and the cost.
         let cases = [
             ("0.00215", None, 500_000, 2150),
             ("7.4e-06", None, 500_000, 8),
-            ("0.75", None, 500_000, 750_000),
-            ("1.25", None, 2_000_000, 1_250_000),
-            ("2.0", None, 2_000_000, 2_000_000),
             ("0.0", None, 500_000, 0),
             ("2", None, 2_000_000, 2),
             ("3.5", None, 2_000_000, 4),
@@ -213,11 +220,10 @@ mod tests {
             ("$0.5", Some(Units), 500_000, 500_000),
         ];
         for (text, unit, most, cost) in cases {
-            assert_eq!(
-                Money::of_cost(text, unit, Amount(most)),
-                Some(Money(Amount(cost))),
-                "{text}"
-            );
+            assert_eq!(Money::of_cost(text, unit, Amount(most)), Ok(Money(Amount(cost))), "{text}");
+        }
+        for (text, most) in [("0.75", 500_000), ("1.25", 2_000_000), ("2.0", 2_000_000)] {
+            assert_eq!(Money::of_cost(text, None, Amount(most)), Err(BadCost::UnknownUnit));
         }
     }
 

@@ -4,7 +4,7 @@
 
 use serde_json::{Map, Value};
 
-use super::{Format, Model};
+use super::{Format, Model, json::TextSize};
 
 /// The kinds of part that become no more tokens than they have bytes. That holds for encrypted
 /// reasoning too, since its base64 is longer than the text within.
@@ -58,6 +58,22 @@ fn sum(tokens: impl IntoIterator<Item = u64>) -> u64 {
 /// say nothing of their tokens, so only this size gives an estimate of the input.
 pub fn text_size(format: Format, body: &Map<String, Value>) -> u64 {
     size_of_members(body, |name| name == format.prompt_field() || name == "system")
+}
+
+/// The words in a prompt's messages, which are the fewest tokens that it can become.
+pub fn words(format: Format, body: &Map<String, Value>) -> u64 {
+    fn of(part: &Value) -> u64 {
+        match part {
+            Value::String(text) => TextSize::of(text).words,
+            Value::Array(parts) => parts.iter().map(of).sum(),
+            // Servers leave out the reasoning of earlier turns.
+            Value::Object(_) if part["type"] != "reasoning" => {
+                ["content", "output", "text"].iter().map(|name| of(&part[name])).sum()
+            }
+            _ => 0,
+        }
+    }
+    [format.prompt_field(), "system"].iter().filter_map(|name| body.get(*name)).map(of).sum()
 }
 
 /// `has_parts` says which members hold the parts of a prompt.

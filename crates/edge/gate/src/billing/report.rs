@@ -6,7 +6,7 @@ use meterline_protocol::Amount;
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use serde_json::value::RawValue;
 
-use super::{BYTES_PER_TOKEN, Call, Format, Model, Quote, Usage, counts::Counts, json::TextBytes};
+use super::{BYTES_PER_TOKEN, Call, Format, Model, Quote, Usage, counts::Counts, json::TextSize};
 
 /// Where the usage on a bill comes from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,7 +14,7 @@ use super::{BYTES_PER_TOKEN, Call, Format, Model, Quote, Usage, counts::Counts, 
 pub enum Basis {
     /// The server reported it.
     Reported,
-    /// The server stopped with no report, so the gateway estimated it.
+    /// The server stopped with no report, so this is the least that the text can have taken.
     Estimated,
     /// The server failed and nothing was released, so the call is free.
     #[default]
@@ -46,12 +46,16 @@ impl Call {
         let cached = usage.cached.min(input_bound);
         let written = usage.written.min(input_bound - cached);
         let input = usage.input.min(input_bound - cached - written);
-        Usage { input, cached, written, output: usage.output.min(output_bound) }
+        Usage { input, cached, written, output: usage.output.min(output_bound), ..usage }
     }
 
     /// What the payer owes for a usage. It is never above the quote's `most`.
     pub(crate) fn price(&self, usage: Usage) -> Amount {
         self.model.price(self.bounded(usage))
+    }
+
+    pub(crate) fn price_of(&self, outcome: Outcome) -> Amount {
+        Outcome { usage: self.bounded(outcome.usage), ..outcome }.cost(&self.model)
     }
 
     /// An estimate for work whose report cannot be read: about what the first payment was for.
@@ -108,7 +112,7 @@ pub struct Event<'a> {
     #[serde(borrow)]
     choices: Option<Vec<Choice<'a>>>,
     #[serde(default)]
-    delta: TextBytes,
+    delta: TextSize,
     #[serde(borrow)]
     pub usage: Option<&'a RawValue>,
     #[serde(borrow)]
@@ -124,9 +128,9 @@ pub struct Event<'a> {
 #[derive(Deserialize)]
 struct Choice<'a> {
     #[serde(default)]
-    delta: TextBytes,
+    delta: TextSize,
     #[serde(default)]
-    finish_reason: TextBytes,
+    finish_reason: TextSize,
     #[serde(borrow)]
     usage: Option<&'a RawValue>,
 }
@@ -154,13 +158,13 @@ impl<'a> Event<'a> {
         }
     }
 
-    pub fn text_bytes(&self) -> u64 {
-        self.delta.0 + self.choices.iter().flatten().map(|choice| choice.delta.0).sum::<u64>()
+    pub fn text(&self) -> TextSize {
+        self.choices.iter().flatten().map(|choice| choice.delta).fold(self.delta, TextSize::and)
     }
 
     /// How many of the call's answers this event says are finished.
     pub fn finished_answers(&self) -> u64 {
-        let choices = self.choices.iter().flatten().filter(|it| it.finish_reason.0 > 0).count();
+        let choices = self.choices.iter().flatten().filter(|it| it.finish_reason.bytes > 0).count();
         choices as u64 + u64::from(self.kind == Some("message_delta"))
     }
 
@@ -184,8 +188,8 @@ impl<'a> Event<'a> {
         Some(Counts {
             input: Some(count(timings.prompt_n) + count(timings.cache_n)),
             cached: Some(count(timings.cache_n)),
-            written: None,
             output: Some(count(timings.predicted_n)),
+            ..Counts::default()
         })
     }
 }

@@ -88,6 +88,8 @@ pub struct Call {
     pub streams: bool,
     /// The size of the request without its images, files and sounds.
     pub(super) text_bytes: u64,
+    /// The fewest tokens that the prompt can become. It is counted only for a stream.
+    pub(super) least_input: u64,
     /// How many answers were asked for.
     pub(super) answers: u64,
     pub(super) running_counts: Option<RunningCounts>,
@@ -167,6 +169,7 @@ impl Endpoint {
             format: self.format,
             streams,
             text_bytes: prompt::text_size(self.format, &fields).min(body_bytes),
+            least_input: if streams { prompt::words(self.format, &fields) } else { 0 },
             answers,
             running_counts: running_counts.filter(|_| is_counted),
             counts_input_at_start: self.server.counts_input_at_start(),

@@ -3,19 +3,15 @@
 //! The last events of a Responses stream repeat the whole answer, and a payer can make them as long
 //! as it likes. It also chooses some of their members, so only a `usage` in the right place counts.
 
-/// No key that matters and no report is longer than this.
+use super::scan::{Scanner, Step};
+
+/// No report is longer than this.
 const MAX_KEPT_BYTES: usize = 4096;
 
 #[derive(Default)]
 pub struct Skimmer {
-    depth: usize,
-    is_in_string: bool,
-    is_escaped: bool,
-    /// The newest string, which is a member's key if a container follows it.
-    string: Vec<u8>,
-    /// Whether we are in the event's `response`.
-    is_in_response: bool,
-    /// The `usage` that is being read, and the depth at which it ends.
+    json: Scanner,
+    /// The `usage` that is being read, and the depth of its members.
     open: Option<(Vec<u8>, usize)>,
     /// The newest whole `usage`.
     pub usage: Option<Vec<u8>>,
@@ -24,56 +20,22 @@ pub struct Skimmer {
 impl Skimmer {
     pub fn push(&mut self, bytes: &[u8]) {
         for &byte in bytes {
-            if let Some((usage, _)) = &mut self.open {
-                keep(usage, byte);
+            if let Some((usage, _)) = self.open.as_mut().filter(|it| it.0.len() < MAX_KEPT_BYTES) {
+                usage.push(byte);
             }
-            if self.is_in_string {
-                self.read_in_string(byte);
-            } else {
-                self.read_between_strings(byte);
+            match (self.json.read(byte), self.json.keys()) {
+                (Some(Step::Opened { depth: depth @ 1 }), [b"\"usage\"", _])
+                | (Some(Step::Opened { depth: depth @ 2 }), [b"\"response\"", b"\"usage\""]) => {
+                    self.open = Some((vec![byte], depth + 1));
+                }
+                (Some(Step::Ended { depth, is_last: true, .. }), _) => {
+                    if let Some((usage, _)) = self.open.take_if(|it| it.1 == depth) {
+                        self.usage = Some(usage);
+                    }
+                }
+                _ => {}
             }
         }
-    }
-
-    fn read_in_string(&mut self, byte: u8) {
-        // JSON has no line end in a string, so this was a quotation mark in a comment.
-        self.is_in_string = !matches!(byte, b'\n' | b'\r') && (self.is_escaped || byte != b'"');
-        self.is_escaped = !self.is_escaped && byte == b'\\';
-        if self.is_in_string {
-            keep(&mut self.string, byte);
-        }
-    }
-
-    fn read_between_strings(&mut self, byte: u8) {
-        match byte {
-            b'"' => {
-                self.is_in_string = true;
-                self.string.clear();
-            }
-            b'{' | b'[' => {
-                if self.depth == 1 {
-                    self.is_in_response = self.string == b"response";
-                }
-                let is_reports_place = self.depth == 1 || (self.depth == 2 && self.is_in_response);
-                if is_reports_place && self.string == b"usage" && self.open.is_none() {
-                    self.open = Some((vec![byte], self.depth));
-                }
-                self.depth += 1;
-            }
-            b'}' | b']' => {
-                self.depth = self.depth.saturating_sub(1);
-                if let Some((usage, _)) = self.open.take_if(|(_, depth)| *depth == self.depth) {
-                    self.usage = Some(usage);
-                }
-            }
-            _ => {}
-        }
-    }
-}
-
-fn keep(kept: &mut Vec<u8>, byte: u8) {
-    if kept.len() < MAX_KEPT_BYTES {
-        kept.push(byte);
     }
 }
 

@@ -1,6 +1,6 @@
 //! The `upstream` setting: where the API is, and what goes with every request to it.
 
-use std::str::FromStr;
+use std::{str::FromStr, sync::Arc};
 
 use anyhow::{Context, Error, Result, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
@@ -8,7 +8,11 @@ use hyper::{HeaderMap, Uri, header::HeaderValue};
 use percent_encoding::percent_decode_str;
 use url::{Url, form_urlencoded};
 
+use super::key_mask::Spelling;
 use crate::billing::Server;
+
+/// A shorter value is more likely a setting, such as a country's code, which an answer may repeat.
+const MIN_KEY_BYTES: usize = 8;
 
 pub struct BaseUrl {
     /// The scheme, the host and the port.
@@ -16,6 +20,8 @@ pub struct BaseUrl {
     /// What goes before every path, with no slash at its end.
     pub path: String,
     query: String,
+    /// The parameters of the query that may be secret.
+    pub keys: Arc<[Spelling]>,
     /// The URL's user and password, as a header.
     pub authorization: Option<HeaderValue>,
 }
@@ -36,6 +42,7 @@ impl FromStr for BaseUrl {
             origin: url.origin().ascii_serialization().parse().context(ADVICE)?,
             path: url.path().trim_end_matches('/').into(),
             query: url.query().unwrap_or_default().into(),
+            keys: url.query().unwrap_or_default().split('&').flat_map(spellings).collect(),
             authorization: (credentials != ":").then_some(authorization),
         })
     }
@@ -130,11 +137,28 @@ impl BaseUrl {
 }
 
 fn may_be_secret(name: &str, value: &str) -> bool {
+    value.len() >= 20 || names_secret(name)
+}
+
+fn names_secret(name: &str) -> bool {
     let name = name.to_lowercase();
-    value.len() >= 20
-        || ["key", "token", "secret", "pass", "auth", "sig", "code"]
-            .iter()
-            .any(|it| name.contains(it))
+    ["key", "token", "secret", "pass", "auth", "sig", "code", "appid"]
+        .iter()
+        .any(|it| name.contains(it))
+}
+
+/// A secret parameter as it is sent, as the API reads it, and as a part of another parameter.
+fn spellings(pair: &str) -> Vec<Spelling> {
+    let secret = pair
+        .split_once('=')
+        .filter(|(name, value)| names_secret(name) && value.len() >= MIN_KEY_BYTES);
+    let Some((_, value)) = secret else { return Vec::new() };
+    let ways: [fn(&str) -> Vec<u8>; 3] = [
+        |text| text.into(),
+        |text| percent_decode_str(text).collect(),
+        |text| String::from_iter(form_urlencoded::byte_serialize(text.as_bytes())).into(),
+    ];
+    ways.map(|spell| (spell(pair), spell(value).len())).into()
 }
 
 fn has_urls(header: &str) -> bool {

@@ -14,13 +14,16 @@ use hyper::header::HeaderValue;
 use meterline_host::{Os, System};
 use parking_lot::Mutex;
 use serde_json::Value;
+use tokio::sync::oneshot;
 
-/// An alias is this and then, in hex, a nonce and the payer's id. So any instance can restore that id,
-/// even in a stream that was resumed.
+/// An alias is this and then, in hex, a nonce, the payer's id, and after a hyphen the call's ticket. So any
+/// instance can restore that id, even in a stream that was resumed.
 const PREFIX: &str = "meterline-call-";
 const NONCE_BYTES: usize = 8;
+const MAX_TICKET_BYTES: usize = 64;
 /// With its quotes.
-const MAX_ALIAS: usize = PREFIX.len() + 2 * (NONCE_BYTES + crate::billing::MAX_ID_BYTES) + 2;
+const MAX_ALIAS: usize =
+    PREFIX.len() + 2 * (NONCE_BYTES + crate::billing::MAX_ID_BYTES + MAX_TICKET_BYTES) + 3;
 const KEY: [u8; 5] = *b"\"id\":";
 
 /// The calls that run at this instance, by their sessions and their aliases.
@@ -30,47 +33,82 @@ pub struct Aliases(Arc<Mutex<HashMap<HeaderValue, HashMap<String, Listed>>>>);
 struct Listed {
     /// The payer's own id.
     id: Value,
-    is_given_up: bool,
+    /// A cancellation, and an end of the session, that wait until these are dropped.
+    holds: [Option<oneshot::Sender<()>>; 2],
+    /// Whether the payer's stop has been passed on.
+    is_stopped: bool,
 }
 
 /// It is listed until it is dropped.
 pub struct Alias {
     pub text: String,
-    session: Option<HeaderValue>,
+    pub id: Value,
+    pub session: Option<HeaderValue>,
     list: Aliases,
 }
 
 impl Aliases {
-    pub fn add(&self, session: Option<&HeaderValue>, id: &Value) -> Alias {
-        let text = format!("{PREFIX}{:016x}{}", Os.random(), hex::encode(id.to_string()));
+    pub fn add(&self, session: Option<&HeaderValue>, id: &Value, ticket: &[u8]) -> Alias {
+        let text = format!(
+            "{PREFIX}{:016x}{}-{}",
+            Os.random(),
+            hex::encode(id.to_string()),
+            hex::encode(ticket)
+        );
         if let Some(session) = session {
-            let call = Listed { id: id.clone(), is_given_up: false };
+            let call = Listed { id: id.clone(), holds: [None, None], is_stopped: false };
             self.0.lock().entry(session.clone()).or_default().insert(text.clone(), call);
         }
-        Alias { text, session: session.cloned(), list: self.clone() }
+        Alias { text, id: id.clone(), session: session.cloned(), list: self.clone() }
     }
 
-    /// Notes that a payer cancels its call with this `id`, and returns that call's alias.
-    /// A tool may have told it the alias itself.
-    pub fn cancel(&self, session: Option<&HeaderValue>, id: &Value) -> Option<String> {
+    /// Notes that a payer would stop its call with this `id`, or all of a session's. Returns each one's
+    /// alias, and what that stop must wait for, unless the same stop is waiting already.
+    pub fn hold_stop(
+        &self,
+        session: &HeaderValue,
+        id: Option<&Value>,
+    ) -> Vec<(String, Option<oneshot::Receiver<()>>)> {
         let mut sessions = self.0.lock();
-        let (alias, call) =
-            sessions.get_mut(session?)?.iter_mut().find(|it| it.1.id == *id || it.0 == id)?;
-        call.is_given_up = true;
-        Some(alias.clone())
+        let calls = sessions.get_mut(session).into_iter().flatten();
+        // A tool may have told its payer the alias itself.
+        let calls =
+            calls.filter(|(alias, call)| id.is_none_or(|id| call.id == *id || *alias == id));
+        let hold = |(alias, call): (&String, &mut Listed)| {
+            let (place, (hold, released)) =
+                (&mut call.holds[usize::from(id.is_none())], oneshot::channel());
+            let is_first = place.is_none();
+            place.get_or_insert(hold);
+            (alias.clone(), is_first.then_some(released))
+        };
+        calls.take(if id.is_some() { 1 } else { usize::MAX }).map(hold).collect()
     }
 
-    pub fn end_session(&self, session: &HeaderValue) {
+    /// Notes that the end of a session is being passed on.
+    pub fn note_end(&self, session: &HeaderValue) {
         if let Some(calls) = self.0.lock().get_mut(session) {
-            calls.values_mut().for_each(|call| call.is_given_up = true);
+            calls.values_mut().for_each(|call| call.is_stopped = true);
         }
     }
 }
 
 impl Alias {
-    /// Whether the payer has cancelled the call or ended its session, at this instance.
-    pub fn is_given_up(&self) -> bool {
-        self.session.as_ref().is_some_and(|it| self.list.0.lock()[it][&self.text].is_given_up)
+    /// The tool has shown that it does not hang, so any stop may now reach it.
+    pub fn note_life(&self) {
+        self.with_entry(|call| call.is_stopped |= take(&mut call.holds)[0].is_some());
+    }
+
+    pub fn note_stop(&self) {
+        self.with_entry(|call| call.is_stopped = true);
+    }
+
+    /// Whether this instance has passed on the payer's cancellation, or its end of the session.
+    pub fn is_stopped(&self) -> bool {
+        self.with_entry(|call| call.is_stopped) == Some(true)
+    }
+
+    fn with_entry<T>(&self, change: impl FnOnce(&mut Listed) -> T) -> Option<T> {
+        self.list.0.lock().get_mut(self.session.as_ref()?)?.get_mut(&self.text).map(change)
     }
 }
 
@@ -94,9 +132,17 @@ pub struct IdRestorer {
     recent: [u8; KEY.len()],
     /// The start of an id that may be an alias.
     held: Vec<u8>,
+    on_ticket: Option<Box<OnTicket>>,
 }
 
+type OnTicket = dyn Fn(&[u8]) + Send + Sync;
+
 impl IdRestorer {
+    /// One that also reports the ticket in each alias.
+    pub fn reporting(on_ticket: Box<OnTicket>) -> Self {
+        Self { on_ticket: Some(on_ticket), ..Self::default() }
+    }
+
     pub fn held_bytes(&self) -> u64 {
         self.held.len() as u64
     }
@@ -108,7 +154,12 @@ impl IdRestorer {
                 self.held.push(byte);
                 if byte == b'"' || self.held.len() == MAX_ALIAS {
                     let text = take(&mut self.held);
-                    output.extend(payers_id(&text).unwrap_or(text));
+                    let Some((id, ticket)) = parse_alias(&text) else {
+                        output.extend(text);
+                        continue;
+                    };
+                    self.on_ticket.iter().for_each(|report| report(&ticket));
+                    output.extend(id);
                 }
             } else if byte == b'"' && self.recent == KEY {
                 (self.held, self.recent) = (vec![byte], Default::default());
@@ -127,13 +178,16 @@ impl IdRestorer {
     }
 }
 
-fn payers_id(quoted: &[u8]) -> Option<Vec<u8>> {
+/// The payer's id, padded, and the ticket.
+fn parse_alias(quoted: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
     let digits = quoted[1..].strip_prefix(PREFIX.as_bytes())?.strip_suffix(b"\"")?;
-    let mut id = hex::decode(digits.get(2 * NONCE_BYTES..)?).ok()?;
+    let mut parts =
+        digits.get(2 * NONCE_BYTES..)?.split(|it| *it == b'-').map(|it| hex::decode(it).ok());
+    let mut id = parts.next()??;
     // Data that only looks like an alias must not change the structure around it.
     serde_json::from_slice::<Value>(&id).ok().filter(|it| it.to_string().as_bytes() == id)?;
     id.resize(quoted.len(), b' ');
-    Some(id)
+    Some((id, parts.next().flatten().unwrap_or_default()))
 }
 
 #[cfg(test)]
@@ -145,7 +199,7 @@ mod tests {
     #[test]
     fn only_an_alias_that_is_an_id_is_restored_wherever_the_answer_is_cut() {
         for id in [json!(7), json!("a\"b"), json!("x".repeat(crate::billing::MAX_ID_BYTES - 2))] {
-            let alias = Aliases::default().add(None, &id);
+            let alias = Aliases::default().add(None, &id, &[7; MAX_TICKET_BYTES]);
             let result = json!({"id": "other", "text": alias.text});
             let sent = format!("{:#}", json!({"id": alias.text, "result": result})).into_bytes();
             for cut in 0..sent.len() {

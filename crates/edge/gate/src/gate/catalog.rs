@@ -29,6 +29,8 @@ pub struct Catalog {
     /// The answer at `/v1/models`.
     pub model_list: Value,
     pub price_table: String,
+    /// As [`Config::prices`] gives them.
+    pub prices: String,
     upstreams: BTreeMap<String, Arc<Upstream>>,
 }
 
@@ -53,6 +55,7 @@ impl Catalog {
             customers: customers.unwrap_or_default(),
             model_list: model_list(&config.models),
             price_table: config.price_table(&routes),
+            prices: config.prices(),
             upstreams: config.models.iter().map(upstream).collect::<Result<_>>()?,
             routes,
         })
@@ -70,9 +73,13 @@ impl Catalogs {
     }
 
     pub fn replaced_by(&self, new: Catalog, good_until: Instant) -> Self {
-        let all = [(self.current.clone(), good_until)].into_iter().chain(self.earlier.clone());
+        Self { current: new.into(), ..self.with_earlier(self.current.clone(), good_until) }
+    }
+
+    pub fn with_earlier(&self, newest: Arc<Catalog>, good_until: Instant) -> Self {
+        let all = [(newest, good_until)].into_iter().chain(self.earlier.clone());
         let earlier = all.filter(|(_, until)| *until > Instant::now()).take(MAX_EARLIER);
-        Self { current: new.into(), earlier: earlier.collect() }
+        Self { current: self.current.clone(), earlier: earlier.collect() }
     }
 
     /// The offer of a request that now costs `price`. `read` finds what it cost on an earlier route.
@@ -90,6 +97,14 @@ impl Catalogs {
     pub fn earlier_endpoint(&self, head: &Parts, id: &str) -> Option<(&Catalog, &Arc<Endpoint>)> {
         self.earlier_routes(head).find_map(|(catalog, route)| match &route.price {
             Price::PerToken(endpoint) if endpoint.prices_id() == id => Some((catalog, endpoint)),
+            _ => None,
+        })
+    }
+
+    /// The request's route under the price table that was replaced last, if that is still good.
+    pub fn replaced_endpoint(&self, head: &Parts, by: &Endpoint) -> Option<&Arc<Endpoint>> {
+        self.earlier_routes(head).find_map(|(_, route)| match &route.price {
+            Price::PerToken(endpoint) if endpoint.prices_id() != by.prices_id() => Some(endpoint),
             _ => None,
         })
     }

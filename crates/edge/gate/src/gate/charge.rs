@@ -16,6 +16,7 @@ use meterline_protocol::{AccountId, Amount};
 
 use super::served::Served;
 use crate::{
+    billing::Charge,
     failure::Failure,
     instance::{Delivery, Instance},
     x402::Need,
@@ -78,10 +79,31 @@ impl FundedCall {
             Ok(Finished::Interrupted { charge, standing }) => {
                 Err(Served::from(Failure::Closed(charge)).with_standing(standing))
             }
-            Err(_) => {
-                let why = "the provider's store did not confirm the charge";
-                Err(Failure::Refused(Refused::Pending(why.into())).into())
+            Err(_) => Err(unconfirmed()),
+        }
+    }
+
+    /// Finishes a call that has nothing left to send but its bill, and gives its last charge.
+    pub async fn close(
+        self,
+        instance: &Instance,
+        work: Work,
+        charge: Charge,
+    ) -> Result<(Amount, Standing), Served> {
+        let Charged { amount, standing, delivery } = self.finish(instance, work, None).await?;
+        match charge {
+            Charge::RefundedTo(part) if part < amount => {
+                delivery.refund_to(part).await.map_err(|_| unconfirmed())
+            }
+            _ => {
+                delivery.confirm();
+                Ok((amount, standing))
             }
         }
     }
+}
+
+fn unconfirmed() -> Served {
+    let why = "the provider's store did not confirm the charge";
+    Failure::Refused(Refused::Pending(why.into())).into()
 }

@@ -28,6 +28,8 @@ use crate::{
 const RELOADED: [&str; 6] =
     ["model", "route", "server", "api_key_file", "next_key_file", "price_grace_s"];
 
+const PRICES: [&str; 3] = ["model", "route", "server"];
+
 /// These let a request raise its cost beyond its bound, or hide its usage.
 const UNSAFE_FIELDS: [&str; 3] = ["n_predict", "best_of", "background"];
 const FOR_SECRETS: [&str; 3] = ["store", "upstream", "upstream_headers"];
@@ -173,6 +175,11 @@ impl Config {
         let server = self.server.expect("a configuration with models has a server");
         ensure!(!model.name.trim().is_empty(), "`name` may not be empty");
         ensure!(earlier.iter().all(|other| other.name != model.name), "it is listed twice");
+        let [_, _, written, _] = model.rates();
+        ensure!(
+            model.written_5m.is_none_or(|rate| rate.0 <= written),
+            "`written_5m` may not be above `written`, which is the price for an hour"
+        );
         ensure!(model.prepay_percent <= 100, "`prepay_percent` must be at most 100");
         ensure!(
             model.max_n.get() == 1 || server.reports_every_choice(),
@@ -213,6 +220,33 @@ impl Config {
             );
         }
         Ok(())
+    }
+
+    /// The settings that say what is on sale, as TOML with no secrets.
+    pub(super) fn prices(&self) -> String {
+        let mut prices = self.written.clone();
+        prices.retain(|name, _| PRICES.contains(&name));
+        models_in(&mut prices)
+            .for_each(|model| model.retain(|name, _| !FOR_SECRETS.contains(&name)));
+        prices.to_string()
+    }
+
+    /// This file with earlier [prices](Self::prices). Their models are served where they are now, so
+    /// those that it no longer has are left out.
+    pub(super) fn with_prices(&self, prices: &str) -> Result<Self> {
+        let mut file = self.written.clone();
+        file.retain(|name, _| !RELOADED.contains(&name));
+        file.extend(prices.parse::<toml::Table>()?);
+        let mut earlier: Self = file.try_into()?;
+        earlier.models.retain_mut(|model| {
+            let Some(now) = self.models.iter().find(|it| it.name == model.name) else {
+                return false;
+            };
+            (model.upstream, model.upstream_headers) =
+                (now.upstream.clone(), now.upstream_headers.clone());
+            true
+        });
+        Ok(earlier)
     }
 
     pub(super) fn routes(&self) -> Result<Routes> {
@@ -266,6 +300,11 @@ impl Config {
         table.push('\n');
         table + &columns(&rows)
     }
+}
+
+fn models_in(file: &mut toml::Table) -> impl Iterator<Item = &mut toml::Table> {
+    let models = file.get_mut("model").and_then(toml::Value::as_array_mut);
+    models.into_iter().flatten().filter_map(toml::Value::as_table_mut)
 }
 
 /// Writes rows with their columns aligned.

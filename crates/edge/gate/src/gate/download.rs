@@ -1,23 +1,21 @@
-//! Passes on the body of an answer that is priced as a whole, and decides its charge.
+//! Passes on the body of an answer that is priced as a whole, and finds out why it ended.
 //!
-//! If the API breaks its answer off, the payer gets the price as credit, unless it did something
-//! that can cause such a break. Otherwise it could read nearly all of an answer and pay nothing. A
-//! whole request that makes the API fail looks just like a crash.
-//!
-//! If the payer's connection ends first, an answer that no retry can fetch costs the share that has left.
+//! If the API breaks its answer off, that is its own failure, unless the payer did something that
+//! can cause such a break. Otherwise a payer could read nearly all of an answer and pay nothing.
 //!
 //! The API is read ahead of the payer, so a slow payer is to blame only once the spool is full.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::pending, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures_util::FutureExt;
+use futures_util::{FutureExt, future::OptionFuture};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Frame, SizeHint};
 use meterline_protocol::Amount;
 use tokio::time::{Instant, timeout};
 
 use super::{
+    answer_copy::AnswerCopy,
     lines::{Answer, is_orderly_close},
     pieces::{self, Piece},
     spool::Spool,
@@ -25,27 +23,36 @@ use super::{
     upload::Progress,
     whole_answer::MAX_STORED_BYTES,
 };
-use crate::http::End;
+use crate::{
+    billing::{Cause, Ending, Sent},
+    http::End,
+};
 
 /// A payer that keeps the API waiting for this long may be why it gave up. The waits are added up,
 /// since many short ones here can be one long one to the API.
 const MAX_STALL: Duration = Duration::from_millis(100);
 /// Reading this many bytes makes up for a second of those waits.
 const BYTES_PER_SECOND: u32 = 1 << 20;
-/// For how long an answer is read on after its payer has hung up, to keep it or to learn its length.
-const READ_ON: Duration = Duration::from_secs(10);
+/// For how long an answer that keeps coming is read on after a hang-up, to learn its length.
+const READ_TO_MEASURE: Duration = Duration::from_secs(10);
+/// The same for one that can be kept. Wallets try to fetch it for this long.
+const READ_TO_KEEP: Duration = Duration::from_secs(60);
 
 pub struct Download {
     answer: Answer,
     spool: Spool,
     /// All of the body so far, for as long as it can still be stored.
-    copy: Option<Spool>,
+    copy: Option<AnswerCopy>,
     upload: Arc<Progress>,
     /// How the API's answer has ended.
     end: Option<End>,
     has_begun: bool,
-    /// Whether no break makes the price credit, once the answer's body has begun.
-    is_firm: bool,
+    /// Whether the payer has done something that can make the API break off.
+    is_payer_to_blame: bool,
+    /// Whether the API has failed in a way that a sound one can be made to.
+    is_in_doubt: bool,
+    /// Why it is no longer read, if the API has not ended it.
+    stopped: Option<Stop>,
     is_earned_at_first_byte: bool,
     received_bytes: u64,
     /// How many bytes the payer's connection was given.
@@ -61,7 +68,7 @@ impl Download {
     pub fn new(
         answer: Answer,
         spool: Spool,
-        copy: Option<Spool>,
+        copy: Option<AnswerCopy>,
         upload: Arc<Progress>,
         is_earned_at_first_byte: bool,
     ) -> Self {
@@ -74,7 +81,9 @@ impl Download {
             upload,
             end,
             has_begun: false,
-            is_firm: is_earned_at_first_byte,
+            is_payer_to_blame: false,
+            is_in_doubt: false,
+            stopped: None,
             is_earned_at_first_byte,
             received_bytes: 0,
             released_bytes: 0,
@@ -86,7 +95,9 @@ impl Download {
     /// What the API has said of the whole body's length.
     pub fn length(&self) -> SizeHint {
         let rest = self.answer.size_hint().exact().filter(|_| self.tool.is_none());
-        rest.map_or_else(SizeHint::new, |rest| SizeHint::with_exact(self.received_bytes + rest))
+        rest.map_or_else(SizeHint::new, |rest| {
+            SizeHint::with_exact(self.received_bytes.saturating_add(rest))
+        })
     }
 
     /// Reads a tool's answer until it has a whole message, or fills the spool, and releases nothing.
@@ -96,14 +107,13 @@ impl Download {
         call: Box<ToolCall>,
         patience: Duration,
     ) -> (&ToolCall, Option<Stop>) {
-        (self.tool, self.is_firm) = (Some(call), false);
+        self.tool = Some(call);
         let reading = async {
-            while self.end.is_none()
+            while self.stop().is_none()
                 && self.tool.as_ref().is_some_and(|it| it.answer.interim == 0)
                 && self.spool.make_room()
             {
-                let frame = self.answer.frame().await;
-                self.receive(frame);
+                self.read_next().await;
             }
         };
         let is_late = timeout(patience, reading).await.is_err();
@@ -115,7 +125,9 @@ impl Download {
     }
 
     fn stop(&self) -> Option<Stop> {
-        self.end.map(|end| if end == End::Whole { Stop::Ended } else { Stop::BrokeOff })
+        self.end
+            .map(|end| if end == End::Whole { Stop::Ended } else { Stop::BrokeOff })
+            .or(self.stopped)
     }
 
     pub fn is_whole(&self) -> bool {
@@ -131,95 +143,104 @@ impl Download {
         self.has_only_last_piece().then(|| self.spool.pop().unwrap_or_default())
     }
 
-    /// Returns whether the price is earned. `patience` is how long the API is waited for after a
-    /// hang-up.
+    /// Waits for the room to keep as much of the answer as is known to come. Says whether there is any.
+    pub async fn make_room(&mut self) -> bool {
+        let Some(copy) = &mut self.copy else { return self.stopped != Some(Stop::NoRoom) };
+        copy.make_room(self.answer.size_hint().exact()).await
+    }
+
+    /// Returns how an answer of this `price` ends, if the rest of it leaves. `patience` is how long
+    /// the API may be silent after a hang-up.
     pub async fn send_all_but_the_end(
         &mut self,
         payer: &pieces::Sender,
+        price: Amount,
         patience: Duration,
-    ) -> bool {
+    ) -> Ending {
         if self.pass_on(payer).await.is_err() {
-            if self.tool.is_none() && !self.is_earned_after_hang_up(patience).await {
-                return false;
+            self.read_on(patience).await;
+        }
+        let has_broken_upload = self.upload.end.get() == Some(&End::Broken);
+        let cause = match (self.tool.take(), self.stop().expect("it has been read to a stop")) {
+            (_, Stop::NoRoom) => Cause::NoRoom,
+            _ if has_broken_upload => Cause::Spoiled,
+            (_, Stop::BrokeOff | Stop::TimedOut) if self.is_payer_to_blame => Cause::Spoiled,
+            (Some(call), stop) if call.answer.response.is_some() => call.cause(stop).await,
+            (Some(_), _) if self.is_payer_to_blame => Cause::Spoiled,
+            (Some(call), stop) => {
+                let cause = call.cause(stop).await;
+                if !matches!(cause, Cause::Answered | Cause::Spoiled) {
+                    // The head has named the price, so the answer must not pass for whole.
+                    (self.end, self.is_earned_at_first_byte) = (Some(End::Broken), false);
+                }
+                cause
             }
-            let _ = timeout(READ_ON, self.read_on()).await;
+            (None, Stop::Ended) => Cause::Answered,
+            (None, Stop::HungUp) => Cause::HungUp,
+            // An answer of unknown length may be a feed that has no news.
+            (None, Stop::TimedOut) if self.has_released() && self.whole_length().is_none() => {
+                Cause::InDoubt
+            }
+            (None, _) if self.is_in_doubt && self.has_released() => Cause::InDoubt,
+            (None, _) => Cause::Failed,
+        };
+        self.ending(cause, price)
+    }
+
+    /// How an answer of this `price` ends if no more of it leaves.
+    pub fn ending(&self, cause: Cause, price: Amount) -> Ending {
+        let has_begun = (self.has_begun || self.is_whole()) && cause != Cause::Refused;
+        Ending {
+            sent: Sent::Bytes { sent: self.released_bytes, of: self.whole_length() },
+            is_earned_early: self.is_earned_at_first_byte && has_begun,
+            ..Ending::new(cause, price)
         }
-        let Some(call) = self.tool.take() else { return self.is_earned() };
-        let stop = self.stop().unwrap_or(Stop::HungUp);
-        let is_unanswered = call.answer.response.is_none();
-        let is_charged = (is_unanswered && self.is_firm) || call.is_charged(stop).await;
-        if is_unanswered && !is_charged {
-            // The head has named the price, so the answer must not pass for whole.
-            self.end = Some(End::Broken);
-        }
-        is_charged
     }
 
     /// The body, if it came whole and can be stored.
     pub fn take_copy(&mut self) -> Option<Bytes> {
-        let mut copy = self.copy.take().filter(|_| self.end == Some(End::Whole))?;
-        Some(Vec::from_iter(std::iter::from_fn(|| copy.pop())).concat().into())
+        self.copy.take().filter(|_| self.is_whole()).map(AnswerCopy::into_bytes)
     }
 
     pub fn has_released(&self) -> bool {
         self.released_bytes > 0
     }
 
-    /// Whether the whole price is owed, however little of the answer has left.
-    pub fn is_owed_whole(&self) -> bool {
-        self.is_earned_at_first_byte || self.upload.end.get() == Some(&End::Broken)
-    }
-
-    /// The part of `cost` for the bytes that have left. A feed that has no end costs all of it.
-    pub fn released_share(&self, cost: Amount) -> Amount {
-        match self.whole_length() {
-            _ if self.is_owed_whole() => cost,
-            _ if !self.has_released() => Amount::ZERO,
-            Some(length) => {
-                let share = u128::from(cost.0) * u128::from(self.released_bytes);
-                Amount(share.div_ceil(length.into()) as u64)
-            }
-            None => cost,
-        }
-    }
-
     fn whole_length(&self) -> Option<u64> {
-        match self.end {
-            Some(End::Whole) => Some(self.received_bytes),
-            Some(End::Broken) => None,
-            None => Some(self.received_bytes.saturating_add(self.answer.size_hint().exact()?)),
-        }
+        if self.is_whole() { Some(self.received_bytes) } else { self.length().exact() }
     }
 
     pub async fn send_the_end(mut self, payer: pieces::Sender) {
-        if self.end == Some(End::Whole) {
-            let _ = payer.send(Piece::Last(self.spool.pop().unwrap_or_default())).await;
-            return;
+        while !self.has_only_last_piece() {
+            let Some(bytes) = self.spool.pop() else { return };
+            let Ok(()) = payer.send(Piece::More(bytes)).await else { return };
         }
-        while let Some(bytes) = self.spool.pop()
-            && payer.send(Piece::More(bytes)).await.is_ok()
-        {}
+        let _ = payer.send(Piece::Last(self.spool.pop().unwrap_or_default())).await;
     }
 
-    /// Goes on until the answer breaks off, or the payer is ready for its last piece.
+    /// Goes on until the answer breaks off, or must be charged before any more of it leaves.
     async fn pass_on(&mut self, payer: &pieces::Sender) -> Result<(), HungUp> {
-        while self.end != Some(End::Broken) {
+        // A request's body can make the API fail. If nothing has left by then, nobody need be blamed.
+        let mut is_held = self.upload.has_body
+            && self.length().exact().is_some()
+            && !self.is_earned_at_first_byte;
+        while self.end != Some(End::Broken) && self.stopped.is_none() {
             let has_room = self.end.is_none() && self.spool.make_room();
-            let has_output = self.spool.pieces() > 0 || self.end.is_some();
+            is_held &= has_room && !self.is_payer_to_blame;
+            let has_output = (self.spool.pieces() > 0 || self.end.is_some()) && !is_held;
             let began = Instant::now();
             let ready = tokio::select! {
                 biased;
                 ready = payer.reserve(), if has_output => ready.map_err(|_| HungUp),
                 () = payer.closed() => Err(HungUp),
-                frame = self.answer.frame(), if has_room => {
-                    self.receive(frame);
+                () = self.read_or_lose_room(has_room, has_output) => {
                     self.read_what_has_come();
                     continue;
                 }
             };
             if self.end.is_none() && !has_room {
                 self.stall += began.elapsed();
-                self.is_firm |= self.stall >= MAX_STALL;
+                self.is_payer_to_blame |= self.stall >= MAX_STALL;
             }
             let ready = ready?;
             if self.has_only_last_piece() {
@@ -234,33 +255,65 @@ impl Download {
         Ok(())
     }
 
-    /// Hanging up neither undoes work nor pays for an API's failure. So the API's next move decides.
-    async fn is_earned_after_hang_up(&mut self, patience: Duration) -> bool {
-        if self.end.is_none() && !self.is_payer_to_blame() {
-            match timeout(patience, self.answer.frame()).await {
-                Ok(frame) => self.receive(frame),
-                // An answer of unknown length may be a feed that has no news. Any other has failed.
-                Err(_) => return self.has_begun && self.answer.size_hint().exact().is_none(),
+    /// Hanging up neither undoes work nor pays for an API's failure. So what the API does next decides.
+    async fn read_on(&mut self, patience: Duration) {
+        let began = Instant::now();
+        while self.stop().is_none() {
+            let before = self.progress();
+            let reading = async {
+                while self.stop().is_none() && self.progress() == before {
+                    while self.spool.pop().is_some() {}
+                    self.read_next().await;
+                }
+            };
+            let is_silent = timeout(patience, reading).await.is_err();
+            let most = match self.copy.is_some() || self.tool.is_some() {
+                true => READ_TO_KEEP.min(patience),
+                false if self.has_released() && self.whole_length().is_none() => READ_TO_MEASURE,
+                false => Duration::ZERO,
+            };
+            if is_silent {
+                self.stopped = Some(Stop::TimedOut);
+            } else if began.elapsed() >= most {
+                self.stopped.get_or_insert(Stop::HungUp);
             }
         }
-        self.is_earned()
     }
 
-    async fn read_on(&mut self) {
-        let needs_length = self.has_released() && self.whole_length().is_none();
-        while self.end.is_none() && (self.copy.is_some() || needs_length) {
-            while self.spool.pop().is_some() {}
-            let frame = self.answer.frame().await;
-            self.receive(frame);
-        }
+    /// It rises while the API is at work. An MCP server also writes comments for a tool that hangs.
+    fn progress(&self) -> u64 {
+        self.tool.as_ref().map_or(self.received_bytes, |call| call.answer.interim as u64)
     }
 
-    fn is_earned(&self) -> bool {
-        self.end != Some(End::Broken) || self.is_payer_to_blame()
+    async fn read_next(&mut self) {
+        self.read_or_lose_room(true, false).await;
     }
 
-    fn is_payer_to_blame(&self) -> bool {
-        (self.has_begun && self.is_firm) || self.upload.end.get() == Some(&End::Broken)
+    /// Takes in the next frame if it `may_read`, unless the copy loses its room first. It is safe to cancel.
+    async fn read_or_lose_room(&mut self, may_read: bool, waits_for_payer: bool) {
+        let evicted = self.copy.as_ref().map(|copy| copy.evicted(waits_for_payer));
+        let reading = async {
+            match may_read {
+                true if self.make_room().await => Some(self.answer.frame().await),
+                true => None,
+                false => pending().await,
+            }
+        };
+        let frame = tokio::select! {
+            biased;
+            Some(()) = OptionFuture::from(evicted) => None,
+            frame = reading => frame,
+        };
+        let Some(frame) = frame else {
+            // A feed would never be stored, so it can go on without its copy.
+            let is_old =
+                self.copy.take_if(|_| self.end.is_none()).is_some_and(|copy| copy.is_old());
+            if !(is_old && self.whole_length().is_none()) {
+                self.stopped = Some(Stop::NoRoom);
+            }
+            return;
+        };
+        self.receive(frame);
     }
 
     fn has_only_last_piece(&self) -> bool {
@@ -269,7 +322,7 @@ impl Download {
 
     /// Reads up to a piece without waiting, so that an end which has come keeps back the last bytes.
     fn read_what_has_come(&mut self) {
-        while self.end.is_none()
+        while self.stop().is_none()
             && self.spool.pieces() <= 1
             && let Some(frame) = self.answer.frame().now_or_never()
         {
@@ -287,21 +340,18 @@ impl Download {
             Some(Err(error)) => {
                 // A sound API that closes with a body unread resets the connection, which drops the end
                 // of its answer. One that crashes after it has read its request closes in good order.
-                self.is_firm |= self.upload.has_body && !is_orderly_close(&error);
+                self.is_in_doubt = self.upload.has_body && !is_orderly_close(&error);
                 self.end = Some(End::Broken);
             }
             Some(Ok(frame)) => {
                 let bytes = frame.into_data().unwrap_or_default();
                 self.spool.push(&bytes);
                 self.received_bytes += bytes.len() as u64;
-                self.copy.take_if(|copy| {
-                    self.received_bytes > MAX_STORED_BYTES as u64 || !copy.make_room()
-                });
-                self.copy.iter_mut().for_each(|copy| copy.push(&bytes));
+                self.copy.take_if(|copy| !copy.push(&bytes));
                 self.has_begun = true;
                 // What is still to come of its request, the payer can choose with the work in hand.
-                self.is_firm |= self.upload.end.get() != Some(&End::Whole);
-                self.tool.iter_mut().for_each(|call| call.answer.push(&bytes));
+                self.is_payer_to_blame |= self.upload.end.get() != Some(&End::Whole);
+                self.tool.iter_mut().for_each(|call| call.receive(&bytes));
                 // Clients hang up at a tool's response, so it must be among the last bytes, which follow the charge.
                 let is_over = self.tool.as_ref().is_some_and(|call| call.answer.is_over);
                 self.end = (is_over || self.answer.is_end_stream()).then_some(End::Whole);

@@ -11,7 +11,7 @@ use std::{
     mem,
     pin::{Pin, pin},
     sync::Arc,
-    task::{Context, Poll, Waker},
+    task::{Context, Poll, Waker, ready},
     time::Duration,
 };
 
@@ -35,7 +35,9 @@ use tokio::{
 };
 use tower_service::Service;
 
-use super::{call_alias::IdRestorer, framing::is_whole_json, spool::PIECE_BYTES};
+use super::{
+    call_alias::IdRestorer, framing::is_whole_json, key_mask::KeyMask, spool::PIECE_BYTES,
+};
 use crate::http::{self, Body};
 
 /// Below the 5 s after which Node and uvicorn close an idle connection, so we never race them.
@@ -71,6 +73,7 @@ pub struct Answer {
     whole: Option<Bytes>,
     gzip: Option<Box<MultiGzDecoder<Vec<u8>>>>,
     ids: Option<Box<IdRestorer>>,
+    mask: Option<Box<KeyMask>>,
 }
 
 /// Gives a line back, if it may and can take another request.
@@ -118,6 +121,7 @@ impl Lines {
                         whole: None,
                         gzip: None,
                         ids: None,
+                        mask: None,
                     };
                     return Ok(response.map(answer));
                 }
@@ -213,17 +217,16 @@ impl Answer {
         self.ids = Some(restorer.into());
         self
     }
-}
 
-impl hyper::body::Body for Answer {
-    type Data = Bytes;
-    type Error = hyper::Error;
+    pub(super) fn mask_keys(&mut self, mask: KeyMask) {
+        self.mask = Some(mask.into());
+    }
 
-    fn poll_frame(
-        self: Pin<&mut Self>,
+    fn poll_unmasked(
+        &mut self,
         context: &mut Context,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        let Self { body, loan, is_close_delimited, whole, gzip, ids } = self.get_mut();
+        let Self { body, loan, is_close_delimited, whole, gzip, ids, .. } = self;
         if let Some(rest) = whole.as_mut().map(mem::take) {
             return Poll::Ready((!rest.is_empty()).then(|| Ok(Frame::data(rest))));
         }
@@ -246,6 +249,24 @@ impl hyper::body::Body for Answer {
             other => other,
         }
     }
+}
+
+impl hyper::body::Body for Answer {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        let frame = ready!(self.poll_unmasked(context)?);
+        let is_last = self.is_end_stream();
+        let Some(mask) = &mut self.mask else { return Poll::Ready(frame.map(Ok)) };
+        Poll::Ready(match frame {
+            Some(frame) => Some(Ok(frame.map_data(|bytes| mask.apply(&bytes, is_last)))),
+            None => (mask.held_bytes() > 0).then(|| Ok(Frame::data(mask.apply(&[], true)))),
+        })
+    }
 
     fn is_end_stream(&self) -> bool {
         self.whole.as_ref().map_or(self.body.is_end_stream(), Bytes::is_empty)
@@ -255,7 +276,8 @@ impl hyper::body::Body for Answer {
         if self.whole.as_ref().is_some_and(Bytes::is_empty) {
             return SizeHint::with_exact(0);
         }
-        let held = self.ids.as_ref().map_or(0, |ids| ids.held_bytes());
+        let held = self.ids.as_ref().map_or(0, |ids| ids.held_bytes())
+            + self.mask.as_ref().map_or(0, |mask| mask.held_bytes());
         let rest = self.body.size_hint().exact().filter(|_| self.gzip.is_none());
         rest.map_or_else(SizeHint::new, |rest| SizeHint::with_exact(rest + held))
     }

@@ -11,6 +11,7 @@
 use std::{
     collections::{BTreeMap, HashMap},
     sync::Arc,
+    time::Duration,
 };
 
 use meterline_protocol::PublicKey;
@@ -21,6 +22,11 @@ use crate::http;
 
 /// A body up to this size is not counted or evicted. The limit on connections bounds those.
 pub const SMALL_BODY: usize = http::BUFFER;
+
+/// A payer that takes no piece for this long has stopped reading.
+pub const MAX_PAUSE: Duration = Duration::from_secs(2);
+/// The longest that an answer can keep others waiting, however steadily it is read.
+pub const MAX_PROTECTION: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 pub struct MemoryBudget(Arc<Mutex<Reservations>>);
@@ -105,13 +111,14 @@ impl Reservation {
         all.make_room(0);
     }
 
-    /// Takes `size` bytes if that evicts no protected body, and protects them until then.
+    /// Grows to `size` bytes if that evicts no protected body, and protects them until then.
     pub fn try_take(&self, size: usize, protected_until: Instant) -> bool {
         if size <= SMALL_BODY {
             return true;
         }
         let mut all = self.budget.0.lock();
-        let has_room = all.make_room(size);
+        let before = all.large.get(&self.id).map_or(0, |body| body.size);
+        let has_room = !self.is_evicted() && all.make_room(size - before) && !self.is_evicted();
         if has_room {
             all.insert(self, size, protected_until);
         }
@@ -125,8 +132,9 @@ impl Reservation {
     }
 
     /// Completes when the owner must drop its body.
-    pub async fn evicted(&self) {
-        let _ = self.evicted.subscribe().wait_for(|is_evicted| *is_evicted).await;
+    pub fn evicted(&self) -> impl Future<Output = ()> + use<> {
+        let mut evicted = self.evicted.subscribe();
+        async move { drop(evicted.wait_for(|is_evicted| *is_evicted).await) }
     }
 
     pub fn is_evicted(&self) -> bool {

@@ -1,5 +1,6 @@
 //! The gateway: a reverse proxy that releases work only once it is paid for.
 
+mod answer_copy;
 mod base_url;
 mod call_alias;
 mod catalog;
@@ -11,8 +12,10 @@ mod fairness;
 mod framing;
 mod free;
 mod headers;
+mod key_mask;
 mod lines;
 mod memory;
+mod method_guard;
 mod model_bill;
 mod model_call;
 mod model_request;
@@ -24,14 +27,18 @@ mod priced_request;
 mod readiness;
 mod refund;
 mod reload;
+mod replaced_prices;
 mod request_cost;
+mod resumed_results;
 mod routes;
 mod served;
 mod spool;
 mod stream;
 mod tool_call;
 mod tool_charge;
+mod tool_stops;
 mod turns;
+mod unsold;
 mod upload;
 mod upstream;
 mod whole_answer;
@@ -39,7 +46,7 @@ mod whole_answer;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
-use hyper::StatusCode;
+use hyper::{StatusCode, body::Body as _, http::request::Parts};
 use meterline_client::{Client, Network, keyfile};
 use meterline_orders::Purpose;
 use parking_lot::{Mutex, RwLock};
@@ -54,9 +61,13 @@ use self::{
     catalog::{Catalog, Catalogs},
     fairness::{MIN_PAYMENT_TIMEOUT, Places},
     memory::MemoryBudget,
-    routes::Price,
+    method_guard::DearerMethods,
+    resumed_results::TicketKey,
+    routes::{Price, Route},
     spool::SpoolBudget,
+    tool_stops::SharedStops,
     turns::Turns,
+    unsold::Unsold,
     upstream::Upstream,
 };
 pub use self::{
@@ -68,7 +79,7 @@ pub use self::{
 };
 use crate::{
     descriptors,
-    http::{self, Request, Response},
+    http::{self, Request, RequestBody, Response},
     instance::{Instance, Settings},
     metrics::GateMetrics,
     origin::Origin,
@@ -85,6 +96,8 @@ const UNPAID_BYTES: usize = 256 << 20;
 const PAID_BYTES: usize = 512 << 20;
 /// The memory for those that have come from the store, and wait for room there.
 const FETCHED_BYTES: usize = 256 << 20;
+/// The memory for copies of answers that are being passed on.
+const COPY_BYTES: usize = 256 << 20;
 /// The memory for large prompts that are paid for, and that the model server has not read yet.
 const PROMPT_BYTES: usize = 256 << 20;
 /// How many large requests are parsed at once. Parsed JSON can take 16 times its size.
@@ -118,11 +131,14 @@ pub struct Gate {
     upload_spools: SpoolBudget,
     download_spools: SpoolBudget,
     /// For the answers that are stored once they have been passed on.
-    answer_copies: SpoolBudget,
+    answer_copies: MemoryBudget,
     /// One permit for each large answer that may be read from the model server at once.
     large_answer_slots: Semaphore,
     turns: Turns,
+    unsold: Unsold,
     aliases: Aliases,
+    tickets: TicketKey,
+    shared_stops: SharedStops,
     metrics: Arc<GateMetrics>,
 }
 
@@ -156,8 +172,9 @@ impl Gate {
             refund_after: Duration::from_secs(config.refund_after_s.get().into()),
         };
         let client = Client::connect(&Network::read(&config.network_file)?);
-        Ok(Self {
+        let gate = Self {
             catalogs: RwLock::new(catalogs.into()),
+            tickets: TicketKey::new(&settings.key),
             instance: Instance::open(client, settings).await?,
             upstream,
             protected_connections: Places::new(config.max_connections.get()),
@@ -174,12 +191,16 @@ impl Gate {
             download_spools: SpoolBudget::new(),
             large_answer_slots: Semaphore::new(LARGE_ANSWERS),
             turns: Turns::start(),
+            unsold: Unsold::default(),
             aliases: Aliases::default(),
-            answer_copies: SpoolBudget::new(),
+            shared_stops: SharedStops::default(),
+            answer_copies: MemoryBudget::new(COPY_BYTES),
             last_due: Mutex::default(),
             metrics,
             config,
-        })
+        };
+        gate.restore_replaced_prices().await;
+        Ok(gate)
     }
 
     pub fn vitals(&self) -> Vitals {
@@ -188,12 +209,15 @@ impl Gate {
 
     /// What is on sale and at which origins, for the provider to read at the start.
     pub fn price_table(&self) -> String {
-        let origins: Vec<String> = self.config.origins.iter().map(Origin::to_string).collect();
         format!(
             "{}\nPayments must be sent to {}.",
             self.catalogs.read().current.price_table,
-            origins.join(" or ")
+            self.origins().join(" or ")
         )
+    }
+
+    fn origins(&self) -> Vec<String> {
+        self.config.origins.iter().map(Origin::to_string).collect()
     }
 
     pub async fn serve(
@@ -264,6 +288,20 @@ impl Gate {
             let request = Request::from_parts(head, body);
             return Box::pin(self.serve_customer(request, &route.price, catalog)).await;
         }
+        if !body.is_end_stream() {
+            head.extensions
+                .insert(DearerMethods(catalog.routes.dearer_methods(route, head.uri.path())));
+        }
+        self.serve_route((head, body), payment, (catalog, route), &catalogs).await
+    }
+
+    async fn serve_route(
+        self: &Arc<Self>,
+        (head, body): (Parts, RequestBody),
+        payment: orders::Payment,
+        (catalog, route): (&Catalog, &Route),
+        catalogs: &Catalogs,
+    ) -> Response {
         let path = &route.path;
         match (&route.price, payment) {
             (Price::Free(kind), _) => {
@@ -274,7 +312,7 @@ impl Gate {
                 self.answer_order(&head, order, Purpose::Resume).await
             }
             (Price::PerRequest(price), payment) => {
-                self.sell_request((head, body), payment, path, price, &catalogs).await
+                self.sell_request((head, body), payment, path, price, catalogs).await
             }
             (Price::PerToken(endpoint), payment) => {
                 let accepted = payment.as_ref().and_then(|it| it.as_ref().ok());
@@ -282,10 +320,10 @@ impl Gate {
                 let stale = id.filter(|id| *id != endpoint.prices_id());
                 let earlier = stale.and_then(|id| catalogs.earlier_endpoint(&head, id));
                 let prices = earlier.unwrap_or((catalog, endpoint));
-                Box::pin(self.sell_call((head, body), payment, path, prices)).await
+                Box::pin(self.sell_call((head, body), payment, path, prices, catalogs)).await
             }
             (Price::PerTool(prices), payment) => {
-                Box::pin(self.serve_mcp((head, body), payment, path, prices, &catalogs)).await
+                Box::pin(self.serve_mcp((head, body), payment, path, prices, catalogs)).await
             }
         }
     }

@@ -4,14 +4,14 @@ use meterline_orders::Work;
 use meterline_protocol::Amount;
 
 use crate::{
-    billing::{Call, Outcome},
+    billing::{Call, Charge, Outcome},
     metrics::GateMetrics,
     x402::{Bill, CallBill, Text},
 };
 
-/// Bills the work up to `limit`. The rest is written off: a debt would not stop a cheat, who can open
+/// Bills the work. What is not charged is written off: a debt would not stop a cheat, who can open
 /// another account, and could lock an honest payer out. The bill's `credit` is left to fill in.
-pub fn bill(call: &Call, done: Outcome, limit: Amount, metrics: &GateMetrics) -> (Work, Bill) {
+pub fn bill(call: &Call, done: Outcome, charge: Charge, metrics: &GateMetrics) -> (Work, Bill) {
     let outcome = Outcome { usage: call.bounded(done.usage), ..done };
     metrics.count_call(&outcome);
     if done.usage.all_input() > call.quote.input_bound {
@@ -23,10 +23,20 @@ pub fn bill(call: &Call, done: Outcome, limit: Amount, metrics: &GateMetrics) ->
         );
     }
     let price = outcome.cost(&call.model);
-    let cost = price.min(limit);
+    let cost = charge.before_refund(price).min(price);
     // The provider's books also show the work that was beyond the bounds.
-    let work = Work { cost, written_off: done.cost(&call.model) - cost, ..Work::default() };
-    let call = CallBill { model: call.model.name.clone(), outcome, unpaid: Text(price - cost) };
+    let written_off = done.cost(&call.model) - cost;
+    let is_withheld = matches!(charge, Charge::RestPledged(_));
+    let work = Work { cost, written_off, is_withheld, ..Work::default() };
+    let call = CallBill {
+        model: call.model.name.clone(),
+        outcome,
+        written_5m: call
+            .model
+            .written_5m
+            .map(|_| outcome.usage.written_5m.min(outcome.usage.written)),
+        unpaid: Text(price - cost),
+    };
     (work, Bill { call: Some(call), charged: Text(cost), credit: Text(Amount::ZERO) })
 }
 

@@ -14,11 +14,11 @@ use tokio::{
 
 use super::{
     Gate, PROMPT_BYTES, busy,
-    catalog::Catalog,
+    catalog::{Catalog, Catalogs},
     charge::{Caller, Charged, FundedCall},
     fairness::Place,
     memory::SMALL_BODY,
-    model_bill::bill,
+    model_bill::{bill, with_charge},
     offer::Offer,
     orders::{Payment, order_of},
     served::Served,
@@ -27,7 +27,7 @@ use super::{
     whole_answer::WholeAnswer,
 };
 use crate::{
-    billing::{Basis, Call, Endpoint, Outcome, usage_of_answer},
+    billing::{Call, Cause, Ending, Endpoint, Outcome, usage_of_answer},
     http::{self, RequestBody, Response},
 };
 
@@ -63,19 +63,28 @@ impl Gate {
         payment: Payment,
         path: &str,
         (catalog, endpoint): (&Catalog, &Arc<Endpoint>),
+        catalogs: &Catalogs,
     ) -> Response {
         let _arriving = self.arriving_calls.clone();
         let (caller, _waiting) = Caller::new();
         let memory = self.unpaid_requests.reserve(None);
         let admit = async {
             let body = self.read_prompt(body, &memory).await?;
-            let (call, request) = match self.model_request(&head, body, path, endpoint).await {
-                Ok(accepted) => accepted,
-                Err(refusal) => {
-                    return Err(self.resume(&head, order_of(payment)).await.unwrap_or(refusal));
-                }
-            };
-            let offer = Offer::Call(endpoint, call.quote);
+            let (call, request) =
+                match self.model_request(&head, body.clone(), path, endpoint).await {
+                    Ok(accepted) => accepted,
+                    Err(refusal) => {
+                        return Err(self.resume(&head, order_of(payment)).await.unwrap_or(refusal));
+                    }
+                };
+            let mut earlier_most = Amount::ZERO;
+            if let Some(body) = payment.is_none().then_some(body)
+                && let Some(earlier) = catalogs.replaced_endpoint(&head, endpoint)
+                && let Ok((call, _)) = self.model_request(&head, body, path, earlier).await
+            {
+                earlier_most = call.quote.most.0;
+            }
+            let offer = Offer::Call(endpoint, call.quote, earlier_most);
             let item = Item::new(path, Some(&call.model.name));
             let (funds, paid) = self.start_call(&head, payment, &offer, item).await?;
             let upstream = catalog.upstream(&call.model).clone();
@@ -141,10 +150,17 @@ impl ModelCall {
             return self.fail(StatusCode::BAD_GATEWAY, "its answer broke off").await;
         };
         if body.len() > MAX_ANSWER_BYTES {
-            return self.refuse_long_answer().await;
+            let message =
+                format!("the answer is longer than {} MiB: ask for less", MAX_ANSWER_BYTES >> 20);
+            let error = http::error(StatusCode::PAYLOAD_TOO_LARGE, "answer_too_long", &message);
+            // The report was not read, so the work may be worth all that the call can cost.
+            let (done, worth) = (self.call.prepaid_outcome(), self.call.quote.most.0);
+            return self.refuse_for_room(error, done, worth).await;
         }
         if head.status.is_client_error() {
-            return self.sell(WholeAnswer::new(head, body), Outcome::default(), Amount::ZERO).await;
+            return self
+                .sell(WholeAnswer::new(head, body), Outcome::default(), Cause::Refused)
+                .await;
         }
         if !head.status.is_success() {
             // The body stays here. llama.cpp quotes the model's output when it cannot parse it.
@@ -157,16 +173,24 @@ impl ModelCall {
         let Some(usage) = usage_of_answer(self.call.format, &body) else {
             return self.fail(StatusCode::BAD_GATEWAY, "it did not report its usage").await;
         };
-        self.sell(WholeAnswer::new(head, body), Outcome::reported(usage), Amount::MAX).await
+        let (done, price) = (Outcome::reported(usage), self.call.price(usage));
+        let is_stored = price > self.funds.funded() || gate.config.stores(body.len());
+        if is_stored
+            && body.len() > SMALL_BODY
+            && !gate.instance.keeper.orders().has_room_for(body.len() as u64)
+        {
+            let error = busy("there is no room to keep the answer, and the payment is now credit");
+            return self.refuse_for_room(error, done, price).await;
+        }
+        self.sell(WholeAnswer::new(head, body), done, Cause::Answered).await
     }
 
-    /// Charges for the work up to `limit`, and gives its answer. If that is above the call's funds,
+    /// Charges for the work, and gives its answer. If that is above the call's funds,
     /// the answer waits in the store, and an order at any instance can pay for it.
-    async fn sell(self, mut answer: WholeAnswer, done: Outcome, limit: Amount) -> Served {
+    async fn sell(self, mut answer: WholeAnswer, done: Outcome, cause: Cause) -> Served {
         let Self { gate, call, funds, caller, .. } = self;
-        // An estimate is for an answer that was too long, and is owed whether or not its refusal arrives.
-        let is_refundable = done.basis == Basis::Reported;
-        let (work, bill) = bill(&call, done, limit, &gate.metrics);
+        let charge = Ending::new(cause, call.price_of(done)).charge();
+        let (work, bill) = bill(&call, done, charge, &gate.metrics);
         // A due answer holds no place and no money, so it can wait out an outage of either side.
         let time_to_pay_ms =
             RETENTION_MS.max(u64::from(gate.config.payment_timeout_s.get()) * 1000);
@@ -176,8 +200,8 @@ impl ModelCall {
         match funds.finish(&gate.instance, Work { time_to_pay_ms, ..work }, stored).await {
             Ok(Charged { amount, standing, delivery }) => {
                 let room = gate.room_for_answer(signer, answer.body.len()).await;
-                if is_refundable && caller.has_hung_up() {
-                    delivery.break_off(Amount::ZERO);
+                if caller.has_hung_up() {
+                    delivery.settle(Ending::new(Cause::HungUp, amount).charge());
                     return answer.into_served(amount).with_standing(standing);
                 }
                 gate.send(answer, amount, delivery, room).with_standing(standing)
@@ -191,14 +215,20 @@ impl ModelCall {
         }
     }
 
-    /// The server has done all the work, and the payer chose how long the answer would be. If this
-    /// were free, a payer could keep the server busy for nothing.
-    async fn refuse_long_answer(self) -> Served {
-        let message =
-            format!("the answer is longer than {} MiB: ask for less", MAX_ANSWER_BYTES >> 20);
-        let error = http::error(StatusCode::PAYLOAD_TOO_LARGE, "answer_too_long", &message);
-        let (done, funded) = (self.call.prepaid_outcome(), self.funds.funded());
-        self.sell(WholeAnswer::of_error(error).await, done, funded).await
+    /// Gives `error` in place of an answer whose work was `done`, and is `worth` at most that.
+    async fn refuse_for_room(self, error: Response, done: Outcome, worth: Amount) -> Served {
+        let Self { gate, call, funds, .. } = self;
+        let is_funded = funds.funded() >= worth;
+        let charge =
+            Ending { is_funded, ..Ending::new(Cause::NoRoom, call.price_of(done)) }.charge();
+        let (work, bill) = bill(&call, done, charge, &gate.metrics);
+        match funds.close(&gate.instance, work, charge).await {
+            Ok((charged, standing)) => {
+                let bill = Some(with_charge(bill, charged));
+                Served { bill, ..Served::new(error, charged) }.with_standing(standing)
+            }
+            Err(served) => served,
+        }
     }
 
     async fn fail(self, status: StatusCode, why: &str) -> Served {
@@ -208,7 +238,7 @@ impl ModelCall {
     }
 
     async fn give_for_free(self, error: Response) -> Served {
-        self.sell(WholeAnswer::of_error(error).await, Outcome::default(), Amount::ZERO).await
+        self.sell(WholeAnswer::of_error(error).await, Outcome::default(), Cause::Failed).await
     }
 }
 

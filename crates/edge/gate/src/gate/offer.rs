@@ -16,8 +16,8 @@ pub enum Offer<'a> {
     /// One amount, which is paid before the request is passed on. Payments may still accept the
     /// `earlier` ones, and are charged the lower of what they accept and `price`.
     Fixed { price: Amount, earlier: Vec<Amount> },
-    /// A call to a model.
-    Call(&'a Endpoint, Quote),
+    /// A call to a model, and the most that it could cost at the prices that were just replaced.
+    Call(&'a Endpoint, Quote, Amount),
 }
 
 impl Offer<'_> {
@@ -30,7 +30,7 @@ impl Offer<'_> {
     fn most(&self) -> Amount {
         match self {
             Self::Fixed { price, .. } => *price,
-            Self::Call(_, quote) => quote.most.0,
+            Self::Call(_, quote, _) => quote.most.0,
         }
     }
 
@@ -41,8 +41,8 @@ impl Offer<'_> {
             Self::Fixed { price, earlier } => {
                 instance.requirements(earlier.iter().copied().fold(*price, Ord::max), None)
             }
-            Self::Call(endpoint, quote) => {
-                instance.requirements(quote.most.0, Some(endpoint.prices_id()))
+            Self::Call(endpoint, quote, earlier) => {
+                instance.requirements(quote.most.0.max(*earlier), Some(endpoint.prices_id()))
             }
         }
     }
@@ -63,7 +63,7 @@ impl Offer<'_> {
         }
         let (mut least, mut most) = (ours.amount.0, ours.amount.0.min(self.most()));
         // A wallet pays for a model from the price table, so it has seen no `amount` for this body.
-        if let Self::Call(_, quote) = self {
+        if let Self::Call(_, quote, _) = self {
             (ours.amount, least, most) = (accepted.amount, quote.first.0, quote.most.0);
         }
         ours.check(accepted).map_err(Failure::Terms)?;
@@ -77,7 +77,7 @@ impl Offer<'_> {
     pub fn payment_required(&self, instance: &Instance, head: &Parts) -> Response {
         let cost = match self {
             Self::Fixed { price, .. } => format!("this route costs {price} per request"),
-            Self::Call(_, quote) => format!("this call costs at most {}", quote.most.0),
+            Self::Call(_, quote, _) => format!("this call costs at most {}", quote.most.0),
         };
         let why = format!("{cost}: send a PAYMENT-SIGNATURE header");
         self.respond(instance, head, &why, json!({"message": why}))
@@ -116,7 +116,7 @@ impl Offer<'_> {
         for (name, value) in more.as_object().into_iter().flatten() {
             body[name] = value.clone();
         }
-        if let Self::Call(endpoint, quote) = self {
+        if let Self::Call(endpoint, quote, _) = self {
             body["prices"] = endpoint.table().clone();
             body["call"] = json!(quote);
         }

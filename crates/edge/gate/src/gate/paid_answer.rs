@@ -2,10 +2,7 @@
 //!
 //! A payer chooses how large its answers are and how fast it reads them, so they count against a
 //! budget, and a large one goes out in pieces. When the budget is full a new answer waits, and only
-//! one whose payer has stopped reading, or has had a long time, is cut off to make room. That payer
-//! stays charged, as does one that hangs up partway: a model's text can be in the answer's first bytes.
-
-use std::time::Duration;
+//! one whose payer has stopped reading, or has had a long time, is cut off to make room.
 
 use bytes::Bytes;
 use hyper::body::SizeHint;
@@ -15,17 +12,16 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     Gate, TICK,
-    memory::{Reservation, SMALL_BODY},
+    memory::{MAX_PAUSE, MAX_PROTECTION, Reservation, SMALL_BODY},
     pieces::{self, Piece},
     served::Served,
     whole_answer::WholeAnswer,
 };
-use crate::{failure::Failure, instance::Delivery};
-
-/// A payer that takes no piece for this long has stopped reading.
-const MAX_PAUSE: Duration = Duration::from_secs(2);
-/// The longest that an answer can keep others waiting, however steadily it is read.
-const MAX_PROTECTION: Duration = Duration::from_secs(60);
+use crate::{
+    billing::{Cause, Ending, Sent},
+    failure::Failure,
+    instance::Delivery,
+};
 
 impl Gate {
     /// Waits for the memory in which an answer of `size` bytes is handed over.
@@ -49,7 +45,12 @@ impl Gate {
             return answer.into_served(charge);
         }
         let (payer, body) = pieces::channel(SizeHint::with_exact(answer.body.len() as u64));
-        drop(self.instance.detach(send_in_pieces(answer.body.clone(), payer, delivery, room)));
+        drop(self.instance.detach(send_in_pieces(
+            answer.body.clone(),
+            payer,
+            (charge, delivery),
+            room,
+        )));
         answer.into_served_with(body, charge)
     }
 
@@ -82,17 +83,29 @@ impl Gate {
     }
 }
 
-async fn send_in_pieces(body: Bytes, payer: pieces::Sender, delivery: Delivery, room: Reservation) {
+async fn send_in_pieces(
+    body: Bytes,
+    payer: pieces::Sender,
+    (price, delivery): (Amount, Delivery),
+    room: Reservation,
+) {
     let latest = Instant::now() + MAX_PROTECTION;
     let mut unsent = body.len();
     for piece in body.chunks(SMALL_BODY) {
         room.protect_until(latest.min(Instant::now() + MAX_PAUSE));
         let ready = tokio::select! {
             biased;
-            () = room.evicted() => None,
-            ready = payer.reserve() => ready.ok(),
+            () = room.evicted() => Err(Cause::NoRoom),
+            ready = payer.reserve() => ready.map_err(|_| Cause::HungUp),
         };
-        let Some(ready) = ready else { return delivery.confirm() };
+        let ready = match ready {
+            Ok(ready) => ready,
+            Err(cause) => {
+                let sent =
+                    Sent::Bytes { sent: (body.len() - unsent) as u64, of: Some(body.len() as u64) };
+                return delivery.settle(Ending { sent, ..Ending::new(cause, price) }.charge());
+            }
+        };
         unsent -= piece.len();
         // A slice would keep all of the answer alive.
         let piece = Bytes::copy_from_slice(piece);

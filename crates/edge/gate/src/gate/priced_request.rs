@@ -13,7 +13,9 @@ use meterline_protocol::Amount;
 use tokio::time::{Instant, timeout};
 
 use super::{
-    Gate, TICK, busy,
+    Gate, TICK,
+    answer_copy::AnswerCopy,
+    busy,
     catalog::Catalogs,
     charge::{Caller, Charged, FundedCall, MAX_STORE_DELAY},
     download::Download,
@@ -29,6 +31,7 @@ use super::{
     whole_answer::WholeAnswer,
 };
 use crate::{
+    billing::{Cause, Ending},
     failure::Failure,
     http::{self, Connection, End, RequestBody, Response},
     x402::{Bill, Text},
@@ -57,23 +60,29 @@ impl Gate {
             Price::PerRequest(price) => Some(price.amount),
             _ => None,
         });
+        let item = Item::new(path, None);
+        let route = item.route.clone();
         let started = tokio::select! {
             biased;
-            started = self.start_call(&head, payment, &offer, Item::new(path, None)) => started,
+            started = self.start_call(&head, payment, &offer, item) => started,
             never = upload.read_ahead() => match never {},
         };
         let (funds, paid) = match started {
             Ok(started) => started,
             Err(response) => return response,
         };
-        if !self.config.upstream_drains_bodies {
-            upload.await_short_body().await;
-        }
+        let most = if self.config.upstream_drains_bodies {
+            self.config.max_prompt_bytes.get()
+        } else {
+            PIECE_BYTES
+        };
+        upload.await_body_of(most).await;
         let place = self.open_requests.take(paid.report.signer).filter(|_| paid.has_place());
         let price = RequestPrice { amount: funds.funded(), ..price.clone() };
         let request = PricedRequest { gate: self.clone(), funds, price };
         let upload = hyper::Request::from_parts(head, upload);
-        self.run_priced(request, paid, |request, caller| request.run(upload, place, caller)).await
+        self.run_priced(request, paid, |request, caller| request.run(upload, route, place, caller))
+            .await
     }
 
     pub(super) async fn run_priced<F: Future<Output = Served> + Send + 'static>(
@@ -99,6 +108,7 @@ impl PricedRequest {
     async fn run(
         mut self,
         request: hyper::Request<Upload>,
+        route: Arc<str>,
         place: Option<Place>,
         caller: Caller,
     ) -> Served {
@@ -108,8 +118,11 @@ impl PricedRequest {
             return Served::new(broken_upload("the payment is now credit"), Amount::ZERO);
         }
         let Some(place) = place else { return self.refuse_for_room().await };
+        let (gate, buyer) = (self.gate.clone(), (self.funds.running.signer(), route));
+        if !gate.unsold.admits(&buyer) {
+            return self.fail(Silence::Paused.into(), Cause::Refused).await;
+        }
         self.funds.running.begin();
-        let gate = self.gate.clone();
         let (method, target) = (request.method().clone(), request.uri().clone());
         let holds_no_request = request.body().holds_no_request();
         let payer = Some(self.funds.payer);
@@ -117,27 +130,47 @@ impl PricedRequest {
         let (mut answer, paused) = count_pauses(asking).await;
         if is_withheld(&upload, &answer, paused) {
             let error = broken_upload("the API had begun on the request, so it is charged");
-            let price = self.price.amount;
-            return self.fail(error, price).await;
+            return self.fail(error, Cause::Spoiled).await;
         }
         let cost = gate.take_cost(&method, &target, &mut answer, &self.price).await;
+        match answer {
+            Err(Silence::Unframed | Silence::UnknownUnit) => gate.unsold.note_unsold(buyer),
+            Ok(_) if cost > Amount::ZERO => gate.unsold.note_sale(&buyer),
+            _ => {}
+        }
         let (head, body) = match answer {
             Ok(answer) => answer.into_parts(),
-            Err(silence) => return self.fail(silence.into(), Amount::ZERO).await,
+            Err(Silence::Overridden) => return self.refuse_override().await,
+            Err(silence) => return self.fail(silence.into(), Cause::Failed).await,
         };
         let answer = WholeAnswer { bill: self.bill(cost), ..WholeAnswer::new(head, Bytes::new()) };
         let download = self.download(body, upload);
         self.deliver(answer, cost, download, place, caller).await
     }
 
+    /// The API may have begun on the request's head, so this refusal must not be had for nothing at will.
+    async fn refuse_override(self) -> Served {
+        let charge = Ending::new(Cause::InDoubt, self.price.amount).charge();
+        let work = Work { cost: charge.before_refund(self.price.amount), ..Work::default() };
+        match self.funds.close(&self.gate.instance, work, charge).await {
+            Ok((charged, standing)) => {
+                Served::new(Silence::Overridden.into(), charged).with_standing(standing)
+            }
+            Err(served) => served,
+        }
+    }
+
     pub async fn refuse_for_room(self) -> Served {
         let error = busy("too many requests are under way, and the payment is now credit");
-        self.fail(error, Amount::ZERO).await
+        self.fail(error, Cause::Refused).await
     }
 
     pub fn download(&self, body: Answer, upload: Arc<Progress>) -> Download {
-        let Self { gate, price, .. } = self;
-        let copy = gate.config.store_answers.then(|| gate.answer_copies.spool());
+        let Self { gate, price, funds } = self;
+        let copy = gate
+            .config
+            .store_answers
+            .then(|| AnswerCopy::new(gate.clone(), funds.running.signer()));
         Download::new(body, gate.download_spools.spool(), copy, upload, price.earned_at_first_byte)
     }
 
@@ -154,10 +187,16 @@ impl PricedRequest {
         let length = download.length();
         // With no body, or a short one, the head is among the last bytes.
         if let Some(body) = download.short_body() {
-            let is_refundable = !download.is_owed_whole();
             return self
-                .sell(WholeAnswer { body, ..answer }, cost, is_refundable.then_some(caller))
+                .sell(
+                    WholeAnswer { body, ..answer },
+                    download.ending(Cause::Answered, cost),
+                    Some(caller),
+                )
                 .await;
+        }
+        if !download.make_room().await {
+            return self.refuse_for_room().await;
         }
         // Most of this answer will leave before its charge, so it does not begin in an outage.
         if self.funds.running.has_shared_store()
@@ -182,14 +221,11 @@ impl PricedRequest {
         served
     }
 
-    /// With no `caller`, the charge stands whether or not the answer can leave.
-    async fn sell(self, answer: WholeAnswer, cost: Amount, caller: Option<Caller>) -> Served {
-        match self.charge(cost, Some(&answer)).await {
+    async fn sell(self, answer: WholeAnswer, ending: Ending, caller: Option<Caller>) -> Served {
+        match self.charge(ending.charge().amount(), Some(&answer)).await {
             Ok(Charged { amount, standing, delivery }) => {
-                match caller.is_some_and(|it| it.has_hung_up()) {
-                    true => delivery.break_off(Amount::ZERO),
-                    false => delivery.confirm(),
-                }
+                let has_hung_up = caller.is_some_and(|it| it.has_hung_up());
+                delivery.settle(if has_hung_up { ending.after_hang_up() } else { ending }.charge());
                 answer.into_served(amount).with_standing(standing)
             }
             Err(served) => served,
@@ -204,15 +240,16 @@ impl PricedRequest {
         mut download: Download,
         payer: pieces::Sender,
     ) {
-        let is_earned = download.send_all_but_the_end(&payer, self.gate.upstream.patience).await;
+        let ending = download.send_all_but_the_end(&payer, cost, self.gate.upstream.patience).await;
         let answer = download.take_copy().map(|body| WholeAnswer { body, ..head });
-        let cost = if is_earned { cost } else { Amount::ZERO };
+        let (charge, if_gone) = (ending.charge(), ending.after_hang_up().charge());
+        let cost = charge.before_refund(cost);
+        let is_earned = charge.amount() == ending.price;
         let released = self.funds.running.released();
-        let is_ahead =
-            is_earned && download.has_released() && self.funds.running.has_shared_store();
-        let share = download.released_share(cost);
-        let owed_anyway = if is_ahead { share } else { Amount::ZERO };
-        let mut charging = pin!(self.charge(cost, answer.as_ref()));
+        let is_shared = download.has_released() && self.funds.running.has_shared_store();
+        let is_ahead = is_earned && is_shared;
+        let owed_anyway = if is_shared { if_gone.amount() } else { Amount::ZERO };
+        let mut charging = pin!(async move { self.charge(cost, answer.as_ref()).await });
         let charged = match timeout(MAX_STORE_DELAY, &mut charging).await {
             Ok(charged) => charged,
             // To keep the end back for a whole outage would only spoil an answer that has all but left.
@@ -228,8 +265,8 @@ impl PricedRequest {
             }
         };
         match charged {
-            Ok(it) if payer.is_closed() => it.delivery.break_off(share),
-            Ok(it) => it.delivery.confirm(),
+            Ok(it) if payer.is_closed() => it.delivery.settle(if_gone),
+            Ok(it) => it.delivery.settle(charge),
             // Another instance has closed the call while this one was cut off.
             Err(_) if is_ahead && !payer.is_closed() => released.raise_to(cost),
             Err(_) => return released.raise_to(owed_anyway),
@@ -239,9 +276,10 @@ impl PricedRequest {
         }
     }
 
-    pub async fn fail(self, error: Response, cost: Amount) -> Served {
-        let answer = WholeAnswer { bill: self.bill(cost), ..WholeAnswer::of_error(error).await };
-        self.sell(answer, cost, None).await
+    pub async fn fail(self, error: Response, cause: Cause) -> Served {
+        let ending = Ending::new(cause, self.price.amount);
+        let bill = self.bill(ending.charge().amount());
+        self.sell(WholeAnswer { bill, ..WholeAnswer::of_error(error).await }, ending, None).await
     }
 
     async fn charge(self, cost: Amount, answer: Option<&WholeAnswer>) -> Result<Charged, Served> {

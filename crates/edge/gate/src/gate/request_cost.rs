@@ -13,7 +13,7 @@ use super::{
     routes::{Price, RequestPrice},
     upstream::Silence,
 };
-use crate::billing::Money;
+use crate::billing::{BadCost, Cause, Ending, Money};
 
 impl Gate {
     /// What an answer costs if it does not break off. It removes the header that names the cost,
@@ -32,11 +32,16 @@ impl Gate {
             self.upstream.hide_own_address(answer.headers_mut());
         }
         let did_no_work = is_redirect || answer.status().as_u16() >= 400;
-        let cost = match named {
-            Some(cost) => read_cost(&cost, price).min(price.amount),
-            None if did_no_work => Amount::ZERO,
-            None => price.amount,
+        let ending = match named.map(|value| read_cost(&value, price)) {
+            Some(Some(cost)) => Ending::new(Cause::Answered, cost.min(price.amount)),
+            Some(None) => {
+                *outcome = Err(Silence::UnknownUnit);
+                return Amount::ZERO;
+            }
+            None if did_no_work => Ending::new(Cause::Refused, price.amount),
+            None => Ending::new(Cause::Answered, price.amount),
         };
+        let cost = ending.charge().amount();
         // All that a redirect says is in its head.
         let may_be_cut = answer.body().is_unframed() && !answer.status().is_redirection();
         if may_be_cut
@@ -121,11 +126,21 @@ fn resolve(base: &str, relative: &str) -> String {
 }
 
 /// A cost that cannot be read is the provider's mistake, so the payer is charged nothing.
-fn read_cost(value: &HeaderValue, price: &RequestPrice) -> Amount {
-    let read = |text| Money::of_cost(text, price.cost_unit, price.amount);
-    let Some(Money(cost)) = value.to_str().ok().and_then(read) else {
-        tracing::warn!(?value, "the API's `cost_header` is not a cost, so the request is free");
-        return Amount::ZERO;
-    };
-    cost
+/// One whose unit is unknown gives `None`.
+fn read_cost(value: &HeaderValue, price: &RequestPrice) -> Option<Amount> {
+    match Money::of_cost(value.to_str().unwrap_or_default(), price.cost_unit, price.amount) {
+        Ok(Money(cost)) => Some(cost),
+        Err(BadCost::Unreadable) => {
+            tracing::warn!(?value, "the API's `cost_header` is not a cost, so the request is free");
+            Some(Amount::ZERO)
+        }
+        Err(BadCost::UnknownUnit) => {
+            tracing::warn!(
+                ?value,
+                "the API's `cost_header` could mean dollars or units, so its answer was not sold: \
+                 give the route `cost_unit = \"dollars\"` or `cost_unit = \"units\"`"
+            );
+            None
+        }
+    }
 }

@@ -162,6 +162,22 @@ impl Routes {
         }))
     }
 
+    /// The methods that have another route at this path than `own`, and may cost more there.
+    pub fn dearer_methods(&self, own: &Route, path: &str) -> Vec<&'static str> {
+        let is_dearer = |other: &Route| match (&other.price, &own.price) {
+            _ if std::ptr::eq(own, other) => false,
+            (Price::Free(_), _) => false,
+            (Price::PerRequest(theirs), Price::PerRequest(ours)) => theirs.amount > ours.amount,
+            _ => true,
+        };
+        let segments = segments(path).unwrap_or_default();
+        if !self.0.iter().any(|it| it.matches_path(&segments) && is_dearer(it)) {
+            return Vec::new();
+        }
+        let route = |method: &str| self.find(&method.parse().ok()?, path).ok()?;
+        METHODS.split(' ').filter(|it| route(it).is_some_and(is_dearer)).collect()
+    }
+
     /// Whether the query has a `_method` that names another priced route. Some frameworks obey that
     /// parameter, and PHP takes a dot in a name for an underscore.
     pub fn is_overridden(&self, method: &Method, target: &hyper::Uri) -> bool {
@@ -195,6 +211,7 @@ impl RouteConfig {
         let cost_header = self.cost_header.as_ref().map(|name| name.parse());
         let cost_header =
             cost_header.transpose().context("`cost_header` is not a header's name")?;
+        let is_litellms = cost_header.as_ref().is_some_and(|it| it == "x-litellm-response-cost");
         let price = match (self.per_request, self.most, self.format) {
             (Some(Money(Amount::ZERO)), None, None) if server.is_some() && self.path == MODELS => {
                 Price::Free(Free::ServersModelList)
@@ -207,7 +224,7 @@ impl RouteConfig {
                 Price::PerRequest(RequestPrice {
                     amount,
                     cost_header,
-                    cost_unit: self.cost_unit,
+                    cost_unit: self.cost_unit.or(is_litellms.then_some(CostUnit::Dollars)),
                     earned_at_first_byte: self.earned_at_first_byte,
                     allow_unframed: self.allow_unframed,
                 })

@@ -64,9 +64,8 @@ impl Spool {
         self.pieces.pop_front().map(BytesMut::freeze)
     }
 
-    /// All of its bytes, if they are in one piece.
-    pub fn only_piece(&self) -> Option<&[u8]> {
-        self.pieces.front().filter(|_| self.pieces.len() == 1).map(|piece| &piece[..])
+    pub fn to_vec(&self) -> Vec<u8> {
+        Vec::from_iter(self.pieces.iter().map(|piece| &piece[..])).concat()
     }
 
     pub fn pieces(&self) -> usize {

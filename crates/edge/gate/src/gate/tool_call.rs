@@ -10,6 +10,7 @@ use hyper::{
 };
 use meterline_orders::Item;
 use meterline_protocol::{AccountId, Amount};
+use tokio::time::Instant;
 
 use super::{
     Gate, busy,
@@ -31,7 +32,7 @@ use super::{
     whole_answer::WholeAnswer,
 };
 use crate::{
-    billing::{AnswerReader, Message, RpcError, ToolPrices, dollars},
+    billing::{AnswerReader, Cause, Ending, Message, RpcError, ToolPrices, dollars},
     http::{self, RequestBody, Response},
 };
 
@@ -60,16 +61,14 @@ impl Gate {
                 return Err(response);
             }
             let mut message = message?;
-            let Some(body) = message.body.take() else {
-                return Err(http::typed(StatusCode::ACCEPTED, "application/json", ""));
-            };
+            let body = std::mem::take(&mut message.body);
             if message.price == Amount::ZERO {
-                let session = head.headers.get(SESSION);
-                let alias = message.cancelled.and_then(|id| self.aliases.cancel(session, &id));
-                let body = alias.map_or(body, |alias| Message::cancellation_of(&alias));
-                return Err(passed_on(
-                    self.send_message(head.clone(), path, body.into(), None).await,
-                ));
+                return Err(match &message.cancelled {
+                    Some(id) => self.cancel_call(head.clone(), path, id, body).await,
+                    None => {
+                        passed_on(self.send_message(head.clone(), path, body.into(), None).await)
+                    }
+                });
             }
             let offer = catalogs.fixed_offer(&head, message.price, |earlier| match earlier {
                 Price::PerTool(prices) => prices.price(&message.method, &message.name),
@@ -91,7 +90,8 @@ impl Gate {
             Ok(admitted) => admitted,
             Err(response) => return response,
         };
-        let alias = self.aliases.add(head.headers.get(SESSION), &message.id);
+        let ticket = self.tickets.ticket(funds.running.signer(), funds.running.id());
+        let alias = self.aliases.add(head.headers.get(SESSION), &message.id, &ticket);
         Message::insert_id(&mut body, &alias.text.as_str().into());
         let place = self.open_requests.take(paid.report.signer).filter(|_| paid.has_place());
         let room = place.zip(self.hold_prompt(body));
@@ -113,16 +113,18 @@ impl Gate {
     }
 
     /// Passes on a request that listens to a session, ends it, or asks about CORS.
-    async fn serve_session(&self, head: Parts, path: &str) -> Response {
+    async fn serve_session(self: &Arc<Self>, head: Parts, path: &str) -> Response {
         if !matches!(head.method, Method::GET | Method::DELETE | Method::OPTIONS) {
             let message = "an MCP endpoint takes POST, GET and DELETE";
             return http::error(StatusCode::METHOD_NOT_ALLOWED, "no_route", message);
         }
-        if let (&Method::DELETE, Some(session)) = (&head.method, head.headers.get(SESSION)) {
-            self.aliases.end_session(session);
+        if head.method == Method::DELETE {
+            return self.end_session(head, path).await;
         }
         let answer = self.send_message(head, path, Bytes::new(), None).await;
-        let restore = |body: Answer| body.restore_ids(IdRestorer::default());
+        let gate = self.clone();
+        let restorer = IdRestorer::reporting(Box::new(move |ticket| gate.charge_resumed(ticket)));
+        let restore = |body: Answer| body.restore_ids(restorer);
         let mut response = passed_on(answer.map(|answer| answer.map(restore)));
         // A stream that is resumed has a paid call's result.
         make_private(response.headers_mut());
@@ -176,8 +178,14 @@ impl PricedRequest {
         self.funds.running.begin();
         let (has_free_errors, answer) = (message.has_free_errors, AnswerReader::default());
         let request = (head.clone(), path.to_owned());
-        let mut call =
-            Box::new(ToolCall { gate: gate.clone(), request, alias, has_free_errors, answer });
+        let mut call = Box::new(ToolCall {
+            gate: gate.clone(),
+            request,
+            alias: alias.into(),
+            looked_at: Instant::now(),
+            has_free_errors,
+            answer,
+        });
         let answer = gate.send_message(head, path, body, Some(self.funds.payer)).await;
         let (mut head, body) = match answer {
             Ok(answer) => answer.into_parts(),
@@ -187,11 +195,13 @@ impl PricedRequest {
         let mut download = self.download(body, Progress::of_whole_body());
         let is_encoded =
             head.headers.get(header::CONTENT_ENCODING).is_some_and(|it| it != "identity");
-        let is_charged = if head.status == StatusCode::INTERNAL_SERVER_ERROR {
+        let cause = if head.status == StatusCode::INTERNAL_SERVER_ERROR {
             // Servers also answer so when a call's session is ended while it runs.
-            call.is_charged(Stop::Ended).await
-        } else if is_encoded || !head.status.is_success() {
-            head.status.is_success()
+            call.cause(Stop::Ended).await
+        } else if !head.status.is_success() {
+            Cause::Refused
+        } else if is_encoded {
+            Cause::Answered
         } else {
             let kind =
                 head.headers.get(header::CONTENT_TYPE).map(|it| it.as_bytes().to_ascii_lowercase());
@@ -200,47 +210,42 @@ impl PricedRequest {
             // The answer ends with its response, whatever follows that.
             head.headers.remove(header::CONTENT_LENGTH);
             match download.read_first_message(call, gate.upstream.patience).await {
-                (_, None) => true,
-                (call, Some(Stop::Ended)) if call.is_charged(Stop::Ended).await => true,
-                (call, Some(Stop::Ended)) if call.answer.response.is_some() => false,
-                (_, Some(Stop::Ended)) => {
-                    return self.send_failure(message, Silence::Failed, false).await;
-                }
+                (_, None | Some(Stop::NoRoom)) => Cause::Answered,
+                (call, Some(Stop::Ended)) => match call.cause(Stop::Ended).await {
+                    Cause::Failed => {
+                        return self.send_failure(message, Silence::Failed, Cause::Failed).await;
+                    }
+                    cause => cause,
+                },
                 (call, Some(Stop::TimedOut)) => {
                     return self.fail_tool(message, call, Silence::TimedOut).await;
                 }
                 (call, Some(_)) => return self.fail_tool(message, call, Silence::Failed).await,
             }
         };
-        let cost = if is_charged { price } else { Amount::ZERO };
+        let cost = Ending::new(cause, price).charge().amount();
         self.deliver(WholeAnswer::new(head, Bytes::new()), cost, download, place, caller).await
     }
 
     async fn fail_tool(self, message: &Message, call: &ToolCall, silence: Silence) -> Served {
         let stop = if silence.is_timeout() { Stop::TimedOut } else { Stop::BrokeOff };
-        let is_charged = call.is_charged(stop).await;
-        if silence.is_timeout() {
-            call.cancel().await;
-        }
-        self.send_failure(message, silence, is_charged).await
+        self.send_failure(message, silence, call.cause(stop).await).await
     }
 
-    async fn send_failure(self, message: &Message, silence: Silence, is_charged: bool) -> Served {
+    async fn send_failure(self, message: &Message, silence: Silence, cause: Cause) -> Served {
         let (status, code, what) = match silence.is_timeout() {
             true => {
                 (StatusCode::GATEWAY_TIMEOUT, "upstream_timeout", "the tool did not answer in time")
             }
             false => (StatusCode::BAD_GATEWAY, "upstream_failed", "the MCP server did not answer"),
         };
-        let (cost, outcome) = match is_charged {
-            true => {
-                (self.price.amount, "the call was cancelled or its session ended, so it is charged")
-            }
-            false => (Amount::ZERO, "the payment is now credit"),
+        let outcome = match cause {
+            Cause::Spoiled => "the call was cancelled or its session ended, so it is charged",
+            _ => "the payment is now credit",
         };
         let why = &format!("{what}; {outcome}");
         let error = RpcError::new(message.id.clone(), code, why).to_json();
-        self.fail(http::json(status, &error), cost).await
+        self.fail(http::json(status, &error), cause).await
     }
 }
 

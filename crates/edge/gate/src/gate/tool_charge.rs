@@ -1,27 +1,29 @@
-//! Decides whether a call of a tool is charged, as the table in `docs/mcp.md` has it.
-//!
-//! A call with no response is free, unless its payer brought that about or can still fetch one. It may
-//! have had the tool's effect or its progress by then.
+//! Finds out why a call of a tool ended, which decides its charge.
 
 use std::{sync::Arc, time::Duration};
 
 use hyper::{StatusCode, header::HeaderValue, http::request::Parts};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{Gate, call_alias::Alias, headers::remove_if, tool_call::SESSION};
-use crate::billing::{AnswerReader, Message, Said};
+use super::{Gate, call_alias::Alias, headers::remove_if, tool_stops::Stopping};
+use crate::billing::{AnswerReader, Cause, Message, Said};
 
 /// A server that is stopping may end its streams just before it closes its port.
 const TIME_TO_STOP: Duration = Duration::from_millis(500);
 /// How long a server has for a message of the gateway's own.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// How often a call asks a shared store whether it was cancelled at another instance.
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+
 /// A paid call that has been sent to its server.
 pub struct ToolCall {
     pub gate: Arc<Gate>,
     /// Its request's head, and the route's spelling of the path.
     pub request: (Parts, String),
-    pub alias: Alias,
+    pub alias: Arc<Alias>,
+    /// When it last looked for a cancellation at another instance.
+    pub looked_at: Instant,
     pub has_free_errors: bool,
     pub answer: AnswerReader,
 }
@@ -35,56 +37,87 @@ pub enum Stop {
     TimedOut,
     /// Its payer has hung up, and the server works on.
     HungUp,
+    /// The gateway cannot keep the answer.
+    NoRoom,
 }
 
 impl ToolCall {
-    pub async fn is_charged(&self, stop: Stop) -> bool {
-        let AnswerReader { interim, response, is_resumable, .. } = self.answer;
-        match response {
-            Some(Said::Refusal) => interim > 0,
-            Some(Said::ToolError) => interim > 0 || !self.has_free_errors,
-            Some(_) => true,
-            None if stop == Stop::HungUp || self.alias.is_given_up() => true,
-            None => {
-                // The payer of a call that timed out was given no event to resume from.
-                let may_resume =
-                    is_resumable && stop != Stop::TimedOut && (stop == Stop::Ended || interim > 0);
-                let may_be_ended_elsewhere = stop != Stop::BrokeOff
-                    && self.request.0.headers.contains_key(SESSION)
-                    && self.gate.instance.keeper.orders().is_shared();
-                (may_resume || may_be_ended_elsewhere)
-                    && match self.ping().await {
-                        // It may have fetched the response meanwhile, and left.
-                        _ if self.alias.is_given_up() => true,
-                        Some(StatusCode::NOT_FOUND) => may_be_ended_elsewhere,
-                        status => may_resume && status.is_some_and(|it| !it.is_server_error()),
-                    }
-            }
+    pub fn receive(&mut self, bytes: &[u8]) {
+        let before = self.answer.interim;
+        self.answer.push(bytes);
+        if self.answer.interim == before {
+            return;
+        }
+        self.alias.note_life();
+        if self.looked_at.elapsed() >= LOOK_INTERVAL && !self.alias.is_stopped() {
+            self.looked_at = Instant::now();
+            let (gate, alias, request) =
+                (self.gate.clone(), self.alias.clone(), self.request.clone());
+            tokio::spawn(async move {
+                if gate.was_stopped_elsewhere(&alias, Stopping::Call).await {
+                    alias.note_stop();
+                    cancel(&gate, request, &alias).await;
+                }
+            });
         }
     }
 
-    /// Tells the server to stop work that nobody will pay for.
-    pub async fn cancel(&self) {
-        self.send("notifications/cancelled", Message::cancellation_of(&self.alias.text)).await;
+    /// It also tells the server to stop a call that has timed out.
+    pub async fn cause(&self, stop: Stop) -> Cause {
+        let AnswerReader { interim, response, is_resumable, has_asked, .. } = self.answer;
+        match response {
+            Some(Said::Refusal) if interim == 0 => Cause::Refused,
+            Some(Said::ToolError) if interim == 0 && self.has_free_errors => Cause::Refused,
+            Some(_) => Cause::Answered,
+            // The tool may have had its effect.
+            None if stop == Stop::HungUp || self.alias.is_stopped() => Cause::Spoiled,
+            None if stop == Stop::TimedOut => {
+                cancel(&self.gate, self.request.clone(), &self.alias).await;
+                if has_asked { Cause::InDoubt } else { self.cause_of_failure().await }
+            }
+            None if is_resumable && (stop == Stop::Ended || interim > 0) && self.is_up().await => {
+                Cause::Answered
+            }
+            None => self.cause_of_failure().await,
+        }
     }
 
-    /// A server that is up answers 404 once the call's session has been ended.
-    async fn ping(&self) -> Option<StatusCode> {
+    async fn cause_of_failure(&self) -> Cause {
+        let was_ended = self.gate.was_stopped_elsewhere(&self.alias, Stopping::Session).await;
+        // A server that cannot be reached has heard of no end either.
+        if was_ended && self.ping().await.is_some_and(|it| !it.is_server_error()) {
+            Cause::Spoiled
+        } else {
+            Cause::Failed
+        }
+    }
+
+    /// Whether the server still has the call's session, in which a client can resume its stream.
+    async fn is_up(&self) -> bool {
         sleep(TIME_TO_STOP).await;
+        self.ping().await.is_some_and(|it| it != StatusCode::NOT_FOUND && !it.is_server_error())
+    }
+
+    async fn ping(&self) -> Option<StatusCode> {
         let id = format!("{}-ping", self.alias.text);
         let ping = serde_json::json!({"jsonrpc": "2.0", "id": id, "method": "ping"});
-        self.send("ping", ping.to_string().into()).await
+        send(&self.gate, self.request.clone(), "ping", ping.to_string().into()).await
     }
+}
 
-    /// Sends a message in the call's session.
-    async fn send(&self, method: &'static str, body: Vec<u8>) -> Option<StatusCode> {
-        let (mut head, path) = self.request.clone();
-        remove_if(&mut head.headers, |name| name == "mcp-name" || name.starts_with("mcp-param-"));
-        head.headers.insert("mcp-method", HeaderValue::from_static(method));
-        let sent = timeout(
-            REPLY_TIMEOUT,
-            Box::pin(self.gate.send_message(head, &path, body.into(), None)),
-        );
-        Some(sent.await.ok()?.ok()?.status())
-    }
+async fn cancel(gate: &Gate, request: (Parts, String), alias: &Alias) {
+    send(gate, request, "notifications/cancelled", Message::cancellation_of(&alias.text)).await;
+}
+
+/// Sends a message in the session of a call's request.
+async fn send(
+    gate: &Gate,
+    (mut head, path): (Parts, String),
+    method: &'static str,
+    body: Vec<u8>,
+) -> Option<StatusCode> {
+    remove_if(&mut head.headers, |name| name == "mcp-name" || name.starts_with("mcp-param-"));
+    head.headers.insert("mcp-method", HeaderValue::from_static(method));
+    let sent = timeout(REPLY_TIMEOUT, Box::pin(gate.send_message(head, &path, body.into(), None)));
+    Some(sent.await.ok()?.ok()?.status())
 }

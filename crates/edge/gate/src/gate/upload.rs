@@ -15,10 +15,7 @@ use hyper::body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use super::{
-    framing::may_hold_request,
-    spool::{PIECE_BYTES, Spool},
-};
+use super::{framing::may_hold_request, spool::Spool};
 use crate::http::{End, RequestBody, Stall};
 
 /// A payer that is this far behind the least rate of a [`Stall`] may be why the API gave up.
@@ -71,17 +68,16 @@ impl Upload {
         pending().await
     }
 
-    /// Waits for the rest of a body that is declared to be short, unless its payer stalls.
-    pub async fn await_short_body(&mut self) {
-        if self.size_hint().exact().is_some_and(|size| size <= PIECE_BYTES as u64) {
+    /// Waits for the rest of a body that is declared to have at `most` this size, unless its payer stalls.
+    pub async fn await_body_of(&mut self, most: usize) {
+        if self.size_hint().exact().is_some_and(|size| size <= most as u64) {
             let _ = timeout(MAX_STALL, self.fill_spool()).await;
         }
     }
 
     /// Whether all of it is here, and no part of it could be taken for a request.
     pub fn holds_no_request(&self) -> bool {
-        self.progress.end.get() == Some(&End::Whole)
-            && self.ahead.only_piece().is_some_and(|body| !may_hold_request(body))
+        self.progress.end.get() == Some(&End::Whole) && !may_hold_request(&self.ahead.to_vec())
     }
 
     async fn fill_spool(&mut self) {

@@ -20,7 +20,9 @@ use super::{
     base_url::BaseUrl,
     customers::Customer,
     headers::{strip_account, strip_ambiguous, strip_hop},
+    key_mask::KeyMask,
     lines::{Answer, Lines, Reuse},
+    method_guard,
 };
 use crate::{
     billing::Model,
@@ -51,6 +53,12 @@ pub enum Silence {
     Failed,
     /// Its answer's end could not be told from a crash.
     Unframed,
+    /// Its answer's cost could be in dollars or in units.
+    UnknownUnit,
+    /// It was not asked, since its last answers to this payer could not be sold.
+    Paused,
+    /// The request's body named a dearer method, so it was broken off.
+    Overridden,
 }
 
 pub fn connector(
@@ -186,14 +194,19 @@ impl Upstream {
         holds_no_request: bool,
     ) -> Result<hyper::Response<Answer>, Silence> {
         strip_ambiguous(request.headers_mut());
-        let is_safe = self.drains_bodies || request.body().is_end_stream();
-        let reuse = match (is_safe, holds_no_request) {
-            (true, _) => Reuse::Allowed,
-            (false, true) => Reuse::Avoided,
-            (false, false) => Reuse::Forbidden,
+        let alarm = method_guard::guard(&mut request);
+        let check =
+            || alarm.as_ref().and_then(|it| it.get()).map_or(Ok(()), |()| Err(Silence::Overridden));
+        check()?;
+        let reuse = match (holds_no_request, self.drains_bodies) {
+            _ if request.body().is_end_stream() => Reuse::Allowed,
+            (true, true) => Reuse::Allowed,
+            (true, false) => Reuse::Avoided,
+            (false, _) => Reuse::Forbidden,
         };
         let target = self.base.target(request.uri());
-        self.send(request, &target, payer, reuse).await
+        let answer = self.send(request, &target, payer, reuse).await;
+        check().and(answer)
     }
 
     async fn send(
@@ -217,6 +230,10 @@ impl Upstream {
             headers.remove(name);
         }
         headers.extend(self.headers.clone());
+        let mask = KeyMask::new(&self.base.keys);
+        if mask.is_some() {
+            headers.insert(header::ACCEPT_ENCODING, HeaderValue::from_static("identity"));
+        }
         let text = |payer: AccountId| payer.to_string().try_into().expect("digits and a slash");
         headers.extend(payer.map(|payer| (PAYER, text(payer))));
         headers.extend(customer.map(|Customer(name)| (CUSTOMER, name)));
@@ -234,6 +251,13 @@ impl Upstream {
             response.body_mut().discard();
             response.headers_mut().remove(header::CONTENT_LENGTH);
             response.headers_mut().remove(header::CONTENT_ENCODING);
+        }
+        if let Some(mut mask) = mask {
+            for value in response.headers_mut().values_mut() {
+                let masked = HeaderValue::from_maybe_shared(mask.apply(value.as_bytes(), true));
+                *value = masked.expect("a header may have stars");
+            }
+            response.body_mut().mask_keys(mask);
         }
         *response.version_mut() = Version::HTTP_11;
         Ok(response)
@@ -255,11 +279,19 @@ impl From<Silence> for Response {
     fn from(silence: Silence) -> Self {
         let (status, code) = match silence {
             Silence::TargetTooLong => (StatusCode::URI_TOO_LONG, "upstream_failed"),
+            Silence::Overridden => (StatusCode::BAD_REQUEST, "ambiguous_path"),
             Silence::TimedOut => (StatusCode::GATEWAY_TIMEOUT, "upstream_timeout"),
-            Silence::Failed | Silence::Unframed => (StatusCode::BAD_GATEWAY, "upstream_failed"),
+            _ => (StatusCode::BAD_GATEWAY, "upstream_failed"),
         };
         let why = match silence {
             Silence::Unframed => "the API's answer had no length, so it could have been cut short",
+            Silence::Overridden => {
+                "another method costs more at this path, so the body may not name it in `_method`, or be compressed"
+            }
+            Silence::UnknownUnit => "the API named a cost with no unit",
+            Silence::Paused => {
+                "the API's last answers could not be sold, so it is asked once a minute"
+            }
             _ => "the API did not answer",
         };
         http::error(status, code, &format!("{why}; any payment is now credit"))

@@ -18,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 use meterline_client::Client;
 use meterline_host::Os;
 use meterline_keeper::{Keeper, Location, Policy, refunds::RefundPolicy};
-use meterline_orders::{Order, Purpose, Token};
+use meterline_orders::{Order, Purpose, RETENTION_MS, Token};
 use meterline_payments::{Accepted, Outcome, Processor, Refused};
 use meterline_protocol::{Amount, HubId, LedgerId, SecretKey, ledger::BLOCK_INTERVAL};
 use parking_lot::Mutex;
@@ -167,9 +167,20 @@ impl Instance {
         let (signer, voucher, call) = (*signer, *voucher, order.call);
         let asks_for_balance = order.asks_for_balance();
         let is_later_order = order.seq > 1 && !order.is_inquiry();
-        let Outcome { result, standing, now_ms, ended, mut receipt, store_time } =
+        let is_inquiry = order.is_inquiry();
+        let Outcome { mut result, mut standing, now_ms, mut ended, mut receipt, store_time } =
             self.processor.take(order, purpose, token).await;
         self.metrics.latency.observe(began.elapsed().as_secs_f64());
+        if is_inquiry
+            && result.is_ok()
+            && now_ms.is_some_and(|now| call.unix_ms() + RETENTION_MS < now)
+        {
+            result = Err(Refused::Expired);
+        }
+        // Anyone may have found a used header in a log.
+        if matches!(result, Err(Refused::Replay | Refused::Expired)) {
+            (standing, ended) = (None, Vec::new());
+        }
         if receipt.is_some() {
             self.metrics.payments.count("paid");
             self.verifier.remember(signer);

@@ -12,10 +12,12 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::try_join_all;
 use meterline_host::memory;
-use meterline_orders::CallId;
+use meterline_orders::{CallId, Standing};
 use meterline_payments::{Processor, Unavailable, Unconfirmed};
 use meterline_protocol::{Amount, PublicKey};
 use parking_lot::Mutex;
+
+use crate::billing::Charge;
 
 /// No slot crosses a page, so a kill cannot leave one half written.
 const SLOT_BYTES: usize = 64;
@@ -150,9 +152,15 @@ impl Delivery {
         charge.confirm_then(|| drop(entry));
     }
 
-    /// The payer's connection has ended. Unless a retry can fetch the answer, it costs only `released`.
-    pub fn break_off(self, released: Amount) {
+    /// Confirms the charge, or has it lowered unless a retry can fetch the answer.
+    pub fn settle(self, decided: Charge) {
+        let Charge::RefundedTo(part) = decided else { return self.confirm() };
         let Self { entry, charge } = self;
-        charge.break_off_then(released, || drop(entry));
+        charge.break_off_then(part, || drop(entry));
+    }
+
+    /// Has the charge lowered to `part`, and gives what the store has made of that.
+    pub async fn refund_to(self, part: Amount) -> Result<(Amount, Standing), Unavailable> {
+        self.charge.break_off(part).await
     }
 }

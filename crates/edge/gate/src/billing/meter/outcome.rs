@@ -58,22 +58,40 @@ impl Meter {
         self.call.price(Usage { output: output as u64, ..usage }).min(self.released_cost())
     }
 
+    /// What the released events are worth to a payer that has left. The rest of the text holds at most
+    /// a token in each byte, so any further ones are hidden reasoning that the first part has used.
+    pub fn worth_if_left(&self) -> Amount {
+        let (usage, unsent) = (self.outcome().usage, self.received_text - self.released.text);
+        let output = usage.output.saturating_sub(unsent).max(self.released.least_output);
+        let least = match self.has_released_text() {
+            true => self.call.price(Usage { output, ..usage }).min(self.released_cost()),
+            false => Amount::ZERO,
+        };
+        self.released_share().max(least)
+    }
+
+    /// A server's failure costs its payer nothing, so this counts only the tokens that the text proves.
     fn estimate(&self, unreported_text: u64) -> Usage {
         if self.call.model.earned_at_first_byte && unreported_text > 0 {
             return self.worst_usage(self.released.arrived);
         }
-        let Call { text_bytes, quote, .. } = self.call;
-        let input = (text_bytes / BYTES_PER_TOKEN).min(quote.input_bound);
+        let Call { text_bytes, least_input, quote, .. } = self.call;
         let known = self.report.map(|report| report.usage).or(self.known_input);
-        // The whole prompt may have been cached. A payer that has had the server stopped gets no such doubt.
-        let is_payers_doing = self.is_counted && self.is_abandoned;
         let [fresh, cached, ..] = self.call.model.rates();
-        let usage = known.unwrap_or(if cached < fresh && !is_payers_doing {
-            Usage { cached: input, ..Usage::default() }
+        let usage = known.unwrap_or(if self.is_counted && self.is_abandoned {
+            // Nothing was released, so this is only the work to write off.
+            Usage { input: text_bytes / BYTES_PER_TOKEN, ..Usage::default() }
+        } else if cached < fresh {
+            Usage { cached: least_input, ..Usage::default() }
         } else {
-            Usage { input, ..Usage::default() }
+            Usage { input: least_input, ..Usage::default() }
         });
-        let output = usage.output.saturating_add(unreported_text / BYTES_PER_TOKEN);
-        Usage { output: output.min(quote.output_bound), ..usage }
+        let reported = self.report.map_or(0, |report| report.least_output);
+        let output =
+            usage.output.saturating_add(self.released.least_output.saturating_sub(reported));
+        Usage {
+            output: output.min(quote.output_bound),
+            ..known.unwrap_or(self.call.bounded(usage))
+        }
     }
 }

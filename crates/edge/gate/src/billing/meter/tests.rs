@@ -167,29 +167,23 @@ fn the_reader_gets_only_the_usage_that_it_asked_for() {
 #[test]
 fn a_stream_that_fails_is_charged_its_last_report_or_an_estimate_of_what_was_released() {
     use Basis::{Estimated, Reported};
-    let words = sse(text(&"word".repeat(30)));
+    let words = sse(text(&" international".repeat(30)));
     let error = sse(json!({"error": {"message": "out of memory"}}));
     let firm = "earned_at_first_byte=true\ntokens_per_s=100";
     // The server, the model's settings, the stream, the funds, and the outcome.
     let cases = [
         (Server::Generic, "", sse(text("")), u64::MAX, (Basis::None, [0; 4])),
         (Server::Generic, "", words.clone(), 0, (Basis::None, [0; 4])),
-        (Server::Generic, "", words.clone(), u64::MAX, (Estimated, [0, 25, 0, 30])),
-        (
-            Server::Generic,
-            "",
-            words.clone() + &sse("[DONE]"),
-            u64::MAX,
-            (Estimated, [0, 25, 0, 30]),
-        ),
+        (Server::Generic, "", words.clone(), u64::MAX, (Estimated, [0, 0, 0, 30])),
+        (Server::Generic, "", words.clone() + &sse("[DONE]"), u64::MAX, (Estimated, [0, 0, 0, 30])),
         (
             Server::Generic,
             "",
             words.clone() + &error + &words,
             u64::MAX,
-            (Estimated, [0, 25, 0, 30]),
+            (Estimated, [0, 0, 0, 30]),
         ),
-        (Server::Generic, "", words.repeat(99), u64::MAX, (Estimated, [0, 25, 0, 1000])),
+        (Server::Generic, "", words.repeat(99), u64::MAX, (Estimated, [0, 0, 0, 1000])),
         (
             Server::Generic,
             "",
@@ -348,5 +342,47 @@ fn a_stream_without_its_last_event_is_whole_if_every_answer_finished_and_is_acco
             (End::Failed(_), None) => {}
             (end, _) => panic!("{events:?} ended with {end:?}"),
         }
+    }
+}
+
+#[test]
+fn a_stream_with_no_report_is_billed_only_for_the_words_of_its_prompt_and_its_text() {
+    let image = json!({"type": "image_url", "image_url": {"url": "a b"}});
+    let parts = json!([{"type": "text", "text": "three internationalized words ..."}, image]);
+    let body =
+        json!({"model": "tiny", "stream": true, "messages": [{"role": "user", "content": parts}]});
+    let call = endpoint(Server::Generic, Format::Chat, "").check(body.to_string().as_bytes());
+    let mut meter = Meter::new(call.unwrap().0);
+    meter.receive((sse(text(" two internationals")) + &sse(text("\n\n"))).as_bytes(), seconds(1));
+    release(&mut meter, u64::MAX);
+    assert_eq!(figures(&meter), (Basis::Estimated, [0, 3, 0, 3]));
+}
+
+#[test]
+fn text_that_comes_faster_than_the_models_speed_waits_for_its_money() {
+    let mut meter = meter(Server::Generic, Format::Chat, "tokens_per_s=1", false);
+    assert_covers(&mut meter, &[(1, text(&"a ".repeat(500)), INPUT_BOUND + 5000)]);
+}
+
+#[test]
+fn a_payer_that_leaves_after_hidden_reasoning_has_had_that_reasoning() {
+    let mut meter = meter(Server::Generic, Format::Chat, "", false);
+    meter.receive(sse(text("a")).as_bytes(), seconds(1));
+    release(&mut meter, u64::MAX);
+    meter.abandon();
+    meter.receive((sse(text("b")).repeat(99) + &sse(only_usage(20, 900))).as_bytes(), seconds(1));
+    assert_eq!(meter.worth_if_left(), Amount(40 + 8010));
+}
+
+#[test]
+fn each_write_to_the_cache_has_the_price_of_its_lifetime() {
+    let split = json!({"ephemeral_5m_input_tokens": 70, "ephemeral_1h_input_tokens": 30});
+    let usage = json!({"input_tokens": 1, "cache_creation_input_tokens": 100, "cache_creation": split, "output_tokens": 1});
+    let start = json!({"type": "message_start", "message": {"usage": usage}});
+    let delta = json!({"type": "message_delta", "usage": {"output_tokens": 5}});
+    for (settings, brief) in [("", 3), ("written_5m=2000000", 2)] {
+        let mut meter = meter(Server::Anthropic, Format::Messages, settings, false);
+        meter.receive((sse(&start) + &sse(&delta)).as_bytes(), seconds(1));
+        assert_eq!(meter.call.price_of(meter.outcome()), Amount(2 + 70 * brief + 30 * 3 + 50));
     }
 }

@@ -21,7 +21,7 @@ pub fn check(
     is_dropped: impl Fn(&Value) -> bool,
 ) -> Result<Option<Box<RawValue>>, BadRequest> {
     let tools = tools.as_array().ok_or_else(invalid)?;
-    let texts: Vec<&RawValue> = serde_json::from_str(text.get()).expect("it is that same list");
+    let texts: Vec<&RawValue> = serde_json::from_str(text.get()).map_err(|_| invalid())?;
     let mut kept = Vec::new();
     for (tool, text) in tools.iter().zip(texts) {
         match check_one(tool) {

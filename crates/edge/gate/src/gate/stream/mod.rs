@@ -15,7 +15,6 @@ use futures_util::{
     future::{BoxFuture, OptionFuture},
 };
 use http_body_util::BodyExt;
-use meterline_orders::Work;
 use meterline_protocol::Amount;
 use parking_lot::Mutex;
 use tokio::{
@@ -30,13 +29,13 @@ use self::{
 };
 use super::{
     Gate, TICK,
-    charge::{Charged, FundedCall, MAX_STORE_DELAY},
+    charge::{FundedCall, MAX_STORE_DELAY},
     fairness::Place,
     lines::Answer,
     model_bill::{bill, with_charge},
 };
 use crate::{
-    billing::{Call, End},
+    billing::{self, Call, Cause, End, Sent},
     failure::Failure,
     http::Body,
     instance::CutOff,
@@ -46,6 +45,9 @@ use crate::{
 /// Proxies cut a response that is silent for about a minute, which would count as a hang-up.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
 const KEEP_ALIVE: &[u8] = b": keep-alive\n\n";
+
+/// How long released tokens wait for a checkpoint, when too few have come to make one due.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Starts a stream whose request went to the server at `began`, and returns the payer's body.
 pub fn start(
@@ -61,7 +63,12 @@ pub fn start(
     let flow = Flow::new(gate.clone(), call, &funds, upstream, began, turn.waker().clone());
     let flow = Arc::new(Mutex::new(flow));
     let (end, body_ended) = oneshot::channel();
-    let stream = Stream { flow: flow.clone(), funds, saving: None };
+    let stream = Stream {
+        flow: flow.clone(),
+        funds,
+        saving: None,
+        last_sent: (Amount::ZERO, Instant::now()),
+    };
     tokio::spawn(async move {
         stream.run(body_ended, cut_off).await;
         gate.metrics.streams.dec();
@@ -77,6 +84,8 @@ struct Stream {
     funds: FundedCall,
     /// The checkpoint that is on its way to the store, and when it is late. It gives `None` if it fails.
     saving: Option<(BoxFuture<'static, Option<Amount>>, Instant)>,
+    /// The newest checkpoint that was sent to the store, and when.
+    last_sent: (Amount, Instant),
 }
 
 impl Stream {
@@ -145,20 +154,47 @@ impl Stream {
 
     /// Saves the cost of what was released, if that is due, or `is_urgent` and anything is unsaved.
     fn save_checkpoint(&mut self, is_urgent: bool) {
-        let Flow { ref meter, checkpoint, is_store_away, .. } = *self.flow.lock();
+        let Flow { ref meter, ref out, checkpoint, is_store_away, .. } = *self.flow.lock();
         let released = meter.released_share().max(checkpoint);
         let is_urgent = is_urgent && (released > checkpoint || is_store_away);
         if (is_urgent || meter.wants_checkpoint(checkpoint)) && self.saving.is_none() {
             let saving = self.funds.running.checkpoint(released);
             let saving = saving.map(move |is_saved| is_saved.then_some(released)).boxed();
             self.saving = Some((saving, Instant::now() + MAX_STORE_DELAY));
+        } else if released > self.last_sent.0
+            && out.is_empty()
+            && self.last_sent.1.elapsed() >= CHECKPOINT_INTERVAL
+        {
+            // The stream does not wait for this one.
+            drop(self.funds.running.checkpoint(released));
+        } else {
+            return;
         }
+        self.last_sent = (released, Instant::now());
     }
 
     async fn charge(mut self) -> Ending {
         let flow = Arc::into_inner(self.flow).expect("the body has let go of it").into_inner();
         let Flow { gate, call, meter, upstream, mut out, stopped, withheld, .. } = flow;
         let model = &call.model.name;
+        let (price, funded) = (call.price_of(meter.outcome()), self.funds.funded());
+        let (cause, worth) = match (withheld, &stopped, meter.end()) {
+            (Some(Withheld::Unpaid), ..) => (Cause::Unpaid, meter.cost_if_withheld()),
+            (Some(Withheld::InOutage), ..) => (Cause::Failed, meter.cost_if_withheld()),
+            (None, Some(_), _) => (Cause::HungUp, meter.worth_if_left()),
+            (None, None, Some(End::Done(_))) => (Cause::Answered, price),
+            (None, None, _) => (Cause::Failed, price),
+        };
+        let charge = billing::Ending {
+            cause,
+            sent: Sent::Tokens(worth),
+            price: price.min(funded),
+            is_funded: price <= funded,
+            is_earned_early: call.model.earned_at_first_byte
+                && meter.has_released_text()
+                && withheld.is_none(),
+        }
+        .charge();
         let mut last_event = match (stopped, meter.end()) {
             (Some(error), _) => Err(error),
             (None, Some(End::Done(last))) => Ok(last.clone()),
@@ -178,18 +214,16 @@ impl Stream {
         // Closing the connection stops the server. After a whole answer it is kept a moment longer, so
         // that the response can end and the connection be reused.
         let _upstream = last_event.is_ok().then_some(upstream);
-        let is_withheld = withheld == Some(Withheld::Unpaid);
-        let limit = if withheld.is_some() { meter.cost_if_withheld() } else { self.funds.funded() };
-        let (mut work, bill) = bill(&call, meter.outcome(), limit, &gate.metrics);
-        if is_withheld && meter.has_running_counts() {
+        let (mut work, bill) = bill(&call, meter.outcome(), charge, &gate.metrics);
+        if cause == Cause::Unpaid && meter.has_running_counts() {
             // No count shows what the server did in a silence, but it was taken to pass the funds.
-            work.written_off = work.written_off.max(self.funds.funded().saturating_sub(work.cost));
+            work.written_off = work.written_off.max(funded.saturating_sub(work.cost));
         }
-        self.funds.running.released().raise_to(meter.released_share().min(work.cost));
-        match self.funds.finish(&gate.instance, Work { is_withheld, ..work }, None).await {
-            Ok(Charged { standing, delivery, .. }) => {
-                delivery.confirm();
-                Note::Bill(Bill { credit: Text(standing.credit), ..bill }).write(&mut out);
+        self.funds.running.released().raise_to(meter.released_share().min(charge.amount()));
+        match self.funds.close(&gate.instance, work, charge).await {
+            Ok((charged, standing)) => {
+                let bill = Bill { credit: Text(standing.credit), ..with_charge(bill, charged) };
+                Note::Bill(bill).write(&mut out);
             }
             Err(served) => {
                 let failure = served.amount.expect_err("only a call with an answer becomes due");

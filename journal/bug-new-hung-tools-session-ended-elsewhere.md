@@ -1,0 +1,11 @@
+# A hung tool is charged if its session is ended at another gateway
+
+State: open
+Symptom: With several gateways, a paid MCP call whose tool hangs is charged if its client ends the session at another gateway before `upstream_timeout_s`.
+Found by: the review of a fix
+
+[A stop waits for a sign of life](bug-new-hung-tool-is-charged.md) only at the instance that runs the call. Another one does not know of the call, and passes the end on at once. The tool may then have had its effect, so it is charged.
+
+To make it free would let any payer have tools run for nothing. To delay every end by `upstream_timeout_s` would keep ended sessions alive for minutes. The cure is for each paid call to name its session in the store, so that any instance can hold the end back. That changes the call's row, and was not built.
+
+Test, expected to fail: `test_a_hung_tool_whose_session_is_ended_at_another_gateway_is_free`.

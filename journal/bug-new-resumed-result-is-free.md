@@ -1,0 +1,11 @@
+# After a gateway's restart, a tool's result could be fetched for nothing
+
+State: fixed
+Found by: an independent test of the gateway
+Cost: A paid call's `id` at the server has about 150 characters.
+
+A call that its gateway's end cut off was closed at no charge. The server went on, and the official clients fetched its result by resuming the stream, which is free.
+
+To save the price as a checkpoint would have charged a payer whose server died with the gateway. So the call's alias now names the call, with a keyed digest, and the instance that sees it in a resumed stream makes the charge. If the payer has spent that credit meanwhile, the price is written off.
+
+The tests are `test_a_call_that_outlives_its_gateway_is_charged_once_its_response_is_fetched`, and `test_a_client_finds_its_paid_calls_result_in_a_resumed_stream` with the official server and clients.
