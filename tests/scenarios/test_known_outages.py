@@ -69,7 +69,6 @@ def test_a_price_that_was_just_named_stays_good_through_a_restart(fleet, trigger
     assert answer.status == 200, settlement(answer)
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-running-call-has-no-spare-place.md")
 def test_a_running_calls_payment_is_not_turned_away_at_the_bound(fleet, trigger):
     """Trigger: the hub is paused, and new calls of that account fill its places for undecided payments."""
     fleet.launch()

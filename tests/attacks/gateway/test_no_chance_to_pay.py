@@ -303,7 +303,7 @@ def test_a_large_answer_is_not_dropped_for_later_ones(start_gateway, stand_in, a
 
 @pytest.mark.parametrize("stream", [False, True])
 def test_a_call_can_be_paid_at_the_bound_on_undecided_payments(world, start_gateway, stand_in, account, stream):
-    """The hub is paused, so the account's earlier payments stay undecided. The payer sends its order again."""
+    """The hub is paused, so the account's earlier payments stay undecided."""
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     gateway = start_gateway(stand_in)
     payer = Payer(gateway, account)
@@ -312,20 +312,18 @@ def test_a_call_can_be_paid_at_the_bound_on_undecided_payments(world, start_gate
         if gateway.metric("till_payments_total", "paid") > 1:
             return payer.top_up(need)
         beyond_the_deposit = [payer.header(gateway.terms, 100_000_000, PRICE) for _ in range(2100)]
-        with ExitStack() as calls:
+        with ExitStack() as calls, ThreadPoolExecutor(1) as threads:
             with paused_hub(world):
                 for header in beyond_the_deposit:
                     calls.enter_context(send(gateway, "GET /work", {"payment-signature": header}))
                     time.sleep(0.002)
                 until(lambda: gateway.metric("till_payments_total", "meterline_busy"), "the bound")
                 assert gateway.metric("till_undecided") <= 2048
-                # A due call holds nothing, so its first payment can buy a few of those other calls.
-                payer.total *= 2
-                payment = payer.top_up(need)
-            while payment.status_code == 503:
-                payment = payer.top_up({**need, "amount": 0})
-            assert payment.status_code == 200, payment.text
-            return payment
+                before = gateway.metric("till_undecided")
+                payment = threads.submit(payer.top_up, need)
+                until(lambda: payment.done() or gateway.metric("till_undecided") > before, "the payment")
+            assert payment.result().status_code == 200, payment.result().text
+            return payment.result()
 
     haul = payer.call(ask("reasoning=1900 batch=100 tokens=10", stream=stream), on_need=pay_behind_the_others)
     assert haul.text == numbered(10)

@@ -85,7 +85,8 @@ pub struct Job {
     pub reserve: Amount,
     /// What it is charged if its instance dies.
     pub checkpoint: Amount,
-    /// How much of its charge was pledged credit. If the charge is undone, that is pledged again.
+    /// How much of its charge, or of its funds while it runs, was pledged credit. Whatever of that
+    /// comes back is pledged again.
     pub spent_pledge: Amount,
 }
 

@@ -24,7 +24,9 @@ impl Transaction<'_> {
         if let Payment::Unsent(id) = take.payment {
             let Some(pair) = self.rows.pairs.get(&account) else { return Verdict::AskNewest };
             if !order.is_inquiry() && !pair.is_final && order.voucher.total > pair.newest {
-                match self.open_attempt(&order.voucher, id) {
+                let state = self.rows.calls.get(&take.target()).map(|call| &call.state);
+                let is_under_way = matches!(state, Some(State::Running { .. } | State::Due { .. }));
+                match self.open_attempt(&order.voucher, id, is_under_way) {
                     send @ Verdict::Send(_) => return send,
                     other => obstacle = Some(other),
                 }
@@ -123,7 +125,9 @@ impl Transaction<'_> {
                 let barred = if *is_whole { self.kept_for_due(payment) } else { due + pledged };
                 self.require(take, payment, *funds, barred)?;
                 self.rows.balance.held += *funds;
-                let (job, instance) = (job(item, *funds), self.context.instance);
+                let spent_pledge = if *is_whole { self.take_pledged(*funds) } else { Amount::ZERO };
+                let (job, instance) =
+                    (Job { spent_pledge, ..job(item, *funds) }, self.context.instance);
                 self.set_state(
                     id,
                     State::Running { job, instance, declined: 0, is_abandoned: false },
@@ -167,7 +171,8 @@ impl Transaction<'_> {
             State::Running { job, instance, declined, is_abandoned } if limit > job.funded => {
                 self.require(take, payment, limit - job.funded, self.kept_for_due(payment))?;
                 self.rows.balance.held += limit - job.funded;
-                let job = Job { funded: limit, ..job };
+                let spent_pledge = job.spent_pledge + self.take_pledged(limit - job.funded);
+                let job = Job { funded: limit, spent_pledge, ..job };
                 self.set_state(id, State::Running { job, instance, declined, is_abandoned });
             }
             State::Due { job, cost, .. } if limit >= cost => {
@@ -178,6 +183,9 @@ impl Transaction<'_> {
             }
             State::Closed { .. } => self.redeliver(id, take.token),
             _ => {}
+        }
+        if matches!(take.purpose, Purpose::Start { .. }) {
+            self.make_charge_final(id);
         }
         Ok(())
     }

@@ -25,7 +25,7 @@ impl Transaction<'_> {
     pub(super) fn finish(&mut self, id: CallId, work: Work, has_answer: bool) -> Verdict {
         if let State::Running { job, .. } = self.state(id) {
             let (owner, funded) = (job.owner, job.funded);
-            self.rows.balance.held -= funded;
+            self.release_funds(&job);
             self.write_off(&job, self.context.now_ms, work.written_off);
             if work.cost > funded && has_answer {
                 self.rows.balance.due += funded;
@@ -76,7 +76,7 @@ impl Transaction<'_> {
 
     pub(super) fn interrupt(&mut self, id: CallId) {
         if let State::Running { job, .. } = self.state(id) {
-            self.rows.balance.held -= job.funded;
+            self.release_funds(&job);
             let closed =
                 Closed { charge: job.checkpoint, ending: Ending::Interrupted, has_answer: false };
             self.close(id, job, closed, Delivery::Sent, RETENTION_MS);
@@ -91,6 +91,11 @@ impl Transaction<'_> {
             self.leave_queue(id);
         }
         self.withhold(id);
+    }
+
+    fn release_funds(&mut self, job: &Job) {
+        self.rows.balance.held -= job.funded;
+        self.pledge(job.spent_pledge);
     }
 
     /// Other calls may have used its funds already.
@@ -202,7 +207,7 @@ impl Transaction<'_> {
         if let State::Running { job, is_abandoned: false, .. } = self.state(id)
             && job.owner == token
         {
-            self.rows.balance.held -= job.funded;
+            self.release_funds(&job);
             self.set_state(id, State::Unfunded { until_ms: self.retention_end() });
         }
         self.cancel(id, token);
@@ -280,9 +285,7 @@ impl Transaction<'_> {
         delivery: Delivery,
         keep_ms: u64,
     ) {
-        let balance = &mut self.rows.balance;
-        job.spent_pledge = balance.pledged.min(closed.charge);
-        balance.pledged -= job.spent_pledge;
+        job.spent_pledge = self.take_pledged(closed.charge);
         let at_ms = self.context.now_ms;
         self.change_charge(&job, at_ms, Amount::ZERO, closed.charge);
         self.leave_queue(id);
@@ -298,6 +301,13 @@ impl Transaction<'_> {
             *delivery = new;
             self.set_state(id, state);
         }
+    }
+
+    /// Pledged credit is used first. Returns how much of `amount` it makes up.
+    pub(super) fn take_pledged(&mut self, amount: Amount) -> Amount {
+        let part = self.rows.balance.pledged.min(amount);
+        self.rows.balance.pledged -= part;
+        part
     }
 
     pub(super) fn pledge(&mut self, amount: Amount) {

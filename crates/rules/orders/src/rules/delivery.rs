@@ -34,6 +34,18 @@ impl Transaction<'_> {
         self.set_state(id, state);
     }
 
+    /// A retry is about to be told this charge, and its wallet frees the rest of its budget. So no late
+    /// checkpoint may raise it any more.
+    pub(super) fn make_charge_final(&mut self, id: CallId) {
+        let mut state = self.state(id);
+        if let State::Closed { job, closed, .. } = &mut state
+            && matches!(closed.ending, Ending::Interrupted | Ending::TakenBack)
+        {
+            job.funded = closed.charge;
+            self.set_state(id, state);
+        }
+    }
+
     /// A payer can break its connection at will, so the same money is refunded only so often.
     pub(super) fn break_off(&mut self, id: CallId, released: Amount) {
         let mut state = self.state(id);
@@ -43,7 +55,7 @@ impl Transaction<'_> {
         let pledge =
             job.spent_pledge.saturating_sub(kept) + Amount(refund.0.div_ceil(REFUNDS_PER_PAYMENT));
         let is_lost = *delivery != Delivery::Sent && !closed.has_answer && refund > Amount::ZERO;
-        if is_lost && balance.pledged + pledge <= balance.unspent + refund {
+        if is_lost && balance.pledged + pledge <= balance.unspent - balance.held + refund {
             self.change_charge(job, *at_ms, closed.charge, kept);
             self.write_off(job, *at_ms, refund);
             self.pledge(pledge);

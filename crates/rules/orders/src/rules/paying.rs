@@ -13,7 +13,9 @@ use crate::{
 
 /// The most attempts that one account may have open, while its hub is less than half full.
 const MAX_ATTEMPTS_PER_ACCOUNT: usize = 2048;
-/// The other half is kept for each account's first few. So it takes over 2,000 accounts to fill a
+/// Places beyond that half for the payments of calls that are under way.
+const SPARE_PER_HUB: usize = 256;
+/// The rest is kept for each account's first few. So it takes over 2,000 accounts to fill a
 /// hub, and each of them costs a fee on the ledger.
 const RESERVED_PER_ACCOUNT: usize = 8;
 
@@ -40,7 +42,12 @@ impl Rows {
 
 impl Transaction<'_> {
     /// Returns [`Verdict::Send`], or why the voucher must wait. It must be above the pair's total.
-    pub(super) fn open_attempt(&mut self, voucher: &Voucher, id: [u8; 8]) -> Verdict {
+    pub(super) fn open_attempt(
+        &mut self,
+        voucher: &Voucher,
+        id: [u8; 8],
+        is_under_way: bool,
+    ) -> Verdict {
         let &Voucher { account, total, signature, .. } = voucher;
         let key = AttemptKey { account, total, id };
         if self.rows.attempts.contains_key(&key) {
@@ -53,6 +60,11 @@ impl Transaction<'_> {
         let (open, at_hub) = (self.rows.attempts_of(account).count(), self.context.hub_attempts);
         let has_place = match open < RESERVED_PER_ACCOUNT {
             true => at_hub < MAX_ATTEMPTS_PER_HUB,
+            // Work has been done for such a call, so new calls must not keep its payment out.
+            false if is_under_way => {
+                open < 2 * MAX_ATTEMPTS_PER_ACCOUNT
+                    && at_hub < MAX_ATTEMPTS_PER_HUB / 2 + SPARE_PER_HUB
+            }
             false => open < MAX_ATTEMPTS_PER_ACCOUNT && at_hub < MAX_ATTEMPTS_PER_HUB / 2,
         };
         if !has_place {

@@ -113,3 +113,38 @@ fn a_due_answer_that_its_gateway_never_sent_pledges_nothing() {
         assert_eq!(matches!(verdict, Verdict::Short { .. }), !has_gateway_ended, "{verdict:?}");
     }
 }
+
+#[test]
+fn a_charge_that_a_retry_was_told_never_rises() {
+    let mut store = Store::with_credit(100);
+    let call = store.start(10).unwrap();
+    store.run(Command::Checkpoint { call, charge: Amount(4) });
+    store.instance += 1;
+    let told = store.buy(call, 1, 10, partly(10));
+    assert!(
+        matches!(told, Verdict::Closed { closed, .. } if closed.charge == Amount(4)),
+        "{told:?}"
+    );
+    store.run(Command::Checkpoint { call, charge: Amount(9) });
+    assert_eq!(store.credit(), 96);
+}
+
+#[test]
+fn pledged_credit_that_a_call_holds_is_set_aside_once_and_stays_pledged() {
+    let mut store = Store::with_credit(200);
+    store.rows.balance.pledged = Amount(100);
+    let whole = store.new_call();
+    store.buy(whole, 0, 100, wholly(100));
+    let part = store.start(100).expect("the other half is neither held nor pledged");
+    [whole, part].into_iter().for_each(|call| drop(store.finish(call, 0, false)));
+    assert_eq!((store.credit(), store.rows.balance.pledged), (200, Amount(100)));
+}
+
+#[test]
+fn a_pledge_that_a_running_call_holds_makes_no_room_for_more_refunds() {
+    let mut store = Store::with_credit(200);
+    store.rows.balance.pledged = Amount(200);
+    let parked = store.new_call();
+    store.buy(parked, 0, 100, wholly(100));
+    assert_eq!(lose_answer(&mut store, false, 0), 100);
+}

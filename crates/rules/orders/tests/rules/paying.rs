@@ -82,6 +82,36 @@ fn one_account_cannot_fill_its_hub() {
 }
 
 #[test]
+fn half_of_a_hub_is_kept_for_each_accounts_first_payments() {
+    let (full, half) = (MAX_ATTEMPTS_PER_HUB, MAX_ATTEMPTS_PER_HUB / 2);
+    for (hub_attempts, places) in [(half, 8), (full - 1, 8), (full, 0)] {
+        let mut store = Store::with_credit(0);
+        store.hub_attempts = hub_attempts;
+        let sent = (1..99).take_while(|&total| store.offer(total) != Verdict::TooManyAttempts);
+        assert_eq!(sent.count(), places);
+    }
+}
+
+#[test]
+fn a_call_that_is_under_way_has_spare_places_and_no_more() {
+    let half = MAX_ATTEMPTS_PER_HUB / 2;
+    for (hub_attempts, is_due, has_place) in
+        [(0, false, true), (half, true, true), (half + 256, false, false)]
+    {
+        let mut store = Store::with_credit(10);
+        let call = store.start(10).unwrap();
+        if is_due {
+            store.finish(call, 20, true);
+        }
+        store.hub_attempts = hub_attempts;
+        assert!((1..3000).any(|total| store.offer(total) == Verdict::TooManyAttempts));
+        let mut take = store.order(call, 1, 20, Purpose::Resume);
+        (take.order.voucher.total, take.payment) = (Amount(5000), Payment::Unsent([1; 8]));
+        assert_eq!(matches!(store.take(&take), Verdict::Send(_)), has_place);
+    }
+}
+
+#[test]
 fn an_overtaken_order_does_not_leave_a_paid_one_short() {
     let mut store = Store::with_credit(0);
     let [low, overtaken, high] = [10, 20, 30].map(|total| store.attempt(total));

@@ -17,6 +17,7 @@ pub struct Store {
     /// The only instance that is alive.
     pub instance: u64,
     pub evidence: usize,
+    pub hub_attempts: usize,
     pub calls_sold: i32,
     taken: Amount,
     count: u64,
@@ -31,6 +32,7 @@ impl Store {
             now_ms: START_MS,
             limit: 1 << 50,
             instance: 0,
+            hub_attempts: 0,
             evidence,
             calls_sold,
             taken,
@@ -42,8 +44,13 @@ impl Store {
     pub fn run(&mut self, command: Command) -> Reply {
         let mut once = || {
             let (now_ms, instance, taken) = (self.now_ms, InstanceId(self.instance), self.taken);
-            let context =
-                Context { now_ms, instance, is_alive: &|_| false, taken, hub_attempts: 0 };
+            let context = Context {
+                now_ms,
+                instance,
+                is_alive: &|_| false,
+                taken,
+                hub_attempts: self.hub_attempts,
+            };
             let (reply, effects) = self.rows.run(ProviderId(0), &command, &context);
             self.taken += reply.received;
             self.evidence += effects.receipts.len();
