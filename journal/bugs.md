@@ -167,6 +167,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A call within its ceiling failed as `over_ceiling` when its answer was due, and had paid for nothing](bug-new-ceiling-after-the-first-payment.md) | A wallet's first call at a provider takes one more request if the call's highest possible cost is near or above a limit. |
 | [A wallet that had used its five tries left an answer that it had paid for](bug-new-challenge-at-the-last-try.md) | A site that keeps refusing challenges can hold a call for 60 s, as it already could by calling a payment early. |
 | [If a proxy repeated the answer to a challenge, the call was charged in full and got no answer](bug-new-challenge-repeated-by-a-proxy.md) | None. |
+| [A call was charged after its retry had been told a charge of 0](bug-new-charge-rises-after-its-retry.md) | What an instance that was cut off had released goes unpaid, if the call's payer has retried meanwhile. |
 | [The check of the cap counted a whole receipt of which only a part was taken](bug-new-check-counts-a-whole-receipt.md) | None in the system. The check now reads one table of the store, four times a second. |
 | [The check of the promises overlooked the room from a step that was in a root before it was taken](bug-new-check-overlooks-a-step-taken-late.md) | None in the system. The check now subtracts such a step exactly, by its receipt. |
 | [A checkpoint's transfer through a narrow link might not end](bug-new-checkpoint-through-a-narrow-link.md) | On a link that has just been slow, a dead stream is noticed later; probes are sent less often between distant replicas; a receiver no longer gives up on a sender whose disk hangs, and waits for the next leader instead. |
@@ -245,6 +246,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A gateway that started just as PostgreSQL failed over could exit](bug-new-gateway-exits-at-its-start.md) | None. |
 | [A leader that had lost the ledger kept the lead for as long as its followers' reports were sometimes missing](bug-new-grace-period-restarted.md) | None. |
 | [After an agent's restart, a dear call that began beside a cheap one guessed, and then paid for no answer](bug-new-guess-behind-a-cheap-call.md) | One inquiry for each dear call that begins before the wallet has learned its total at that provider. |
+| [Some bills rested on a guess](bug-new-guessed-bills.md) | A stream with no running counts that fails, or whose gateway ends, earns less: only a token for each word or event. A decimal cost that has two readings needs `cost_unit`. |
 | [If a count that began after a hub was retired moved to another store, a lost answer at that hub got no credit](bug-new-handover-at-a-retired-hub.md) | None is known. |
 | [Five wrong answers followed a handover of the count to another store](bug-new-handover-of-the-count.md) | A member sends its whole tally again after each break in its connection to the holder. A member that was started from a store's backup is refused while that store holds the count. |
 | [Python paid, and then raised on a header that was not ASCII](bug-new-header-beyond-ascii-loses-a-paid-answer.md) | None. |
@@ -257,6 +259,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A hub that did not answer a payer, and went on posting roots, kept that payer's deposit](bug-new-hub-holds-a-withdrawal.md) | `withdraw` at a hub that is down pays a fee, leaves its request standing and exits with 3, where it used to exit with 1. |
 | [Calls that hung at a paused gateway made those at its sibling take up to 34 s, or fail after their first payment](bug-new-hung-calls-block-a-sibling.md) | When a hung gateway comes back, the calls that waited there may have to sign again. |
 | [While a load balancer keeps sending a wallet's calls to a hung instance, its calls at the healthy one take up to 30 s](bug-new-hung-instance-behind-one-origin.md) | Several instances need PostgreSQL, and none sells while it is down. |
+| [A client that gave up on a hung or unreachable tool was charged](bug-new-hung-tool-is-charged.md) | A cancellation does not stop a paid tool that sends no progress. With PostgreSQL, the end of a session costs a write, and gets 503 while the database is away. |
 | [Behind a relay, a gateway stayed ready at a hub that had no lease until one payment had failed](bug-new-idle-gateway-behind-a-relay.md) | After 10 s with no serving replica, a relay's idle providers look for another way to the hub, as they do when it is dead. |
 | [An incoming validator stayed unready if a freeze cancelled its replacement while it was behind](bug-new-incoming-validator-after-a-freeze.md) | None. |
 | [A hub's outage of over 4 s made a restarted wallet's first dear call fail as `over_ceiling`](bug-new-inquiry-in-a-failover.md) | None. |
@@ -305,6 +308,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A backup from before a member became the holder started as the named store](bug-new-members-backup-is-the-named-store.md) | None. |
 | [A member's backup spent its allowance a second time, and a trial of it locked out the sound store](bug-new-members-backup-spends-again.md) | The store's format is 4. The allowance that a restored member had in hand stays reserved until `forget-store`, even if it was never spent. |
 | [A member's loss was reported as nothing once the hub had paid out](bug-new-members-loss-hidden-after-the-payout.md) | Those commands need a validator while a store has open receipts at a hub that has paid out. |
+| [A request's body could buy one route's work at another's price](bug-new-method-in-a-body.md) | Where another method of a path is dearer, bodies are scanned, and a compressed form or JSON body is refused. With `upstream_drains_bodies`, a request waits up to a second for its body, and some no longer share connections. |
 | [Behind a middleware, both wallets said `refused` of a voucher that was charged](bug-new-middleware-error-taken-for-a-refusal.md) | A failure with a code that the binding does not have is tried five times before the call fails. |
 | [A payer paid for an answer that a migration had dropped](bug-new-migration-drops-a-due-answer.md) | A migration also copies up to 1 GiB of answers. |
 | [A mirror believed any one of its RPC nodes](bug-new-mirror-believes-one-node.md) | With three nodes or more, each is asked about every instruction and every round, and a mirror stops serving unless half of them agree. |
@@ -330,6 +334,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A new hot key changed the verdicts of `accept --request`](bug-new-new-key-forgets-requests.md) | One more sync for each run with `--request`. |
 | [A newest log file that was emptied or overwritten passed for an unused one, and its receipts were lost](bug-new-newest-log-file-destroyed.md) | One more small write and sync for each log file; a group of one waits for that sync, at its start and once in each 64 MiB of log; the folder's format is now 11, and the replicas' version 15. |
 | [After an MCP call, the proxy's `--refund-on-stop` asked for no refund](bug-new-no-refund-on-stop-after-mcp.md) | None. |
+| [Under load, a charged answer was not kept for its retry](bug-new-no-room-to-keep-an-answer.md) | A large answer can wait 25 s for memory, and then fails uncharged, where it was sold with no copy. |
 | [After an outage, an instance sold nothing until a backup had ended](bug-new-no-sales-during-a-backup.md) | The database's user must keep the right to create a table in its schema. |
 | [After a lost reply, a wallet whose limit the call had reached exactly could not fetch the answer that it had paid for](bug-new-no-unit-left-to-fetch-an-answer.md) | None. The fetch used to take a step of 1, and now takes no money. |
 | [Behind a reverse proxy, Node took a broken stream from the proxy for a whole one](bug-new-node-misses-a-break-in-a-stream.md) | One more copy and a checksum for each such answer to Node. |
@@ -364,6 +369,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A gateway refused a willing payer's second payment for a reason of its own, dropped the answer, and kept the first payment](bug-new-payment-turned-away.md) | The provider earns nothing for a call whose payment it could not take, unless some text was released. |
 | [Parallel payments could keep each other at the wrong instance until they failed](bug-new-payments-in-step-at-a-balancer.md) | From its second repeat, a payment at the wrong instance pauses for a random time, whose limit grows by 10 ms each time. |
 | [Second payments that met the cap together lost their answers, and their first payments were kept](bug-new-payments-meet-the-cap-together.md) | The provider earns nothing for a call whose payment stayed pending, unless some text was released. |
+| [Pledged credit that a running call held was set aside twice](bug-new-pledge-set-aside-twice.md) | None. |
 | [After its deposit had run out, a payer that topped up could be refused for ten minutes](bug-new-pooled-funds-are-asked-for-again.md) | A due call whose funds were pooled can free some of a later due call's funds when it ends. |
 | [A wallet paid for a call whose answer a loss of power at the gateway had kept from it](bug-new-power-cut-before-the-answer.md) | After a loss of power, a dishonest payer can take back the price of an answer that left during the last sync. Each payment grows by 60 bytes, and by up to 1.7 KB at an origin where calls have failed. |
 | [The check of the promises reported three sound runs as broken](bug-new-promise-check-misreads-three-cases.md) | None. |
@@ -408,16 +414,21 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Replayed payments could fill a service's queue of cancellations, so that a lost `success` stayed charged](bug-new-replays-push-cancellations-out.md) | While 1,024 cancellations wait, each settlement takes one more request to the facilitator. |
 | [The adapter for `requests` paid for an upload from a file or a generator, and sent no body](bug-new-requests-adapter-empty-upload.md) | Such a body is read into memory first, as the other transports do. |
 | [Five reservations used up a payer's fees, so its whole deposit stayed in the pool](bug-new-reservations-use-up-fees.md) | The ledger has one more table, and carries one free transaction for each reserved pair. A refund settles its pairs in turn, one block each. |
+| [A restart ended the grace of old prices](bug-new-restart-forgets-old-prices.md) | A file `replaced-prices` in the gateway's folder, or one record in the database. During the grace, an unpaid request to a model is parsed twice. |
 | [A restarted gateway said that it was ready, and then took no payment while the ledger was away](bug-new-restarted-gateway-needs-the-ledger.md) | A gateway lists the hubs once before it listens. |
 | [A restored database sold work for credit that was already spent, and ran a used order again](bug-new-restored-credit-is-spent-again.md) | That of [the marks](marks.md). After a restore or a lost store, an order that is dated before the old store's latest is refused as expired, and a wallet sends it again. `books` refuses a database whose synchronous standby is away. |
 | [Credit from a restored backup bought no work while its payer's hub was down](bug-new-restored-credit-waits-for-its-hub.md) | None. Such a call waits 4 s for the hub first. |
 | [A database that was restored by the documented steps refunded twice, and served a used header](bug-new-restored-database-refunds-twice.md) | After `forget-store`, a sound database whose server has restarted needs `adopt-store`, or it counts as a backup. |
+| [After a gateway's restart, a tool's result could be fetched for nothing](bug-new-resumed-result-is-free.md) | A paid call's `id` at the server has about 150 characters. |
 | [After a lost reply, a wallet signed a whole `due` again, and could pass its ceiling with the answer paid for](bug-new-retry-signs-the-due-again.md) | One more request if the lost payment turns out not to have been made. |
 | [A change to the voids came with no new version, so an upgraded replica replayed its log differently](bug-new-rule-changed-without-a-version.md) | The folders' format becomes 10, the version between replicas 14, and the protocol's 5. |
+| [A running call's payment was turned away at the bound on undecided payments](bug-new-running-call-has-no-spare-place.md) | 256 of the 16,384 places that a hub keeps for accounts' first payments can go to calls under way. |
 | [After `forget-store`, `exit` said that nothing was unpaid while another store had a receipt](bug-new-sales-that-a-new-count-never-hears-of.md) | A holder stops selling after an hour without the ledger, and a member after an hour without its holder. If a hub's frozen root is older than three hours after a change of store, `exit` exits with 1 there, and so do `claim` and `statement` during its window. A lost member's allowance counts as not reported at such a hub for good. The store's format changed. |
 | [Three scenarios could kill `accept` before it had sent its voucher](bug-new-scenario-kills-accept-too-early.md) | None. |
 | [A running replica did not notice that one of its files was gone, so its next restart lost data](bug-new-scrub-misses-a-missing-file.md) | None. |
 | [A second `declare-lost` undoes the first](bug-new-second-declaration-undoes-the-first.md) | none |
+| [One unpaid MCP message could end a gateway](bug-new-second-parse-ends-the-gateway.md) | None. |
+| [An API's answer, and five typing mistakes, could still show a secret](bug-new-secrets-in-answers-and-messages.md) | With a key in `upstream`'s query, each answer is scanned, and the API is asked not to compress. |
 | [While the ledger was away, a payer was served as another account](bug-new-served-as-another-account.md) | While the ledger is away, an account that has never paid this provider cannot spend its key's credit unless it pays something. It gets `meterline_busy`. |
 | [A call that failed behind a facilitator stayed charged](bug-new-service-fails-after-its-settlement.md) | A second request to the facilitator and a second commit for each call. Its answer waits up to a second for them. |
 | [A `gate.toml` in Windows-1252 lost a route's price](bug-new-settings-in-another-encoding.md) | none. |
@@ -481,6 +492,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A replica that computed wrongly could give wrong answers while one peer was down and the other applied a backlog](bug-new-unchecked-beside-a-backlog.md) | If a majority needs a follower that is far behind, answers wait until it has applied what it missed, and no longer only until it has stored that; this lengthens an outage that is an open bug. |
 | [The check of the promises demanded that a hub know of a deposit that it had not been able to read](bug-new-unconfirmed-deposit-counted-by-the-check.md) | None in the system. After a fault that kept a hub from the ledger, the check allows it up to 10 s to read a deposit that it has not confirmed. |
 | [The books counted a call whose charge was undone](bug-new-undone-charge-stays-counted.md) | None. The count has the same bytes, and is now signed. Counts that were saved too high stay so. |
+| [A payer that got only a part of an answer was charged for all of it](bug-new-unfinished-answer-costs-all.md) | A provider gives credit for work that a payer left, up to ten times what that payer has used. An answer is read for up to a minute after a hang-up, where it was 10 s. An answer of known length to a request with a body is read whole before its first byte leaves. |
 | [If a member was killed before it heard a decision, and the count then moved, that payment got no credit](bug-new-unheard-decision-lost-in-a-swap.md) | A former holder sends its decisions and its saved tallies before it joins the next count, in a new message of version 6 between instances. |
 | [A copy of a store that nobody had noticed refunded the same credit again](bug-new-unnoticed-copy-refunds-twice.md) | Refunds need a ledger of this release. |
 | [Refunds that could never be paid kept other idle credit from going back](bug-new-unpayable-refunds-stop-others.md) | None |
@@ -488,6 +500,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A witness that could not be reached for a moment was removed first](bug-new-unreachable-witness-removed.md) | None. |
 | [With `upstream_drains_bodies`, a junk body still got much of an answer and its price back](bug-new-unread-body-with-draining.md) | An API that resets its connection in a crash, after a request with a body, now earns its price with this setting too. |
 | [A payer that added a body to its request got most of a sound API's answer, and its price back](bug-new-unread-body.md) | An honest payer whose request has a body pays for an answer that ends in a reset, unless `upstream_drains_bodies` is set. |
+| [A used payment header could read its pair for good](bug-new-used-header-reads-its-pair.md) | `meterline_replay` and `meterline_expired` no longer say where the pair stands, and an inquiry needs a fresh id. |
 | [Validators that restarted behind a lagging mirror overlooked their own leaves](bug-new-validator-overlooks-its-own-leaves.md) | none. |
 | [`hub freeze` advised stopping validators that providers still need, and `status` left them out](bug-new-validators-of-a-paid-out-hub-hidden.md) | None. |
 | [If one wallet's vouchers land out of order, a call that is close to its ceiling can pay for no answer](bug-new-vouchers-out-of-order-use-up-a-ceiling.md) | A call whose ceiling has no room for a wasted payment takes one more request for each payment. |
