@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from protocol import Key
 
 from callers import Signer
-from fleet import FEE, PRICE, SHORT_WINDOW, Fleet, until, within
+from fleet import FEE, PRICE, SHORT_WINDOW, VALIDATORS, Fleet, until, within
 
 CREDIT = 200_000
 
@@ -40,6 +40,22 @@ def test_a_receipt_that_a_frozen_hub_never_paid_holds_back_only_its_own_amount(f
     said, owed = fleet.json(f"refund --to {gate} --key payer.key --account 0/0"), CREDIT - PRICE
     assert (said["refunded"], fleet.balance("payer")) == (owed, before + owed - FEE)
     assert fleet.json(f"refund --to {gate} --key payer.key --account 0/0")["refunded"] == 0
+
+
+def test_a_refund_waits_behind_a_reserved_receipt(fleet: Fleet) -> None:
+    fleet.launch(SHORT_WINDOW)
+    gate, before = fleet.gate(settings='refund_key_file = "other.key"'), fleet.balance("payer")
+    fleet.sell(gate)
+    until("the root", lambda: fleet.json("statement --key payer.key")["lines"][0]["sealed"])
+    # With so few fees, the gateway reserves and does not settle.
+    fleet.do(f"transfer {fleet.balance('shop') - 20 * FEE} --to {fleet.keys['owner']} --key shop.key")
+    fleet.kill(*VALIDATORS)
+    fleet.sell(gate, fleet.payment(gate, PRICE + CREDIT))
+    fleet.reach(fleet.freeze() + 1)
+    fleet.start(*VALIDATORS)
+    assert fleet.run(f"refund --to {gate} --key payer.key --account 0/0 --wait-s 8").code == 3
+    fleet.do(f"transfer {200 * FEE} --to {fleet.keys['shop']} --key other.key")
+    until("the refund", lambda: fleet.balance("payer") == before + CREDIT - FEE)
 
 
 def test_idle_credit_goes_back_although_a_full_page_of_other_refunds_cannot_be_paid(fleet: Fleet) -> None:

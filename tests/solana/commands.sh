@@ -112,6 +112,7 @@ done
 expect "the vault, by Solana's library" "$(kit vault id.json)" "$(tokens id.json vault)"
 
 refused "is no wallet" solana cash-out 1 --key payee.key --to "$mint"
+refused "off-curve" solana cash-out 1 --key payee.key --to "02$(printf %062d 0)"
 refused "is no wallet" solana fund 1 --to "$mint"
 refused "is no wallet" solana fund 1 --to "$METERLINE_PROGRAM"
 kit hand-over id.json "$mint" "$payer"

@@ -66,6 +66,9 @@ enum Command {
         /// The wallet that gets it [default: yours]
         #[arg(long, value_name = "ADDRESS", value_parser = address)]
         to: Option<Address>,
+        /// That wallet has no key, and a program spends from it, as with a multisig
+        #[arg(long, requires = "to")]
+        off_curve: bool,
         #[command(flatten)]
         key: KeyFile,
         #[command(flatten)]
@@ -151,8 +154,13 @@ impl Args {
                 let to = PublicKey(to.unwrap_or(wallet.address()).0);
                 program.fund(&network.client()?, &wallet, to, amount).await
             }
-            Command::CashOut { amount, to, key, program } => {
+            Command::CashOut { amount, to, off_curve, key, program } => {
                 let (client, to) = (network.client()?, to.unwrap_or(wallet.address()));
+                ensure!(
+                    off_curve || to.is_on_curve(),
+                    "{to} is no wallet with a key: for a token account, give the wallet that owns \
+                     it. If a program spends from it, add --off-curve"
+                );
                 let mint = program.head(&client, &wallet).await?.mint;
                 let account = open_token_account(&wallet, to, mint).await?;
                 let amount = cash_out(&client, &key.read()?, account, amount).await?;

@@ -142,7 +142,7 @@ impl Backend for Carrier {
 
     /// Each mirror stands alone.
     fn standing(&self) -> Standing {
-        let serving = self.0.freshness.is_serving();
+        let serving = self.0.freshness.is_ready();
         Standing { replica: 0, leader: Some(0), serving, waiting_for: Vec::new() }
     }
 

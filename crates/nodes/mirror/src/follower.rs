@@ -21,8 +21,6 @@ const PAGE: usize = 1000;
 /// Room in the first page for transactions that took no number, and for one that is known.
 const SPARE: usize = 16;
 const FETCHES_AT_ONCE: usize = 16;
-/// A node that is this many slots behind the others is neither followed nor waited for.
-pub const MAX_LAG: u64 = 32;
 /// The most transactions that are remembered. Most have no instruction, and take about 100 bytes.
 const MOST_FETCHED: usize = 1 << 20;
 
@@ -93,9 +91,8 @@ impl Follower<'_> {
         let lacking = head.sequence.checked_sub(self.replay.sequence());
         let lacking = lacking.filter(|_| finalized + 1 >= self.replay.open_slot());
         let lacking = lacking.ok_or(Trouble::Behind)?;
-        let least = finalized.saturating_sub(MAX_LAG / 2);
         let finalized =
-            finalized.min(self.checkers.finalized(least).await.ok_or(Trouble::Unconfirmed)?);
+            finalized.min(self.checkers.finalized(finalized).await.ok_or(Trouble::Unconfirmed)?);
         let mut next = None;
         if lacking > 0 {
             let mut begins = 0;

@@ -5,8 +5,11 @@ use std::{collections::BTreeMap, time::Duration};
 use meterline_host::{Os, System};
 use meterline_protocol::{
     Amount, Height, HubId, ProviderId, PublicKey, SecretKey,
-    ledger::{Action, Body, Genesis, GenesisAccount, MAX_LIFETIME, Transaction, ValidatorInfo},
+    ledger::{
+        Action, BadGenesis, Body, Genesis, GenesisAccount, MAX_LIFETIME, Transaction, ValidatorInfo,
+    },
 };
+use meterline_settlement::Book;
 use meterline_solana_layout::Instruction;
 use tokio::time::{Instant, sleep};
 
@@ -56,6 +59,11 @@ impl<'a> Founder<'a> {
                 let cost = deposit.saturating_add(terms.opening_cost());
                 add(owner, cost, Action::OpenAccount { hub, signer, deposit })?;
             }
+        }
+        for (&key, &amount) in &founder.funds {
+            Book::default()
+                .fund(key, amount)
+                .map_err(|failure| BadGenesis::Entry { key, failure })?;
         }
         Ok(founder)
     }

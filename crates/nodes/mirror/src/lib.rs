@@ -108,7 +108,7 @@ pub async fn run_with(
     tracing::info!(%ledger, %block, quorum, listen = config.listen, "the mirror has started");
 
     let (publisher, view) = Publisher::new(&start.chain);
-    let (syncer, freshness) = Syncer::new(nodes.into(), quorum);
+    let (syncer, freshness) = Syncer::new(head, nodes.into(), quorum);
     let (to_save, newest) = watch::channel(start.clone());
     let saving = checkpoint::keep(host.disk.clone(), head, newest.clone());
     host.spawn("checkpoint", Priority::Background, saving);

@@ -16,20 +16,26 @@ use crate::{
 pub struct Checkers {
     nodes: Vec<Arc<dyn Rpc>>,
     needed: usize,
+    /// A quorum has called this slot final.
+    known: u64,
 }
 
 impl Checkers {
-    pub fn of(followed: usize, all: &[Arc<dyn Rpc>], quorum: usize) -> Self {
+    pub fn of(followed: usize, all: &[Arc<dyn Rpc>], quorum: usize, known: u64) -> Self {
         let mut nodes = all.to_vec();
         nodes.remove(followed);
-        Self { nodes, needed: quorum - 1 }
+        Self { nodes, needed: quorum - 1, known }
     }
 
     /// Whether they have this instruction as final.
     pub async fn confirm(&self, program: Address, step: &Step) -> bool {
         let has = |rpc: Arc<dyn Rpc>| async move {
             let landed = rpc.transaction(step.signature, Finalized).await.ok().flatten();
-            landed.and_then(|it| Step::of(program, it)).as_ref() == Some(step)
+            let theirs = landed.and_then(|it| Step::of(program, it));
+            // A node may lack the date.
+            theirs.is_some_and(|it| {
+                Step { unix_s: step.unix_s.and(it.unix_s).or(step.unix_s), ..it } == *step
+            })
         };
         self.agree(has).await
     }
@@ -50,8 +56,10 @@ impl Checkers {
         self.agree(has_no_more).await
     }
 
-    /// The newest slot that they know to be final. It counts only the first to answer with `least` or more.
-    pub async fn finalized(&self, least: u64) -> Option<u64> {
+    /// The newest slot that they know to be final. It does not count one that lags behind `ours`
+    /// more than a quorum does.
+    pub async fn finalized(&self, ours: u64) -> Option<u64> {
+        let least = ours.min(self.known);
         let ask = |rpc: Arc<dyn Rpc>| async move {
             rpc.finalized_slot().await.ok().filter(|it| *it >= least)
         };

@@ -24,6 +24,7 @@ const MAX_RETURNED: usize = 1024;
 pub struct Step {
     pub signature: Signature,
     pub slot: u64,
+    pub unix_s: Option<u32>,
     pub instruction: Instruction,
     pub report: Report,
 }
@@ -32,8 +33,14 @@ impl Step {
     /// `None` for any transaction but one in which `program` succeeded and reported. Only the
     /// program can set its own return data, and it does so only as the last instruction.
     pub fn of(program: Address, landed: Landed) -> Option<Self> {
-        let Landed { signature, slot, bytes, failure: None, returned: Some((from, mut data)) } =
-            landed
+        let Landed {
+            signature,
+            slot,
+            unix_s,
+            bytes,
+            failure: None,
+            returned: Some((from, mut data)),
+        } = landed
         else {
             return None;
         };
@@ -41,7 +48,7 @@ impl Step {
         data.resize(MAX_RETURNED, 0);
         let report = Report::deserialize(&mut &data[..]).ok().filter(|_| from == program)?;
         let instruction = borsh::from_slice(wire::last_instruction(&bytes)?).ok()?;
-        Some(Self { signature, slot, instruction, report })
+        Some(Self { signature, slot, unix_s, instruction, report })
     }
 }
 
@@ -85,6 +92,8 @@ pub struct Replay {
     restored: Restored,
     entries: Vec<Entry>,
     bytes: u64,
+    /// The date of its newest instruction. Only an empty block has the mirror's own.
+    unix_s: Option<u32>,
     open_slot: u64,
 }
 
@@ -92,7 +101,17 @@ impl Replay {
     pub fn resume(head: Head, finished: Finished) -> Self {
         let Finished { chain, sequence, restored } = finished.clone();
         let open_slot = head.first_slot + chain.height().0 * u64::from(head.slots_per_height);
-        Self { head, finished, chain, sequence, restored, entries: Vec::new(), bytes: 0, open_slot }
+        Self {
+            head,
+            finished,
+            chain,
+            sequence,
+            restored,
+            entries: Vec::new(),
+            bytes: 0,
+            unix_s: None,
+            open_slot,
+        }
     }
 
     pub fn finished(&self) -> &Finished {
@@ -123,6 +142,7 @@ impl Replay {
         self.open_slot = self.open_slot.max(slot);
         for _ in self.chain.height().0 + 1..self.head.height_at(slot).0 {
             let (bytes, entries) = (take(&mut self.bytes), take(&mut self.entries));
+            let unix_ms = self.unix_s.take().map_or(unix_ms, |it| u64::from(it) * 1000);
             self.chain.change(|chain| chain.finish_block(unix_ms, bytes, entries.clone()));
             self.chain.change(|chain| chain.forget_before(self.restored.since));
             self.finished = Finished {
@@ -143,6 +163,7 @@ impl Replay {
         }
         self.advance(slot, unix_ms);
         self.execute(instruction, report).map_err(diverged)?;
+        self.unix_s = step.unix_s.or(self.unix_s);
         self.sequence += 1;
         Ok(())
     }

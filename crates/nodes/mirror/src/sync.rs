@@ -8,10 +8,11 @@ use std::{
     time::Duration,
 };
 
-use futures_util::future::join_all;
+use futures_util::{FutureExt, future::join_all};
 use meterline_host::Host;
 use meterline_ledger::server::Publisher;
-use meterline_solana_layout::Address;
+use meterline_protocol::Height;
+use meterline_solana_layout::{Address, Head};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, sleep_until, timeout},
@@ -19,7 +20,7 @@ use tokio::{
 
 use crate::{
     checkpoint,
-    follower::{Fetched, Follower, MAX_LAG, Trouble, look},
+    follower::{Fetched, Follower, Trouble, look},
     quorum::Checkers,
     replay::{Diverged, Finished, Replay},
     restore,
@@ -29,8 +30,10 @@ use crate::{
 const POLL: Duration = Duration::from_millis(200);
 /// A node whose finalized slot stands still for this long is left for the next.
 const STUCK: Duration = Duration::from_secs(3);
+/// A mirror does not serve from a node that is this many slots behind a quorum.
+const MAX_LAG: u64 = 32;
 /// How often every node is asked for its finalized slot.
-const SURVEY: Duration = Duration::from_secs(2);
+const SURVEY: Duration = Duration::from_millis(400);
 /// A mirror that has seen no new finalized slot for this long stops serving.
 const STALE: Duration = Duration::from_secs(15);
 /// Enough to try another node, and less than a client waits for a greeting or an answer.
@@ -48,12 +51,33 @@ struct Rounds {
     advanced: Option<Instant>,
     /// The node of that round.
     node: usize,
+    /// The newest that was quick enough for a greeting.
+    quick: Option<Instant>,
+    /// The newest finished block.
+    height: Height,
+}
+
+/// The newest slot that each node has called final.
+struct Survey {
+    head: Head,
+    slots: Vec<AtomicU64>,
+    quorum: usize,
+}
+
+impl Survey {
+    /// The newest that a quorum has.
+    fn slot(&self) -> u64 {
+        let mut slots = Vec::from_iter(self.slots.iter().map(|it| it.load(Relaxed)));
+        slots.sort_unstable();
+        slots[slots.len() - self.quorum]
+    }
 }
 
 /// How the mirror stands to the chain.
 #[derive(Clone)]
 pub struct Freshness {
     rounds: watch::Receiver<Rounds>,
+    survey: Arc<Survey>,
     nodes: Arc<[Arc<dyn Rpc>]>,
 }
 
@@ -66,16 +90,23 @@ impl Freshness {
         self.serves_until().is_some()
     }
 
+    /// Whether it can also greet a new client.
+    pub fn is_ready(&self) -> bool {
+        self.is_serving() && self.rounds.borrow().quick.is_some_and(|at| at.elapsed() < STALE)
+    }
+
     pub async fn stops_serving(&self) {
         while let Some(end) = self.serves_until() {
             sleep_until(end).await;
         }
     }
 
-    /// Waits for a whole round that begins after this call, and says whether one came in time.
+    /// Waits for a whole round that begins after this call, and has every block that is known to be
+    /// final. Says whether one came in time.
     pub async fn catch_up(&self) -> bool {
         let (now, mut rounds) = (Instant::now(), self.rounds.clone());
-        let round = rounds.wait_for(|rounds| rounds.newest > Some(now));
+        let unfinished = self.survey.head.height_at(self.survey.slot() + 1);
+        let round = rounds.wait_for(|it| it.newest > Some(now) && it.height.0 + 1 >= unfinished.0);
         matches!(timeout(CATCH_UP, round).await, Ok(Ok(_)))
     }
 
@@ -86,19 +117,19 @@ impl Freshness {
 }
 
 pub struct Syncer {
-    /// The newest slot that a quorum has called final.
-    highest: AtomicU64,
-    quorum: usize,
+    survey: Arc<Survey>,
     rounds: watch::Sender<Rounds>,
     nodes: Arc<[Arc<dyn Rpc>]>,
 }
 
 impl Syncer {
-    pub fn new(nodes: Arc<[Arc<dyn Rpc>]>, quorum: usize) -> (Self, Freshness) {
+    pub fn new(head: Head, nodes: Arc<[Arc<dyn Rpc>]>, quorum: usize) -> (Self, Freshness) {
         let (sender, rounds) = watch::channel(Rounds::default());
+        let survey =
+            Arc::new(Survey { head, slots: nodes.iter().map(|_| 0.into()).collect(), quorum });
         (
-            Self { highest: 0.into(), quorum, rounds: sender, nodes: nodes.clone() },
-            Freshness { rounds, nodes },
+            Self { survey: survey.clone(), rounds: sender, nodes: nodes.clone() },
+            Freshness { rounds, survey, nodes },
         )
     }
 
@@ -111,22 +142,24 @@ impl Syncer {
         publisher: Publisher,
         to_save: watch::Sender<Finished>,
     ) -> Diverged {
-        let head = *replay.head();
-        let survey = async || {
-            let looks = Vec::from_iter(self.nodes.iter().map(|rpc| look(&**rpc, program, &head)));
-            let mut slots =
-                Vec::from_iter(join_all(looks).await.into_iter().flatten().map(|it| it.0));
-            slots.sort_unstable();
-            self.highest
-                .fetch_max(slots.into_iter().nth_back(self.quorum - 1).unwrap_or(0), Relaxed);
-        };
-        survey().await;
-        let keep_surveying = async {
-            loop {
-                sleep(SURVEY).await;
-                survey().await;
+        let survey = |node: usize| {
+            let Self { survey, nodes, .. } = &self;
+            async move {
+                if let Ok((slot, _)) = look(&*nodes[node], program, &survey.head).await {
+                    survey.slots[node].store(slot, Relaxed);
+                }
             }
         };
+        // A single node is behind no other.
+        let surveyed = 0..if self.nodes.len() > 1 { self.nodes.len() } else { 0 };
+        join_all(Vec::from_iter(surveyed.clone().map(survey))).await;
+        let keep_surveying = Vec::from_iter(surveyed.map(|node| async move {
+            loop {
+                sleep(SURVEY).await;
+                survey(node).await;
+            }
+        }));
+        let keep_surveying = join_all(keep_surveying).then(|_: Vec<()>| std::future::pending());
         let publish = |finished: &Finished| {
             if finished.chain.height() > to_save.borrow().chain.height() && finished.is_whole() {
                 to_save.send_replace(finished.clone());
@@ -151,12 +184,11 @@ impl Syncer {
         let mut slots = vec![None; self.nodes.len()];
         let mut fetched = vec![Fetched::new(); self.nodes.len()];
         let mut had_history = Instant::now();
-        for (node, rpc) in self.nodes.iter().enumerate().cycle() {
-            let (checkers, system) = (&Checkers::of(node, &self.nodes, self.quorum), &*host.system);
+        'nodes: for (node, rpc) in self.nodes.iter().enumerate().cycle() {
             let mut moved = Instant::now();
             let trouble = loop {
-                let (began, least) =
-                    (Instant::now(), self.highest.load(Relaxed).saturating_sub(MAX_LAG));
+                let (began, known, system) = (Instant::now(), self.survey.slot(), &*host.system);
+                let checkers = &Checkers::of(node, &self.nodes, self.survey.quorum, known);
                 let (rpc, fetched, applied) = (&**rpc, &mut fetched[node], &mut |_: &_| {});
                 let mut follower = Follower {
                     program,
@@ -168,8 +200,9 @@ impl Syncer {
                     applied,
                 };
                 let caught_up = follower.catch_up().await;
-                let caught_up = caught_up
-                    .and_then(|slot| (slot >= least).then_some(slot).ok_or(Trouble::Behind));
+                let caught_up = caught_up.and_then(|slot| {
+                    (slot >= known.saturating_sub(MAX_LAG)).then_some(slot).ok_or(Trouble::Behind)
+                });
                 publish(replay.finished());
                 if !matches!(caught_up, Err(Trouble::Pruned(_))) {
                     had_history = Instant::now();
@@ -177,14 +210,18 @@ impl Syncer {
                 if let Ok(slot) = caught_up
                     && replay.finished().is_whole()
                 {
-                    let mut rounds = Rounds { newest: Some(began), ..*self.rounds.borrow() };
-                    if slots[node].replace(slot).is_some_and(|before| before < slot) {
-                        (rounds.advanced, rounds.node, moved) = (Some(began), node, Instant::now());
-                    }
-                    self.rounds.send_replace(rounds);
+                    let has_moved = slots[node].replace(slot).is_some_and(|before| before < slot);
+                    self.note_round(
+                        began,
+                        replay.finished().chain.height(),
+                        has_moved.then_some(node),
+                    );
+                    moved = if has_moved { Instant::now() } else { moved };
                 }
                 sleep_until(began + POLL).await;
                 match caught_up {
+                    // Another node may be quicker, or further on. That is no cause for a warning.
+                    Ok(slot) if slot < known || began.elapsed() > CATCH_UP / 2 => continue 'nodes,
                     Ok(_) if moved.elapsed() < STUCK => {}
                     Ok(_) => break "the node's finalized slot stands still".into(),
                     Err(Trouble::Diverged(diverged)) => return diverged,
@@ -208,10 +245,21 @@ impl Syncer {
         unreachable!("there is a node")
     }
 
+    /// `moved` is the round's node, if its slot has risen.
+    fn note_round(&self, began: Instant, height: Height, moved: Option<usize>) {
+        self.rounds.send_modify(|rounds| {
+            (rounds.newest, rounds.height) = (Some(began), height);
+            rounds.quick = rounds.newest.filter(|_| began.elapsed() < CATCH_UP).or(rounds.quick);
+            if let Some(node) = moved {
+                (rounds.advanced, rounds.node) = (Some(began), node);
+            }
+        });
+    }
+
     async fn restore(&self, program: Address, host: &Host, stuck: &Replay) -> Option<Finished> {
         let saved = checkpoint::load(&*host.disk, checkpoint::RESTORED, stuck.head());
         match saved.filter(|it| it.sequence > stuck.sequence()) {
-            None => restore::fetch(program, stuck.head(), &self.nodes, self.quorum).await,
+            None => restore::fetch(program, stuck.head(), &self.nodes, self.survey.quorum).await,
             saved => saved,
         }
     }

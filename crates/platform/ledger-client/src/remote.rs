@@ -31,11 +31,20 @@ const MAX_OTHERS: usize = 8192;
 /// After a full queue, claimants come back spread over this many milliseconds.
 const BACKOFF_SPREAD_MS: u64 = 1000;
 
+/// What has become of one transaction's copies.
+#[derive(Default)]
+struct Tries {
+    /// Those that were sent and not rejected. While there is one, only a final rejection is a failure (R3).
+    open: u64,
+    has_met_a_full_queue: bool,
+}
+
 /// One connection to one of the ledger's replicas at a time.
 pub struct Remote {
     id: LedgerId,
     system: Arc<dyn System>,
     line: Line,
+    outwaits_all: bool,
     open_line: Box<dyn Fn() -> Line + Send + Sync>,
     /// Transactions on their way. Claims are counted apart, so that a deposit waits for none.
     claims: Semaphore,
@@ -88,6 +97,7 @@ impl Remote {
         Self {
             id,
             line: open_line(),
+            outwaits_all: patience == Duration::MAX,
             open_line: Box::new(open_line),
             system,
             claims: Semaphore::new(MAX_CLAIMS),
@@ -111,14 +121,13 @@ impl Remote {
         if matches!(action, Action::Claim { .. }) { &self.claims } else { &self.others }
     }
 
-    /// Sends a transaction until it is executed or rejected. `open_copies` counts the copies that
-    /// were sent and not rejected. While there is one, only a final rejection is a failure (R3).
+    /// Sends a transaction until it is executed or rejected.
     async fn see_through(
         &self,
         transaction: &Transaction,
-        mut open_copies: u64,
+        tries: &mut Tries,
     ) -> Result<Executed, Error> {
-        let result = match self.offer(transaction, &mut open_copies).await {
+        let result = match self.offer(transaction, tries).await {
             Ok(Admitted::Executed(executed)) => Ok(executed),
             Ok(Admitted::Queued { after }) => self.await_outcome(transaction.id(), after).await,
             Err(error) => Err(error),
@@ -126,8 +135,8 @@ impl Remote {
         result.map_err(|why| match why {
             Error::Rejected(rejection) if rejection.is_final() => why,
             // The ledger cannot tell whether it executed the transaction, but we can.
-            Error::Rejected(Rejection::Forgotten) if open_copies == 0 => Rejection::Expired.into(),
-            _ if open_copies == 0 => why,
+            Error::Rejected(Rejection::Forgotten) if tries.open == 0 => Rejection::Expired.into(),
+            _ if tries.open == 0 => why,
             _ => Error::Undecided(Box::new(Undecided { transaction: transaction.clone(), why })),
         })
     }
@@ -150,11 +159,7 @@ impl Remote {
     }
 
     /// Offers a transaction until the ledger admits it, or rejects it for more than a full queue.
-    async fn offer(
-        &self,
-        transaction: &Transaction,
-        open_copies: &mut u64,
-    ) -> Result<Admitted, Error> {
+    async fn offer(&self, transaction: &Transaction, tries: &mut Tries) -> Result<Admitted, Error> {
         loop {
             let turn = self.requests.acquire().await;
             let bytes = encode(transaction);
@@ -162,7 +167,7 @@ impl Remote {
                 return Err(Rejection::TooLarge.into());
             }
             let copy = |id| {
-                *open_copies += 1;
+                tries.open += 1;
                 Request::Submit { id, transaction: bytes.clone() }
             };
             let rejection = match self.line.call(copy).await? {
@@ -170,10 +175,11 @@ impl Remote {
                 Reply::Submitted { result: Err(rejection), .. } => rejection,
                 _ => return Err(Error::Nonsense),
             };
-            *open_copies -= 1;
+            tries.open -= 1;
             if rejection != Rejection::QueueFull {
                 return Err(rejection.into());
             }
+            tries.has_met_a_full_queue = true;
             drop((turn, bytes));
             self.back_off().await?;
         }
@@ -226,9 +232,15 @@ impl Ledger for Remote {
         let _place = self.gate(&action).acquire().await;
         loop {
             let transaction = self.sign(sender, action).await?;
-            match self.see_through(&transaction, 0).await {
+            let mut tries = Tries::default();
+            let result = self.see_through(&transaction, &mut tries).await;
+            // Unless it waited for room, nobody could carry it, and a new one would fare no better.
+            let is_worth_repeating = tries.has_met_a_full_queue || self.outwaits_all;
+            match result {
                 // It is certain never to be executed, so a new one is no repeat.
-                Err(Error::Rejected(Rejection::Expired)) => action = transaction.body.action,
+                Err(Error::Rejected(Rejection::Expired)) if is_worth_repeating => {
+                    action = transaction.body.action
+                }
                 result => return result,
             }
         }
@@ -242,7 +254,7 @@ impl Ledger for Remote {
     async fn send(&self, transaction: &Transaction) -> Result<Executed, Error> {
         let _place = self.gate(&transaction.body.action).acquire().await;
         // The caller may have sent a copy before.
-        self.see_through(transaction, 1).await
+        self.see_through(transaction, &mut Tries { open: 1, ..Tries::default() }).await
     }
 
     async fn block(&self, height: Height) -> Result<Option<Block>, Error> {

@@ -239,6 +239,7 @@ fn landed(signature: Signature, value: &Value) -> Option<Landed> {
     Some(Landed {
         signature,
         slot: value["slot"].as_u64()?,
+        unix_s: value["blockTime"].as_u64().and_then(|it| it.try_into().ok()),
         bytes: bytes(&value["transaction"])?,
         failure: failure(error, &meta["logMessages"]),
         returned: unless_null(&meta["returnData"], returned)?,

@@ -62,6 +62,8 @@ pub struct Listed {
 pub struct Landed {
     pub signature: Signature,
     pub slot: u64,
+    /// Solana's date of that slot, if the node has it.
+    pub unix_s: Option<u32>,
     pub bytes: Vec<u8>,
     pub failure: Option<String>,
     /// Its return data, and the program that gave it.

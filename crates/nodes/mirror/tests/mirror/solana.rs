@@ -109,7 +109,14 @@ impl Solana {
         let failure = returned.is_none().then(|| "aborted".into());
         let state = if failure.is_some() { self.state_at(slot) } else { state };
         let returned = returned.filter(|data| !data.is_empty()).map(|data| (PROGRAM, data));
-        let landed = Landed { signature, slot, bytes: bytes.into(), failure, returned };
+        let landed = Landed {
+            signature,
+            slot,
+            unix_s: Some(slot as u32),
+            bytes: bytes.into(),
+            failure,
+            returned,
+        };
         self.log.lock().push((landed, state));
     }
 
@@ -139,6 +146,8 @@ pub struct Faults {
     pub stuck_at: Option<u64>,
     /// It is this many slots behind.
     pub lag: u64,
+    /// Each answer takes this much longer.
+    pub latency: Duration,
     /// It has no transaction from before this slot.
     pub pruned_to: u64,
     /// It fails any further request for a transaction in the same second.
@@ -181,7 +190,8 @@ impl Node {
 
     /// The answer was true when the call began.
     async fn answer<T>(&self, answer: T) -> Result<T> {
-        sleep(self.delay(1000)).await;
+        let latency = self.faults.lock().latency;
+        sleep(self.delay(1000) + latency).await;
         if self.happens() { Err(Error::NoAnswer("timed out".into())) } else { Ok(answer) }
     }
 

@@ -6,6 +6,7 @@ use std::sync::{
 };
 
 use meterline_mirror::solana::{Address, Error, Http, Rpc, Wallet, address_of, token_account_of};
+use meterline_protocol::{Amount, PublicKey, ledger::Genesis};
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
@@ -80,5 +81,14 @@ async fn an_address_that_nobody_can_spend_from_is_no_wallet() {
             program.map(|it| json!({ "owner": it.to_string(), "lamports": 1, "data": [""] }));
         let found = json!({ "result": { "context": { "slot": 1 }, "value": account } });
         assert_eq!(node(move |_| found.clone()).await.is_wallet(address).await, Ok(is_wallet));
+    }
+}
+
+#[test]
+fn a_mistyped_key_is_found_before_a_founding_begins() {
+    for (funded, is_sound) in [(key(2).public(), true), (PublicKey([0; 32]), false)] {
+        let genesis =
+            Genesis { balances: vec![(funded, Amount(1))], ..Genesis::empty(key(1).public()) };
+        assert_eq!(meterline_mirror::Founder::new(&genesis, &[]).is_ok(), is_sound);
     }
 }

@@ -117,6 +117,11 @@ impl World {
         Remote::with_patience(net, system, &self.network(mirrors), Duration::MAX)
     }
 
+    /// As a command connects.
+    pub fn impatient_client(&self, mirror: u8) -> Remote {
+        Remote::connect(self.machine.clone(), self.machine.clone(), &self.network(&[mirror]))
+    }
+
     pub async fn serves(&self, mirror: u8) -> bool {
         let network = self.network(&[mirror]);
         status_of(&*self.machine, &network, &network.addresses[0]).await.unwrap().serving
