@@ -22,6 +22,8 @@ Two primaries both refunded if their leaps overlapped. And an idle old primary's
 The other copy may have refunded a payment that this one never saw. So the count also has the payer's totals as that copy knew them, and credit from later payments is never debited. As much of it as is in doubt is pledged.
 A refund still records the plain position, so that older copies do not sell the credit. A refund of idle credit does not, since no payer has shown that copy to be the one in use.
 
+The ledger has no record of what release 0.2.0 refunded, until the same signer's next refund names it. Until then, only the store's position and its marks stop a copy from before that.
+
 The first version saved the new transaction as it is. In a rolling upgrade, an instance of 0.2.0 would have taken that row for damage, and stopped the whole database. It is now saved in a form which that release reads and leaves alone.
 
 Tests: `test_a_machines_snapshot_that_is_named_after_another_store_does_not_refund_again`, `test_two_primaries_refund_once_and_the_busier_goes_on`, `test_the_providers_word_releases_no_credit_that_was_refunded`,

@@ -9,6 +9,6 @@ The carrier pays the rent, and the sender paid only a flat fee. So a mirror made
 A share for each sender would not help, since keys are free. Repricing each action would need a new number for each, since mirrors replay history.
 So a mirror whose allowance is used up now carries by `ExecuteForRent`, which charges the sender for the accounts that the program really made. A hostile carrier gains nothing by that, since it pays as much in rent.
 
-[Reservations](bug-new-reservations-lock-a-mirrors-rent.md) are not covered.
+A validator with addresses of a usual length no longer needs the allowance, since it pays a registration fee as a provider does. [Reservations](bug-new-reservations-lock-a-mirrors-rent.md) are not covered.
 
-Tests: `one_sender_does_not_use_up_the_others_new_accounts` and `a_sender_pays_only_for_accounts_that_were_really_made`.
+Tests: `strangers_do_not_hold_up_a_new_validator`, `one_sender_does_not_use_up_the_others_new_accounts` and `a_sender_pays_only_for_accounts_that_were_really_made`.

@@ -20,6 +20,8 @@ const HOUR: Duration = Duration::from_secs(3600);
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
 /// A sweep also names the program, its head and the wallet.
 const SWEPT_TOGETHER: usize = MAX_TRANSACTION_ADDRESSES - 3;
+/// With this many bytes of addresses, a validator takes no more rent than a provider does.
+const USUAL_ADDRESSES: usize = 160;
 /// One SOL, which pays the rent of several hundred accounts.
 const LOW_LAMPORTS: u64 = 1_000_000_000;
 
@@ -40,7 +42,9 @@ impl Budget {
     /// So nothing that has a deadline is ever held up.
     pub fn covers(book: &Book, action: &Action) -> bool {
         // A validator chooses the length of its addresses, and can lengthen them for one fee.
-        book.unpaid_accounts(action) > 0 || matches!(action, Action::RegisterValidator { .. })
+        book.unpaid_accounts(action) > 0
+            || matches!(action, Action::RegisterValidator { address, proof_address }
+                if address.len() + proof_address.len() > USUAL_ADDRESSES)
     }
 
     /// Whether there was room for one more.

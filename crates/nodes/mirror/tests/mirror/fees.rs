@@ -108,7 +108,6 @@ async fn one_sender_does_not_use_up_the_others_new_accounts() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug: journal/bug-new-reservations-lock-a-mirrors-rent.md"]
 async fn strangers_do_not_hold_up_a_new_validator() {
     let world = funded().await;
     let (_mirror, ledger, stranger) = (world.start(0, &[world.node()]), world.client(&[0]), key(1));

@@ -80,10 +80,10 @@ impl Transaction<'_> {
         let ours = self.rows.pairs.values().map(|it| it.newest);
         let paid_since = ours.fold(Amount::ZERO, Amount::saturating_add).saturating_sub(totals);
         let share = self.rows.shares().find(|it| it.1 == account).map_or(Amount::ZERO, |it| it.0);
-        let gone = news.min(sent);
-        let debit = self.rows.free_credit().saturating_sub(paid_since).min(share).min(gone);
+        let debit =
+            self.rows.free_credit().saturating_sub(paid_since).min(share).min(news.min(sent));
         self.rows.balance.unspent -= debit;
-        self.pledge((gone - debit).min(self.rows.balance.unspent));
+        self.pledge((news - debit).min(self.rows.balance.unspent));
         if debit > Amount::ZERO {
             self.record_refund((account, self.context.now_ms), signed(debit), 1);
         }

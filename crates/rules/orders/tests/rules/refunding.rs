@@ -209,13 +209,23 @@ fn credit_with_no_pair_is_refunded_at_a_frozen_hub_up_to_what_its_account_paid()
 
 #[test]
 fn what_another_copy_has_refunded_is_debited_once_and_what_is_in_doubt_is_pledged() {
-    // The other copy has refunded 200,000, when it knew of these totals.
-    for (totals, credit) in [(500_000, 300_000), (200_000, 300_000), (50_000, 450_000)] {
+    // The other copy has refunded 200,000, when it knew of these totals. The ledger saw `sent` of that.
+    for (totals, sent, credit) in [
+        (500_000, 200_000, 300_000),
+        (200_000, 200_000, 300_000),
+        (50_000, 200_000, 450_000),
+        (500_000, 1, 499_999),
+    ] {
         let (mut store, total) = (paid(500_000, 0), Amount(200_000));
         ask(&mut store);
         let (stale, _) = transfer(&store, 1);
-        let repaid =
-            Repaid { store: 1, total, sent: total, account: ACCOUNT, totals: Amount(totals) };
+        let repaid = Repaid {
+            store: 1,
+            total,
+            sent: Amount(sent),
+            account: ACCOUNT,
+            totals: Amount(totals),
+        };
         let catch_up = Command::Refund(RefundStep::CatchUp(repaid));
         for command in [catch_up.clone(), catch_up, stale] {
             store.run(command);

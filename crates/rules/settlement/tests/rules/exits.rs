@@ -312,3 +312,19 @@ fn a_presented_voucher_may_have_any_valid_signature() {
     let rows = (0..odd_signatures::KINDS).map(row).collect();
     assert_eq!(present(&mut book, leaves.present(0, rows)), (22, 0, vec![]));
 }
+
+#[test]
+#[ignore = "known bug: journal/bug-new-reservations-lock-a-mirrors-rent.md"]
+fn a_reservation_pays_its_carrier_for_the_account_that_it_locks() {
+    let (mut book, leaves, provider) = (book(), Leaves::at_genesis(), PROVIDERS[1]);
+    let root = certified(leaves.root(&book, 0, 0));
+    act(&mut book, HUBS[0], root).unwrap();
+    act(&mut book, HUB_OWNER, Action::Freeze { hub: HUB }).unwrap();
+    let (ledger, action) = (book.ledger(), leaves.reserve(1, &[(1, 1, 5, 2)]));
+    let signed = encode(&Transaction::sign(&KEYS[provider], ledger, Height(99), 0, action));
+    book.carry(key(SPARE), &meterline_settlement::check(ledger, &signed).unwrap())
+        .unwrap()
+        .unwrap();
+    assert_eq!(book.reserved(ProviderId(1), account(0, 0)).count(), 1);
+    assert!(book.balance(&key(SPARE)) >= book.terms().registration_fee);
+}
