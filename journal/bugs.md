@@ -162,6 +162,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After a step of the store's clock, a wallet paid twice for a call whose answer was lost](bug-new-call-in-doubt-takes-a-new-id.md) | A wallet whose clock is far off fails a call if its very first order is lost. |
 | [A gateway that waited for the ledger at its start held the calls that a load balancer gave it](bug-new-calls-queue-at-a-starting-gateway.md) | A client with no retries that calls a lone gateway during its start is now refused, where it waited. |
 | [nginx kept giving a call to an instance that had no store, while two others were selling](bug-new-calls-return-to-an-instance-that-cannot-sell.md) | nginx asks a gateway before each request, and opens a new connection for the request itself. Neither was measured. A gateway no longer passes on the path `/.meterline-ready`. |
+| [`cash-out` paid an address with no key, if that held SOL](bug-new-cash-out-to-an-address-with-no-key.md) | Paying a multisig's vault needs `--off-curve`. |
 | [Old copies that caught up on other machines are taken for old on their first machines](bug-new-caught-up-disks-taken-for-old.md) | A majority that moves back at once still needs `member adopt`, as after any such move. |
 | [After a top-up, parallel calls of a wallet that had lived on credit failed as over its ceiling](bug-new-ceiling-after-a-top-up.md) | None. |
 | [A call within its ceiling failed as `over_ceiling` when its answer was due, and had paid for nothing](bug-new-ceiling-after-the-first-payment.md) | A wallet's first call at a provider takes one more request if the call's highest possible cost is near or above a limit. |
@@ -312,8 +313,11 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Behind a middleware, both wallets said `refused` of a voucher that was charged](bug-new-middleware-error-taken-for-a-refusal.md) | A failure with a code that the binding does not have is tried five times before the call fails. |
 | [A payer paid for an answer that a migration had dropped](bug-new-migration-drops-a-due-answer.md) | A migration also copies up to 1 GiB of answers. |
 | [A mirror believed any one of its RPC nodes](bug-new-mirror-believes-one-node.md) | With three nodes or more, each is asked about every instruction and every round, and a mirror stops serving unless half of them agree. |
+| [A mirror dated a block by when it replayed it](bug-new-mirror-dates-blocks-by-their-replay.md) | None. |
 | [A mirror that had lost its disk could not start from a node that prunes](bug-new-mirror-needs-all-history.md) | Such a mirror takes 12 s longer at each start, and keeps the program's accounts in memory. They must fit one answer of an RPC node. |
+| [A mirror stayed with an RPC node that lagged or was slow](bug-new-mirror-stays-with-a-poor-node.md) | A mirror with several nodes asks each for its slot every 0.4 s, not every 2 s. |
 | [A mirror never got past 300 empty sweeps at a node that limits its rate](bug-new-mirror-stuck-behind-unnumbered-transactions.md) | While its calls fail, a mirror remembers up to 2^20 transactions for each node. |
+| [A mistyped key stranded a deployment on Solana](bug-new-mistyped-key-strands-a-deployment.md) | None. |
 | [The tests could read a garbled address of the model server](bug-new-model-servers-address-garbled.md) | None. |
 | [A further `move` exited with 0 although an earlier one had left a move's money on the key](bug-new-move-forgets-skipped-money.md) | A move of an account that has been moved before exits with 3 if it had by then paid out for several moves, even if all of that was deposited. If the hub is frozen or does not answer, each earlier request and a refund count as such a payout. The move still deposits what it should. |
 | [`move` exited with 0 although a later move's money was on the key](bug-new-move-passes-over-a-later-move.md) | A move also exits with 3 if it leaves money that was paid for a later withdrawal, which takes a top-up while the move runs. |
@@ -389,6 +393,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A redirect took the proxy's API key from some clients](bug-new-redirect-takes-authorization.md) | Every client must follow a redirect to another origin by hand. |
 | [A provider's redirect could take the proxy's API key to another origin](bug-new-redirect-takes-the-api-key.md) | A client whose key is not in `Authorization` must follow such a redirect by hand. |
 | [Redirects that credit paid for passed the ceiling on a call](bug-new-redirects-on-credit-pass-the-ceiling.md) | None. |
+| [A refund behind a reserved receipt was dropped](bug-new-refund-dropped-behind-a-reservation.md) | One more lookup for each round of refunds at a hub whose window has closed. |
 | [`status --key` showed a refunded account as still having its money](bug-new-refunded-account-shown-as-available.md) | For an account at a frozen hub, `status` no longer shows what is spent. `statement` does. |
 | [After 4,096 refused calls, a funded payer's parallel calls expired](bug-new-refused-calls-lock-a-payer-out.md) | After 2,048 refused calls within ten minutes, a signer's unused ids expire sooner than before. Wallets then take a new id, at no charge. |
 | [After a refused promotion and a power cut, the voters wait for a dead learner](bug-new-refused-promotion-blocks-a-restart.md) | none |
@@ -489,6 +494,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [With two wallets on one account, a call gave up on its answer after five overtaken vouchers](bug-new-two-wallets-outbid-a-due.md) | A hostile site can take up to the ceiling on a call from two wallets that share an account, and not only five times what is due. After a collision a wallet pauses for up to 1.25 s and makes one more request. After repeated replays it pays a few units too much, which are credit. |
 | [A wallet forgot an unanswered call once 64 others had failed, and lost its price](bug-new-unanswered-calls-forgotten.md) | A wallet keeps up to 16,384 ids for each origin, which is about 1 MB. |
 | [A payer could have a sound answer for nothing, by leaving its JSON unbalanced](bug-new-unbalanced-json-is-free.md) | A crash amid JSON that has no framing is charged again, as part of an open bug. |
+| [A command whose transaction nobody could carry never ended](bug-new-uncarried-transaction-is-signed-for-ever.md) | A command that is held up for 150 blocks now fails, and must be run again. |
 | [A replica that computed wrongly could give wrong answers while one peer was down and the other applied a backlog](bug-new-unchecked-beside-a-backlog.md) | If a majority needs a follower that is far behind, answers wait until it has applied what it missed, and no longer only until it has stored that; this lengthens an outage that is an open bug. |
 | [The check of the promises demanded that a hub know of a deposit that it had not been able to read](bug-new-unconfirmed-deposit-counted-by-the-check.md) | None in the system. After a fault that kept a hub from the ledger, the check allows it up to 10 s to read a deposit that it has not confirmed. |
 | [The books counted a call whose charge was undone](bug-new-undone-charge-stays-counted.md) | None. The count has the same bytes, and is now signed. Counts that were saved too high stay so. |
