@@ -85,7 +85,9 @@ impl Machine {
 
     /// Counts each voucher that raised a total towards its provider's rate.
     fn count_served(&self, command: &Command, verdicts: &Verdicts) {
-        let Command::Vouchers(vouchers) = command else { return };
+        let (Command::Vouchers(vouchers) | Command::Format14Vouchers(vouchers)) = command else {
+            return;
+        };
         for (place, (voucher, answer)) in vouchers.iter().zip(&verdicts.answers).enumerate() {
             if let (Checked::Signed(payment), Answer::Receipted(_)) = (voucher, answer)
                 && verdicts.repeats.binary_search(&place).is_err()

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Command {
-    Vouchers(Vec<Checked>),
+    /// [`Self::Vouchers`] in logs up to `format-14`, where a refusal as `HubFull` made no void.
+    Format14Vouchers(Vec<Checked>),
     /// The next events from the ledger.
     Ledger(Page),
     /// Ends `epoch`. `at_ms` is the proposer's date, from which the lease will run (R14).
@@ -43,6 +44,7 @@ pub enum Command {
     Overloaded,
     /// Some of the rates that the leader has counted, for replicas that have just started.
     Rates(RatesPage),
+    Vouchers(Vec<Checked>),
 }
 
 /// A submission, after a replica has tried its signature.

@@ -7,7 +7,7 @@ use meterline_protocol::{AccountIndex, Amount, AttemptId, ProviderId, Signature,
 use crate::{Checked, Command, Payment};
 
 /// The tags of [`Command::Vouchers`] and [`Checked::Signed`].
-const VOUCHERS: u8 = 0;
+const VOUCHERS: u8 = 10;
 const SIGNED: u8 = 0;
 /// The length of a signed voucher with no price.
 const SHORTEST_SIGNED: usize = 99;

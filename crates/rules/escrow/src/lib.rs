@@ -33,7 +33,7 @@ mod vouchers;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
-    AccountIndex, AccountLeaf, Amount, AttemptId, Epoch, ProviderId, PublicKey, Signature,
+    AccountIndex, AccountLeaf, Amount, AttemptId, Epoch, ProviderId, PublicKey, Refusal, Signature,
     feed::Cursor,
     hub::{Answer, ForeignRoot, Releases, Step},
     ledger::Closed,
@@ -190,7 +190,7 @@ impl Escrow {
 
     pub fn apply(&mut self, command: &Command) -> Applied {
         // Vouchers keep the head's checksum right by themselves.
-        if matches!(command, Command::Vouchers(_)) {
+        if matches!(command, Command::Vouchers(_) | Command::Format14Vouchers(_)) {
             return self.execute(command);
         }
         self.head.verified();
@@ -201,7 +201,13 @@ impl Escrow {
 
     fn execute(&mut self, command: &Command) -> Applied {
         match command {
-            Command::Vouchers(batch) => return Applied::Answers(self.decide_all(batch)),
+            Command::Vouchers(batch) => {
+                return Applied::Answers(self.decide_all(batch, Refusal::is_final));
+            }
+            Command::Format14Vouchers(batch) => {
+                let was_final = |it: &Refusal| it.is_final() || *it == Refusal::HubFull;
+                return Applied::Answers(self.decide_all(batch, was_final));
+            }
             Command::Seal { epoch, at_ms } => {
                 if let Some(sealed) = self.seal(*epoch, *at_ms) {
                     return Applied::Sealed(Box::new(sealed));

@@ -26,7 +26,11 @@ impl Found {
 }
 
 impl Escrow {
-    pub(crate) fn decide_all(&mut self, batch: &[Checked]) -> Verdicts {
+    pub(crate) fn decide_all(
+        &mut self,
+        batch: &[Checked],
+        is_final: fn(&Refusal) -> bool,
+    ) -> Verdicts {
         if self.head.foreign_root.is_some() && !self.head.frozen {
             // This state may have forgotten receipts, so even a refusal from it could be false.
             return Verdicts { answers: vec![Answer::Again; batch.len()], ..Verdicts::default() };
@@ -40,7 +44,7 @@ impl Escrow {
             self.warm(batch, place + FETCH_AHEAD, &mut rows);
             let receipts = self.head.receipts;
             let answer = self.answer(checked, *rows.at(place));
-            if matches!(answer, Answer::Refused(refusal) if !refusal.is_final()) {
+            if matches!(answer, Answer::Refused(refusal) if !is_final(&refusal)) {
                 self.void_other_copies(checked);
             }
             self.head.record(summary(&answer));

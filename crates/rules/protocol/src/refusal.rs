@@ -50,8 +50,8 @@ impl Refusal {
         use Refusal::*;
         match self {
             Superseded { .. } | Underpaid { .. } | WrongHub { .. } | BadSignature => true,
-            Frozen | Retired { .. } | HubFull => true,
-            Early { .. } | OverLimit { .. } | AllowanceUsed { .. } => false,
+            Frozen | Retired { .. } => true,
+            Early { .. } | OverLimit { .. } | HubFull | AllowanceUsed { .. } => false,
             UnknownAccount | UnknownProvider | PayerRefused => false,
         }
     }

@@ -18,20 +18,22 @@ use crate::Error;
 const PREFIX: &str = "format-";
 /// Raise it, and the version in `Hello`, when a test that pins bytes has to change, or when an old
 /// log would replay to another state.
-pub const NAME: &str = "format-14";
+pub const NAME: &str = "format-15";
+/// The versions whose files are read as they are. `format-14` only lacks some of the machines' commands.
+const RENAMED: [&str; 2] = [v13::NAME, "format-14"];
 
 pub fn check(names: &[String]) -> Result<(), Error> {
-    let other = names
-        .iter()
-        .find(|name| name.starts_with(PREFIX) && ![NAME, v13::NAME].contains(&name.as_str()));
+    let other = names.iter().find(|name| {
+        name.starts_with(PREFIX) && *name != NAME && !RENAMED.contains(&name.as_str())
+    });
     other.map_or(Ok(()), |other| Err(Error::Format { found: other.clone(), known: NAME }))
 }
 
 /// Says whether it had to make the file. The caller syncs the folder.
 pub fn mark(disk: &dyn Disk, names: &[String]) -> io::Result<bool> {
     let is_missing = !names.iter().any(|name| name == NAME);
-    if names.iter().any(|name| name == v13::NAME) {
-        disk.rename(v13::NAME, NAME)?;
+    if let Some(older) = names.iter().find(|name| RENAMED.contains(&name.as_str())) {
+        disk.rename(older, NAME)?;
     } else if is_missing {
         disk.create(NAME)?;
     }
@@ -100,7 +102,7 @@ mod tests {
         bytes.extend(Manifest::file(&borsh::to_vec(&manifest).unwrap()));
         assert_eq!(
             (NAME, &*Hash::of(&[&bytes]).to_string()),
-            ("format-14", "1c65bbfef269126998d8caea55ad5099cbc43613662b729f8e6c8f60e8d1afa6")
+            ("format-15", "1c65bbfef269126998d8caea55ad5099cbc43613662b729f8e6c8f60e8d1afa6")
         );
     }
 }

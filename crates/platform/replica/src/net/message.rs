@@ -32,7 +32,7 @@ pub struct Hello {
 }
 
 impl Hello {
-    pub const VERSION: u8 = 22;
+    pub const VERSION: u8 = 23;
     pub const BYTES: usize = 20;
 
     /// The greeting for a link of one stream.

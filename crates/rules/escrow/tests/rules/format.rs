@@ -20,8 +20,11 @@ fn the_bytes_of_commands_and_checkpoints_never_change() {
     hub.pay(Payment { stamp, ..payment(1, 1, 999, 5) });
     let priced = Payment { price: Some(Amount(6)), stamp, ..payments[0] };
     let commands = [
-        Command::Vouchers(vec![Checked::Signed(priced), Checked::KeyUnknown(AccountIndex(7))]),
-        Command::Vouchers(vec![Checked::KeyUnknownRepeat((&priced).into())]),
+        Command::Format14Vouchers(vec![
+            Checked::Signed(priced),
+            Checked::KeyUnknown(AccountIndex(7)),
+        ]),
+        Command::Format14Vouchers(vec![Checked::KeyUnknownRepeat((&priced).into())]),
         hub.next_block(vec![opened(2, 300)]),
         Command::Seal { epoch: Epoch(2), at_ms: 8 },
         Command::Computed { replica: 1, root },
@@ -66,4 +69,7 @@ fn the_bytes_of_commands_and_checkpoints_never_change() {
             "26828e46d5b0888792d9f76af32d1f5ddc857c8a7e566964ac53bba1d756681a"
         ]
     );
+    let [old, new] = [Command::Format14Vouchers, Command::Vouchers]
+        .map(|command| encode(&command(vec![Checked::Signed(priced)])));
+    assert_eq!(new, [&[10], &old[1..]].concat());
 }

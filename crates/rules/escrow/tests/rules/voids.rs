@@ -165,7 +165,6 @@ fn a_provider_that_was_refused_as_unknown_has_its_floor_once_it_is_known() {
 }
 
 #[test]
-#[ignore = "known bug: journal/bug-new-full-hubs-refusal-is-accepted-later.md"]
 fn a_copy_that_a_full_hub_refused_is_not_accepted_once_it_has_room() {
     let mut hub = Hub::with_deposits(&[100]);
     let voucher = payment(0, 0, 10, 1);
@@ -173,4 +172,17 @@ fn a_copy_that_a_full_hub_refused_is_not_accepted_once_it_has_room() {
     refuse(&mut hub, Checked::Signed(stamped(voucher, 0, true)));
     hub.escrow.apply(&Command::Terms(Terms::default()));
     assert_eq!(hub.pay(stamped(voucher, 0, false)), Answer::Again);
+}
+
+/// That release gave a receipt for the copy, so its log must yield one again.
+#[test]
+fn a_log_of_format_14_replays_without_a_void_for_a_full_hubs_refusal() {
+    let mut hub = Hub::with_deposits(&[100]);
+    for (max_pairs, is_repeat) in [(0, true), (1, false)] {
+        hub.escrow.apply(&Command::Terms(Terms { max_pairs, ..Terms::default() }));
+        let copy = Checked::Signed(stamped(payment(0, 0, 10, 1), 0, is_repeat));
+        let logged = meterline_protocol::encode(&(0_u8, vec![copy]));
+        hub.escrow.apply(&Command::decode(&logged).unwrap());
+        assert_eq!(hub.escrow.pair_count(), max_pairs);
+    }
 }
