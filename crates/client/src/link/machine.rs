@@ -6,7 +6,10 @@
 use std::{mem::take, ops::DerefMut, sync::Arc, time::Duration};
 
 use meterline_host::{frame, prefetch};
-use meterline_protocol::hub::{Answer, Answers, Denied, Reply, Request};
+use meterline_protocol::{
+    Receipt,
+    hub::{Answer, Answers, Denied, Goodbye, Reply, Request},
+};
 use tokio::time::Instant;
 
 use super::{
@@ -132,6 +135,10 @@ impl<T, Q: Access<Token = T>> Machine<Q> {
         self.route.prefetch_pulse(self.talk.endpoint);
     }
 
+    pub fn show(&mut self, receipt: Receipt) {
+        self.window.evidence.pass_on(receipt);
+    }
+
     /// Some bytes have arrived.
     pub fn heard(&mut self) {
         self.talk.watch.heard();
@@ -168,7 +175,13 @@ impl<T, Q: Access<Token = T>> Machine<Q> {
             }
             Reply::Pong => self.wishes.escape &= !take(&mut self.queue.open().is_relay_cut_off),
             Reply::Found { .. } => {}
-            Reply::Goodbye(goodbye) => return Err(goodbye.into()),
+            Reply::Goodbye(goodbye) => {
+                // A hub that cannot read what we show would end every later connection too.
+                if matches!(goodbye, Goodbye::Malformed(_)) {
+                    self.window.evidence = Default::default();
+                }
+                return Err(goodbye.into());
+            }
             Reply::Welcome => return Err(Trouble::nonsense("a second welcome")),
         }
         Ok(())
@@ -229,6 +242,7 @@ impl<T, Q: Access<Token = T>> Machine<Q> {
         last_write: impl FnOnce() -> Option<LastWrite>,
         now: Instant,
     ) -> Result<Option<Instant>, Trouble> {
+        self.window.evidence.send(out);
         self.end_pause(out, sink, now)?;
         let mut due = self.talk.pause_end;
         let is_moving = self.talk.successor_found.is_some();

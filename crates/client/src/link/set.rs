@@ -9,7 +9,7 @@ use std::{
 };
 
 use meterline_host::{deadlines::Deadlines, prefetch, prefetch_back, ready::Ready};
-use meterline_protocol::{Submission, hub::Stamp};
+use meterline_protocol::{Receipt, Submission, hub::Stamp};
 use tokio::time::Instant;
 
 use super::{
@@ -126,6 +126,12 @@ impl<T> Links<T> {
             self.schedule.add(link);
         }
         taken
+    }
+
+    /// Shows the hub a receipt that someone else got, unless this connection has carried many such.
+    pub fn show(&mut self, link: usize, receipt: Receipt) {
+        self.links[link].driver.machine.show(receipt);
+        self.schedule.add(link);
     }
 
     /// Has the link call [`Sink::refill`], as soon as its window has room.

@@ -12,6 +12,7 @@
 mod busy_keys;
 mod certifier;
 mod config;
+mod corroboration;
 mod delta;
 mod directory;
 mod duties;
@@ -46,7 +47,7 @@ use meterline_listener::Listening;
 use meterline_protocol::{Epoch, Height, SecretKey, encode, hub::Vitals, mark::Marks};
 use meterline_replica::{Replica, Status, Unknown};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::Instant};
 
 pub use self::config::{Config, Keys, Tuning};
 use self::{
@@ -98,7 +99,7 @@ struct Hub {
 enum Phase {
     /// Cannot answer for now: at the restart barrier, without a leader or a lease, or behind.
     Away,
-    /// Replaying its log while its peers do too. Providers and relays are welcomed, and wait.
+    /// Replaying its log, or comparing its state, while its peers do too. Providers and relays are welcomed, and wait.
     Starting,
     Serving,
     Stopped,
@@ -183,6 +184,7 @@ pub async fn run_with(
         never = duties::run(&hub, &ledger) => match never {},
         never = hub.report_foreign_root() => match never {},
         never = hub.replica.confirm_founding(steward::has_no_root(&hub, &ledger)) => match never {},
+        never = hub.replica.corroborate(corroboration::compare(&hub, &ledger)) => match never {},
         never = hub.keep_phase() => match never {},
         never = rates::run(&hub) => match never {},
     };
@@ -268,11 +270,17 @@ impl Hub {
 
     async fn keep_phase(&self) -> Infallible {
         let (mut status, mut head) = (self.replica.status(), self.view.head.subscribe());
+        let mut caught_up = None;
         loop {
             // A frozen hub serves refusals, so that its clients learn what has happened.
             let frozen = head.borrow_and_update().verified().frozen;
-            let Status { serving, starting, .. } = *status.borrow_and_update();
+            let Status { serving, starting, is_corroborated, .. } = *status.borrow_and_update();
             let phase = match () {
+                () if serving && !is_corroborated => {
+                    // Later on, a peer may reach those whom this replica cannot.
+                    let waited = caught_up.get_or_insert_with(Instant::now).elapsed();
+                    if waited < corroboration::GRACE * 2 { Phase::Starting } else { Phase::Away }
+                }
                 () if serving && (frozen || self.holds_lease()) => Phase::Serving,
                 () if starting => Phase::Starting,
                 () => Phase::Away,

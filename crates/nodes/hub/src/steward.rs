@@ -38,7 +38,7 @@ pub async fn has_no_root(hub: &Hub, ledger: &dyn Ledger) -> bool {
 }
 
 /// What the ledger says of this hub, once it says anything.
-async fn admission(hub: &Hub, ledger: &dyn Ledger) -> HubInfo {
+pub async fn admission(hub: &Hub, ledger: &dyn Ledger) -> HubInfo {
     let id = hub.config.hub;
     loop {
         match ledger.hub(id).await {

@@ -13,6 +13,7 @@
 mod config;
 mod connection;
 mod copies;
+mod corroboration;
 mod founding;
 mod intake;
 mod machine;
@@ -72,6 +73,7 @@ pub async fn run_with(
     let (id, ledger) = (config.replica.id, view.chain().read(|chain| chain.book().ledger()));
     let addresses = [&*config.listen, &*config.admitted_listen];
     let server = Server::bind(&host, addresses, &identity.key, config.listener).await?;
+    let is_too_old = corroboration::is_too_old_to_found(&host)?;
     let group = config.replica.of_ledger(ledger);
     let replica = Replica::start(host.clone(), group, identity.replica_key, machine).await?;
     tracing::info!(%ledger, listen = config.listen, "the ledger replica has started");
@@ -83,6 +85,7 @@ pub async fn run_with(
     });
     let serving = server.start(&host, &view, backends, &probe);
     let has_never_run = founding::has_never_run(&host, ledger, first_hubs);
+    let compare = corroboration::compare(&host, &replica, &view, is_too_old);
     let make_blocks = async {
         if let Some(key) = forgeable {
             founding::refuse_if_new(&replica, &view, key).await?;
@@ -96,6 +99,7 @@ pub async fn run_with(
         result = make_blocks => result,
         never = replicated::follow_serving(&replica, &is_serving) => match never {},
         never = replica.confirm_founding(has_never_run) => match never {},
+        never = replica.corroborate(compare) => match never {},
         never = serving => match never {},
     };
     replica.stop().await;

@@ -13,7 +13,7 @@ use crate::machine::{Command, Mock, View};
 /// Returns once the replica has stopped.
 pub async fn run(replica: &Replica<Mock>, view: View, system: &dyn System) {
     let mut status = replica.status();
-    while status.wait_for(|status| status.leading).await.is_ok() {
+    while status.wait_for(|status| status.leading && status.is_corroborated).await.is_ok() {
         let (last, reached) = {
             let tip = view.tip.borrow();
             (tip.height, tip.reached)

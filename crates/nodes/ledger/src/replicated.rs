@@ -23,7 +23,7 @@ pub struct Replicated {
 pub async fn follow_serving(replica: &Replica<Mock>, serving: &watch::Sender<bool>) -> Infallible {
     let mut status = replica.status();
     loop {
-        let is_serving = status.borrow_and_update().serving;
+        let is_serving = status.borrow_and_update().may_answer();
         serving.send_if_modified(|was| std::mem::replace(was, is_serving) != is_serving);
         status.changed().await.expect("the replica holds the sender");
     }
@@ -39,7 +39,7 @@ impl Backend for Replicated {
         Standing {
             replica: self.id.0,
             leader: raft.leader.map(|leader| leader.0),
-            serving: raft.serving,
+            serving: raft.may_answer(),
             waiting_for: raft.public_waiting_for(self.id),
         }
     }

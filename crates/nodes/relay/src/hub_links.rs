@@ -19,7 +19,7 @@ use meterline_client::{
     link::{Limits, Links},
 };
 use meterline_listener::{FairQueue, Place, Pushed, Rates, SenderId};
-use meterline_protocol::{ProviderId, Submission, hub::Stamp};
+use meterline_protocol::{ProviderId, Receipt, Submission, hub::Stamp};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
@@ -126,6 +126,10 @@ impl HubLinks {
 
     pub fn waiting(&self, sender: Sender) -> usize {
         self.queues[sender.link].waiting.waiting(sender.id).0
+    }
+
+    pub fn show(&mut self, sender: Sender, receipt: Receipt) {
+        self.links.show(sender.link, receipt);
     }
 
     pub fn is_cut_off(&self, sender: Sender) -> bool {

@@ -229,6 +229,13 @@ impl Session {
                 self.channels.get_mut(channel).ok_or_else(not_welcomed)?.awaits_resume = false;
                 Ok(())
             }
+            Request::Show(receipt) => {
+                self.proven.as_ref().ok_or_else(|| malformed("say hello as a provider"))?;
+                let channel = self.channels.get(channel).ok_or_else(not_welcomed)?;
+                let links = worker.links.get_mut(&channel.upstream.id);
+                links.expect("a channel keeps its hub's links").show(channel.sender, *receipt);
+                Ok(())
+            }
         }
     }
 

@@ -367,7 +367,9 @@ impl Founding {
 
 /// Makes `data` the disk of a founding member of a new group (R7). Never for a replacement.
 pub async fn found(data: &Path, config: &meterline_replica::Config) -> Result<()> {
-    Ok(meterline_replica::create(&Host::os(data)?, config).await?)
+    let host = Host::os(data)?;
+    meterline_replica::create(&host, config).await?;
+    Ok(meterline_replica::founding_date::write(&host).await?)
 }
 
 /// A node that loses power just after it was laid out must still find its files.

@@ -130,7 +130,7 @@ fn measure_settlement(status: &hub::Status, sheet: &mut Sheet) -> fmt::Result {
         ),
         (
             "hub_foreign_root",
-            "1 once the hub has read a root that it did not make",
+            "1 once the hub has met a root or a receipt that it lacks",
             is_stopped.into(),
         ),
         ("hub_retirement", "0 open, 1 closed, 2 draining, 3 drained", retirement.into()),

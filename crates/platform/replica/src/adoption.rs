@@ -8,6 +8,8 @@
 
 use meterline_protocol::Awaited;
 
+use crate::Corroboration;
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Adoption {
     /// Whether this machine's watermark speaks for the disk, as it was at this start.
@@ -18,6 +20,7 @@ pub struct Adoption {
     /// What the last round of polls showed.
     pub lacks_majority: bool,
     pub looks_newly_founded: bool,
+    pub corroboration: Corroboration,
 }
 
 impl Adoption {

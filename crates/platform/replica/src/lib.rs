@@ -31,8 +31,10 @@ mod barrier;
 mod checkpoint;
 mod config;
 mod confirm;
+mod corroboration;
 mod error;
 mod format;
+pub mod founding_date;
 #[cfg(test)]
 mod fuzz;
 mod identity;
@@ -70,6 +72,7 @@ use std::{
 
 pub use checkpoint::{ChunkReader, Completer, FIRST_ON_DEMAND_LABEL, OnDemandLayer, UnreadChunk};
 pub use config::{Config, Member, ReplicaId, Tuning};
+pub use corroboration::Corroboration;
 pub use error::{Broken, Error, Full, Unknown};
 pub use format::NAME as FOLDER_FORMAT;
 pub use lanes::{Lane, MAX_COMMAND_BYTES, MAX_IN_FLIGHT};

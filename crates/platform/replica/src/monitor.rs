@@ -8,6 +8,7 @@ use std::{
 };
 
 use meterline_host::note_rare;
+use meterline_protocol::Awaited;
 use openraft::{LogIdOptionExt, async_runtime::watch::WatchReceiver};
 use tokio::{
     sync::watch,
@@ -16,7 +17,7 @@ use tokio::{
 };
 
 use crate::{
-    Config, Duty, Error, ReplicaId, Status,
+    Config, Corroboration, Duty, Error, ReplicaId, Status, corroboration,
     lanes::Lanes,
     leadership::{
         cpu_steal::CpuStealMonitor,
@@ -101,9 +102,11 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>, liveness: watch::Send
     let mut votes = node.log.votes();
     loop {
         node.membership();
-        let awaited = node.adoption.lock().awaited();
+        let adoption = *node.adoption.lock();
+        let is_corroborated = node.disk.alarm.check(corroboration::update(&node)).unwrap_or(false);
         let mut status = Status {
-            awaited,
+            awaited: adoption.awaited(),
+            is_corroborated,
             waiting_for: node.barrier.lock().waiting_for().to_vec(),
             applied: node.progress.applied(),
             ..Status::default()
@@ -112,6 +115,12 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>, liveness: watch::Send
         if let Some(raft) = node.raft.get() {
             monitor.look(&node, raft, &lanes, &mut status);
             trim(&node, raft).await;
+        }
+        if status.serving && !is_corroborated {
+            status.awaited = Some(match adoption.corroboration {
+                Corroboration::Contradicted => Awaited::Operator,
+                Corroboration::Unknown | Corroboration::Given => Awaited::Corroboration,
+            });
         }
         node.publish(status);
         liveness.send_replace(());

@@ -44,7 +44,7 @@ pub fn body(bytes: &[u8], salt: u64) -> Option<&[u8]> {
 /// Each such record ends with a generation. Earlier programs wrote none, and that reads as 0.
 pub fn read_file<T: BorshDeserialize>(file: &dyn File) -> Option<T> {
     let body = read_body(file).filter(|body| !crate::format::v8::is_witness(body))?;
-    T::deserialize_reader(&mut io::Read::chain(&body[..], &[0; 16][..])).ok()
+    T::deserialize_reader(&mut io::Read::chain(&body[..], &[0; 32][..])).ok()
 }
 
 /// The same record's bytes.

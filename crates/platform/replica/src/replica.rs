@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use crate::{
-    Config, Duty, Error, Lane, Machine, ReplicaId, Unknown,
+    Config, Corroboration, Duty, Error, Lane, Machine, ReplicaId, Unknown,
     adoption::Adoption,
     apply::{Peek, Progress},
     error::Alarm,
@@ -32,6 +32,8 @@ pub struct Status {
     /// Past the restart barrier, making progress, and in touch with a leader or with a majority that is
     /// about to elect one. Otherwise clients are better off elsewhere, though lanes still work.
     pub serving: bool,
+    /// Without this, its group may have been restored from snapshots. See [`Replica::corroborate`].
+    pub is_corroborated: bool,
     /// Replaying its log after a start of the whole group. Clients have nowhere better to wait.
     pub starting: bool,
     /// Those whose silence keeps this replica behind the restart barrier.
@@ -43,6 +45,11 @@ pub struct Status {
 }
 
 impl Status {
+    /// Whether its owner may answer clients.
+    pub fn may_answer(&self) -> bool {
+        self.serving && self.is_corroborated
+    }
+
     /// All that replica `me` waits for, as its clients are told.
     pub fn public_waiting_for(&self, me: ReplicaId) -> Vec<u8> {
         let peers = || self.waiting_for.iter().map(|replica| replica.0).collect();
@@ -202,6 +209,29 @@ impl<M: Machine> Replica<M> {
             adoption.is_founding_denied = !is_confirmed;
         }
         std::future::pending().await
+    }
+
+    /// If most of the group's machines have restarted, runs `compare` once this replica has caught up.
+    /// That should ask outside the group whether the state is old, and [tell](Self::note_corroboration)
+    /// what it finds. It is dropped when it is no longer needed.
+    pub async fn corroborate(&self, compare: impl Future<Output = ()>) -> Infallible {
+        let mut status = self.status();
+        if status.wait_for(|it| it.serving).await.is_ok() {
+            let is_given = async { status.wait_for(|it| it.is_corroborated).await.is_ok() };
+            tokio::select! {
+                biased;
+                _ = is_given => {}
+                () = compare => {}
+            }
+        }
+        std::future::pending().await
+    }
+
+    pub fn note_corroboration(&self, found: Corroboration) {
+        let noted = &mut self.0.adoption.lock().corroboration;
+        if *noted != Corroboration::Given {
+            *noted = found;
+        }
     }
 
     /// Hands over leadership, lets commands in flight finish, and waits for every thread to end.

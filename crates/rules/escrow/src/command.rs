@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
     AccountIndex, Amount, AttemptId, Attestation, Epoch, HubId, LedgerId, ProviderId, PublicKey,
-    Root, Signature, Submission,
+    Root, Signature, Statement, Submission,
     feed::Page,
     hub::Stamp,
     ledger::{PendingReplacement, ValidatorInfo},
@@ -45,6 +45,8 @@ pub enum Command {
     /// Some of the rates that the leader has counted, for replicas that have just started.
     Rates(RatesPage),
     Vouchers(Vec<Checked>),
+    /// A client has shown this statement under the hub's signature. A hub that lacks it stops (R7).
+    Shown(Statement),
 }
 
 /// A submission, after a replica has tried its signature.

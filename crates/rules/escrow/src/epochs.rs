@@ -96,6 +96,11 @@ impl Epochs {
         roots().find(|root| roots().filter(|other| other == root).count() > voters.len() / 2)
     }
 
+    /// What each replica has computed for the newest seal.
+    pub fn computed(&self) -> impl Iterator<Item = &Root> {
+        self.attested.iter().map(|(_, root)| root)
+    }
+
     pub fn attested_by(&self, replica: u8) -> Option<&Root> {
         self.attested.iter().find(|(by, _)| *by == replica).map(|(_, root)| root)
     }

@@ -34,6 +34,7 @@ mod vouchers;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
     AccountIndex, AccountLeaf, Amount, AttemptId, Epoch, ProviderId, PublicKey, Refusal, Signature,
+    Statement,
     feed::Cursor,
     hub::{Answer, ForeignRoot, Releases, Step},
     ledger::Closed,
@@ -94,7 +95,7 @@ pub struct Head {
     pub last_intake_epoch: Option<Epoch>,
     /// Whether the ledger has frozen the hub.
     pub frozen: bool,
-    /// The first root on the ledger that this hub did not make, if there is one.
+    /// The first root or receipt under its key that this hub has met and lacks, if there is one.
     pub foreign_root: Option<ForeignRoot>,
     /// How many vouchers have raised a total.
     pub receipts: u64,
@@ -223,9 +224,13 @@ impl Escrow {
             Command::Certified { root, attestation } => {
                 self.head.epochs.certify(&self.head.terms, root, attestation);
             }
+            Command::Shown(statement) if self.lacks(statement) => {
+                self.head.foreign_root.get_or_insert(ForeignRoot { epoch: statement.epoch });
+                self.head.record([statement.epoch.0.into(), statement.total.0]);
+            }
             Command::Drain => self.drain(),
             Command::Rule(change) => self.head.rules.change(|rules| rules.apply(*change)),
-            Command::Overloaded | Command::Rates(_) => {}
+            Command::Overloaded | Command::Rates(_) | Command::Shown(_) => {}
         }
         Applied::Noted
     }
@@ -269,6 +274,13 @@ impl Escrow {
 
     pub fn balance(&self, account: AccountIndex) -> Option<AccountLeaf> {
         Some(self.accounts.get(account.0)?.verified().leaf.now())
+    }
+
+    /// Whether the statement's pair has yet to reach its total.
+    pub fn lacks(&self, statement: &Statement) -> bool {
+        let account = self.accounts.get(statement.account.index.0);
+        let row = account.and_then(|account| account.row_of(statement.provider));
+        row.map_or(Amount::ZERO, |row| self.pairs.total(row)) < statement.total
     }
 
     pub fn releases(&self, account: AccountIndex) -> Option<Releases> {

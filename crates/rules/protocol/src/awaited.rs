@@ -1,6 +1,6 @@
 //! What a replica waits for, other than its peers. Its status tells that in `waiting_for`.
 
-/// No replica has this id.
+/// No replica has this id, or the one before it.
 const NOBODY: u8 = u8::MAX;
 
 /// Whose word a group needs before it serves.
@@ -10,6 +10,8 @@ pub enum Awaited {
     Operator,
     /// By its own folders the group is new. A hub waits to hear from the ledger, and the ledger from a hub.
     Founding,
+    /// Most of the group's machines have restarted, perhaps from snapshots, so it asks outside itself.
+    Corroboration,
 }
 
 impl Awaited {
@@ -18,12 +20,15 @@ impl Awaited {
         match self {
             Self::Operator => [me],
             Self::Founding => [NOBODY],
+            Self::Corroboration => [NOBODY - 1],
         }
     }
 
     /// Reads the `waiting_for` of replica `me`.
     pub fn of(me: u8, waiting_for: &[u8]) -> Option<Self> {
-        [Self::Operator, Self::Founding].into_iter().find(|it| it.as_waiting_for(me) == waiting_for)
+        [Self::Operator, Self::Founding, Self::Corroboration]
+            .into_iter()
+            .find(|it| it.as_waiting_for(me) == waiting_for)
     }
 }
 
@@ -35,6 +40,10 @@ impl core::fmt::Display for Awaited {
             }
             Self::Founding => {
                 "waits for the founding: a new hub needs the ledger, and a new ledger a hub"
+            }
+            Self::Corroboration => {
+                "checks that its state is not old: a hub asks the ledger and its validators, and the \
+                 ledger its hubs"
             }
         })
     }

@@ -45,6 +45,9 @@ pub enum Request {
     /// Says that the submissions which were answered [`Answer::Again`] now follow, in their order.
     /// Until then a relay that had no room puts off all later ones, so that none overtakes them.
     Resume,
+    /// Shows the hub a receipt that it gave. One that lacks it stops for good, before it reads this
+    /// connection's next request. It has no answer.
+    Show(Box<Receipt>),
 }
 
 impl Request {
@@ -317,7 +320,7 @@ pub struct Status {
     /// The next block that it will apply.
     pub next_block: Height,
     pub frozen: bool,
-    /// Set if the ledger holds a root that this hub did not make. The hub has then stopped for good.
+    /// Set once the hub has met a root or a receipt that it lacks. It has then stopped for good.
     pub foreign_root: Option<ForeignRoot>,
     pub retirement: Retirement,
     pub accounts: u32,
@@ -350,13 +353,13 @@ pub struct Vitals {
     pub replication_sent_bytes: u64,
 }
 
-/// A root on the ledger that the hub did not make. Either the hub was restored from a backup and
-/// has forgotten receipts, or someone else holds its hot key.
+/// A root or a receipt under the hub's key, of which the hub has no record. Either the hub was
+/// restored from a backup and has forgotten receipts, or someone else holds its hot key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[error(
-    "the ledger holds a root for epoch {epoch} that this hub did not make, so the hub has stopped \
-     for good. It was restored from a backup, or its hot key is stolen. Have its owner freeze it"
+    "this hub has no record of a root or a receipt that its key signed for epoch {epoch}, so it has \
+     stopped for good. It was restored from a backup, or its hot key is stolen. Have its owner freeze it"
 )]
 pub struct ForeignRoot {
     pub epoch: Epoch,

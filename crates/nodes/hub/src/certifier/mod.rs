@@ -26,7 +26,7 @@ use meterline_protocol::{
     Epoch, PublicKey, Root,
     hub::{ValidatorState, ValidatorStatus},
     ledger::{MAX_VALIDATORS, ValidatorInfo},
-    validator::Refusal,
+    validator::{Refusal, Status},
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -63,6 +63,11 @@ impl ValidatorStates {
 pub async fn run(hub: Arc<Hub>) {
     // The last place is for the incoming validator of a replacement.
     join_all((0..=MAX_VALIDATORS).map(|place| serve_place(&hub, place))).await;
+}
+
+/// Asks a validator once for its status.
+pub async fn status(hub: &Hub, validator: &ValidatorInfo) -> Option<Status> {
+    refill::poll(hub, validator, false, &mut None).await.ok()
 }
 
 /// Deals with whichever validator is at this place in the hub's list.

@@ -23,7 +23,7 @@ use super::{
     providers::CheckedProviders,
 };
 use crate::{
-    Hub,
+    Hub, corroboration,
     hello::{self, Admitted},
     queries,
 };
@@ -174,6 +174,8 @@ async fn read(
                 None => client.reply(&Reply::Pong),
             },
             Request::Resume => {}
+            Request::Show(_) if seat.is_none() => return Err(Some(not_a_provider())),
+            Request::Show(receipt) => Box::pin(corroboration::check_shown(hub, &receipt)).await?,
             Request::Hello(_) => return Err(Some(malformed("say hello only once"))),
         }
         tokio::task::consume_budget().await;

@@ -105,6 +105,8 @@ pub struct WitnessFile {
     incarnations: Incarnations,
     /// The folder's generation, which is saved with them for the watermark.
     generation: u64,
+    /// See `corroboration`.
+    lacks_corroboration: bool,
     /// `None` if this machine offers no such memory. Every start then waits at the barrier.
     file: Option<Arc<dyn File>>,
 }
@@ -133,12 +135,12 @@ impl WitnessFile {
                 "this disk is not as this machine last wrote it, so it takes the restart barrier"
             ),
         }
-        let incarnations = match previous {
-            Some((_, incarnations, _)) if witness.disk_is_current() => incarnations,
+        let (incarnations, lacks_corroboration) = match previous {
+            Some((_, incarnations, _, lacks)) if witness.disk_is_current() => (incarnations, lacks),
             // A segment's salt is random, so it can also name a new incarnation.
-            _ => Incarnations::new(next_segment),
+            _ => (Incarnations::new(next_segment), true),
         };
-        let mut this = Self { witness, incarnations, generation, file };
+        let mut this = Self { witness, incarnations, generation, lacks_corroboration, file };
         this.save()?;
         Ok(this)
     }
@@ -162,6 +164,15 @@ impl WitnessFile {
         self.save()
     }
 
+    pub fn lacks_corroboration(&self) -> bool {
+        self.lacks_corroboration
+    }
+
+    pub fn corroborate(&mut self) -> io::Result<()> {
+        self.lacks_corroboration = false;
+        self.save()
+    }
+
     pub fn incarnations(&self) -> Incarnations {
         self.incarnations
     }
@@ -175,6 +186,7 @@ impl WitnessFile {
     pub fn begin_incarnation(&mut self, incarnation: Incarnation) -> io::Result<()> {
         self.witness.disk_is_current = false;
         self.incarnations = Incarnations::new(incarnation);
+        self.lacks_corroboration = true;
         self.save()
     }
 
@@ -190,7 +202,8 @@ impl WitnessFile {
         let Some(latest) = self.witness.record() else { return file.resize(0) };
         let mut bytes = Vec::new();
         let Incarnations { own, peers: [a, b, c, d, e, later @ ..] } = self.incarnations;
-        let stored: Stored = (latest, own, [a, b, c, d, e], self.generation, later);
+        let stored: Stored =
+            (latest, own, [a, b, c, d, e], self.generation, later, self.lacks_corroboration);
         record::put(&mut bytes, 0, &stored, &[]);
         if let Err(error) = file.write_at(&bytes, 0) {
             tracing::warn!(%error, "cannot write to memory: the next start will wait for peers");
@@ -202,16 +215,18 @@ impl WitnessFile {
 }
 
 /// The record in the file. Fields are added at its end, and read as zeros where they are missing.
-type Stored = (WitnessRecord, Incarnation, [Option<Incarnation>; 5], u64, [Option<Incarnation>; 3]);
+type Stored =
+    (WitnessRecord, Incarnation, [Option<Incarnation>; 5], u64, [Option<Incarnation>; 3], bool);
 
-fn read(file: &dyn File) -> Option<(WitnessRecord, Incarnations, u64)> {
-    let (record, own, [a, b, c, d, e], generation, [f, g, h]): Stored = record::read_file(file)?;
-    Some((record, Incarnations { own, peers: [a, b, c, d, e, f, g, h] }, generation))
+fn read(file: &dyn File) -> Option<(WitnessRecord, Incarnations, u64, bool)> {
+    let (record, own, [a, b, c, d, e], generation, [f, g, h], lacks): Stored =
+        record::read_file(file)?;
+    Some((record, Incarnations { own, peers: [a, b, c, d, e, f, g, h] }, generation, lacks))
 }
 
 /// Where the synced log ends, by the record in this memory file.
 pub fn extent(file: &dyn File) -> Option<Extent> {
-    let (record, _, generation) = read(file)?;
+    let (record, _, generation, _) = read(file)?;
     Some(Extent { end: record.synced?, generation })
 }
 

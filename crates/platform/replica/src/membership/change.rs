@@ -66,6 +66,11 @@ pub enum Refusal {
          that this replica wrote, repeat the command with `--start {start}`"
     )]
     NameTheStart { entry: u64, start: u64 },
+    #[error(
+        "nothing outside this group shows that its state is current: see this replica's log. If you \
+         are sure that it is no old copy, repeat the command with `--start {start}`"
+    )]
+    Uncorroborated { start: u64 },
 }
 
 /// What the leader knows when it plans a step.
@@ -120,7 +125,7 @@ impl Planner<'_> {
             return Err(Refusal::TooMany);
         }
         let has_free_slot = |id: &ReplicaId| next.ids().all(|other| other.slot() != id.slot());
-        let id = (next.next_id.0..u8::MAX).map(ReplicaId).find(has_free_slot);
+        let id = (next.next_id.0..u8::MAX - 1).map(ReplicaId).find(has_free_slot);
         let id = id.ok_or(Refusal::NoIdLeft)?;
         next.seats.push(Seat { id, role: Role::Learner, endpoint: Some(endpoint.clone()) });
         next.next_id = ReplicaId(id.0 + 1);

@@ -145,6 +145,8 @@ pub struct Report {
     pub lost_data: bool,
     /// It is behind its barrier, with a disk for which neither its machine nor an `adoption` vouches.
     pub is_on_new_machine: bool,
+    /// See `corroboration`.
+    pub is_corroborated: bool,
     pub leading: bool,
     /// Leading, but not heard by a majority.
     pub stranded: bool,

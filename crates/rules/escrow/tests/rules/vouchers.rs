@@ -222,3 +222,33 @@ fn a_receipt_that_was_given_before_is_marked_as_a_repeat() {
     let applied = Hub::with_deposits(&[100]).escrow.apply(&Command::Vouchers(batch.into()));
     assert!(matches!(applied, Applied::Answers(verdicts) if verdicts.repeats == [1, 4]));
 }
+
+#[test]
+fn a_hub_stops_only_at_a_shown_statement_that_it_lacks() {
+    let statement = |account, provider, total| meterline_protocol::Statement {
+        ledger: Default::default(),
+        account: format!("0/{account}").parse().unwrap(),
+        provider: meterline_protocol::ProviderId(provider),
+        previous: Amount::ZERO,
+        total: Amount(total),
+        epoch: meterline_protocol::Epoch(1),
+        attempt: 1.into(),
+    };
+    for (shown, stops) in [
+        (statement(0, 0, 5), false),
+        (statement(0, 0, 10), false),
+        (statement(0, 0, 11), true),
+        (statement(0, 1, 1), true),
+        (statement(0, 99, 1), true),
+        (statement(7, 0, 1), true),
+    ] {
+        let mut hub = Hub::with_deposits(&[100]);
+        hub.pay(payment(0, 0, 10, 1));
+        hub.escrow.apply(&Command::Shown(shown));
+        assert_eq!(
+            hub.pay(payment(0, 0, 20, 2)) == meterline_protocol::hub::Answer::Again,
+            stops,
+            "{shown:?}"
+        );
+    }
+}
