@@ -8,16 +8,22 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use console::style;
-use meterline_cluster::{Fleet, Launch, Layout, Plan, Solana};
+use futures_util::future::try_join_all;
+use meterline_cluster::{Fleet, Launch, Layout, Node, Plan, Solana};
 use meterline_host::keyfile;
 use meterline_protocol::{
     Amount,
     ledger::{GenesisAccount, GenesisProvider},
 };
 
-use crate::{commands::solana::TestLedger, process, report::units, serve};
+use crate::{
+    commands::{member, solana::TestLedger},
+    process,
+    report::units,
+    serve,
+};
 
 const FOLDER: &str = ".meterline";
 pub const NETWORK: &str = ".meterline/network.toml";
@@ -72,7 +78,13 @@ async fn keep_running(args: &Args) -> Result<()> {
         "{shown} is running already: use it, or give another --folder"
     );
     eprintln!("Starting {} processes...", layout.nodes.len());
-    let fleet = Fleet::start(layout, Launch::this_program()?).await?;
+    let fleet = Fleet::spawn(layout, Launch::this_program()?)?;
+    tokio::select! {
+        ready = fleet.ready() => ready?,
+        Err(error) = try_join_all(fleet.nodes().iter().map(|it| adopt_if_moved(&fleet, it))) => {
+            return Err(error.context(format!("{shown} cannot carry on. Delete it to start afresh")));
+        }
+    }
     println!("{}", welcome(&fleet, &args.folder, page.local_addr()?));
     tokio::spawn(meterline_monitor::serve_page(page, fleet.network().clone(), pending()));
     // Killing a node to see what happens is half the point, so that ends nothing.
@@ -87,6 +99,20 @@ async fn keep_running(args: &Args) -> Result<()> {
         }
     }
     bail!("every node has exited")
+}
+
+/// The cluster's nodes all live in one folder. So on another machine, none is older than the others.
+async fn adopt_if_moved(fleet: &Fleet, node: &Node) -> Result<()> {
+    loop {
+        tokio::time::sleep(Duration::from_millis(250)).await;
+        // Its peers' adoption may end its wait at any moment, and a refusal then means nothing.
+        if fleet.awaits_operator(node.id).await
+            && let Err(error) = member::adopt_moved(node.id.group, &node.config).await
+            && fleet.awaits_operator(node.id).await
+        {
+            return Err(error).context(node.id);
+        }
+    }
 }
 
 async fn lay_out(args: &Args) -> Result<Layout> {
@@ -126,7 +152,7 @@ async fn lay_out(args: &Args) -> Result<Layout> {
 fn welcome(fleet: &Fleet, folder: &Path, page: SocketAddr) -> String {
     let (program, shown) = (program(), folder.display());
     let (balance, deposit) = (units(BALANCE), units(DEPOSIT));
-    let node = |node: &meterline_cluster::Node| {
+    let node = |node: &Node| {
         format!("  {:<11} pid {:<8} {shown}/{}/log\n", node.id, node.pid().unwrap_or(0), node.id)
     };
     let nodes: String = fleet.nodes().iter().map(node).collect();

@@ -6,10 +6,11 @@ use std::{
 };
 
 use anyhow::{Error, Result};
+use meterline_cluster::Group;
 use meterline_host::{Tls, keyfile};
 use meterline_protocol::PublicKey;
 use meterline_replica::{
-    Change, Config, Endpoint, ReplicaId,
+    Change, Config, Endpoint, Refusal, ReplicaId,
     admin::{self, Failure, Listed, Listing, State},
 };
 use serde_json::json;
@@ -107,6 +108,19 @@ impl Args {
                 .context(Unfinished("the outcome is unknown, so run the same command again"))),
             Err(failure) => Err(failure.into()),
         }
+    }
+}
+
+/// Adopts the folder of the running replica with this file, if all that it lacks is its machine's record.
+pub async fn adopt_moved(group: Group, node: &Path) -> Result<()> {
+    let adopt = async |start| {
+        let args = Args { command: Command::Adopt { start }, node: node.into() };
+        if group == Group::Ledger { args.of_ledger().await } else { args.of_hub().await }.map(drop)
+    };
+    let Err(error) = adopt(None).await else { return Ok(()) };
+    match error.downcast_ref() {
+        Some(Failure::Refused(Refusal::NameTheStart { start, .. })) => adopt(Some(*start)).await,
+        _ => Err(error),
     }
 }
 

@@ -29,6 +29,8 @@ pub async fn run(hub: &Hub, ledger: &dyn Ledger) -> Error {
         biased;
         error = attest(hub) => error,
         error = lead(hub, ledger) => error,
+        // Were only leaders to check this, a rolling restart would take a wrong file to all.
+        Err(error) = async { check_key(hub, &admission(hub, ledger).await) } => error,
     }
 }
 
@@ -153,11 +155,7 @@ async fn copy_terms(hub: &Hub, ledger: &dyn Ledger) -> Result<(), Error> {
 
 /// Combines what the ledger says with this replica's configuration, if the two fit.
 fn terms(hub: &Hub, info: HubInfo, lease: Duration) -> Result<Terms, Error> {
-    let key = hub.key.public();
-    if info.key != key {
-        let rule = format!("`key_file` holds {key}, but hub {}'s key is {}", info.id, info.key);
-        return Err(Error::Config(rule));
-    }
+    check_key(hub, &info)?;
     let lease_ms = lease.as_millis() as u64;
     check_epoch(hub, lease_ms)?;
     Ok(Terms {
@@ -171,6 +169,15 @@ fn terms(hub: &Hub, info: HubInfo, lease: Duration) -> Result<Terms, Error> {
         quorum: info.quorum,
         replacement: info.pending_replacement,
     })
+}
+
+fn check_key(hub: &Hub, info: &HubInfo) -> Result<(), Error> {
+    let key = hub.key.public();
+    if info.key != key {
+        let rule = format!("`key_file` holds {key}, but hub {}'s key is {}", info.id, info.key);
+        return Err(Error::Config(rule));
+    }
+    Ok(())
 }
 
 fn check_epoch(hub: &Hub, lease_ms: u64) -> Result<(), Error> {

@@ -34,6 +34,13 @@ struct Standing {
 impl Fleet {
     /// Starts every node, and returns once all of them serve.
     pub async fn start(layout: Layout, launch: Launch) -> Result<Self> {
+        let fleet = Self::spawn(layout, launch)?;
+        fleet.ready().await?;
+        Ok(fleet)
+    }
+
+    /// Starts every node, and waits for none.
+    pub fn spawn(layout: Layout, launch: Launch) -> Result<Self> {
         let node = |&id| Node::new(id, &layout, launch.clone());
         let nodes: Vec<Node> = layout.nodes.iter().map(node).collect();
         nodes.iter().try_for_each(Node::start)?;
@@ -42,9 +49,7 @@ impl Fleet {
             Route::new(net, Arc::new(Os), ledger, HubId(hub), key, addresses)
         };
         let routes = (0..).zip(layout.hubs.clone()).map(route).collect();
-        let fleet = Self { client: Client::connect(&layout.network), routes, layout, nodes };
-        fleet.ready().await?;
-        Ok(fleet)
+        Ok(Self { client: Client::connect(&layout.network), routes, layout, nodes })
     }
 
     pub fn layout(&self) -> &Layout {
@@ -90,20 +95,7 @@ impl Fleet {
     pub async fn ready(&self) -> Result<()> {
         let deadline = Instant::now() + READY;
         for node in self.nodes.iter().filter(|node| node.pid().is_some()) {
-            let mut has_advised = false;
-            while let standing = self.standing(node.id).await
-                && !standing.as_ref().is_some_and(|it| it.serving)
-            {
-                if standing.is_some_and(|it| it.awaits_operator)
-                    && !std::mem::replace(&mut has_advised, true)
-                {
-                    let (id, kind, config) = (node.id, node.id.group.kind(), node.config.display());
-                    eprintln!(
-                        "{id} {}. If they were only moved to this machine, run this now for each \
-                         replica: meterline {kind} member adopt --node {config}",
-                        Awaited::Operator
-                    );
-                }
+            while !self.serves(node.id).await {
                 self.crashed()?;
                 if Instant::now() > deadline {
                     bail!("{} is not serving after {READY:?}{}", node.id, node.last_words());
@@ -117,6 +109,11 @@ impl Fleet {
     /// Whether the node says that it serves.
     pub async fn serves(&self, node: NodeId) -> bool {
         self.standing(node).await.is_some_and(|standing| standing.serving)
+    }
+
+    /// Whether the node says that its group waits for an operator.
+    pub async fn awaits_operator(&self, node: NodeId) -> bool {
+        self.standing(node).await.is_some_and(|standing| standing.awaits_operator)
     }
 
     /// Waits until a member of the group says that it leads and serves.
