@@ -7,6 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use meterline_escrow::{
@@ -107,10 +108,13 @@ impl Machine {
         self.publish_head();
     }
 
-    fn hand_over(&self, work: Work) {
-        // The sealer is gone only if the replica is stopping.
-        let full = matches!(self.sealer.try_send(work), Err(mpsc::error::TrySendError::Full(_)));
-        assert!(!full, "the sealer is {SEALS_QUEUED} epochs behind");
+    /// The sealer is gone only if the replica is stopping. If it is far behind, this replica applies
+    /// nothing more until there is room, and so gives way to its peers.
+    fn hand_over(&self, mut work: Work) {
+        while let Err(mpsc::error::TrySendError::Full(refused)) = self.sealer.try_send(work) {
+            work = refused;
+            std::thread::sleep(Duration::from_millis(1));
+        }
     }
 }
 
@@ -215,5 +219,23 @@ impl meterline_replica::Machine for Machine {
         let chunks = std::iter::from_fn(|| old.next_chunk().transpose());
         let convert = || chunks.map(|chunk| format8::chunk(&chunk?)).collect();
         (!format8::is_unchanged(label)).then(convert).transpose()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_queue_of_seals_delays_the_machine_and_does_not_end_it() {
+        let (sealer, mut seals) = mpsc::channel(1);
+        let machine = Machine { sealer, ..Machine::new(Arc::new(meterline_host::Os)).0 };
+        let slow_sealer = std::thread::spawn(move || {
+            let pause = |_: &Work| std::thread::sleep(Duration::from_millis(10));
+            std::iter::from_fn(|| seals.blocking_recv()).inspect(pause).count()
+        });
+        (0..5).for_each(|_| machine.hand_over(Work::Forget));
+        drop(machine);
+        assert_eq!(slow_sealer.join().unwrap(), 5);
     }
 }

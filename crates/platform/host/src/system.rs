@@ -73,8 +73,7 @@ pub struct Os;
 
 impl System for Os {
     fn spawn(&self, name: &str, priority: Priority, job: Job) {
-        let run = move || crate::thread::run(priority, job);
-        std::thread::Builder::new().name(name.into()).spawn(run).expect("cannot start a thread");
+        crate::thread::spawn(name, priority, job);
     }
 
     fn cores(&self) -> usize {

@@ -7,11 +7,12 @@
 
 use std::{
     cell::Cell,
-    sync::Mutex,
+    io,
+    sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
-use crate::Priority;
+use crate::{Job, Priority};
 
 /// Rounds begin this many times their own length apart, or a beat apart if that is less. So a thread
 /// delays nothing until it takes a tenth of a core.
@@ -20,8 +21,8 @@ const SPACING: u32 = 10;
 const BURST: u32 = 8;
 /// How many tasks a coalesced thread runs before it looks for more events, if it never runs out.
 const TASKS_A_ROUND: u32 = 1024;
-/// A shortage of descriptors may strike all replicas at once, so a new thread waits it out. After
-/// this long the process ends, since only that may free them.
+/// A shortage of descriptors or threads may strike all replicas at once, so a new thread waits it
+/// out. After this long the process ends, since only that may free them.
 const LONGEST_SHORTAGE: Duration = Duration::from_secs(600);
 const SHORTAGE_RETRY: Duration = Duration::from_millis(100);
 
@@ -39,15 +40,32 @@ pub fn run<T>(priority: Priority, job: impl Future<Output = T>) -> T {
         runtime.event_interval(TASKS_A_ROUND).on_thread_park(nap);
         runtime.on_thread_unpark(|| WOKE_AT.set(Instant::now()));
     }
-    let began = Instant::now();
-    let mut built = runtime.enable_all().build().inspect_err(|error| {
-        tracing::warn!(%error, "a new thread waits for a few descriptors: raise ulimit -n");
+    runtime.enable_all();
+    outlast_shortage("a few descriptors: raise ulimit -n", || runtime.build()).block_on(job)
+}
+
+/// Starts a thread that runs `job`. The caller waits for as long as the system refuses one.
+pub(crate) fn spawn(name: &str, priority: Priority, job: Job) {
+    // A start that fails drops its closure.
+    let job = Arc::new(Mutex::new(Some(job)));
+    outlast_shortage("room: raise ulimit -u or TasksMax, or free some memory", || {
+        let job = job.clone();
+        std::thread::Builder::new().name(name.into()).spawn(move || {
+            let job = job.lock().expect("only this thread has it").take();
+            run(priority, job.expect("only one thread starts"));
+        })
     });
-    while built.is_err() && began.elapsed() < LONGEST_SHORTAGE {
+}
+
+fn outlast_shortage<T>(need: &str, mut attempt: impl FnMut() -> io::Result<T>) -> T {
+    let began = Instant::now();
+    let mut result =
+        attempt().inspect_err(|error| tracing::warn!(%error, "a new thread waits for {need}"));
+    while result.is_err() && began.elapsed() < LONGEST_SHORTAGE {
         std::thread::sleep(SHORTAGE_RETRY);
-        built = runtime.build();
+        result = attempt();
     }
-    built.expect("a thread needs a few descriptors: raise ulimit -n").block_on(job)
+    result.unwrap_or_else(|error| panic!("a thread needs {need}: {error}"))
 }
 
 /// A leaky bucket of rounds.
