@@ -5,6 +5,7 @@
 
 pub mod generation;
 mod index;
+mod loaded;
 mod meter;
 mod scan;
 pub mod segment;

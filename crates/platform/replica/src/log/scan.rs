@@ -11,6 +11,7 @@ use meterline_host::Disk;
 use super::{
     generation::{self, Extent},
     index::{Index, Place},
+    loaded::Loaded,
     segment::{self, Record, Segment},
     witness::LogEnd,
     writer::{Ended, Filled},
@@ -21,6 +22,11 @@ use crate::{
     raft::{Ballot, Head, Position, next_index},
     record,
 };
+
+/// Each start adds a segment, even one that fails, and only a checkpoint removes any. So once this
+/// many are open, small ones are kept in memory instead.
+const MOST_OPEN: usize = 16;
+const SMALL_BYTES: usize = 64 << 10;
 
 /// The sound part of the log on disk.
 #[derive(Default)]
@@ -59,15 +65,19 @@ pub fn scan(disk: &dyn Disk) -> io::Result<Found> {
     for name in names.iter().cloned() {
         let Some((number, salt)) = segment::parse(&name) else { continue };
         found.first_number.get_or_insert(number);
-        let segment = Arc::new(Segment { number, salt, file: disk.open(&name)? });
-        let size = segment.file.size()? as usize;
+        let mut file = disk.open(&name)?;
+        let size = file.size()? as usize;
         buffer.resize(size.max(buffer.len()), 0);
         let bytes = &mut buffer[..size];
-        if let Err(error) = segment.file.read_at(bytes, 0) {
+        if let Err(error) = file.read_at(bytes, 0) {
             found.damage.get_or_insert(unreadable(&name, &error).to_string());
             found.beyond.push(name);
             continue;
         }
+        if found.segments.len() >= MOST_OPEN && size <= SMALL_BYTES {
+            file = Arc::new(Loaded(Box::from(&*bytes)));
+        }
+        let segment = Arc::new(Segment { number, salt, file });
         // Only its opening mark shows that the segment before it was synced. Without one, that
         // segment is the tail, even if it has its `End`, and must be synced before it is trusted.
         let is_begun = bytes.starts_with(&segment::mark(salt));
@@ -200,6 +210,7 @@ impl Found {
         }
         disk.sync().await?;
         let Some(Filled { segment, .. }) = self.segments.last() else { return Ok(None) };
+        let segment = Arc::new(Segment { file: disk.open(&segment.name())?, ..**segment });
         // Written again, not just synced: after a failed sync the kernel may still show us
         // bytes that it has given up writing.
         let (offset, mut tail) = std::mem::take(&mut self.tail);
@@ -210,6 +221,6 @@ impl Found {
         let bytes = offset + tail.len() as u64;
         segment.file.resize(bytes)?;
         segment.file.sync().await?;
-        Ok(Some(Ended { segment: segment.clone(), bytes }))
+        Ok(Some(Ended { segment, bytes }))
     }
 }
