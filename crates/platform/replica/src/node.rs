@@ -290,6 +290,7 @@ pub async fn run<M: Machine>(
     };
     node.is_stopping.store(true, Ordering::Relaxed);
     node.status.send_modify(|status| status.serving = false);
+    let last_peers = rejoin::last_peers(&node);
     if is_orderly {
         monitor::bow_out(&node, &lanes).await;
     }
@@ -305,6 +306,9 @@ pub async fn run<M: Machine>(
             let _ = node.log.flush().await;
             if node.barrier.lock().is_open() {
                 let _ = node.copier.copy_now().await;
+            }
+            if let Some(peers) = last_peers {
+                let _ = node.copier.leave_record(peers).await;
             }
         }
     };
@@ -332,6 +336,7 @@ async fn assemble<M: Machine>(
     let listener = host.net.listen(&config.listen, &key).await;
     let listener = listener.map_err(|error| Error::Listen(error.to_string()))?;
     let agreed = watch::Sender::new(if config.is_alone() { u64::MAX } else { 0 });
+    watermark.restore_record();
     let memory = watermark.memory.clone();
     let (log, checkpoints, disk_state) =
         open_disk(&host, &config, threads, &disk, memory, agreed.subscribe(), recovered).await?;

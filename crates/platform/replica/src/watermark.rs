@@ -13,7 +13,7 @@ use meterline_host::{File, Host, Priority};
 use tokio::{sync::Mutex, time::sleep};
 
 use crate::{
-    Config,
+    Config, ReplicaId,
     log::{Log, generation::Extent, witness},
     record,
     threads::{Helper, Threads},
@@ -64,6 +64,18 @@ impl Watermark {
         recorded.or_else(|| record::read_file(self.lasting.as_deref()?))
     }
 
+    /// After a reboot, puts back the record that [`Copier::leave_record`] left, if it left one.
+    pub fn restore_record(&self) {
+        let (Some(memory), Some(lasting)) = (&self.memory, &self.lasting) else { return };
+        if let Some((_, left)) = record::read_file::<(Extent, Vec<u8>)>(&**lasting)
+            && !left.is_empty()
+            && witness::extent(&**memory).is_none()
+            && let Err(error) = memory.write_at(&left, 0)
+        {
+            tracing::warn!(%error, "cannot write to memory: this start will wait for peers");
+        }
+    }
+
     /// Makes the copy say, durably, that the log reaches `end`.
     pub async fn copy(&self, end: impl FnOnce() -> Option<Extent>) {
         let mut copied = self.copied.lock().await;
@@ -71,7 +83,7 @@ impl Watermark {
         if *copied == Some(Ok(end)) {
             return;
         }
-        let written = write(file, end).await;
+        let written = write(file, end, &[]).await;
         if let Err(error) = &written {
             // A copy that fell ever further behind would let ever older disks pass.
             let erased = file.resize(0);
@@ -116,11 +128,24 @@ impl Copier {
         };
         self.thread.run(copy).await
     }
+
+    /// Lets the next start resume with these `peers` even after a reboot, and with no others (see
+    /// `incarnation`). Call it at a stop, once nothing more can be acknowledged.
+    pub async fn leave_record(&self, peers: Vec<ReplicaId>) -> io::Result<()> {
+        let (watermark, log) = (self.watermark.clone(), self.log.clone());
+        let leave = async move {
+            let copied = watermark.copied.lock().await;
+            let (Some(file), Some(Ok(end))) = (&watermark.lasting, *copied) else { return Ok(()) };
+            let record = log.witness().require_renewal_at(&peers)?;
+            write(&**file, end, &record).await
+        };
+        self.thread.run(leave).await
+    }
 }
 
-async fn write(file: &dyn File, end: Extent) -> io::Result<()> {
+async fn write(file: &dyn File, end: Extent, witness_record: &[u8]) -> io::Result<()> {
     let mut bytes = Vec::new();
-    record::put(&mut bytes, 0, &end, &[]);
+    record::put(&mut bytes, 0, &(end, witness_record), &[]);
     file.write_at(&bytes, 0)?;
     file.sync().await
 }
