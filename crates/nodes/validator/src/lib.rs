@@ -18,6 +18,7 @@ mod discovery;
 mod handover;
 mod hedge;
 mod hub;
+mod last_stop;
 mod ledger;
 mod metrics;
 mod offer;
@@ -29,7 +30,14 @@ mod storage;
 pub mod store;
 mod vitals;
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+};
 
 use meterline_host::{Host, Priority, Probe, keyfile};
 use meterline_listener::{Class, Listener};
@@ -67,6 +75,8 @@ struct Node {
     workers: Arc<Pool>,
     hubs: RwLock<BTreeMap<HubId, Arc<ServedHub>>>,
     vitals: NodeVitals,
+    last_stop: Option<last_stop::LastStop>,
+    is_stopping: AtomicBool,
     proof_listener: Listener,
     peer_listener: Listener,
     /// Its sender is dropped when the validator stops.
@@ -117,6 +127,10 @@ pub async fn run_with_ledger(
         true => None,
         false => Some(host.net.listen(&config.listen, &key).await?),
     };
+    let last_stop = match config.read_only {
+        true => None,
+        false => last_stop::LastStop::take(&host, ledger.id(), key.public()).await?,
+    };
     let (_stop, running) = watch::channel(());
     let descriptors = host.system.descriptors();
     let for_proofs = descriptors - DESCRIPTORS_FOR_HUBS.min(descriptors / 2);
@@ -127,6 +141,8 @@ pub async fn run_with_ledger(
         workers: Arc::new(Pool::start(&host, "check", config.worker_threads(&host))),
         hubs: RwLock::default(),
         vitals: NodeVitals::default(),
+        last_stop,
+        is_stopping: false.into(),
         host,
         config,
         key,
@@ -143,9 +159,10 @@ pub async fn run_with_ledger(
     }
     tokio::select! {
         biased;
-        () = shutdown => Ok(()),
+        () = shutdown => node.stop_signing().await,
         never = discovery::run(&node) => match never {},
     }
+    Ok(())
 }
 
 impl Node {
@@ -164,6 +181,20 @@ impl Node {
                 () = job => {}
             }
         });
+    }
+
+    async fn stop_signing(&self) {
+        self.is_stopping.store(true, SeqCst);
+        let status = |hub: &Arc<ServedHub>| {
+            let is_loaded = *hub.is_loaded.borrow();
+            is_loaded.then(|| (hub.id, hub.state.borrow().status()))
+        };
+        let hubs = self.hubs.read().values().filter_map(status).collect();
+        if let Some(last_stop) = &self.last_stop
+            && let Err(error) = last_stop.leave(hubs).await
+        {
+            tracing::warn!(%error, "cannot record this stop in /var/tmp");
+        }
     }
 
     fn hub(&self, id: HubId) -> Option<Arc<ServedHub>> {
