@@ -7,10 +7,10 @@
 use std::{convert::Infallible, time::Duration};
 
 use meterline_escrow::{Command, Head, Terms};
-use meterline_ledger_client::Ledger;
+use meterline_ledger_client::{Error as LedgerError, Ledger};
 use meterline_protocol::{
     Attestation, Certificate, Epoch, Height, Root,
-    ledger::{Action, HubInfo},
+    ledger::{Action, HubInfo, wire::Goodbye},
 };
 use tokio::time::{sleep, timeout};
 
@@ -29,8 +29,25 @@ pub async fn run(hub: &Hub, ledger: &dyn Ledger) -> Error {
         biased;
         error = attest(hub) => error,
         error = lead(hub, ledger) => error,
-        // Were only leaders to check this, a rolling restart would take a wrong file to all.
-        Err(error) = async { check_key(hub, &admission(hub, ledger).await) } => error,
+        Err(error) = check_key_once(hub, ledger) => error,
+    }
+}
+
+/// Were only leaders to check the hot key, a rolling restart would take a wrong file to all.
+async fn check_key_once(hub: &Hub, ledger: &dyn Ledger) -> Result<(), Error> {
+    // By then the hub has been admitted for a while, and the ledger never turns its key away again.
+    hub.when(|head| (head.epochs.posted > Epoch(0)).then_some(())).await;
+    loop {
+        match ledger.hub(hub.config.hub).await {
+            Ok(Some(info)) => return check_key(hub, &info),
+            Err(LedgerError::Goodbye(Goodbye::NotAdmitted)) => {
+                let key = hub.key.public();
+                return Err(Error::Config(format!(
+                    "`key_file` holds {key}, which is no hub's key"
+                )));
+            }
+            _ => sleep(PAUSE * 4).await,
+        }
     }
 }
 

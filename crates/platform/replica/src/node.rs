@@ -336,7 +336,6 @@ async fn assemble<M: Machine>(
     let listener = host.net.listen(&config.listen, &key).await;
     let listener = listener.map_err(|error| Error::Listen(error.to_string()))?;
     let agreed = watch::Sender::new(if config.is_alone() { u64::MAX } else { 0 });
-    watermark.restore_record();
     let memory = watermark.memory.clone();
     let (log, checkpoints, disk_state) =
         open_disk(&host, &config, threads, &disk, memory, agreed.subscribe(), recovered).await?;
@@ -400,7 +399,9 @@ async fn assemble<M: Machine>(
 async fn recall(host: &Host, watermark: &Watermark) -> Option<Extent> {
     let first = watermark.memory.as_deref().and_then(|it| format::v8::watermark(&*host.disk, it));
     watermark.copy(|| first).await;
-    watermark.recall().await.or(first)
+    let recalled = watermark.recall().await.or(first);
+    watermark.restore_record();
+    recalled
 }
 
 async fn recover_into<M: Machine>(
