@@ -54,7 +54,7 @@ groups:
         expr: max by (group) (meterline_hub_foreign_root) == 1 unless max by (group) (meterline_hub_frozen) == 1
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.group }} has read a root that it did not make, and has stopped for good. It was restored from a backup, or its hot key is stolen. Freeze it."
+          summary: "{{ $labels.group }} has met a root or a receipt that it lacks, and has stopped for good. It was restored from a backup, or its hot key is stolen. Freeze it."
 
       # A root normally lands within 10 s of its seal, and one of 50 million new pairs within 90 s.
       - alert: HubRootLate

@@ -1,13 +1,16 @@
 # A second fleet that is founded from the same files is the same network to every signature
 
 State: open
-Symptom: A test network that is started from a copy of a real one's founding files has the same id. **Its vouchers spend real deposits,** and its receipts can freeze the real hub.
+Symptom: If a copy of a fleet's founding files is started within a day of `fleet write`, where it cannot reach the real hubs, it has the same id. **Its vouchers spend real deposits,** and its receipts can stop the real hub.
 Found by: a review of the design
+Cost: a ledger that is first started over a day after its folders were written needs `member adopt`.
 
 **The cause.** The ledger's id is the hash of its genesis file, which `fleet write` makes.
 
-**What was done.** Copies of folders that have run [no longer serve on other machines](bug-new-old-disks-on-other-machines.md), and nor do founding folders that can reach the real ledger or its hubs. A whole fleet that is founded again, apart from the first, meets no witness. The ledger's founding folders also ask none on the machine that wrote them, if they have not run there.
+**What is fixed.** Copies of folders that have run [do not serve on other machines](bug-new-old-disks-on-other-machines.md). The ledger's leftover founding folders asked nobody on the machine that wrote them, and [now ask the hubs](bug-new-hub-restored-with-its-machines.md).
+Founding folders are also dated. After a day they found a ledger only at an operator's word, and its log says to write new ones.
 
-**No fix was tried.** The id would have to be drawn at the first start. `network.toml` and every node's file name it before then, so the steps of a founding would change.
+**Why the rest stays.** Two foundings from the same bytes that cannot reach each other see the same things. So either both need an operator, who can tell no more than the files can, or each must draw an id of its own as it starts.
+But `network.toml`, every node's file and every hub's folder name the id before that start, and clients sign with what their file says, some of them offline. A drawn id would need a second round of distribution after the ledger's start, which no existing procedure has. The other things that a voucher signs are dense numbers, and can carry no randomness.
 
-**The tests.** `test_a_ledger_that_has_run_elsewhere_is_not_founded_where_its_folders_were_written` and `test_a_fleet_that_is_founded_twice_does_not_take_the_first_ones_vouchers`.
+**The tests.** `test_a_ledger_that_has_run_elsewhere_is_not_founded_where_its_folders_were_written` and `test_founding_folders_of_yesterday_found_a_ledger_only_at_an_operators_word` pass. `test_a_fleet_that_is_founded_twice_does_not_take_the_first_ones_vouchers` shows what is left.

@@ -1,11 +1,13 @@
 """Groups on machines that have no record of their folders: a founding, a move, and a mistaken restore."""
 
 import shutil
+import signal
 
 import pytest
 
 from fleet import VALIDATORS, until, within
 from test_replaced_disks import HUB, adopt, awaits_operator, data, records, restart
+from test_restored_machines import lose_memory
 
 REPLICAS = ["ledger-0", *HUB]
 
@@ -116,7 +118,6 @@ def test_a_mistaken_founding_does_not_spoil_the_real_disk(fleet):
     assert int(fleet.spent()) == 10
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-fleet-founded-twice.md")
 def test_a_ledger_that_has_run_elsewhere_is_not_founded_where_its_folders_were_written(fleet, trigger):
     """Trigger: the second start is on the machine that wrote the folders. Else it is on a new one."""
     at_founding = launch_elsewhere(fleet)
@@ -144,3 +145,57 @@ def test_a_founding_folder_serves_although_a_second_was_drafted_with_its_keys(fl
     fleet.launch()
     fleet.accept(10)
     assert int(fleet.spent()) == 10
+
+
+def test_founding_folders_of_yesterday_found_a_ledger_only_at_an_operators_word(fleet):
+    start_folders = fleet.start_folders
+
+    def start_a_day_later(folders):
+        (date,) = data(fleet, "ledger-0").glob("founded-*")
+        date.rename(date.with_name(f"founded-{int(date.name.partition('-')[2]) - 25 * 3_600_000}"))
+        start_folders(folders)
+        until("the ledger to decide", lambda: fleet.is_ready("ledger-0") or awaits_operator(fleet, ["ledger-0"]))
+        assert not fleet.is_ready("ledger-0")
+        assert "Run `fleet write` again" in fleet.log("ledger-0")
+        adopt(fleet, "ledger-0")
+
+    fleet.start_folders = start_a_day_later
+    fleet.launch()
+    fleet.kill("ledger-0")
+    lose_memory(fleet, ["ledger-0"])
+    fleet.start("ledger-0")
+    assert within(30, lambda: fleet.is_ready("ledger-0"))
+
+
+def test_a_hub_that_waits_at_its_barrier_keeps_the_ledger_from_a_second_founding(fleet):
+    start_folders, again = fleet.start_folders, ["ledger-0", "hub1-0", "hub1-1", "hub1-2"]
+
+    def keep_copies(folders):
+        for node in again:
+            shutil.copytree(data(fleet, node), fleet.folder / f"{node}-founding")
+        start_folders(folders)
+
+    fleet.start_folders = keep_copies
+    fleet.launch(hubs=2, replicas=3)
+    fleet.accept(10)
+    fleet.kill(*again, *HUB)
+    lose_memory(fleet, HUB)
+    fleet.start(*HUB[:2])
+    until("hub 0", lambda: all("restart barrier" in fleet.look(node, "/readyz")[1] for node in HUB[:2]))
+    for node in again:
+        change_machine(fleet, node, "founding")
+    fleet.start(*again)
+    until("hub 1", lambda: "waits for the founding" in fleet.look("hub1-0", "/readyz")[1] or fleet.is_ready("ledger-0"))
+    assert not within(3, lambda: fleet.is_ready("ledger-0"))
+    fleet.start(HUB[2])
+    assert within(30, lambda: awaits_operator(fleet, ["ledger-0"]))
+
+
+def test_dev_carries_on_in_a_folder_from_another_machine(fleet):
+    for name in "first", "second":
+        fleet.spawn(name, "dev --folder out --hubs 1")
+        is_ready = within(60, lambda name=name: "Ctrl-C stops it" in fleet.log(name))
+        fleet.kill(name, how=signal.SIGTERM)
+        assert is_ready, fleet.log(name)
+        for folder in fleet.folder.glob("out/*/data"):
+            change_machine(fleet, folder.parent.name)
