@@ -208,10 +208,44 @@ def test_a_machine_that_was_left_under_an_earlier_release_does_not_vouch_for_a_l
     for each in records(fleet, *ONE):
         each.rename(name_in_0_2_0(fleet, each))
     fleet.start(*ONE)
+    assert_no_later_backup_serves_with(fleet, record, of_the_first_machine)
+
+
+def assert_no_later_backup_serves_with(fleet, record, content):
     restore = snapshot(fleet, ONE)
     fleet.accept(90)
     restore()
-    record.write_bytes(of_the_first_machine)
+    record.write_bytes(content)
     fleet.start(*ONE)
     until("a decision", lambda: awaits_operator(fleet, ONE) or fleet.is_ready(*ONE))
     assert not fleet.is_ready(*ONE)
+
+
+def test_a_stale_record_in_memory_does_not_lower_the_watermark(fleet):
+    """In between, the replica ran with a /dev/shm of its own. Only its folder is restored."""
+    fleet.launch(epoch_ms=LONG_EPOCH_MS)
+    fleet.accept(10)
+    fleet.kill(*ONE, how=signal.SIGTERM)
+    (record,) = records_of(data(fleet, *ONE), "/dev/shm")
+    stale, backup = record.read_bytes(), shutil.copytree(data(fleet, *ONE), fleet.folder / "backup")
+    fleet.start(*ONE)
+    fleet.accept(90)
+    fleet.kill(*ONE, how=signal.SIGTERM)
+    shutil.rmtree(data(fleet, *ONE))
+    backup.rename(data(fleet, *ONE))
+    record.write_bytes(stale)
+    fleet.start(*ONE)
+    until("a decision", lambda: fleet.processes["hub0-0"].poll() or fleet.is_ready(*ONE))
+    assert "this disk is older" in fleet.log(*ONE)
+
+
+def test_a_watermark_that_a_run_did_not_keep_does_not_vouch_for_that_runs_backup(fleet):
+    """That run had a /var/tmp of its own."""
+    fleet.launch(epoch_ms=LONG_EPOCH_MS)
+    fleet.accept(10)
+    fleet.kill(*ONE, how=signal.SIGTERM)
+    (record,) = records_of(data(fleet, *ONE), "/var/tmp")
+    outdated = record.read_bytes()
+    record.write_bytes(b"")
+    fleet.start(*ONE)
+    assert_no_later_backup_serves_with(fleet, record, outdated)

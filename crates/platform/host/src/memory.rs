@@ -44,9 +44,15 @@ pub fn open_lasting(folder: &Path, name: &str) -> io::Result<Record> {
 fn open_in(directory: &Path, folder: &Path, name: &str) -> io::Result<fs::File> {
     let path = directory.join(name);
     let link = path.with_extension(LINK_EXTENSION);
-    remove_if_present(&link)?;
-    symlink(folder.canonicalize()?, link)?;
-    // With its new link, this file is no longer abandoned.
+    let folder = folder.canonicalize()?;
+    // A link needs room. A file that is there must open without it, or it would be left outdated.
+    if fs::read_link(&link).ok().is_none_or(|to| to != folder)
+        && let Err(error) = remove_if_present(&link).and_then(|()| symlink(folder, link))
+        && !path.exists()
+    {
+        return Err(error);
+    }
+    // With its link, this file is no longer abandoned.
     make_room(directory)?;
     fs::File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
 }
@@ -199,6 +205,15 @@ mod tests {
         file.set_modified(SystemTime::now() - UNUSED_AFTER * 1000).unwrap();
         open_in(directory.path(), ours.path(), "ours").unwrap();
         assert_eq!(file.metadata().unwrap().nlink(), 1);
+    }
+
+    #[test]
+    fn a_file_opens_although_its_link_cannot_be_made() {
+        let [directory, folder] = temporary();
+        fs::write(directory.path().join("ours"), "record").unwrap();
+        fs::create_dir(directory.path().join("ours").with_extension(LINK_EXTENSION)).unwrap();
+        let file = open_in(directory.path(), folder.path(), "ours").unwrap();
+        assert_eq!(io::read_to_string(file).unwrap(), "record");
     }
 
     #[test]

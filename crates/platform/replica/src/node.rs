@@ -497,6 +497,8 @@ async fn take_part(
     tasks.spawn(for_each_peer(node.clone(), shortcut));
     rejoin::catch_up(node, raft).await?;
     node.copier.copy_now().await?;
+    node.copier.failed().await;
+    rejoin::raise_generation(node).await?;
     tasks.join_all().await;
     Ok(())
 }

@@ -70,14 +70,11 @@ pub async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Error> {
         Err(error) = renew_floor(node, raft) => return Err(error.into()),
     };
     // In each case the log may have gone on from an earlier place than some machine's watermark.
-    let may_have_moved =
-        !node.adoption.lock().is_known_to_machine || node.copier.watermark.is_inherited;
+    let found = node.log.witness().synced_extent().map_or(0, |it| it.generation);
+    let may_have_moved = !node.adoption.lock().is_known_to_machine
+        || node.copier.watermark.may_have_another_copy(found);
     if lost_data || may_have_moved || node.config.unsafe_skip_restart_barrier {
-        let (host, watermark) = (node.host.clone(), node.watermark);
-        let raise = async move { generation::raise(&host, watermark).await };
-        let generation = node.disk.chores.run(raise).await?;
-        node.log.witness().set_generation(generation)?;
-        node.copier.copy_now().await?;
+        raise_generation(node).await?;
     }
     // The note goes first, so that a replica which has served is never again counted as damaged.
     if lost_data {
@@ -92,6 +89,15 @@ pub async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Error> {
     // In a larger group `leadership::election` decides when to stand.
     raft.runtime_config().elect(is_open && node.config.is_alone());
     Ok(())
+}
+
+/// From now on, no watermark that is not kept up to date vouches for this folder.
+pub async fn raise_generation(node: &Node) -> io::Result<()> {
+    let (host, watermark) = (node.host.clone(), node.watermark);
+    let raise = async move { generation::raise(&host, watermark).await };
+    let generation = node.disk.chores.run(raise).await?;
+    node.log.witness().set_generation(generation)?;
+    node.copier.copy_now().await
 }
 
 /// The floor may name an entry that was never committed and that no leader will send.
@@ -257,7 +263,8 @@ fn complain(node: &Node) {
     if awaited == Some(Awaited::Founding) {
         tracing::warn!(
             "these folders were founded on another machine, and may have run before. A new hub \
-             waits to hear from the ledger, and a new ledger from a hub of its genesis: start those"
+             waits to hear from the ledger, and a new ledger from each hub of its genesis that \
+             has a replica running: start those, with all their replicas"
         );
     } else if awaited == Some(Awaited::Operator) {
         tracing::error!(

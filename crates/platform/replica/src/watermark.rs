@@ -27,7 +27,9 @@ pub struct Watermark {
     pub memory: Option<Arc<dyn File>>,
     lasting: Option<Arc<dyn File>>,
     /// An earlier release wrote it, which did not raise the generation at a move.
-    pub is_inherited: bool,
+    is_inherited: bool,
+    /// The copy as this start found it.
+    first_copy: Option<Extent>,
     /// How the last write of the copy ended. Writers take turns by this lock.
     copied: Arc<Mutex<Option<Result<Extent, io::ErrorKind>>>>,
 }
@@ -50,6 +52,7 @@ impl Watermark {
         });
         let lasting = host.disk.lasting_file(&name).inspect_err(warn_of_no_copy);
         Self {
+            first_copy: lasting.as_deref().ok().and_then(record::read_file),
             memory: memory.ok(),
             lasting: lasting.ok(),
             copied: Arc::default(),
@@ -60,8 +63,21 @@ impl Watermark {
     /// Call it at a start. That may erase the witness's record, so the copy is brought up to date.
     pub async fn recall(&self) -> Option<Extent> {
         let recorded = self.memory.as_deref().and_then(witness::extent);
+        let copied = self.read_copy();
+        // A later run may have had a memory of its own, as a container has.
+        let recorded = recorded.filter(|it| copied.is_none_or(|copied| !it.is_before(copied)));
         self.copy(|| recorded).await;
-        recorded.or_else(|| record::read_file(self.lasting.as_deref()?))
+        recorded.or(copied)
+    }
+
+    fn read_copy(&self) -> Option<Extent> {
+        record::read_file(self.lasting.as_deref()?)
+    }
+
+    /// Whether the run that left a folder of this generation may have kept its copy elsewhere, as in
+    /// another `/var/tmp`. That copy will fall behind, and must not vouch for later backups.
+    pub fn may_have_another_copy(&self, generation: u64) -> bool {
+        self.is_inherited || self.first_copy.is_none_or(|it| it.generation < generation)
     }
 
     /// After a reboot, puts back the record that [`Copier::leave_record`] left, if it left one.
@@ -117,6 +133,13 @@ impl Copier {
             }
         });
         this
+    }
+
+    /// Resolves once a write of the copy has failed.
+    pub async fn failed(&self) {
+        while !matches!(*self.watermark.copied.lock().await, Some(Err(_))) {
+            sleep(COPY_EVERY).await;
+        }
     }
 
     /// Copies at once. The log must hold all that this replica has ever acknowledged.

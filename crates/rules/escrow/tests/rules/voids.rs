@@ -186,3 +186,25 @@ fn a_log_of_format_14_replays_without_a_void_for_a_full_hubs_refusal() {
         assert_eq!(hub.escrow.pair_count(), max_pairs);
     }
 }
+
+#[test]
+fn a_retry_that_comes_too_late_is_neither_charged_nor_surely_refused() {
+    for is_frozen in [false, true] {
+        let mut hub = Hub::with_deposits(&[100]);
+        set_horizon(&mut hub, 2);
+        let attempts = Vec::from_iter((1..=20).map(|total| payment(0, 0, total, total)));
+        let answers = Vec::from_iter(attempts.iter().map(|it| hub.pay(*it)));
+        hub.block(Vec::from_iter(is_frozen.then_some(Event::Frozen)));
+        for (attempt, first) in attempts.into_iter().zip(answers) {
+            match hub.pay(stamped(attempt, 0, true)) {
+                Answer::Refused(refusal) => {
+                    assert!(
+                        refusal.may_hide_a_receipt() && (is_frozen || attempt.total < Amount(18))
+                    );
+                }
+                answer => assert_eq!(answer, first),
+            }
+        }
+        assert_eq!(hub.escrow.balance(AccountIndex(0)).unwrap().spent, Amount(20));
+    }
+}
