@@ -9,7 +9,7 @@ Cost: a replica that is stopped while its group has none to spare resumes only w
 
 **An orderly reboot is fixed,** and with it a container's restart. The stop leaves the record in `/var/tmp`.
 A snapshot of the stopped machine holds that record too, and could use it a second time with the peer that was down. So the record names the peers that were up, and the next start must replace its incarnation at each of them, by a compare-and-swap, before it votes. That holds for a start without a reboot too, or the snapshot's turn would remain.
-The fence's model checks this, and finds the loss if any peer will do.
+The fence's model checks this, and finds the loss if any peer will do. It also broke the first version, whose record still vouched for the former machine of a peer that had been down.
 
 Leaving the record at every stop was rejected, since each ordinary restart would then depend on one particular peer. A peer counts as down after 2 s, so that stopping a whole group leaves none.
 

@@ -61,6 +61,8 @@ impl Incarnations {
     pub fn require_renewal_at(&mut self, peers: &[ReplicaId]) {
         let peers = peers.iter().fold(0, |bits, id| bits | 1 << id.slot());
         self.renewal = Some(Renewal { replaces: self.own, peers });
+        // Any other may be replaced, and a snapshot would then vouch for its former machine.
+        (0..SLOTS).filter(|slot| peers & 1 << slot == 0).for_each(|slot| self.peers[slot] = None);
     }
 
     /// The record as a new start takes it over. Each start has another `fresh` number.
