@@ -331,7 +331,7 @@ async fn assemble<M: Machine>(
     let watermark = Watermark::open(&host, &config);
     let recalled = recall(&host, &watermark).await;
     let (recovered, machine) = recover_into(machine, &host, &config, &disk, recalled).await?;
-    parts.adoption.lock().is_known_to_machine = recovered.is_known_to_machine;
+    parts.adoption.lock().is_known_to_machine = is_known(&watermark, &recovered);
     // Opening the log adds a file, and a start that fails here may be repeated for days.
     let listener = host.net.listen(&config.listen, &key).await;
     let listener = listener.map_err(|error| Error::Listen(error.to_string()))?;
@@ -402,6 +402,11 @@ async fn recall(host: &Host, watermark: &Watermark) -> Option<Extent> {
     let recalled = watermark.recall().await.or(first);
     watermark.restore_record();
     recalled
+}
+
+fn is_known(watermark: &Watermark, recovered: &Recovered) -> bool {
+    let was_announced = |found: Extent| Some(found.generation) == watermark.announced;
+    recovered.is_known_to_machine || recovered.log.extent().is_some_and(was_announced)
 }
 
 async fn recover_into<M: Machine>(

@@ -48,7 +48,7 @@ pub async fn create(host: &Host, config: &Config) -> Result<(), Error> {
     let earlier = watermark.recall().await;
     if earlier.is_some() {
         // This replica's earlier folder may still be used. So this one needs a witness.
-        log::generation::raise(host, earlier).await?;
+        log::generation::raise(host, log::generation::next(host, earlier)?).await?;
     } else {
         let end = log::scan(&*host.disk)?.extent();
         watermark.copy(|| end).await;

@@ -94,8 +94,11 @@ pub async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Error> {
 /// From now on, no watermark that is not kept up to date vouches for this folder.
 pub async fn raise_generation(node: &Node) -> io::Result<()> {
     let (host, watermark) = (node.host.clone(), node.watermark);
-    let raise = async move { generation::raise(&host, watermark).await };
-    let generation = node.disk.chores.run(raise).await?;
+    let generation =
+        node.disk.chores.run(async move { generation::next(&host, watermark) }).await?;
+    node.copier.announce(generation).await?;
+    let host = node.host.clone();
+    node.disk.chores.run(async move { generation::raise(&host, generation).await }).await?;
     node.log.witness().set_generation(generation)?;
     node.copier.copy_now().await
 }

@@ -9,6 +9,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_host::{File, Host, Priority};
 use tokio::{sync::Mutex, time::sleep};
 
@@ -21,6 +22,22 @@ use crate::{
 
 const COPY_EVERY: Duration = Duration::from_secs(1);
 
+/// What the lasting file holds. Missing fields read as zeros.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Stored {
+    end: Extent,
+    /// See [`Copier::leave_record`].
+    witness_record: Vec<u8>,
+    /// See [`Copier::announce`].
+    next_generation: Option<u64>,
+}
+
+impl Stored {
+    fn of(end: Extent) -> Self {
+        Self { end, witness_record: Vec::new(), next_generation: None }
+    }
+}
+
 /// A replica's two files outside its folder. A machine may offer neither.
 #[derive(Clone)]
 pub struct Watermark {
@@ -30,6 +47,8 @@ pub struct Watermark {
     is_inherited: bool,
     /// The copy as this start found it.
     first_copy: Option<Extent>,
+    /// The generation that the last run was giving the folder when it ended.
+    pub announced: Option<u64>,
     /// How the last write of the copy ended. Writers take turns by this lock.
     copied: Arc<Mutex<Option<Result<Extent, io::ErrorKind>>>>,
 }
@@ -51,8 +70,10 @@ impl Watermark {
             tracing::warn!(%error, "cannot keep a record in memory: every start will wait for peers");
         });
         let lasting = host.disk.lasting_file(&name).inspect_err(warn_of_no_copy);
+        let found: Option<Stored> = lasting.as_deref().ok().and_then(record::read_file);
         Self {
-            first_copy: lasting.as_deref().ok().and_then(record::read_file),
+            first_copy: found.as_ref().map(|it| it.end),
+            announced: found.and_then(|it| it.next_generation),
             memory: memory.ok(),
             lasting: lasting.ok(),
             copied: Arc::default(),
@@ -83,7 +104,7 @@ impl Watermark {
     /// After a reboot, puts back the record that [`Copier::leave_record`] left, if it left one.
     pub fn restore_record(&self) {
         let (Some(memory), Some(lasting)) = (&self.memory, &self.lasting) else { return };
-        if let Some((_, left)) = record::read_file::<(Extent, Vec<u8>)>(&**lasting)
+        if let Some(Stored { witness_record: left, .. }) = record::read_file(&**lasting)
             && !left.is_empty()
             && witness::extent(&**memory).is_none()
             && let Err(error) = memory.write_at(&left, 0)
@@ -99,7 +120,7 @@ impl Watermark {
         if *copied == Some(Ok(end)) {
             return;
         }
-        let written = write(file, end, &[]).await;
+        let written = write(file, Stored::of(end)).await;
         if let Err(error) = &written {
             // A copy that fell ever further behind would let ever older disks pass.
             let erased = file.resize(0);
@@ -135,6 +156,23 @@ impl Copier {
         this
     }
 
+    /// Call it before the folder gets this generation. A crash right after that would otherwise leave a
+    /// disk that seems to have run elsewhere.
+    pub async fn announce(&self, generation: u64) -> io::Result<()> {
+        let watermark = self.watermark.clone();
+        let announce = async move {
+            let _turn = watermark.copied.lock().await;
+            if let Some((file, end)) = watermark.lasting.as_deref().zip(watermark.read_copy()) {
+                // The next copy meets the same fault, and deals with it.
+                let _ =
+                    write(file, Stored { next_generation: Some(generation), ..Stored::of(end) })
+                        .await;
+            }
+            Ok(())
+        };
+        self.thread.run(announce).await
+    }
+
     /// Resolves once a write of the copy has failed.
     pub async fn failed(&self) {
         while !matches!(*self.watermark.copied.lock().await, Some(Err(_))) {
@@ -159,16 +197,16 @@ impl Copier {
         let leave = async move {
             let copied = watermark.copied.lock().await;
             let (Some(file), Some(Ok(end))) = (&watermark.lasting, *copied) else { return Ok(()) };
-            let record = log.witness().require_renewal_at(&peers)?;
-            write(&**file, end, &record).await
+            let witness_record = log.witness().require_renewal_at(&peers)?;
+            write(&**file, Stored { witness_record, ..Stored::of(end) }).await
         };
         self.thread.run(leave).await
     }
 }
 
-async fn write(file: &dyn File, end: Extent, witness_record: &[u8]) -> io::Result<()> {
+async fn write(file: &dyn File, stored: Stored) -> io::Result<()> {
     let mut bytes = Vec::new();
-    record::put(&mut bytes, 0, &(end, witness_record), &[]);
+    record::put(&mut bytes, 0, &stored, &[]);
     file.write_at(&bytes, 0)?;
     file.sync().await
 }

@@ -42,7 +42,7 @@ impl Names {
 
     /// `name` has the form `host:port`. The result is never empty.
     pub async fn addresses(&self, name: &str) -> io::Result<Vec<SocketAddr>> {
-        let mut known = self.refresh(name)?;
+        let mut known = self.refresh(name);
         let has_old_answer = !known.borrow().addresses.is_empty();
         let answered = async { drop(known.wait_for(|known| !known.is_being_looked_up).await) };
         match has_old_answer {
@@ -65,7 +65,7 @@ impl Names {
     }
 
     /// Begins a lookup, unless one of this name is under way.
-    fn refresh(&self, name: &str) -> io::Result<watch::Receiver<Known>> {
+    fn refresh(&self, name: &str) -> watch::Receiver<Known> {
         let mut all = self.known.lock().expect("a panic aborts");
         if all.len() >= MAX_NAMES && !all.contains_key(name) {
             all.pop_first();
@@ -78,9 +78,11 @@ impl Names {
                 let found = look_up(&name);
                 entry.send_modify(|known| known.finish(found));
             });
-            started.inspect_err(|_| known.send_modify(|known| known.is_being_looked_up = false))?;
+            if let Err(error) = started {
+                known.send_modify(|known| known.finish(Err(error)));
+            }
         }
-        Ok(known.subscribe())
+        known.subscribe()
     }
 }
 

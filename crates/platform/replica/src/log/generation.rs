@@ -38,17 +38,20 @@ fn named(name: &str) -> Option<u64> {
     name.strip_prefix(PREFIX)?.parse().ok()
 }
 
-/// Durably gives the folder a generation above its own and the watermark's, and returns it.
-/// Other machines may have known later ones, so it is at least the date.
-pub async fn raise(host: &Host, watermark: Option<Extent>) -> io::Result<u64> {
+/// A generation above the folder's and the watermark's. Other machines may have known later ones, so it
+/// is at least the date.
+pub fn next(host: &Host, watermark: Option<Extent>) -> io::Result<u64> {
+    let known = stored(&host.disk.list()?).max(watermark.map_or(0, |mark| mark.generation));
+    Ok(host.system.unix_ms().max(known.saturating_add(1)))
+}
+
+/// Durably gives the folder that generation.
+pub async fn raise(host: &Host, generation: u64) -> io::Result<()> {
     let names = host.disk.list()?;
-    let known = stored(&names).max(watermark.map_or(0, |mark| mark.generation));
-    let generation = host.system.unix_ms().max(known.saturating_add(1));
     host.disk.create(&format!("{PREFIX}{generation}"))?;
     host.disk.sync().await?;
     let is_older = |name: &&String| named(name).is_some_and(|other| other < generation);
-    names.iter().filter(is_older).try_for_each(|name| host.disk.remove(name))?;
-    Ok(generation)
+    names.iter().filter(is_older).try_for_each(|name| host.disk.remove(name))
 }
 
 #[cfg(test)]

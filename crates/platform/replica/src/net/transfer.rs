@@ -68,8 +68,9 @@ pub async fn send(
 ) -> io::Result<Vote> {
     let Network { peers, disk, progress, .. } = network;
     let patience = patience(&peers.config.tuning);
-    let Link { mut reader, mut writer } = peers.dial(peer, Purpose::Checkpoint).await?;
+    // The log after this checkpoint must outlast the dialling too, or the peer would need another.
     peers.checkpoints_sent.lock().insert(peer, next_index(checkpoint.header.last));
+    let Link { mut reader, mut writer } = peers.dial(peer, Purpose::Checkpoint).await?;
     within(patience, writer.send(&(Ballot::of(&vote), checkpoint.manifest()), &[])).await?;
     let held = loop {
         match within(patience, reader.receive()).await?.0 {
