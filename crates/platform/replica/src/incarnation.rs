@@ -8,12 +8,8 @@
 //! the incarnation in the witness's record, but only if a majority of the group still know each
 //! other's incarnations. Every such majority includes a peer from the successor's quorum.
 //!
-//! A replica whose group cannot do without it leaves its record on the machine's disk when it stops,
-//! so that it can resume after a reboot. A snapshot could bring that record back, so it works once:
-//! the next start must *renew* the incarnation, at exactly the peers that were left at the stop.
-//!
-//! Otherwise all this is kept in memory, beside the witness's record. A peer that has forgotten vouches
-//! for nobody, so forgetting costs only time. This module does no I/O, and `model::fencing` checks it.
+//! All this is kept in memory, beside the witness's record. A peer that has forgotten vouches for
+//! nobody, so forgetting costs only time. This module does no I/O, and `model::fencing` checks it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -29,16 +25,6 @@ pub struct Incarnations {
     pub own: Incarnation,
     /// By their slots.
     pub peers: [Option<Incarnation>; SLOTS],
-    #[borsh(skip)]
-    pub renewal: Option<Renewal>,
-}
-
-/// An incarnation that must be replaced before its replica resumes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Renewal {
-    pub replaces: Incarnation,
-    /// One bit for the slot of each peer at which it may be replaced.
-    peers: u8,
 }
 
 /// Tells a peer of our incarnation. It is a compare-and-swap, so that an introduction which was
@@ -54,32 +40,7 @@ pub type Answers = [(ReplicaId, Report)];
 
 impl Incarnations {
     pub fn new(own: Incarnation) -> Self {
-        Self { own, peers: [None; SLOTS], renewal: None }
-    }
-
-    /// Call it after the last acknowledgement. With this replica, `peers` must be a bare majority.
-    pub fn require_renewal_at(&mut self, peers: &[ReplicaId]) {
-        let peers = peers.iter().fold(0, |bits, id| bits | 1 << id.slot());
-        self.renewal = Some(Renewal { replaces: self.own, peers });
-        // Any other may be replaced, and a snapshot would then vouch for its former machine.
-        (0..SLOTS).filter(|slot| peers & 1 << slot == 0).for_each(|slot| self.peers[slot] = None);
-    }
-
-    /// The record as a new start takes it over. Each start has another `fresh` number.
-    pub fn restarted(self, fresh: Incarnation) -> Self {
-        let is_due = self.renewal.is_some_and(|it| it.replaces == self.own);
-        Self { own: if is_due { fresh } else { self.own }, ..self }
-    }
-
-    /// What replica `me` may tell `peer`, which holds `theirs`, while it is trying to resume.
-    pub fn renewal_for(
-        &self,
-        me: ReplicaId,
-        peer: ReplicaId,
-        theirs: &Self,
-    ) -> Option<Introduction> {
-        let renewal = self.renewal.filter(|it| it.peers & 1 << peer.slot() != 0)?;
-        self.introduction(me, theirs).filter(|it| it.replaces == Some(renewal.replaces))
+        Self { own, peers: [None; SLOTS] }
     }
 
     fn of(&self, peer: ReplicaId) -> Option<Incarnation> {

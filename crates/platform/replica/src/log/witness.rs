@@ -17,7 +17,7 @@ use meterline_host::File;
 use super::generation::Extent;
 use crate::{
     ReplicaId,
-    incarnation::{Incarnation, Incarnations, Introduction, Renewal},
+    incarnation::{Incarnation, Incarnations, Introduction},
     record,
 };
 
@@ -136,9 +136,7 @@ impl WitnessFile {
             ),
         }
         let (incarnations, lacks_corroboration) = match previous {
-            Some((_, incarnations, _, lacks)) if witness.disk_is_current() => {
-                (incarnations.restarted(next_segment), lacks)
-            }
+            Some((_, incarnations, _, lacks)) if witness.disk_is_current() => (incarnations, lacks),
             // A segment's salt is random, so it can also name a new incarnation.
             _ => (Incarnations::new(next_segment), true),
         };
@@ -198,38 +196,15 @@ impl WitnessFile {
         self.save()
     }
 
-    /// Returns the record that results.
-    pub fn require_renewal_at(&mut self, peers: &[ReplicaId]) -> io::Result<Vec<u8>> {
-        self.incarnations.require_renewal_at(peers);
-        self.save()?;
-        Ok(self.bytes().unwrap_or_default())
-    }
-
-    pub fn end_renewal(&mut self) -> io::Result<()> {
-        self.incarnations.renewal = None;
-        self.save()
-    }
-
-    fn bytes(&self) -> Option<Vec<u8>> {
-        let (latest, mut bytes) = (self.witness.record()?, Vec::new());
-        let Incarnations { own, peers: [a, b, c, d, e, later @ ..], renewal } = self.incarnations;
-        let stored: Stored = (
-            latest,
-            own,
-            [a, b, c, d, e],
-            self.generation,
-            later,
-            self.lacks_corroboration,
-            renewal,
-        );
-        record::put(&mut bytes, 0, &stored, &[]);
-        Some(bytes)
-    }
-
     /// Fails only if an outdated record may remain, since that could vouch for an old disk.
     fn save(&mut self) -> io::Result<()> {
         let Some(file) = &self.file else { return Ok(()) };
-        let Some(bytes) = self.bytes() else { return file.resize(0) };
+        let Some(latest) = self.witness.record() else { return file.resize(0) };
+        let mut bytes = Vec::new();
+        let Incarnations { own, peers: [a, b, c, d, e, later @ ..] } = self.incarnations;
+        let stored: Stored =
+            (latest, own, [a, b, c, d, e], self.generation, later, self.lacks_corroboration);
+        record::put(&mut bytes, 0, &stored, &[]);
         if let Err(error) = file.write_at(&bytes, 0) {
             tracing::warn!(%error, "cannot write to memory: the next start will wait for peers");
             file.resize(0)?;
@@ -240,25 +215,13 @@ impl WitnessFile {
 }
 
 /// The record in the file. Fields are added at its end, and read as zeros where they are missing.
-type Stored = (
-    WitnessRecord,
-    Incarnation,
-    [Option<Incarnation>; 5],
-    u64,
-    [Option<Incarnation>; 3],
-    bool,
-    Option<Renewal>,
-);
+type Stored =
+    (WitnessRecord, Incarnation, [Option<Incarnation>; 5], u64, [Option<Incarnation>; 3], bool);
 
 fn read(file: &dyn File) -> Option<(WitnessRecord, Incarnations, u64, bool)> {
-    let (record, own, [a, b, c, d, e], generation, [f, g, h], lacks, renewal): Stored =
+    let (record, own, [a, b, c, d, e], generation, [f, g, h], lacks): Stored =
         record::read_file(file)?;
-    Some((
-        record,
-        Incarnations { own, peers: [a, b, c, d, e, f, g, h], renewal },
-        generation,
-        lacks,
-    ))
+    Some((record, Incarnations { own, peers: [a, b, c, d, e, f, g, h] }, generation, lacks))
 }
 
 /// Where the synced log ends, by the record in this memory file.

@@ -25,8 +25,6 @@ enum Bug {
     QuorumTooSmall,
     /// An introduction overwrites whatever the peer knew.
     NoCompareAndSwap,
-    /// The record that a stop has left is renewed at whichever peers answer.
-    RenewalAnywhere,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -56,9 +54,6 @@ struct State {
     /// A copy of one introduction that is still in the network, with its sender and receiver.
     delayed: Option<(usize, usize, Introduction)>,
     resumed_a_fenced_incarnation: bool,
-    /// A snapshot of the machine of a replica that has stopped, with the record that it left.
-    snapshot: Option<(usize, Incarnations)>,
-    reboots_left: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,9 +63,6 @@ enum Action {
     /// It starts on the machine that was left behind.
     Return(usize),
     Kill(usize),
-    /// It stops while only these peers are up, one bit for each, and reboots. A snapshot is taken in between.
-    Reboot(usize, u8),
-    RestoreSnapshot,
     /// It gives up its record, or loses it with the power.
     BeginIncarnation(usize),
     Introduce {
@@ -88,8 +80,6 @@ struct Fencing {
     /// How many times a replica may be replaced or begin a new incarnation. Returns are extra.
     moves: u8,
     kills: bool,
-    /// The first is a [`Action::Reboot`], and the others restore its snapshot.
-    reboots: u8,
     delays_introductions: bool,
     bug: Option<Bug>,
 }
@@ -134,22 +124,6 @@ impl Fencing {
         memory.accept(from, sent);
     }
 
-    fn start_from_snapshot(&self, state: &mut State) -> Option<()> {
-        let (id, record) = state.snapshot?;
-        state.reboots_left = state.reboots_left.checked_sub(1)?;
-        state.replicas[id].memory = record.restarted(100 + u64::from(state.reboots_left));
-        state.replicas[id].phase = Phase::Resuming;
-        state.delayed.take_if(|(_, to, _)| *to == id);
-        Some(())
-    }
-
-    fn record_left(&self, mut memory: Incarnations, up: u8) -> Incarnations {
-        let is_named =
-            |id: &ReplicaId| up & 1 << id.0 != 0 || self.bug == Some(Bug::RenewalAnywhere);
-        memory.require_renewal_at(&Vec::from_iter(self.group().ids().filter(is_named)));
-        memory
-    }
-
     fn begin_incarnation(&self, state: &mut State, id: usize) -> Option<()> {
         state.moves_left = state.moves_left.checked_sub(1)?;
         state.replicas[id].memory = Incarnations::new((self.moves - state.moves_left).into());
@@ -157,16 +131,6 @@ impl Fencing {
         // A connection does not outlive the process that accepted it.
         state.delayed.take_if(|(_, to, _)| *to == id);
         Some(())
-    }
-}
-
-fn introduction(state: &State, from: usize, to: usize) -> Option<Introduction> {
-    let (Replica { memory, phase, .. }, theirs) =
-        (&state.replicas[from], &state.replicas[to].memory);
-    let [from, to] = [from, to].map(|id| ReplicaId(id as u8));
-    match phase {
-        Phase::Resuming => memory.renewal_for(from, to, theirs),
-        Phase::New | Phase::Open => memory.introduction(from, theirs),
     }
 }
 
@@ -196,13 +160,11 @@ impl Model for Fencing {
             moves_left: self.moves,
             delayed: None,
             resumed_a_fenced_incarnation: false,
-            snapshot: None,
-            reboots_left: self.reboots,
         }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        actions.extend([Action::DeliverCopy, Action::RestoreSnapshot]);
+        actions.push(Action::DeliverCopy);
         for (id, replica) in state.replicas.iter().enumerate() {
             // The replicas start out alike, so the n-th move need only consider the first n.
             if id <= usize::from(self.moves - state.moves_left) {
@@ -215,15 +177,8 @@ impl Model for Fencing {
                 Phase::Open if self.kills => actions.push(Action::Kill(id)),
                 Phase::Open => {}
             }
-            if replica.phase == Phase::Open && state.snapshot.is_none() && self.reboots > 0 {
-                let is_bare =
-                    |up: &u8| up & 1 << id == 0 && up.count_ones() == u32::from(self.size / 2);
-                actions
-                    .extend((0..1 << self.size).filter(is_bare).map(|up| Action::Reboot(id, up)));
-            }
-            let may_introduce =
-                replica.phase != Phase::Resuming || replica.memory.renewal.is_some();
-            for to in (0..state.replicas.len()).filter(|to| *to != id && may_introduce) {
+            let peers = (0..state.replicas.len()).filter(|to| *to != id);
+            for to in peers.filter(|_| replica.phase != Phase::Resuming) {
                 actions.push(Action::Introduce { from: id, to, leaves_a_copy: false });
                 if self.delays_introductions && state.delayed.is_none() {
                     actions.push(Action::Introduce { from: id, to, leaves_a_copy: true });
@@ -252,17 +207,11 @@ impl Model for Fencing {
                 state.delayed.take_if(|(_, to, _)| *to == id);
             }
             Action::Kill(id) => state.replicas[id].phase = Phase::Resuming,
-            Action::Reboot(id, up) => {
-                state.snapshot = Some((id, self.record_left(before.replicas[id].memory, up)));
-                self.start_from_snapshot(&mut state)?;
-            }
-            Action::RestoreSnapshot => {
-                state.replicas[before.snapshot?.0].has_moved = true;
-                self.start_from_snapshot(&mut state)?;
-            }
             Action::BeginIncarnation(id) => self.begin_incarnation(&mut state, id)?,
             Action::Introduce { from, to, leaves_a_copy } => {
-                let sent = introduction(before, from, to)?;
+                let theirs = before.replicas[to].memory;
+                let sender = ReplicaId(from as u8);
+                let sent = before.replicas[from].memory.introduction(sender, &theirs)?;
                 self.deliver(&mut state, from, to, sent);
                 if leaves_a_copy {
                     state.delayed = Some((from, to, sent));
@@ -281,10 +230,7 @@ impl Model for Fencing {
                 self.may_resume(before, id).then_some(())?;
                 let replica = &mut state.replicas[id];
                 replica.phase = Phase::Open;
-                let resumed =
-                    replica.memory.renewal.take().map_or(replica.memory.own, |it| it.replaces);
-                state.resumed_a_fenced_incarnation |= resumed != replica.newest;
-                replica.newest = replica.memory.own;
+                state.resumed_a_fenced_incarnation |= replica.memory.own != replica.newest;
             }
         }
         for replica in &mut state.replicas {
@@ -301,12 +247,9 @@ impl Model for Fencing {
 }
 
 const THREE: Fencing =
-    Fencing { size: 3, moves: 3, kills: true, reboots: 0, delays_introductions: true, bug: None };
+    Fencing { size: 3, moves: 3, kills: true, delays_introductions: true, bug: None };
 const FIVE: Fencing =
-    Fencing { size: 5, moves: 2, kills: false, reboots: 0, delays_introductions: false, bug: None };
-const THREE_REBOOTED: Fencing =
-    Fencing { moves: 2, reboots: 2, delays_introductions: false, ..THREE };
-const FIVE_REBOOTED: Fencing = Fencing { moves: 1, reboots: 2, ..FIVE };
+    Fencing { size: 5, moves: 2, kills: false, delays_introductions: false, bug: None };
 
 fn counterexample(model: Fencing) -> Option<Vec<Action>> {
     let checked = model.checker().spawn_bfs().join();
@@ -321,20 +264,12 @@ fn a_replaced_machine_never_skips_the_barrier() {
 }
 
 #[test]
-fn the_record_that_a_stop_leaves_lets_only_one_start_skip_the_barrier() {
-    assert_eq!(counterexample(THREE_REBOOTED), None);
-    assert_eq!(counterexample(Fencing { moves: 1, reboots: 2, ..THREE }), None);
-    assert_eq!(counterexample(FIVE_REBOOTED), None);
-}
-
-#[test]
 fn the_checker_finds_that_each_part_of_the_fence_is_needed() {
     let cases = [
         (Bug::NobodyIsAsked, THREE),
         (Bug::QuorumTooSmall, THREE),
         (Bug::NoCompareAndSwap, THREE),
         (Bug::PeersAreNotChecked, FIVE),
-        (Bug::RenewalAnywhere, THREE_REBOOTED),
     ];
     for (bug, scope) in cases {
         let found = counterexample(Fencing { bug: Some(bug), ..scope });
