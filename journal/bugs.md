@@ -202,6 +202,8 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Delisted relays said that they served, and held their providers for a minute](bug-new-delisted-relays-hold-their-providers.md) | While one of its hubs does not answer, a relay reads the ledger's list every 2 s. |
 | [`solana deploy` accepted blocks of 1.2 s](bug-new-deploy-accepts-short-blocks.md) | A deployment times the slots for 24 s, and not for 2 s. |
 | [An interrupted `solana deploy` could not be resumed if slots were slow](bug-new-deploy-cannot-resume-on-slow-slots.md) | None known. |
+| [`meterline dev` did not carry on in a folder from another machine](bug-new-dev-waits-on-another-machine.md) | none |
+| [A distant follower was sent one checkpoint after another](bug-new-distant-follower-gets-checkpoints-for-ever.md) | none |
 | [A promoted standby was never used if it was far away and the old primary still ran](bug-new-distant-primary-is-never-used.md) | A command, or an instance that starts, waits up to `connect_timeout` for a host that is silent. |
 | [With a very short retry horizon, vouchers that were sent again and refused were answered only a few in each round trip](bug-new-distant-replicas-after-amnesia.md) | An old log could replay to other answers, so the folders' format becomes 13 and the version between replicas 17. During a batch a hub may hold that batch's voids beyond its limit. |
 | [`hub drain` exited with 1 although it had stopped the hub's intake for good](bug-new-drain-fails-although-drained.md) | None. |
@@ -228,10 +230,12 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [On Solana, a small bid kept roots and exits out until a window ended](bug-new-exits-can-be-outbid.md) | While nothing lands, a mirror may pay up to 0.01 SOL for each root or exit. |
 | [A facilitator served anyone who could reach it](bug-new-facilitator-serves-anyone.md) | A facilitator that is not on loopback needs `--token-file`, and its service must send the token. |
 | [Each start that could not listen left a log file, until the replica could not start at all](bug-new-failed-starts-add-log-files.md) | None. |
+| [Failed starts piled up log files, until the replica could not start](bug-new-failed-starts-pile-up-log-files.md) | until the next checkpoint, each failed start takes 4 KiB of memory, as well as of disk. |
 | [In an overload, senders on a crowded intake thread starved while another thread's had plenty](bug-new-few-links-share-a-thread.md) | A connection that moves to another thread's queue waits for one commit, and from then on its vouchers cross between two threads. On a relay's link in an overload, receipts share shorter proofs. Neither was measured on real processes. |
 | [The check of the promises demanded that a new store find a hub without the ledger](bug-new-first-payment-without-the-ledger-counted.md) | None in the system. The check excuses a gateway that has no ledger at a hub where its store has yet to take a payment. |
 | [A group of one that had been started on an old disk with the unsafe flag refused its next start](bug-new-flag-needed-twice.md) | A start with the flag syncs the folder once more. After it, the disk that it replaced counts as old too, since it lacks what was confirmed since. |
 | [One flipped bit was saved in a checkpoint and passed on, and two replicas of three then could not start](bug-new-flipped-row-passed-on.md) | The checksums that an accepted voucher computes are about twice as long, and each page of the history is read once more when it is saved; the effect on speed was not measured. |
+| [A follower with a wrong `key_file` said that it was ready](bug-new-follower-takes-a-wrong-hot-key.md) | one query of the ledger at each start |
 | [`forget-store` after a hub's death took away the credit of a lost answer](bug-new-forget-store-at-a-dead-hub.md) | The store's format changed. |
 | [After `forget-store`, a frozen hub's receipts were never presented, and every command exited with 0](bug-new-forget-store-at-a-frozen-hub.md) | During any hub's window, `forget-store` needs the old store or `--lost`. |
 | [`forget-store` hid a receipt in three more ways](bug-new-forget-store-before-a-freeze.md) | While any hub posts no root, `forget-store` needs the old store or `--lost`. |
@@ -242,6 +246,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [While no validator answered, the watcher began to present 22 s after a freeze](bug-new-freeze-unseen-while-fetching-proofs.md) | While it fetches proofs ahead of a freeze, the watcher looks the hub up each second. |
 | [Behind a middleware, a payer was told `meterline_frozen` of a voucher that was charged](bug-new-frozen-said-of-a-charged-voucher.md) | The x402 binding has one more error code, `meterline_inconclusive`. |
 | [If somebody else froze a hub and none of its validators answered for the whole window, a provider lost the receipts that were in no root](bug-new-frozen-without-validators.md) | The ledger has two more actions and two more tables. A reserved pair's proof becomes public, and its payer's refund needs a validator and one more fee. |
+| [A voucher that a full hub refused was accepted after its limit was raised](bug-new-full-hubs-refusal-is-accepted-later.md) | a new format of the folder and of the protocol between replicas, so a group restarts whole for this upgrade. A gateway takes one more round trip to refuse a payment at a full hub. |
 | [`solana fund` reported a refusal after the tokens had moved](bug-new-fund-refused-but-paid.md) | One more call to the node for each transaction of a command. One that passes its simulation and is then refused is unknown, after two minutes. |
 | [A restarted gateway sold for another provider, from a new store](bug-new-gateway-becomes-another-provider.md) | Two providers of one ledger can no longer begin to take turns in one folder. |
 | [A gateway that started just as PostgreSQL failed over could exit](bug-new-gateway-exits-at-its-start.md) | None. |
@@ -358,6 +363,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [One replica with another genesis or hub number made up to half of all calls fail](bug-new-one-misconfigured-replica.md) | A client with a wrong network file hears so only after most replicas have said it. If most are down, it waits out its patience first. |
 | [`OPTIONS` got a priced answer through a free wildcard](bug-new-options-takes-a-free-wildcard.md) | On a path that a route prices, other methods get 404 unless a route names them or that exact path. |
 | [An outage of the database made a prepaid stream's credit unrefundable](bug-new-outage-pledges-a-stream.md) | A stream now waits out an outage of any length, unless its reader leaves. |
+| [An outdated record let backups serve on their own machines](bug-new-outdated-watermark-vouches.md) | a start with an empty or unusable `/var/tmp` syncs its folder once more |
 | [Overlapping withdrawals from a converted account each reported only their sum](bug-new-overlapping-withdrawals-report-their-sum.md) | A withdrawal reads its account twice more. |
 | [A call that had paid could be told that it was short, beside an overtaken one](bug-new-overtaken-order-takes-anothers-credit.md) | An order whose voucher was overtaken now asks its hub one more question even when it has credit. |
 | [If two wallets pay from one account at once, a call can reach its limits and pay for no answer](bug-new-overtaken-vouchers-use-up-a-ceiling.md) | A call with no room under its ceiling takes one more request for each payment. |
@@ -421,6 +427,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Five reservations used up a payer's fees, so its whole deposit stayed in the pool](bug-new-reservations-use-up-fees.md) | The ledger has one more table, and carries one free transaction for each reserved pair. A refund settles its pairs in turn, one block each. |
 | [A restart ended the grace of old prices](bug-new-restart-forgets-old-prices.md) | A file `replaced-prices` in the gateway's folder, or one record in the database. During the grace, an unpaid request to a model is parsed twice. |
 | [A restarted gateway said that it was ready, and then took no payment while the ledger was away](bug-new-restarted-gateway-needs-the-ledger.md) | A gateway lists the hubs once before it listens. |
+| [A validator counted as faulty after an orderly restart](bug-new-restarted-validator-counts-as-faulty.md) | one sync at a stop, and one at a start. |
 | [A restored database sold work for credit that was already spent, and ran a used order again](bug-new-restored-credit-is-spent-again.md) | That of [the marks](marks.md). After a restore or a lost store, an order that is dated before the old store's latest is refused as expired, and a wallet sends it again. `books` refuses a database whose synchronous standby is away. |
 | [Credit from a restored backup bought no work while its payer's hub was down](bug-new-restored-credit-waits-for-its-hub.md) | None. Such a call waits 4 s for the hub first. |
 | [A database that was restored by the documented steps refunded twice, and served a used header](bug-new-restored-database-refunds-twice.md) | After `forget-store`, a sound database whose server has restarted needs `adopt-store`, or it counts as a backup. |
@@ -446,6 +453,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A call that cost just its ceiling paid for no answer after a short step of 1](bug-new-short-step-of-one.md) | That one unit is not credit for other calls until its call has paid again, or for `payment_timeout_s`. |
 | [A short step of 1 was left out of a payer's credit for 60 s, whatever the gateway's payment timeout](bug-new-short-step-outlasts-the-payment-timeout.md) | None at the default timeout. With a shorter one, a call has that much less time to pay again before other calls can spend its short step. |
 | [A call within its ceiling failed as `over_ceiling` after a first payment that came up short](bug-new-short-step-passes-the-ceiling.md) | If its calls could pass the ceiling, a wallet leaves up to one more first payment as credit at each origin. |
+| [A shortage of threads, or a full queue of seals, ended a hub's replica](bug-new-shortage-of-threads-ends-a-hub.md) | whatever needed the thread waits for it |
 | [Calls to a dead gateway kept a payer from being served at its healthy sibling](bug-new-signed-again-behind-a-dead-gateway.md) | If a server that gave no answer has just come back, two calls may sign the same total, and one of them must sign again. |
 | [After one lost voucher, a wallet with thousands of calls took quadratic time to sign them again](bug-new-signing-again-is-quadratic.md) | None. |
 | [A second without answers let a flooding payer's backlog grow for ten more](bug-new-silence-excuses-a-flood.md) | A payer that is already being turned away goes on being so through a failover that its relay hides. |
