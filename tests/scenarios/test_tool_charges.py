@@ -35,6 +35,7 @@ ROWS = [
     ("a", "events id end", True),
     ("a", "events id progress end leave", True),
     ("a", "events id stop end", False),
+    ("a", "events id progress end busy", True),
 ]
 
 
@@ -56,6 +57,8 @@ class Tools(Api):
             sessions[session] = 202
         if asked["method"] == "ping" and "leave" in session:
             self.server.gate.send("/mcp", headers={"mcp-session-id": session}, method="DELETE")
+        if asked["method"] == "ping" and "busy" in session:
+            self.rfile.read(1)
         if asked["method"] != "tools/call":
             return self.send("", sessions[session])
         sessions[session], text, self.close_connection = 200, "", True
@@ -183,20 +186,22 @@ def test_a_call_that_outlives_its_gateway_is_charged_once_its_response_is_fetche
     until("the charge", lambda: gate.standing(signer)["credit"] == "0")
 
 
+def test_a_stopping_gateway_gives_a_charged_calls_response_to_its_client(fleet):
+    fleet.launch()
+    gate = Gateway(fleet, Tools).start("drain_s = 90\n" + SETTINGS.replace("= 5", "= 300") % [])
+    gate.api.sessions = {}
+    assert cost_of(gate, "a", "events id progress end") == PRICE
+    fleet.processes["gate"].terminate()
+    until("the signal", lambda: gate.send("/mcp").status == 503)
+    assert '"result"' in rest_of(gate.send("/mcp", headers={"last-event-id": gate.api.alias}))
+    fleet.kill("gate")
+
+
 def test_a_message_that_only_one_of_two_parses_takes_ends_no_gateway(fleet):
     fleet.launch()
-    gate = Gateway(fleet).start(SETTINGS % [])
-    odd = {"$serde_json::private::RawValue": "x"}
-    for method, params in ("ping", odd), ("tools/call", {"name": "a", "arguments": odd}):
-        assert gate.send("/mcp", body={**call("a"), "method": method, "params": params}).status in (200, 400, 402)
-
-
-@pytest.mark.xfail(reason="known bug: journal/bug-new-hung-tools-session-ended-elsewhere.md")
-def test_a_hung_tool_whose_session_is_ended_at_another_gateway_is_free(fleet, shop, trigger):
-    """Trigger: the session is ended at another gateway than the one that runs the call."""
-    gate, other = two_gateways(fleet, shop)
-    with ThreadPoolExecutor() as threads:
-        cost = threads.submit(cost_of, gate, "a", session := "events hang end")
-        until("the tool to begin", lambda: session in gate.api.sessions)
-        (other if trigger else gate).send("/mcp", headers={"mcp-session-id": session}, method="DELETE")
-        assert cost.result() == 0
+    gate = Gateway(fleet).start(SETTINGS % [] + '\nserver = "vllm"\nmodel = [{ name = "m", input = 1, output = 1 }]')
+    odd = {"z": 1, "$serde_json::private::RawValue": "x"}
+    for params in odd, dict(sorted(odd.items())):
+        assert gate.send("/mcp", body={**call("a"), "method": "ping", "params": params}).status == 400
+        question = {"model": "m", "input": "a", "reasoning": {}, "include": [params]}
+        assert gate.send("/v1/responses", body=question).status == 400

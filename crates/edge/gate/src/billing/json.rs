@@ -62,6 +62,10 @@ impl<'de> Visitor<'de> for UnambiguousVisitor {
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Value, A::Error> {
         let mut object = Map::new();
         while let Some((key, Unambiguous(value))) = entries.next_entry::<String, _>()? {
+            // `serde_json` gives these a meaning of its own, also where a server repeats them.
+            if key.starts_with("$serde_json::") {
+                return Err(A::Error::custom(format!("the key `{key:.64}` is reserved")));
+            }
             if object.contains_key(&key) {
                 return Err(A::Error::custom(format!("the key `{key:.64}` appears twice")));
             }

@@ -177,7 +177,7 @@ impl Endpoint {
         };
         if !self.only_counts {
             edits.extend(self.limit_output(&call, &fields, asked, limit)?);
-            edits.extend(self.ask_for_reports(&call, &fields));
+            edits.extend(self.ask_for_reports(&call, &fields)?);
         }
         Ok((call, self.rewrite(raw, &edits)))
     }
@@ -243,13 +243,17 @@ impl Endpoint {
         }
         let thinking = fields.get("thinking").unwrap_or(&Value::Null);
         let thinking = limits::lowered_thinking(thinking, asked, limit)?;
-        let mut edits = vec![(name, as_text(&limit))];
-        edits.extend(thinking.map(|it| ("thinking", as_text(&it))));
+        let mut edits = vec![(name, as_text(&limit)?)];
+        edits.extend(thinking.as_ref().map(as_text).transpose()?.map(|it| ("thinking", it)));
         Ok(edits)
     }
 
     /// Asks the server for its usage, and to give its reasoning out in place of storing it.
-    fn ask_for_reports(&self, call: &Call, fields: &Map<String, Value>) -> Edits {
+    fn ask_for_reports(
+        &self,
+        call: &Call,
+        fields: &Map<String, Value>,
+    ) -> Result<Edits, BadRequest> {
         let mut ours = Vec::new();
         if self.forbids_storage() {
             ours.push(("store", json!(false)));
@@ -266,7 +270,7 @@ impl Endpoint {
             }
             ours.push(("stream_options", options));
         }
-        ours.into_iter().map(|(name, value)| (name, as_text(&value))).collect()
+        ours.into_iter().map(|(name, value)| Ok((name, as_text(&value)?))).collect()
     }
 
     /// Writes the body with each field once.
@@ -335,8 +339,9 @@ fn check_messages(prompt: Option<&Value>) -> Result<(), BadRequest> {
     Ok(())
 }
 
-fn as_text(value: &impl Serialize) -> Box<RawValue> {
-    to_raw_value(value).expect("it is JSON already")
+fn as_text(value: &impl Serialize) -> Result<Box<RawValue>, BadRequest> {
+    to_raw_value(value)
+        .map_err(|error| BadRequest::Invalid(format!("the body is not valid: {error}")))
 }
 
 #[cfg(test)]

@@ -117,6 +117,8 @@ pub struct Gate {
     arriving_calls: Arc<()>,
     /// When an answer was last left in the store to wait for its money.
     last_due: Mutex<Option<Instant>>,
+    /// When a tool was last charged for a response that its client has yet to fetch.
+    last_left_to_resume: Mutex<Option<Instant>>,
     /// A request can outlive its connection too. Its payer can stall it cheaply, so these places are
     /// apart from the calls'.
     open_requests: Places,
@@ -196,6 +198,7 @@ impl Gate {
             shared_stops: SharedStops::default(),
             answer_copies: MemoryBudget::new(COPY_BYTES),
             last_due: Mutex::default(),
+            last_left_to_resume: Mutex::default(),
             metrics,
             config,
         };
@@ -228,7 +231,7 @@ impl Gate {
         let gate = self.clone();
         let answer = move |request| Box::pin(gate.clone().answer(request));
         let calls_ended = async {
-            while self.expects_payments() {
+            while self.expects_payments() || self.expects_resumption() {
                 sleep(TICK).await;
             }
         };
@@ -248,7 +251,7 @@ impl Gate {
         if let Some(call) = orders::call_in_query(&head.uri) {
             return self.follow_up(&head, call).await;
         }
-        if self.instance.is_stopping() {
+        if self.instance.is_stopping() && !self.resumes_a_stream(&head) {
             return busy("the gateway is stopping");
         }
         if head.uri.path() == readiness::PATH {

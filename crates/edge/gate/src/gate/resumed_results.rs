@@ -5,12 +5,13 @@
 
 use std::sync::Arc;
 
+use hyper::{Method, http::request::Parts};
 use meterline_orders::{CallId, Command};
 use meterline_protocol::{Amount, PublicKey, SecretKey, encode};
 use sha2::{Digest, Sha256};
 use tokio::time::sleep;
 
-use super::{Gate, charge::MAX_STORE_DELAY};
+use super::{Gate, charge::MAX_STORE_DELAY, routes::Price};
 
 /// This outlasts a failover of the store.
 const MAX_TRIES: usize = 30;
@@ -34,6 +35,19 @@ impl TicketKey {
 }
 
 impl Gate {
+    /// Such a request belongs to a call under way, so a gateway that is stopping still serves it.
+    pub(super) fn resumes_a_stream(&self, head: &Parts) -> bool {
+        let catalogs = self.catalogs.read();
+        let route = catalogs.current.routes.find(&head.method, head.uri.path()).ok().flatten();
+        head.method == Method::GET
+            && head.headers.contains_key("last-event-id")
+            && route.is_some_and(|it| matches!(it.price, Price::PerTool(_)))
+    }
+
+    pub(super) fn expects_resumption(&self) -> bool {
+        self.last_left_to_resume.lock().is_some_and(|at| at.elapsed() < self.upstream.patience)
+    }
+
     /// It changes nothing in a call that was finished.
     pub(super) fn charge_resumed(self: &Arc<Self>, ticket: &[u8]) {
         let Ok((signer, call, _)) = borsh::from_slice::<Ticket>(ticket) else { return };

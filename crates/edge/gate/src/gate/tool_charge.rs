@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use hyper::{StatusCode, header::HeaderValue, http::request::Parts};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Gate, call_alias::Alias, headers::remove_if, tool_stops::Stopping};
+use super::{Gate, call_alias::Alias, headers::remove_if, tool_stops::Stopping, upstream::Silence};
 use crate::billing::{AnswerReader, Cause, Message, Said};
 
 /// A server that is stopping may end its streams just before it closes its port.
@@ -75,7 +75,11 @@ impl ToolCall {
                 cancel(&self.gate, self.request.clone(), &self.alias).await;
                 if has_asked { Cause::InDoubt } else { self.cause_of_failure().await }
             }
-            None if is_resumable && (stop == Stop::Ended || interim > 0) && self.is_up().await => {
+            None if is_resumable
+                && (stop == Stop::Ended || interim > 0)
+                && self.is_up(stop).await =>
+            {
+                *self.gate.last_left_to_resume.lock() = Some(Instant::now());
                 Cause::Answered
             }
             None => self.cause_of_failure().await,
@@ -85,7 +89,7 @@ impl ToolCall {
     async fn cause_of_failure(&self) -> Cause {
         let was_ended = self.gate.was_stopped_elsewhere(&self.alias, Stopping::Session).await;
         // A server that cannot be reached has heard of no end either.
-        if was_ended && self.ping().await.is_some_and(|it| !it.is_server_error()) {
+        if was_ended && self.ping().await.is_ok_and(|it| !it.is_server_error()) {
             Cause::Spoiled
         } else {
             Cause::Failed
@@ -93,12 +97,16 @@ impl ToolCall {
     }
 
     /// Whether the server still has the call's session, in which a client can resume its stream.
-    async fn is_up(&self) -> bool {
+    async fn is_up(&self, stop: Stop) -> bool {
         sleep(TIME_TO_STOP).await;
-        self.ping().await.is_some_and(|it| it != StatusCode::NOT_FOUND && !it.is_server_error())
+        match self.ping().await {
+            Ok(status) => status != StatusCode::NOT_FOUND && !status.is_server_error(),
+            // One that has ended its stream in good order, and keeps its port open, is busy with the tool.
+            Err(silence) => silence.is_timeout() && stop == Stop::Ended,
+        }
     }
 
-    async fn ping(&self) -> Option<StatusCode> {
+    async fn ping(&self) -> Result<StatusCode, Silence> {
         let id = format!("{}-ping", self.alias.text);
         let ping = serde_json::json!({"jsonrpc": "2.0", "id": id, "method": "ping"});
         send(&self.gate, self.request.clone(), "ping", ping.to_string().into()).await
@@ -106,7 +114,8 @@ impl ToolCall {
 }
 
 async fn cancel(gate: &Gate, request: (Parts, String), alias: &Alias) {
-    send(gate, request, "notifications/cancelled", Message::cancellation_of(&alias.text)).await;
+    let _ =
+        send(gate, request, "notifications/cancelled", Message::cancellation_of(&alias.text)).await;
 }
 
 /// Sends a message in the session of a call's request.
@@ -115,9 +124,9 @@ async fn send(
     (mut head, path): (Parts, String),
     method: &'static str,
     body: Vec<u8>,
-) -> Option<StatusCode> {
+) -> Result<StatusCode, Silence> {
     remove_if(&mut head.headers, |name| name == "mcp-name" || name.starts_with("mcp-param-"));
     head.headers.insert("mcp-method", HeaderValue::from_static(method));
     let sent = timeout(REPLY_TIMEOUT, Box::pin(gate.send_message(head, &path, body.into(), None)));
-    Some(sent.await.ok()?.ok()?.status())
+    Ok(sent.await.map_err(|_| Silence::TimedOut)??.status())
 }

@@ -45,7 +45,7 @@ pub fn without_references(
         }
         kept.push(text);
     }
-    Ok(Some(as_text(&kept)))
+    as_text(&kept).map(Some)
 }
 
 pub fn is_reference(item: &Value) -> bool {

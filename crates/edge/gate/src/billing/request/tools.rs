@@ -30,7 +30,7 @@ pub fn check(
             Err(error) => return Err(error),
         }
     }
-    Ok((kept.len() < tools.len()).then(|| as_text(&kept)))
+    (kept.len() < tools.len()).then(|| as_text(&kept)).transpose()
 }
 
 /// Whether this is the search with no access to the web that Codex offers unasked in every request.
