@@ -205,3 +205,14 @@ def test_a_message_that_only_one_of_two_parses_takes_ends_no_gateway(fleet):
         assert gate.send("/mcp", body={**call("a"), "method": "ping", "params": params}).status == 400
         question = {"model": "m", "input": "a", "reasoning": {}, "include": [params]}
         assert gate.send("/v1/responses", body=question).status == 400
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-hung-tools-session-ended-elsewhere.md")
+def test_a_hung_tool_whose_session_is_ended_at_another_gateway_is_free(fleet, shop, trigger):
+    """Trigger: the session is ended at another gateway than the one that runs the call."""
+    gate, other = two_gateways(fleet, shop)
+    with ThreadPoolExecutor() as threads:
+        cost = threads.submit(cost_of, gate, "a", session := "events hang end")
+        until("the tool to begin", lambda: session in gate.api.sessions)
+        (other if trigger else gate).send("/mcp", headers={"mcp-session-id": session}, method="DELETE")
+        assert cost.result() == 0

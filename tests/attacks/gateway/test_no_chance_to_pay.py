@@ -7,7 +7,7 @@ import socket
 import sqlite3
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, closing
 
 import pytest
@@ -305,23 +305,24 @@ def test_a_large_answer_is_not_dropped_for_later_ones(start_gateway, stand_in, a
 def test_a_call_can_be_paid_at_the_bound_on_undecided_payments(world, start_gateway, stand_in, account, stream):
     """The hub is paused, so the account's earlier payments stay undecided."""
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
-    gateway = start_gateway(stand_in)
-    payer = Payer(gateway, account)
+    # A due call holds nothing, so the other calls must cost more than its first payment could buy.
+    gateway = add_routes(start_gateway(stand_in), '{ path = "/dear", per_request = 1_000_000 }')
+    payer, dear = Payer(gateway, account), {**gateway.terms, "amount": "1000000"}
 
     def pay_behind_the_others(need):
         if gateway.metric("till_payments_total", "paid") > 1:
             return payer.top_up(need)
-        beyond_the_deposit = [payer.header(gateway.terms, 100_000_000, PRICE) for _ in range(2100)]
+        beyond_the_deposit = [payer.header(dear, 100_000_000, 1_000_000) for _ in range(2100)]
         with ExitStack() as calls, ThreadPoolExecutor(1) as threads:
             with paused_hub(world):
                 for header in beyond_the_deposit:
-                    calls.enter_context(send(gateway, "GET /work", {"payment-signature": header}))
+                    calls.enter_context(send(gateway, "GET /dear", {"payment-signature": header}))
                     time.sleep(0.002)
                 until(lambda: gateway.metric("till_payments_total", "meterline_busy"), "the bound")
                 assert gateway.metric("till_undecided") <= 2048
-                before = gateway.metric("till_undecided")
                 payment = threads.submit(payer.top_up, need)
-                until(lambda: payment.done() or gateway.metric("till_undecided") > before, "the payment")
+                # One that is turned away is answered at once.
+                wait([payment], timeout=2)
             assert payment.result().status_code == 200, payment.result().text
             return payment.result()
 

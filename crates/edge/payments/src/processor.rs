@@ -44,7 +44,7 @@ pub struct Shared {
     /// The attempts whose answers this instance is waiting for.
     pub in_flight: Mutex<BTreeSet<AttemptKey>>,
     /// The places of the requests that wait for each hub while it is not answering.
-    pub waiting: Mutex<BTreeMap<HubId, Arc<Semaphore>>>,
+    pub waiting: Mutex<BTreeMap<HubId, [Arc<Semaphore>; 2]>>,
     /// Wakes each call that runs here when an order for it is taken here.
     pub running: Mutex<BTreeMap<(CallId, PublicKey), NewestVerdict>>,
     pub health: Mutex<Health>,

@@ -25,6 +25,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(28);
 /// The most requests that wait for one hub while it is not answering. Each holds a connection, so
 /// without this bound one hub's outage would use up the connections that all payers need.
 const MAX_WAITING_PER_HUB: usize = 1024;
+/// The later payments of calls under way have a line of their own, which new calls cannot fill.
+const MAX_LATER_WAITING_PER_HUB: usize = 256;
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
 
 /// One order that is being taken.
@@ -406,8 +408,14 @@ impl Request {
 
     fn take_place(&mut self) -> Result<(), Refused> {
         if self.place.is_none() {
-            let new = || Arc::new(Semaphore::new(MAX_WAITING_PER_HUB));
-            let line = self.shared.waiting.lock().entry(self.hub()).or_insert_with(new).clone();
+            let is_later = matches!(self.take.purpose, Purpose::Resume | Purpose::TopUp(_))
+                && !self.take.order.is_inquiry();
+            let new = || {
+                [MAX_WAITING_PER_HUB, MAX_LATER_WAITING_PER_HUB].map(Semaphore::new).map(Arc::new)
+            };
+            let line = self.shared.waiting.lock().entry(self.hub()).or_insert_with(new)
+                [usize::from(is_later)]
+            .clone();
             self.place = Some(line.try_acquire_owned().map_err(|_| Refused::Busy)?);
         }
         Ok(())
