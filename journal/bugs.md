@@ -439,7 +439,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Three scenarios could kill `accept` before it had sent its voucher](bug-new-scenario-kills-accept-too-early.md) | None. |
 | [A running replica did not notice that one of its files was gone, so its next restart lost data](bug-new-scrub-misses-a-missing-file.md) | None. |
 | [A second `declare-lost` undoes the first](bug-new-second-declaration-undoes-the-first.md) | none |
-| [One unpaid MCP message could end a gateway](bug-new-second-parse-ends-the-gateway.md) | None. |
+| [One unpaid request could end a gateway](bug-new-second-parse-ends-the-gateway.md) | None. |
 | [An API's answer, and five typing mistakes, could still show a secret](bug-new-secrets-in-answers-and-messages.md) | With a key in `upstream`'s query, each answer is scanned, and the API is asked not to compress. |
 | [While the ledger was away, a payer was served as another account](bug-new-served-as-another-account.md) | While the ledger is away, an account that has never paid this provider cannot spend its key's credit unless it pays something. It gets `meterline_busy`. |
 | [A call that failed behind a facilitator stayed charged](bug-new-service-fails-after-its-settlement.md) | A second request to the facilitator and a second commit for each call. Its answer waits up to a second for them. |
