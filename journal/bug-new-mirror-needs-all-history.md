@@ -6,7 +6,7 @@ Cost: Such a mirror takes 12 s longer at each start, and keeps the program's acc
 
 The tokens stayed in the vault, but nobody could reach them through that mirror. Without a checkpoint, it replayed every instruction since the founding.
 
-It now builds its book from the program's accounts, if all its nodes lack the history. A balance's account does not say whose it is, so it enters the book when a query or an instruction first names its key.
+It now builds its book from the program's accounts, if most of its nodes lack the history. A balance's account does not say whose it is, so it enters the book when a query or an instruction first names its key.
 Storing the key in each account was passed over: it costs rent, and older accounts would lack it. Fetching a checkpoint from a peer does nothing for a fleet's only mirror.
 
 A transaction from before the restore is `Forgotten`, and never `Expired`. [Earlier feeds](bug-new-feeds-are-lost-with-the-history.md) are refused, and never shown as empty.

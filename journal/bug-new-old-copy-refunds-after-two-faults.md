@@ -9,7 +9,7 @@ Two primaries both refunded if their leaps overlapped. And an idle old primary's
 
 **The cause.** The transfer and the evidence of it were separate transactions, and the evidence was one number for all signers, which the next store overwrote.
 
-**The fix.** `Repay` pays and counts in one step. The ledger keeps a total for each provider, signer and store, and refuses a transfer that names a lower one. A copy that finds itself behind debits what the other has paid, and goes on. The leaps are gone.
+**The fix.** `Repay` pays and counts in one step. The ledger keeps totals for each provider and signer, and refuses a transfer that does not name their present sum. A copy that finds itself behind debits what the other has paid, and goes on. The leaps are gone.
 
 | The count is for each | Outcome |
 |---|---|
@@ -17,14 +17,16 @@ Two primaries both refunded if their leaps overlapped. And an idle old primary's
 | Refund key | A new key would start at zero. |
 | Account | It needs no new account on Solana. But credit is a signer's, so two copies could pay it to two of its accounts. |
 | Signer | A new, empty store would take its predecessor's refunds out of new credit. |
-| **Signer and store** | Chosen. A backup gets a new name, but its credit is pledged, and `refunds --release` now reads the other names' counts. |
+| Signer and store's name | Built first, and broken by an independent test. A backup gets a new name, so `refunds --release` had to guess which other names' counts were its own. It held back too much in one case and too little in another, and an original that came back refunded again. A copy also booked two owners' refunds on one. |
+| **Signer, the store's first name, and account** | Chosen. A restore records the names that it replaces, so all copies and backups share one count, and unrelated stores do not. |
 
 The other copy may have refunded a payment that this one never saw. So the count also has the payer's totals as that copy knew them, and credit from later payments is never debited. As much of it as is in doubt is pledged.
-A refund still records the plain position, so that older copies do not sell the credit. A refund of idle credit does not, since no payer has shown that copy to be the one in use.
+A refund still records the plain position, so that older copies do not sell the credit. At first a refund of idle credit did not, lest an idle copy outdate the one in use, and a base backup then sold that credit. Now it does too, but first asks the hubs whether another copy has sold since.
 
 The ledger has no record of what release 0.2.0 refunded, until the same signer's next refund names it. Until then, only the store's position and its marks stop a copy from before that.
 
 The first version saved the new transaction as it is. In a rolling upgrade, an instance of 0.2.0 would have taken that row for damage, and stopped the whole database. It is now saved in a form which that release reads and leaves alone.
 
-Tests: `test_a_machines_snapshot_that_is_named_after_another_store_does_not_refund_again`, `test_two_primaries_refund_once_and_the_busier_goes_on`, `test_the_providers_word_releases_no_credit_that_was_refunded`,
+Tests: `test_a_backup_refunds_whatever_an_unrelated_store_did_and_its_original_does_not_again`, `test_a_copy_from_before_a_refund_of_idle_credit_does_not_sell_it`,
+`test_a_machines_snapshot_that_is_named_after_another_store_does_not_refund_again`, `test_two_primaries_refund_once_and_the_busier_goes_on`, `test_the_providers_word_releases_no_credit_that_was_refunded`,
 `no_copy_of_a_store_repeats_a_refund_whichever_was_named_in_between` and `what_another_copy_has_refunded_is_debited_once_and_what_is_in_doubt_is_pledged`.

@@ -54,14 +54,16 @@ def test_a_copy_of_a_database_does_not_refund_again(fleet, shop, copy):
 def test_two_primaries_refund_once_and_the_busier_goes_on(fleet, shop, first):
     fleet.launch()
     shop.sell(gate := shop.start(0, REFUNDS), CALLS)
+    first_url = shop.database.url()
     standby, before = shop.database.standby(fleet.address(), is_synchronous=False), fleet.balance("payer")
     standby.promote()
-    second = shop.start(1, REFUNDS, url := shop.database.url().replace(shop.database.address, standby.address))
+    second = shop.start(1, REFUNDS, url := first_url.replace(shop.database.address, standby.address))
     for _ in range(30):
         shop.sell(second, 0)
     if first == "is idle":
-        shop.kill(0), shop.start(0, f"{REFUNDS}\nrefund_after_s = 1")
-    for asked in {"is asked": [gate], "is idle": []}.get(first, [gate, second]):
+        shop.kill(0), shop.spawn(0, f"{REFUNDS}\nrefund_after_s = 1", first_url)
+        until("the first's end", lambda: "old copy" in fleet.log(shop.names[0]) or fleet.balance("payer") > before)
+    for asked in {"is asked": [gate], "is idle": [second]}.get(first, [gate, second]):
         fleet.run(f"refund --to {asked} --key payer.key --account 0/0 --wait-s 0")
     until("the refund", lambda: fleet.balance("payer") > before)
     ask = lambda at: fleet.run(f"refund --to {at} --key payer.key --account 0/0 --json")  # noqa: E731
@@ -82,8 +84,40 @@ def test_the_providers_word_releases_no_credit_that_was_refunded(fleet):
     fleet.kill("gate"), restore(fleet, "gate")
     fleet.do("forget-store --key shop.key")
     fleet.gate(), fleet.kill("gate")
-    said = fleet.json(f"refunds --key shop.key --receipts {fleet.store()} --release {fleet.keys['payer']}")
-    assert (said["released"], refund(fleet, fleet.gate(settings=REFUNDS))) == (0, 0)
+    assert (release(fleet)["released"], refund(fleet, fleet.gate(settings=REFUNDS))) == (0, 0)
+
+
+def release(fleet, name="gate"):
+    return fleet.json(f"refunds --key shop.key --receipts {fleet.store(name)} --release {fleet.keys['payer']}")
+
+
+def test_a_backup_refunds_whatever_an_unrelated_store_did_and_its_original_does_not_again(fleet):
+    fleet.launch()
+    gate, before = fleet.gate("unrelated", settings=REFUNDS), fleet.balance("payer")
+    fleet.sell(gate, fleet.payment(gate, CALLS * PRICE))
+    require(refund(fleet, gate) == CREDIT)
+    fleet.kill("unrelated"), fleet.do("forget-store --key shop.key")
+    fleet.sell(fleet.gate(), fleet.payment(gate, CALLS * PRICE))
+    back_up(fleet, "gate"), fleet.kill("gate")
+    (spare := fleet.folder / "spare-data" / fleet.store().parent.name).mkdir(parents=True)
+    shutil.copy(fleet.folder / "copy.receipts", spare / "provider.receipts")
+    fleet.do("forget-store --key shop.key"), fleet.gate("spare"), fleet.kill("spare")
+    assert release(fleet, "spare")["released"] == CREDIT
+    assert refund(fleet, fleet.gate("spare", settings=REFUNDS)) == CREDIT
+    fleet.kill("spare"), fleet.do("forget-store --key shop.key")
+    assert refund(fleet, fleet.gate(settings=REFUNDS)) == 0
+    assert fleet.balance("payer") - before == 2 * (CREDIT - FEE)
+
+
+def test_a_copy_from_before_a_refund_of_idle_credit_does_not_sell_it(fleet, shop):
+    fleet.launch()
+    shop.sell(shop.start(0), CALLS)
+    shop.stop(0), shop.database.snapshot()
+    before = fleet.balance("payer")
+    shop.start(0, f"{REFUNDS}\nrefund_after_s = 1")
+    until("the refund", lambda: fleet.balance("payer") > before)
+    shop.kill(0), shop.database.roll_back(), shop.spawn(0)
+    assert not shop.has_started(0)
 
 
 def refund_and_restore_the_machine(fleet):

@@ -11,12 +11,12 @@ use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 use futures_util::{StreamExt, future::join_all, stream};
 use meterline_client::ledger::Error as LedgerError;
 use meterline_host::{Os, System};
-use meterline_orders::{Command, RefundStep};
+use meterline_orders::{Command, RefundStep, Refunds};
 pub use meterline_orders::{MIN_REFUND, OpenRefund, Transfer};
 use meterline_payments::Unavailable;
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, HubId, PublicKey, SecretKey,
-    ledger::{Action, BLOCK_INTERVAL, Rejection, Repaid, Repayment, StorePosition, TransactionId},
+    ledger::{Action, BLOCK_INTERVAL, Rejection, Repaid, Repayment, TransactionId},
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -50,6 +50,8 @@ pub enum Obstacle {
         "the ledger no longer knows whether signer {0} had its refund: see `meterline refunds`"
     )]
     Forgotten(PublicKey),
+    #[error("signer {0} has a payment or a refund under way: let a gateway finish that first")]
+    Undecided(PublicKey),
     #[error("no validator of hub {0} has answered")]
     NoProofs(HubId),
     #[error(transparent)]
@@ -142,16 +144,20 @@ impl Keeper {
         self.end_transfer(signer, transfer, is_paid).await.map(|()| is_paid)
     }
 
-    /// Lets a signer's pledged credit be refunded, on the caller's word that it is owed. As much stays
-    /// pledged as the provider's other stores have refunded without this one's knowing. Returns that.
-    pub async fn release_credit(&self, signer: PublicKey, known: Amount) -> Result<Amount> {
+    /// Lets a signer's pledged credit be refunded, on the caller's word that it is owed. What another
+    /// copy has refunded is debited first. Returns what was released, if the store knows the signer.
+    pub async fn release_credit(&self, signer: PublicKey) -> Result<Option<Amount>> {
+        let read = async || Ok::<_, Error>(self.store().accounts().await?.signers.remove(&signer));
         // From then on, the ledger takes no refund of another store.
         self.hubs.ask_to_be_named().await?;
-        let mut others = self.repaid(signer).await?;
-        let ours = others.remove(&self.store().instance()).map(|it| it.total - it.sent);
-        let inherited = ours.unwrap_or(known);
-        let keep = sum(others.values().map(|it| it.total.saturating_sub(inherited).min(it.sent)));
-        self.step(signer, RefundStep::Release { keep }).await.map(|()| keep)
+        let Some(rows) = read().await? else { return Ok(None) };
+        let ancestors = self.store().ancestors().await?;
+        self.catch_up(signer, &rows.refunds.unwrap_or_default(), &ancestors).await?;
+        let rows = read().await?.unwrap_or_default();
+        if self.catch_up(signer, &rows.refunds.unwrap_or_default(), &ancestors).await? {
+            return Err(Obstacle::Undecided(signer));
+        }
+        self.step(signer, RefundStep::Release).await.map(|()| Some(rows.balance.pledged))
     }
 
     async fn request_for_idle(&self, policy: &RefundPolicy, search: &mut Search) -> Result {
@@ -182,7 +188,11 @@ impl Keeper {
         }
         self.hubs.become_named().await?;
         let fee = self.client().terms().await?.fee;
-        let mut page = self.catch_up(page).await?;
+        let ancestors = self.store().ancestors().await?;
+        let behind =
+            join_all(page.iter().map(|(signer, it)| self.catch_up(*signer, &it.row, &ancestors)));
+        let mut behind = behind.await.into_iter().collect::<Result<Vec<_>>>()?.into_iter();
+        page.retain(|_| behind.next() == Some(false));
         let key = policy.key.public();
         let balance = self.client().ledger().balance(key).await?;
         let mut money = balance.saturating_sub(promised);
@@ -192,20 +202,11 @@ impl Keeper {
         let (secured, read_all) = self.read_secured(&page).await;
         let (mut transfers, mut dismissals) = (Vec::new(), Vec::new());
         for (signer, refund) in &page {
-            let (mut unpaid, mut must_wait) = (Amount::ZERO, false);
-            for (account, total) in totals(refund) {
-                let Secured { total: secured, is_final } =
-                    secured.get(&account).copied().unwrap_or_default();
-                match is_final {
-                    true => unpaid = unpaid.saturating_add(total.saturating_sub(secured)),
-                    false => must_wait |= secured < total,
-                }
-            }
-            // What a frozen hub never paid us stays credit.
-            let next =
-                refund.next.map(|(account, amount)| (account, amount.saturating_sub(unpaid)));
+            let must_wait = totals(refund).any(|(account, total)| {
+                secured.get(&account).is_none_or(|it| it.total < total && !it.is_final)
+            });
             let version = refund.row.version;
-            match next.filter(|(_, amount)| *amount > fee) {
+            match next_transfer(refund, &secured).filter(|(_, amount)| *amount > fee) {
                 None => dismissals.push(self.step(*signer, RefundStep::Dismiss { version })),
                 Some((_, amount)) if amount > money || must_wait => {}
                 Some((account, amount)) => {
@@ -218,21 +219,19 @@ impl Keeper {
         if lack > Amount::ZERO { Err(Obstacle::Unfunded { key, lack }) } else { Ok(()) }
     }
 
-    /// Tells the store what its other copies have refunded, and leaves out the rows that this changes.
-    async fn catch_up(
-        &self,
-        page: Vec<(PublicKey, OpenRefund)>,
-    ) -> Result<Vec<(PublicKey, OpenRefund)>> {
-        let rows = page.into_iter().map(|(signer, refund)| async move {
-            let repaid = self.repaid(signer).await?.remove(&self.store().instance());
-            let Some(repaid) = repaid.filter(|it| it.total > refund.row.total()) else {
-                return Ok(Some((signer, refund)));
-            };
-            let amount = repaid.total - refund.row.total();
+    /// Tells the store what its other copies have refunded, and returns whether `row` was behind that.
+    async fn catch_up(&self, signer: PublicKey, row: &Refunds, ancestors: &[u64]) -> Result<bool> {
+        let counts = self.repaid(signer, self.origin(ancestors)).await?;
+        let amount = sum(row.news_in(&counts).into_iter().map(|it| it.1));
+        if amount > Amount::ZERO {
             tracing::warn!(%signer, %amount, "another copy of this store has refunded credit");
-            self.step(signer, RefundStep::CatchUp(repaid)).await.map(|()| None)
-        });
-        join_all(rows).await.into_iter().filter_map(Result::transpose).collect()
+            self.step(signer, RefundStep::CatchUp { counts, ancestors: ancestors.into() }).await?;
+        }
+        Ok(amount > Amount::ZERO)
+    }
+
+    fn origin(&self, ancestors: &[u64]) -> u64 {
+        ancestors.first().copied().unwrap_or(self.store().instance())
     }
 
     async fn sign_transfers(
@@ -246,19 +245,32 @@ impl Keeper {
         self.provider().check_key().await?;
         self.hubs.ask_to_be_named().await?;
         let (provider, fee) = (self.provider().id(), self.client().terms().await?.fee);
-        let now = self.store().durable_position().await?;
+        // The position stops older copies from selling this credit. But a copy that no payer uses
+        // must not outdate the one that they do.
+        if transfers.iter().any(|it| it.1.changed_s <= policy.idle_since_s()) {
+            self.hubs.witnesses.check(self.store()).await?;
+        }
+        let position = self.store().durable_position().await?;
+        let origin = self.origin(&self.store().ancestors().await?);
         let mut steps = Vec::new();
         for (signer, refund, account, amount) in transfers {
-            // The position stops older copies from selling this credit. But a copy that no payer
-            // uses must not outdate the one that they do, where the same credit is idle too.
-            let is_idle = refund.changed_s <= policy.idle_since_s();
-            let position = StorePosition { records: if is_idle { 0 } else { now.records }, ..now };
-            let (before, totals) = (refund.row.total(), sum(totals(refund).map(|it| it.1)));
-            let repayment =
-                Repayment { provider, position, account, amount: amount - fee, before, totals };
-            let (action, version) = (self.provider().repay(repayment), refund.row.version);
             steps.push(async move {
+                let (counts, row) = (self.repaid(signer, origin).await?, &refund.row);
+                if !row.news_in(&counts).is_empty() {
+                    return Ok(());
+                }
+                let action = self.provider().repay(Repayment {
+                    provider,
+                    position,
+                    origin,
+                    account,
+                    amount: amount - fee,
+                    before: row.paid_for(account),
+                    seen: Repaid::sum(&counts, origin),
+                    totals: sum(totals(refund).map(|it| it.1)),
+                });
                 let transaction = self.client().ledger().sign(&policy.key, action).await?.into();
+                let version = row.version;
                 self.step(signer, RefundStep::Begin { version, account, amount, transaction }).await
             });
         }
@@ -349,17 +361,15 @@ impl Keeper {
                 let Action::Repay { repayment, .. } = &transfer.transaction.body.action else {
                     return Ok(None);
                 };
-                let repaid = self.repaid(signer).await?.remove(&repayment.position.store);
-                let since = repaid.map(|it| it.total.saturating_sub(repayment.before));
-                Ok(Some(since >= Some(transfer.amount)))
+                Ok(Some(repayment.is_within(&self.repaid(signer, repayment.origin).await?)))
             }
             Err(error) => Err(error.into()),
         }
     }
 
-    async fn repaid(&self, signer: PublicKey) -> Result<BTreeMap<u64, Repaid>> {
-        let stores = self.client().ledger().repaid(self.provider().id(), signer).await?;
-        Ok(stores.into_iter().map(|it| (it.store, it)).collect())
+    async fn repaid(&self, signer: PublicKey, origin: u64) -> Result<Vec<Repaid>> {
+        let counts = self.client().ledger().repaid(self.provider().id(), signer).await?;
+        Ok(counts.into_iter().filter(|it| it.origin == origin).collect())
     }
 
     async fn end_transfer(&self, signer: PublicKey, transfer: &Transfer, is_paid: bool) -> Result {
@@ -372,6 +382,28 @@ impl Keeper {
         self.orders().run(signer, Command::Refund(step), None).await?;
         Ok(())
     }
+}
+
+/// As [`OpenRefund::next`], but what a frozen hub never paid us stays credit.
+fn next_transfer(
+    refund: &OpenRefund,
+    secured: &BTreeMap<AccountId, Secured>,
+) -> Option<(AccountId, Amount)> {
+    let unpaid = |(account, total): (AccountId, Amount)| {
+        secured
+            .get(&account)
+            .filter(|it| it.is_final)
+            .map_or(Amount::ZERO, |it| total.saturating_sub(it.total))
+    };
+    let withheld = sum(totals(refund).map(unpaid));
+    if withheld == Amount::ZERO {
+        return refund.next;
+    }
+    let share = |it: (AccountId, Amount)| {
+        ((it.1 - unpaid(it)).saturating_sub(refund.row.paid_for(it.0)), it.0)
+    };
+    let (share, account) = totals(refund).map(share).max()?;
+    Some((account, share.min(refund.free.saturating_sub(withheld))))
 }
 
 /// The totals that roots must hold. A pair whose first voucher is undecided has none yet.

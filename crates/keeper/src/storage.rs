@@ -95,6 +95,7 @@ impl Storage {
             ) -> Result<Vec<(PublicKey, OpenRefund)>>;
             pub(crate) async fn idle_signers(&self, since_s: u32, after: Option<PublicKey>, most: usize) -> Result<Vec<PublicKey>>;
             pub(crate) async fn check_marks(&self, marks: &[Mark]) -> Result<()>;
+            pub(crate) async fn ancestors(&self) -> Result<Vec<u64>>;
             pub(crate) async fn trading(&self) -> Result<Trading>;
             pub(crate) async fn payouts(&self) -> Result<Payouts>;
             pub(crate) async fn note_payouts(&self, day: Day, reading: Reading) -> Result<()>;

@@ -311,15 +311,16 @@ impl Generator {
         }
         let ((account, _, signer), amount, totals) =
             (self.account(&hub), self.amount(), self.amount());
-        let repaid =
-            self.book.repaid(provider, key(signer)).into_iter().find(|it| it.store == store);
-        let before = repaid.filter(|_| !self.one_in(4)).map_or(totals, |it| it.total);
+        let (counts, origin) = (self.book.repaid(provider, key(signer)), self.rng.u64(..2));
+        let seen = self.or(Repaid::sum(&counts, origin), |_| totals);
+        let before = self.or(seen, |_| totals);
         let position = StorePosition {
             store: self.or(store, |_| 2),
             generation: 1,
             records: self.rng.u64(..),
         };
-        let repayment = Repayment { provider, position, account, amount, before, totals };
+        let repayment =
+            Repayment { provider, position, origin, account, amount, before, seen, totals };
         let hot_key = self.attest(key(hot), &repayment.message(self.book.ledger()));
         (self.anyone(), Action::Repay { repayment: repayment.into(), hot_key })
     }

@@ -108,18 +108,9 @@ impl List {
 
     async fn release(&self, client: &Client, signer: PublicKey) -> Result<Report> {
         let keeper = self.open_to_sell(client).await?;
-        let rows = keeper.store().accounts().await?.signers.remove(&signer);
-        let rows = rows.context("the store knows no such signer")?;
-        let (pledged, known) = (rows.balance.pledged, rows.refunds.unwrap_or_default().total());
-        let kept = keeper.release_credit(signer, known).await?.min(pledged);
-        let released = pledged - kept;
-        let mut text = format!("Released {}. Its payer can now ask for a refund.", units(released));
-        if kept > Amount::ZERO {
-            text += &format!(
-                " {} stays pledged, since another store has refunded that much.",
-                units(kept)
-            );
-        }
+        let released =
+            keeper.release_credit(signer).await?.context("the store knows no such signer")?;
+        let text = format!("Released {}. Its payer can now ask for a refund.", units(released));
         Ok(Report::new(text, json!({ "released": released })))
     }
 

@@ -26,6 +26,10 @@ const PLACE: &str = "
     SELECT format('%s/%s/%s', system_identifier, d.oid, 'store'::regclass::oid)
     FROM pg_control_system(), pg_database d WHERE datname = current_database()";
 
+/// The record of the names that the store had before each restore, oldest first.
+pub const ANCESTORS: &str = "ancestors";
+pub const READ_ANCESTORS: &str = "SELECT body FROM record WHERE name = 'ancestors'";
+
 const MOVED: &str = "it was restored from a dump, or upgraded, so it may be an old copy. If it has \
                      every commit of the store, run `meterline adopt-store`. If not, run `meterline \
                      forget-store` to go on from it as from a backup";
@@ -97,7 +101,9 @@ impl Head {
         begin_alone(db).await?;
         match (found, Self::read(db).await?) {
             (None, None) => create(db, &new, 0).await?,
-            (Some(found), Some(now)) if found.owner == now.owner => restore(db, &new).await?,
+            (Some(found), Some(now)) if found.owner == now.owner => {
+                restore(db, now.owner.name, &new).await?
+            }
             _ => {}
         }
         db.script("COMMIT").await?;
@@ -223,10 +229,18 @@ async fn is_original(db: &Connection) -> Result<bool> {
     Ok(!db.query(sql, &[&db.run.as_bytes()]).await?.is_empty())
 }
 
+/// What [`READ_ANCESTORS`] has found.
+pub fn ancestors(rows: &[tokio_postgres::Row]) -> Result<Vec<u64>> {
+    rows.first().map_or(Ok(Vec::new()), |row| unseal("record", ANCESTORS, row.try_get(0)?))
+}
+
 /// Makes a new store of an old copy.
-async fn restore(db: &Connection, owner: &Owner) -> Result<()> {
+async fn restore(db: &Connection, old_name: u64, owner: &Owner) -> Result<()> {
     tracing::warn!("restoring a backup, without its calls and its undecided payments");
     db.script("DELETE FROM session; DELETE FROM lease; TRUNCATE call, answer").await?;
+    let names = [ancestors(&db.query(READ_ANCESTORS, &[]).await?)?, vec![old_name]].concat();
+    let sql = "INSERT INTO record VALUES ($1, 1, $2) ON CONFLICT (name) DO UPDATE SET body = $2";
+    db.query(sql, &[&ANCESTORS, &seal(ANCESTORS, &names)]).await?;
     let page = "SELECT key, body, now_ms() FROM signer WHERE key > $1 ORDER BY key LIMIT 4096";
     let mut last = Vec::<u8>::new();
     loop {

@@ -109,6 +109,7 @@ async fn insert<T: postgres_types::ToSql + Sync>(
 async fn write_records(db: &Connection, contents: &Export) -> Result<()> {
     let mut records = vec![
         record(SOURCE, &contents.position),
+        record(head::ANCESTORS, &contents.ancestors),
         record("predecessor", &contents.predecessor),
         record(books::PAYOUTS, &contents.payouts),
         record("due since", &contents.due_since_ms),

@@ -3,7 +3,10 @@
 use meterline_protocol::ledger::StorePosition;
 use tokio_postgres::Row;
 
-use super::{Database, Fault, Result, Shared, head::Head};
+use super::{
+    Database, Fault, Result, Shared,
+    head::{self, Head},
+};
 use crate::Error;
 
 macro_rules! select {
@@ -34,6 +37,12 @@ impl Database {
 
     pub(crate) async fn replicated_position(&self) -> Result<StorePosition, Error> {
         self.read_position(READ_REPLICATED).await
+    }
+
+    pub(crate) async fn ancestors(&self) -> Result<Vec<u64>, Error> {
+        let read =
+            async { head::ancestors(&self.shared.records.query(head::READ_ANCESTORS, &[]).await?) };
+        self.shared.checked(read).await
     }
 
     /// Fails if some copy of this store has come further than this one.

@@ -6,6 +6,7 @@
 
 use std::{fs, os::unix::fs::DirBuilderExt, path::Path};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_host::{Os, System};
 use meterline_protocol::{LedgerId, ProviderId};
 use rusqlite::Connection;
@@ -17,6 +18,13 @@ use super::{
     explain, state, writer,
 };
 use crate::Error;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Ancestors(Vec<u64>);
+
+impl Singleton for Ancestors {
+    const ID: u64 = 8;
+}
 
 /// A copy that `VACUUM INTO` made has no write-ahead log, and every other store has one.
 pub fn is_backup(db: &Connection) -> Result<bool> {
@@ -31,6 +39,8 @@ pub fn restore(db: &mut Connection, owner: Owner) -> Result<()> {
     db::commit(db, |db, head| {
         writer::append(db, head, &Batch { restored_ms: Some(Os.unix_ms()), ..Batch::default() })?;
         db.execute("DELETE FROM answers", [])?;
+        Ancestors([Ancestors::load_or_default(db)?.0, vec![Owner::load(db)?.instance]].concat())
+            .save(db)?;
         owner.save(db)
     })?;
     Ok(db.pragma_update(None, "journal_mode", "WAL")?)
@@ -42,6 +52,11 @@ fn open_backup(file: &Path) -> Option<Connection> {
 }
 
 impl Store {
+    /// The names that it had before each restore, oldest first.
+    pub(crate) async fn ancestors(&self) -> std::result::Result<Vec<u64>, Error> {
+        self.read(|db| Ok(Ancestors::load_or_default(db)?.0)).await
+    }
+
     /// Whether the file is a backup. Opening it would give it a new name.
     pub(crate) fn is_backup(file: &Path) -> bool {
         open_backup(file).is_some()

@@ -30,6 +30,7 @@ pub(crate) struct Export {
     pub provider: ProviderId,
     pub position: StorePosition,
     pub next_generation: u64,
+    pub ancestors: Vec<u64>,
     pub accounts: Accounts,
     pub hubs: BTreeMap<HubId, (HubView, Recoveries)>,
     pub pairs: Vec<(AccountId, PairTakings)>,
@@ -73,6 +74,7 @@ impl Store {
         }
         let owner = self.shared.owner;
         Ok(Export {
+            ancestors: self.ancestors().await?,
             ledger: owner.ledger,
             provider: owner.provider,
             position: self.position().await?,

@@ -39,7 +39,7 @@ const STALE: Duration = Duration::from_secs(15);
 /// Enough to try another node, and less than a client waits for a greeting or an answer.
 const CATCH_UP: Duration = Duration::from_millis(1800);
 const WARN_EVERY: Duration = Duration::from_secs(10);
-/// For this long, all nodes must lack the history that a starting mirror needs before it does without.
+/// For this long, most nodes must lack the history that a starting mirror needs before it does without.
 const PRUNED: Duration = Duration::from_secs(12);
 
 /// Each instant is the start of a round that replayed all that was final.
@@ -183,7 +183,7 @@ impl Syncer {
         let mut warned: Option<Instant> = None;
         let mut slots = vec![None; self.nodes.len()];
         let mut fetched = vec![Fetched::new(); self.nodes.len()];
-        let mut had_history = Instant::now();
+        let (mut had_history, mut is_pruned) = (Instant::now(), vec![false; self.nodes.len()]);
         'nodes: for (node, rpc) in self.nodes.iter().enumerate().cycle() {
             let mut moved = Instant::now();
             let trouble = loop {
@@ -204,7 +204,8 @@ impl Syncer {
                     (slot >= known.saturating_sub(MAX_LAG)).then_some(slot).ok_or(Trouble::Behind)
                 });
                 publish(replay.finished());
-                if !matches!(caught_up, Err(Trouble::Pruned(_))) {
+                is_pruned[node] = matches!(caught_up, Err(Trouble::Pruned(_)));
+                if 2 * is_pruned.iter().filter(|it| **it).count() <= is_pruned.len() {
                     had_history = Instant::now();
                 }
                 if let Ok(slot) = caught_up

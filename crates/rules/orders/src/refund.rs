@@ -62,10 +62,10 @@ pub enum RefundStep {
     End { transaction: TransactionId, is_paid: bool },
     /// Ends a request that cannot be paid.
     Dismiss { version: u64 },
-    /// The ledger's count, if another copy of the store has refunded what this one does not know of.
-    CatchUp(Repaid),
-    /// The provider's word that the signer's pledged credit is owed, and may be refunded, but for `keep`.
-    Release { keep: Amount },
+    /// The ledger's counts for the store's origin. `ancestors` are the stores that it was restored from.
+    CatchUp { counts: Vec<Repaid>, ancestors: Vec<u64> },
+    /// The provider's word that the signer's pledged credit is owed, and may be refunded.
+    Release,
 }
 
 /// What a payer is told. Both amounts include the fees.
@@ -82,6 +82,8 @@ pub struct OpenRefund {
     pub row: Refunds,
     /// The transfer that could begin now, roots permitting.
     pub next: Option<(AccountId, Amount)>,
+    /// All that could go back now, to all accounts together.
+    pub free: Amount,
     /// When the signer's balance last changed.
     pub changed_s: u32,
 }
@@ -93,9 +95,24 @@ impl Refunds {
     }
 
     /// All that is known to have gone back, from any copy of the store.
-    pub fn total(&self) -> Amount {
+    fn total(&self) -> Amount {
         let paid = self.paid.range(..ELSEWHERE).map(|(_, paid)| *paid);
         paid.fold(Amount::ZERO, Amount::saturating_add)
+    }
+
+    pub fn paid_for(&self, account: AccountId) -> Amount {
+        self.paid.get(&account).copied().unwrap_or_default()
+    }
+
+    /// Those of the ledger's `counts` for our origin that are ahead of ours, and by how much.
+    pub fn news_in(&self, counts: &[Repaid]) -> Vec<(Repaid, Amount)> {
+        let own = counts.iter().filter(|it| it.account != Repaid::OTHERS);
+        let others =
+            own.map(|it| self.paid_for(it.account)).fold(self.total(), Amount::saturating_sub);
+        let known =
+            |account| if account == Repaid::OTHERS { others } else { self.paid_for(account) };
+        let news = counts.iter().map(|it| (*it, it.total.saturating_sub(known(it.account))));
+        news.filter(|it| it.1 > Amount::ZERO).collect()
     }
 
     pub fn status(&self) -> RefundStatus {
@@ -116,7 +133,8 @@ impl Rows {
         let row = self.refunds.as_deref().filter(|_| self.has_open_refund())?;
         let request = row.request.as_ref().filter(|_| row.transfer.is_none());
         let next = request.and_then(|it| self.next_transfer(it));
-        Some(OpenRefund { row: row.clone(), next, changed_s: self.balance.changed_s })
+        let free = request.map_or(Amount::ZERO, |it| it.amount.min(self.free_credit()));
+        Some(OpenRefund { row: row.clone(), next, free, changed_s: self.balance.changed_s })
     }
 
     /// When its balance last changed, if it has credit to refund and no open refund.

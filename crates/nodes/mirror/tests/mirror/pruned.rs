@@ -73,6 +73,19 @@ async fn a_transaction_in_the_lost_history_does_not_pass_for_expired() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_restore_does_not_wait_for_one_node_of_three() {
+    let world = funded().await;
+    let faults =
+        |chance| Faults { chance, pruned_to: world.solana.finalized(), ..Faults::default() };
+    let _mirror =
+        world.start(0, &[0.0, 0.0, 1.0].map(|it| Node::new(&world.solana, 0, faults(it))));
+    assert_eq!(
+        within(60, world.client(&[0]).balance(key(1).public())).await,
+        Some(Ok(Amount(FUNDS)))
+    );
+}
+
+#[tokio::test(start_paused = true)]
 #[ignore = "known bug: journal/bug-new-feeds-are-lost-with-the-history.md"]
 async fn a_hubs_feed_outlasts_all_checkpoints_and_all_history() {
     let world = history().await;

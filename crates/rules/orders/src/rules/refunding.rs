@@ -7,8 +7,8 @@ use meterline_protocol::{
 
 use super::{Transaction, books::signed};
 use crate::{
-    Finding, Item, Payment, RefundRequest, RefundStep, Refunds, Sale, State, Take, Transfer,
-    Verdict, refund::ELSEWHERE,
+    Balance, Finding, Item, Payment, RefundRequest, RefundStep, Refunds, Sale, State, Take,
+    Transfer, Verdict, refund::ELSEWHERE,
 };
 
 impl Transaction<'_> {
@@ -45,8 +45,8 @@ impl Transaction<'_> {
                 }
             }
             RefundStep::Begin { version, account, amount, ref transaction } => {
-                let next = at(version).and_then(|it| it.next);
-                if next.is_some_and(|next| next.0 == account && next.1 >= amount) {
+                let free = at(version).filter(|it| it.next.is_some()).map(|it| it.free);
+                if free >= Some(amount) && self.share_of(account) >= amount {
                     let (at_ms, transaction) = (self.context.now_ms, (**transaction).clone());
                     let transfer = Transfer { account, amount, at_ms, transaction };
                     self.rows.balance.unspent -= amount;
@@ -60,41 +60,56 @@ impl Transaction<'_> {
                     self.refunds().request = None;
                 }
             }
-            RefundStep::CatchUp(ref repaid) => self.catch_up(repaid),
-            RefundStep::Release { keep } => {
-                self.rows.balance.pledged = self.rows.balance.pledged.min(keep);
-            }
+            RefundStep::CatchUp { ref counts, ref ancestors } => self.catch_up(counts, ancestors),
+            RefundStep::Release => self.rows.balance.pledged = Amount::ZERO,
         }
     }
 
-    /// Credit that both copies had is debited. Of any other, nobody knows whether it is the same
-    /// money, so it is pledged.
-    fn catch_up(&mut self, &Repaid { total, sent, account, totals, .. }: &Repaid) {
-        let Some(row) = self.rows.refunds.as_ref().filter(|it| it.transfer.is_none()) else {
+    /// Takes in what other copies have refunded. It waits for undecided payments, which they may have.
+    fn catch_up(&mut self, counts: &[Repaid], ancestors: &[u64]) {
+        let row = self.rows.refunds.clone().unwrap_or_default();
+        let all_news = row.news_in(counts);
+        let is_settled = row.transfer.is_none() && self.rows.undecided().next().is_none();
+        let Some(theirs) = all_news.iter().map(|it| it.0.totals).max().filter(|_| is_settled)
+        else {
             return;
         };
-        let news = total.saturating_sub(row.total());
-        if news == Amount::ZERO {
-            return;
-        }
         let ours = self.rows.pairs.values().map(|it| it.newest);
-        let paid_since = ours.fold(Amount::ZERO, Amount::saturating_add).saturating_sub(totals);
-        let share = self.rows.shares().find(|it| it.1 == account).map_or(Amount::ZERO, |it| it.0);
-        let debit =
-            self.rows.free_credit().saturating_sub(paid_since).min(share).min(news.min(sent));
-        self.rows.balance.unspent -= debit;
-        self.pledge((news - debit).min(self.rows.balance.unspent));
-        if debit > Amount::ZERO {
-            self.record_refund((account, self.context.now_ms), signed(debit), 1);
+        let paid_since = ours.fold(Amount::ZERO, Amount::saturating_add).saturating_sub(theirs);
+        let mut in_doubt = Amount::ZERO;
+        for (Repaid { account, store, .. }, news) in all_news {
+            // All that a backup has in common with its ancestors was pledged at its restore.
+            let forked = if ancestors.contains(&store) { Amount::ZERO } else { news };
+            let common = self.rows.free_credit().saturating_sub(paid_since);
+            let of_free = forked.min(common).min(self.share_of(account));
+            let Balance { unspent, held, due, pledged, .. } = self.rows.balance;
+            let restored = if ancestors.is_empty() { Amount::ZERO } else { pledged };
+            let of_pledged =
+                (news - of_free).min(restored).min((unspent - held - of_free).saturating_sub(due));
+            self.rows.balance.pledged -= of_pledged;
+            self.note_paid_elsewhere(account, news, of_free + of_pledged);
+            in_doubt = in_doubt.saturating_add(forked.saturating_sub(of_free + of_pledged));
         }
-        let row = self.refunds();
-        for key in [account, ELSEWHERE] {
-            let paid = row.paid.entry(key).or_default();
-            *paid = paid.saturating_add(news);
-        }
-        if row.request.take().is_some() {
+        // Of credit from later payments, nobody knows whether it is the same money.
+        self.pledge(in_doubt.min(self.rows.balance.unspent));
+        if self.refunds().request.take().is_some() {
             self.request_refund();
         }
+    }
+
+    fn note_paid_elsewhere(&mut self, account: AccountId, amount: Amount, debit: Amount) {
+        if debit > Amount::ZERO {
+            self.rows.balance.unspent -= debit;
+            self.record_refund((account, self.context.now_ms), signed(debit), 1);
+        }
+        for key in [account, ELSEWHERE] {
+            let paid = self.refunds().paid.entry(key).or_default();
+            *paid = paid.saturating_add(amount);
+        }
+    }
+
+    fn share_of(&self, account: AccountId) -> Amount {
+        self.rows.shares().find(|it| it.1 == account).map_or(Amount::ZERO, |it| it.0)
     }
 
     fn request_refund(&mut self) {

@@ -1,6 +1,6 @@
 use meterline_orders::*;
 use meterline_protocol::{
-    Amount, Attestation, Height, LedgerId, ProviderId, SecretKey, encode,
+    AccountId, Amount, Attestation, Height, LedgerId, ProviderId, SecretKey, encode,
     ledger::{Action, Repaid, Repayment, StorePosition, Transaction},
 };
 
@@ -136,7 +136,7 @@ fn a_backups_credit_buys_work_and_is_cash_only_on_the_providers_word() {
     ask(&mut store);
     assert_eq!(next(&store), Some(150_000), "what it has paid since goes back as ever");
 
-    store.run(Command::Refund(RefundStep::Release { keep: Amount::ZERO }));
+    store.run(Command::Refund(RefundStep::Release));
     ask(&mut store);
     assert_eq!(next(&store), Some(450_000));
 }
@@ -209,31 +209,64 @@ fn credit_with_no_pair_is_refunded_at_a_frozen_hub_up_to_what_its_account_paid()
 
 #[test]
 fn what_another_copy_has_refunded_is_debited_once_and_what_is_in_doubt_is_pledged() {
-    // The other copy has refunded 200,000, when it knew of these totals. The ledger saw `sent` of that.
-    for (totals, sent, credit) in [
-        (500_000, 200_000, 300_000),
-        (200_000, 200_000, 300_000),
-        (50_000, 200_000, 450_000),
-        (500_000, 1, 499_999),
-    ] {
-        let (mut store, total) = (paid(500_000, 0), Amount(200_000));
+    // The other copy has refunded 200,000, when it knew of these totals.
+    for (totals, credit) in [(500_000, 300_000), (200_000, 300_000), (50_000, 450_000)] {
+        let mut store = paid(500_000, 0);
         ask(&mut store);
         let (stale, _) = transfer(&store, 1);
-        let repaid = Repaid {
-            store: 1,
-            total,
-            sent: Amount(sent),
-            account: ACCOUNT,
-            totals: Amount(totals),
-        };
-        let catch_up = Command::Refund(RefundStep::CatchUp(repaid));
+        let catch_up = catch_up(&[(ACCOUNT, 200_000)], totals, Vec::new());
         for command in [catch_up.clone(), catch_up, stale] {
             store.run(command);
             assert_eq!((store.credit(), next(&store)), (credit, Some(300_000)));
         }
         let row = store.rows.refunds.unwrap();
-        assert_eq!((row.total(), row.status().paid), (total, Amount::ZERO));
+        assert_eq!((row.paid_for(ACCOUNT).0, row.status().paid.0), (200_000, 0));
     }
+}
+
+/// The store that is named 1 has refunded so much.
+fn catch_up(refunded: &[(AccountId, u64)], totals: u64, ancestors: Vec<u64>) -> Command {
+    let count = |&(account, total)| Repaid {
+        origin: 1,
+        account,
+        total: Amount(total),
+        store: 1,
+        totals: Amount(totals),
+    };
+    Command::Refund(RefundStep::CatchUp { counts: refunded.iter().map(count).collect(), ancestors })
+}
+
+#[test]
+fn another_copys_refunds_count_for_their_own_accounts_once_every_payment_is_decided() {
+    let (mut store, other) = (paid(100_000, 200_000), "1/0".parse().unwrap());
+    let pair = Pair { newest: Amount(200_000), ..*store.rows.pairs[&ACCOUNT].clone() };
+    store.rows.pairs.insert(other, pair.into());
+    let catch_up = catch_up(&[(ACCOUNT, 300_000), (other, 200_000)], 500_000, Vec::new());
+    let attempt = store.attempt(300_000);
+    store.run(catch_up.clone());
+    store.learn([receipt(100_000, attempt)]);
+    store.run(catch_up);
+    let paid = [ACCOUNT, other].map(|it| store.rows.refunds.as_ref().unwrap().paid_for(it).0);
+    assert_eq!((store.credit(), paid), (0, [300_000, 200_000]));
+}
+
+#[test]
+fn a_backup_that_is_restored_twice_has_its_credit_released_once() {
+    let mut store = paid(200_000, 0);
+    store.rows.restore(store.now_ms);
+    store.run(catch_up(&[(ACCOUNT, 200_000)], 200_000, vec![0]));
+    assert_eq!(store.credit(), 0);
+}
+
+#[test]
+fn what_the_original_refunded_comes_out_of_the_backups_credit_alone() {
+    let mut store = paid(200_000, 0);
+    restore(&mut store, 500_000);
+    let attempt = store.attempt(650_000);
+    store.learn([receipt(500_000, attempt)]);
+    ask(&mut store);
+    store.run(catch_up(&[(ACCOUNT, 500_000)], 500_000, vec![1]));
+    assert_eq!((store.credit(), next(&store)), (150_000, Some(150_000)));
 }
 
 #[test]
@@ -241,8 +274,16 @@ fn a_saved_repayment_is_a_transaction_that_the_earlier_release_reads_and_cannot_
     let (key, account, amount) = (SecretKey::from_seed([2; 32]), ACCOUNT, Amount(255));
     let (provider, position) =
         (ProviderId(0), StorePosition { store: 1, generation: 0, records: 0 });
-    let repayment =
-        Repayment { provider, position, account, amount, before: amount, totals: amount };
+    let repayment = Repayment {
+        provider,
+        position,
+        account,
+        amount,
+        origin: 1,
+        seen: amount,
+        before: amount,
+        totals: amount,
+    };
     let action =
         Action::Repay { repayment: repayment.into(), hot_key: Attestation::sign(&key, &[]) };
     let transaction = Transaction::sign(&key, LedgerId::default(), Height(1), 0, action);

@@ -25,7 +25,7 @@ pub use moves::{
     AccountRecord, MAX_MOVES, MOVE_LIFE_S, Moves, PendingMove, SignedMove, Successor, move_message,
 };
 pub use outcome::{BadRow, Effect, Executed, Failure, Outcome, Rejection};
-pub use repayment::{MAX_REPAYING_STORES, Repaid, Repayment};
+pub use repayment::{MAX_REPAID, Repaid, Repayment};
 pub use terms::{BadTerms, Terms};
 pub use transaction::{
     ALL_FOR_A_MOVE, Action, Body, ClaimRow, Transaction, TransactionId, provider_key_message,

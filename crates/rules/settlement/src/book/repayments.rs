@@ -5,7 +5,7 @@
 
 use meterline_protocol::{
     Amount, PublicKey,
-    ledger::{AccountInfo, Failure, MAX_REPAYING_STORES, Outcome, Repaid, Repayment},
+    ledger::{AccountInfo, Failure, MAX_REPAID, Outcome, Repaid, Repayment},
 };
 
 use super::Book;
@@ -18,7 +18,8 @@ impl Book {
         repayment: &Repayment,
         hot_key: PublicKey,
     ) -> Outcome {
-        let &Repayment { provider, position, account, amount, before, totals } = repayment;
+        let &Repayment { provider, position, origin, account, amount, before, seen, totals } =
+            repayment;
         let record = self.known_provider(provider)?;
         if record.key != hot_key {
             return Err(Failure::UnknownProvider);
@@ -29,20 +30,21 @@ impl Book {
         }
         let AccountInfo { owner, signer, .. } =
             self.account(account).ok_or(Failure::UnknownAccount)?;
-        let (row, store) = ((provider, signer), position.store);
-        let mut stores = self.repaid.get(&row).cloned().unwrap_or_default();
-        let old = stores.iter().position(|it| it.store == store).map(|at| stores.remove(at));
-        let (total, sent) = old.map(|it| (it.total, it.sent)).unwrap_or_default();
-        if before < total {
+        let mut counts = self.repaid.get(&(provider, signer)).cloned().unwrap_or_default();
+        let find = |id| counts.iter().position(|it| (it.origin, it.account) == (origin, id));
+        let is_shared = find(account).is_none() && counts.len() >= MAX_REPAID / 2;
+        let account = if is_shared { Repaid::OTHERS } else { account };
+        let is_current = seen == Repaid::sum(&counts, origin);
+        let counted = find(account).map_or(Amount::ZERO, |at| counts.remove(at).total);
+        let before = if is_shared { counted } else { before };
+        if !is_current || before < counted {
             return Err(Failure::AlreadyRepaid);
         }
-        let fee = self.head.terms.fee;
-        let total = [amount, fee].into_iter().try_fold(before, Amount::checked_add);
-        let total =
-            total.filter(|_| stores.len() < MAX_REPAYING_STORES).ok_or(Failure::Overflow)?;
+        let total = [amount, self.head.terms.fee].into_iter().try_fold(before, Amount::checked_add);
+        let total = total.filter(|_| counts.len() < MAX_REPAID).ok_or(Failure::Overflow)?;
         let effect = self.transfer(sender, owner, amount)?;
-        stores.push(Repaid { store, total, sent: sent + amount + fee, account, totals });
-        self.repaid.insert(row, stores);
+        counts.push(Repaid { origin, account, total, store: position.store, totals });
+        self.repaid.insert((provider, signer), counts);
         self.providers[&provider].last_store = record.last_store.max(Some(position));
         Ok(effect)
     }

@@ -76,7 +76,7 @@ fn a_move_and_a_new_key() -> Vec<(usize, Action)> {
     let actions = [
         Action::RegisterProvider { payee: key(RICH) },
         Action::NameStore { store: Some(7) },
-        repay(ledger, RICH, repayment(3, account(0, 0), 4)),
+        repay(ledger, RICH, repayment(3, account(0, 0), 0)),
         Action::ReplaceProviderKey { provider, new_key },
         Action::OpenAccount { hub: from.hub, signer: key(RICH), deposit: Amount(5) },
         Action::OpenAccount { hub: to.hub, signer: key(RICH), deposit: zero },
@@ -127,8 +127,8 @@ fn the_bytes_of_transactions_and_checkpoints_never_change() {
     assert_eq!(
         of_moves,
         [
-            "d0e463a781e1eb31c87c9ec0fdd9ce97bd3a0b0d3cd8927d39aef5938b6df21a",
-            "f6d5d62587464ba71c3fd13e272e8b84247bae32da5e049c082488c54b2a1801"
+            "942bb7a9e7332b12538a77e19b0342362a5328648772c8c33e44cc9a294dadd7",
+            "e807a6c1714407e0356809270f9e7bbce0abc32d4e87a8e793fec9b068c0e320"
         ]
     );
     // An empty table leaves no chunk, and would not be pinned.

@@ -36,6 +36,8 @@ fn no_copy_of_a_store_repeats_a_refund_whichever_was_named_in_between() {
     let next = repayment(0, account(0, 0), 5 + book.terms().fee.0);
     name(&mut book, 8);
     assert_eq!(send(&mut book, HOT, next), Err(Failure::OtherStore));
+    let position = StorePosition { store: 8, ..first.position };
+    assert_eq!(send(&mut book, HOT, Repayment { position, ..first }), Err(Failure::AlreadyRepaid));
     name(&mut book, 7);
     for account in [account(0, 0), account(1, 2)] {
         assert_eq!(
@@ -61,6 +63,33 @@ fn a_sender_that_was_away_for_long_still_learns_whether_its_transfer_was_paid() 
     }
     let (Repayment { provider, account, totals, .. }, total) =
         (refund, Amount(5) + chain.book().terms().fee);
-    let repaid = vec![Repaid { store: 7, total, sent: total, account, totals }];
+    let repaid = vec![Repaid { origin: 6, store: 7, total, account, totals }];
+    assert!(refund.is_within(&repaid) && !repayment(0, account, total.0).is_within(&repaid));
     assert_eq!(chain.find(Query::Repaid { provider, signer: key(PAYER) }), Finding::Repaid(repaid));
+}
+
+#[test]
+fn a_signer_with_very_many_accounts_is_refunded_once_for_each() {
+    let (mut genesis, signer) = (genesis(), key(SPARE));
+    let of = |n: u32| GenesisAccount {
+        owner: PublicKey(Hash::of(&[&n.to_le_bytes()]).0),
+        signer,
+        deposit: Amount::ZERO,
+        pairs: 1,
+    };
+    (genesis.hubs[0].accounts, genesis.hubs[0].admission.max_pairs) =
+        ((0..300).map(of).collect(), 300);
+    genesis.balances.push((key(RICH), Amount(1500)));
+    let mut book = Book::new(&genesis).unwrap();
+    name(&mut book, 7);
+    for index in 0..300 {
+        let counts = book.repaid(ProviderId(0), signer);
+        let refund =
+            Repayment { seen: Repaid::sum(&counts, 6), ..repayment(0, account(0, index), 0) };
+        send(&mut book, HOT, refund).unwrap();
+        assert!(
+            !refund.is_within(&counts) && refund.is_within(&book.repaid(ProviderId(0), signer))
+        );
+        assert_eq!(send(&mut book, HOT, refund), Err(Failure::AlreadyRepaid));
+    }
 }

@@ -145,14 +145,8 @@ pub fn finish_move(
 pub fn repayment(provider: u32, account: AccountId, before: u64) -> Repayment {
     let (provider, position) =
         (ProviderId(provider), StorePosition { store: 7, generation: 0, records: 9 });
-    Repayment {
-        provider,
-        position,
-        account,
-        amount: Amount(5),
-        before: Amount(before),
-        totals: Amount(50),
-    }
+    let (amount, before, totals) = (Amount(5), Amount(before), Amount(50));
+    Repayment { provider, position, origin: 6, account, amount, before, seen: before, totals }
 }
 
 pub fn repay(ledger: LedgerId, hot_key: usize, repayment: Repayment) -> Action {
