@@ -1,7 +1,7 @@
 //! The same behaviour from a folder, and from the bucket that `METERLINE_TEST_STORE` names, if any.
 //! `tests/s3/run` points that at an S3 server.
 
-use std::{io, sync::Arc};
+use std::{io, os::unix::fs::PermissionsExt, sync::Arc};
 
 use bytes::Bytes;
 use meterline_host::Host;
@@ -52,5 +52,16 @@ async fn a_validator_restarts_from_its_store() {
         fleet.validators[0].kill().await;
         fleet.start(0).await;
         assert_proves(&fleet.validators[0], &root).await;
+    }
+}
+
+#[tokio::test]
+async fn only_its_owner_can_read_a_validators_files() {
+    let mut fleet = Fleet::started(1).await;
+    fleet.land(&[0]).await;
+    let files = fleet.validators[0].files();
+    assert!(!files.is_empty());
+    for file in files {
+        assert_eq!(file.metadata().unwrap().permissions().mode() & 0o077, 0, "{file:?}");
     }
 }
