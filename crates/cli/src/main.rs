@@ -1,5 +1,12 @@
 //! The `meterline` program. Results go to standard output, and all else to standard error.
 
+/// Takes the place of the standard macro, which would end the process if the log's disk were full.
+macro_rules! eprintln {
+    ($($words:tt)*) => {{
+        let _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("{}\n", format_args!($($words)*)));
+    }};
+}
+
 mod arguments;
 mod commands;
 #[cfg(feature = "devtools")]

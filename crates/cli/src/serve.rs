@@ -1,6 +1,7 @@
 //! The commands that serve HTTP: a provider's two ways to charge, and the status page.
 
 use std::{
+    io::Write,
     io::{self, Write},
     net::SocketAddr,
     path::{Path, PathBuf},
@@ -235,6 +236,7 @@ pub async fn listen(address: &str) -> Result<TcpListener> {
 /// Says where we are, and gives the signal to stop.
 pub fn ready(listener: &TcpListener) -> Result<impl Future<Output = ()> + use<>> {
     let shutdown = process::interrupted()?;
-    println!("listening on http://{}", listener.local_addr()?);
+    // A log that cannot be written must not stop the service.
+    let _ = writeln!(std::io::stdout(), "listening on http://{}", listener.local_addr()?);
     Ok(shutdown)
 }

@@ -52,11 +52,6 @@ pub struct ExitProof {
 }
 
 impl Provider {
-    /// For how long it tries before an outcome is unknown.
-    pub fn patience(&self) -> std::time::Duration {
-        self.courier.patience
-    }
-
     /// Compares receipts with their pairs' leaves in the hub's newest root. If that root should
     /// hold one and does not, this sends the fraud proof, and fails with [`Error::Frozen`].
     pub async fn check(&self, hub: &HubInfo, receipts: &[Receipt]) -> Result<(), Error> {
