@@ -1,7 +1,6 @@
 //! The commands that serve HTTP: a provider's two ways to charge, and the status page.
 
 use std::{
-    io::Write,
     io::{self, Write},
     net::SocketAddr,
     path::{Path, PathBuf},
@@ -237,6 +236,6 @@ pub async fn listen(address: &str) -> Result<TcpListener> {
 pub fn ready(listener: &TcpListener) -> Result<impl Future<Output = ()> + use<>> {
     let shutdown = process::interrupted()?;
     // A log that cannot be written must not stop the service.
-    let _ = writeln!(std::io::stdout(), "listening on http://{}", listener.local_addr()?);
+    let _ = writeln!(io::stdout(), "listening on http://{}", listener.local_addr()?);
     Ok(shutdown)
 }

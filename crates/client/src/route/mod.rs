@@ -217,20 +217,15 @@ impl Route {
         let mut relays = self.relay_pool.rank(&hub.relays);
         let (mut last_relays, rest) =
             (self.last_relays.lock(), relays.get_mut(RELAY_CHOICES - 1..).unwrap_or_default());
-        // A relay that stands in for lost ones keeps its place.
+        // A relay that stands in for another keeps its place.
         let place = rest.iter().position(|it| Some(it) == last_relays.front());
-        rest.rotate_left(place.filter(|_| self.has_lost_relays(RELAY_CHOICES - 1)).unwrap_or(0));
+        rest.rotate_left(place.unwrap_or(0));
         *last_relays = rest.iter().cloned().collect();
         relays.iter().take(RELAY_CHOICES).for_each(|relay| self.net.prepare(&relay.address));
         let mut relays = relays.into_iter();
         for endpoint in &self.endpoints[MAX_ADDRESSES..] {
             *endpoint.target.lock() = relays.next().map(|relay| (relay.address, relay.key));
         }
-    }
-
-    /// Whether the first `count` relays were all lost, and not heard from since.
-    fn has_lost_relays(&self, count: usize) -> bool {
-        (MAX_ADDRESSES..).take(count).all(|relay| self.is_lost(relay))
     }
 
     /// Gives the last choice to the next relay of the ranking, since the hub's own port may be closed.
@@ -285,9 +280,6 @@ impl Route {
 
     fn note_lost(&self, endpoint: usize) {
         *self.endpoints[endpoint].lost.lock() = Some(self.pulse(endpoint));
-        if self.is_relay(endpoint) && self.has_lost_relays(RELAY_CHOICES) {
-            self.replace_last_relay();
-        }
     }
 
     fn is_lost(&self, endpoint: usize) -> bool {

@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
-use super::{Connection, Route, handshake::HANDSHAKE_TIMEOUT, tries::Tries};
+use super::{Connection, LAST_RELAY, Route, handshake::HANDSHAKE_TIMEOUT, tries::Tries};
 use crate::{Identity, Trouble};
 
 /// The backoff after a round of visits that found no replica.
@@ -217,6 +217,9 @@ impl Search {
         if matches!(trouble, Trouble::Silent | Trouble::Unreachable(_)) {
             self.route.note_lost(endpoint);
         }
+        if endpoint == LAST_RELAY {
+            self.route.replace_last_relay();
+        }
         let candidates = self.candidates();
         let place = candidates.iter().position(|&candidate| candidate == endpoint).unwrap_or(0);
         // A failed replica's clients scatter over all the others, and from there they go round.
@@ -241,6 +244,9 @@ impl Search {
     pub async fn escape(self, from: usize) -> Connection {
         let mut visits = FuturesUnordered::new();
         let mut backoff = ESCAPE_BACKOFF;
+        if from == LAST_RELAY {
+            self.route.replace_last_relay();
+        }
         loop {
             let mut candidates = self.candidates();
             let count = candidates.len();
@@ -276,6 +282,7 @@ impl Search {
             }
             // The hub may have endpoints that we have not heard of.
             self.route.refresh(Duration::ZERO);
+            self.route.replace_last_relay();
             sleep(self.route.jitter(ESCAPE_BACKOFF)).await;
         }
     }
