@@ -5,21 +5,32 @@ import signal
 import time
 import tomllib
 
+import pytest
+
 from callers import signer_for
 from fleet import PRICE, until
+from proxies import Proxy
 from waits import within
 
 
 def behind_relays(fleet, count):
+    """Returns each relay's link to the hub, and a function that buys."""
     fleet.launch(relays=count)
     relays, config = [f"relay-{n}" for n in range(count)], fleet.folder / fleet.folders["hub0-0"] / "node.toml"
     fleet.kill("hub0-0", how=signal.SIGTERM)
     config.write_text(config.read_text().replace(fleet.hubs[0][0][0]["clients"], fleet.address(), 1))
     fleet.start("hub0-0")
+    links, private = {}, fleet.hubs[0][0][0]["private"]
+    for name in relays:
+        links[name] = Proxy(address := fleet.address(), private)
+        fleet.kill(name)
+        config = fleet.folder / fleet.folders[name] / "node.toml"
+        config.write_text(config.read_text().replace(private, address))
+        fleet.start(name)
     until("the relays", lambda: all(map(fleet.is_ready, ["hub0-0", *relays])))
     gate = fleet.gate()
     signer = signer_for(fleet, gate)
-    return relays, lambda call: fleet.buy(gate, signer.header(call * PRICE))[0] == 200
+    return links, lambda call: fleet.buy(gate, signer.header(call * PRICE))[0] == 200
 
 
 def seconds_until(condition):
@@ -28,7 +39,8 @@ def seconds_until(condition):
     return time.monotonic() - began
 
 
-def test_a_provider_whose_three_relays_are_dead_uses_a_fourth(fleet):
+@pytest.mark.parametrize("fault", ["killed", "cut off"])
+def test_a_provider_whose_three_relays_are_dead_uses_a_fourth(fleet, fault):
     relays, buy = behind_relays(fleet, 5)
 
     def has_relayed(name):
@@ -37,8 +49,9 @@ def test_a_provider_whose_three_relays_are_dead_uses_a_fourth(fleet):
     for call in 1, 2, 3:
         until("a sale", lambda call=call: buy(call))
         used = until("the relay in use", lambda: next(filter(has_relayed, relays), None))
-        fleet.kill(used)
-        relays.remove(used)
+        relays.pop(used).mutes_after = 0
+        if fault == "killed":
+            fleet.kill(used)
     assert seconds_until(lambda: buy(4)) < 10
 
 
