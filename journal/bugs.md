@@ -514,6 +514,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A witness that could not be reached for a moment was removed first](bug-new-unreachable-witness-removed.md) | None. |
 | [With `upstream_drains_bodies`, a junk body still got much of an answer and its price back](bug-new-unread-body-with-draining.md) | An API that resets its connection in a crash, after a request with a body, now earns its price with this setting too. |
 | [A payer that added a body to its request got most of a sound API's answer, and its price back](bug-new-unread-body.md) | An honest payer whose request has a body pays for an answer that ends in a reset, unless `upstream_drains_bodies` is set. |
+| [A log that could not be written aborted each start of a gateway](bug-new-unwritable-log-aborts-a-start.md) | none. |
 | [A used payment header could read its pair for good](bug-new-used-header-reads-its-pair.md) | `meterline_replay` and `meterline_expired` no longer say where the pair stands, and an inquiry needs a fresh id. |
 | [Validators that restarted behind a lagging mirror overlooked their own leaves](bug-new-validator-overlooks-its-own-leaves.md) | none. |
 | [`hub freeze` advised stopping validators that providers still need, and `status` left them out](bug-new-validators-of-a-paid-out-hub-hidden.md) | None. |
