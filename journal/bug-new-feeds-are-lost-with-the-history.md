@@ -1,13 +1,13 @@
 # The hubs' feeds are lost with the last checkpoint and the last archive
 
 State: open
-Symptom: On Solana, if no mirror has its checkpoint and no RPC node has the history, a hub or validator that has not read all of its feed cannot go on.
+Symptom: On Solana, if no mirror has its checkpoint and no RPC node has the history, a hub or validator that has not read all of its feed cannot go on. A gateway with a new store can then also sell for the thief of a key that 0.2.0 replaced.
 Found by: the repair of [the mirror that needed all history](bug-new-mirror-needs-all-history.md)
 
 A feed says in which block each deposit and request came, and what each request asked for. The program's accounts hold only sums and counts, so many histories give the same accounts.
 Hubs and validators must agree on a feed to the event, so none can be made up. Keeping the feeds in accounts would cost rent for every deposit, for ever.
 
-Such a mirror also cannot tell which keys release 0.2.0 replaced, or which requests were its moves'.
+Such a mirror also cannot tell which keys release 0.2.0 replaced, or which requests were its moves'. To refuse those questions would keep every provider from claiming, and every payer from moving.
 
 `a_mirror_with_no_checkpoint_starts_from_a_node_that_prunes` bounds the harm: the book is whole, transactions work, and no feed is shown wrongly.
 

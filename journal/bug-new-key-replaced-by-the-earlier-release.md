@@ -6,6 +6,6 @@ Cost: One more lookup at a provider's start. A provider that has itself reused a
 
 The ledger bars only keys that the new action replaces. A thief could register an older one, and a gateway that still listed it then sold for the thief's payee.
 
-The rule cannot bar those, since histories must replay as they ran and the Solana program has no record of them. But the feed has every key that a provider ever had. So the client asks whose a key was first, and neither registers it nor acts with it for any other provider.
+The rule cannot bar those, since histories must replay as they ran and the Solana program has no record of them. But the feed has every key that a provider ever had. So the client asks whose a key was first, and neither registers it, nor makes it the hot key of any other provider, nor acts with it for one.
 
 Test: `a_hot_key_that_it_replaced_never_sells_for_its_thief`.

@@ -10,4 +10,6 @@ The mirror still follows one node. Others must now confirm each instruction, tha
 
 The default quorum is half, rounded up. A strict majority would stop a mirror of two nodes whenever one fails, which is what the second is listed for. Two nodes cannot withstand both faults, since a silent node looks the same beside a liar as beside an honest one. `rpc_quorum = 2` makes the other choice.
 
-Tests: `what_one_node_of_three_invents_or_hides_is_not_shown` and `two_sound_nodes_of_three_keep_up_with_a_busy_program`.
+An independent test broke the first version three times. A slot of 2^64 - 1 aborted it. A third node that lagged held it back by answering first. And it forgot confirmations whenever a node limited its rate, so it never got past a busy slot.
+
+Tests: `a_quorum_that_limits_its_rates_gets_past_a_busy_slot`, `what_one_node_of_three_invents_or_hides_is_not_shown` and `two_sound_nodes_of_three_keep_up_with_a_busy_program`.

@@ -64,6 +64,7 @@ impl ReplaceKey {
         let provider = self.provider;
         let consent = provider_key_message(client.ledger().id(), provider);
         let new_key = Attestation::sign(&keyfile::read(&self.new_key)?, &consent);
+        Provider::check_never_replaced(client, new_key.key, Some(provider)).await?;
         let action = Action::ReplaceProviderKey { provider, new_key };
         client.ledger().execute(&self.payee.read()?, action).await?;
         Ok(Report::new(

@@ -25,6 +25,9 @@ async fn a_hot_key_that_it_replaced_never_sells_for_its_thief() {
 
     let barred = Some(Error::Ledger(Failure::ReplacedKey { provider }.into()));
     assert_eq!(Provider::register(&client, old.clone(), old.public()).await.err(), barred);
+    keyfile::write(&shop.folder().join("old.key"), &old).unwrap();
+    let (code, said) = shop.try_run("replace-key --provider 0 --new-key old.key").await;
+    assert!(code == 1 && said.contains("has been replaced"), "{said}");
     ledger.execute(&old, Action::RegisterProvider { payee: old.public() }).await.unwrap();
     assert_eq!(Provider::resume(&client, old).await.err(), barred);
     assert_eq!(Provider::resume(&client, new).await.unwrap().id(), provider);

@@ -53,6 +53,9 @@ pub async fn look(rpc: &dyn Rpc, program: Address, ours: &Head) -> Result<(u64, 
     if constants(&head) != constants(ours) {
         return Err(Trouble::OtherLedger);
     }
+    if [finalized, head.sequence].iter().any(|it| *it > u64::MAX / 2) {
+        return Err(solana::Error::NoAnswer("its numbers are impossible".into()).into());
+    }
     Ok((finalized.min(read_at), head))
 }
 
@@ -80,7 +83,7 @@ impl Follower<'_> {
     pub async fn catch_up(&mut self) -> Result<u64, Trouble> {
         let caught_up = self.read_all().await;
         // After a gap, the node may have left out a transaction's report, so it is asked again.
-        if !matches!(caught_up, Err(Trouble::Rpc(_))) {
+        if !matches!(caught_up, Err(Trouble::Rpc(_) | Trouble::Unconfirmed)) {
             self.fetched.clear();
         }
         caught_up
@@ -167,10 +170,10 @@ impl Follower<'_> {
             let known = self.fetched.get(&(slot, signature.0)).cloned();
             async move {
                 let read = |landed| Step::of(program, landed).map(Box::new);
-                let shown = match known {
-                    None => rpc.transaction(signature, Finalized).await?.map(read),
-                    known => known,
-                };
+                if let Some(step) = known {
+                    return Ok(Some(((slot, signature.0), step)));
+                }
+                let shown = rpc.transaction(signature, Finalized).await?.map(read);
                 if let Some(Some(step)) = &shown
                     && step.slot <= finalized
                     && !checkers.confirm(program, step).await
@@ -184,7 +187,10 @@ impl Follower<'_> {
         let mut answers = stream::iter(fetches).buffered(FETCHES_AT_ONCE);
         while let Some(answer) = answers.next().await {
             let Some((place, step)) = answer? else { continue };
-            if self.fetched.len() < MOST_FETCHED {
+            // An instruction is remembered only once it is confirmed.
+            if self.fetched.len() < MOST_FETCHED
+                && step.as_ref().is_none_or(|it| it.slot <= finalized)
+            {
                 self.fetched.insert(place, step.clone());
             }
             let Some(step) = step.filter(|it| it.report.sequence > self.replay.sequence()) else {

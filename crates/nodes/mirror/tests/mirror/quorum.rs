@@ -38,6 +38,8 @@ async fn two_sound_nodes_of_three_keep_up_with_a_busy_program() {
         Faults { chance: 1.0, ..Faults::default() },
         Faults { chance: 0.3, ..Faults::default() },
         Faults { stuck_at: Some(50), ..Faults::default() },
+        Faults { claimed_slot: Some(u64::MAX), ..Faults::default() },
+        Faults { claimed_slot: Some(1 << 40), ..Faults::default() },
         Faults { lag: 60, ..Faults::default() },
     ] {
         for place in 0..3 {
@@ -55,4 +57,15 @@ async fn two_sound_nodes_of_three_keep_up_with_a_busy_program() {
             assert_eq!(ledger.balance(key(2).public()).await, Ok(Amount(FUNDS + 100)));
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quorum_that_limits_its_rates_gets_past_a_busy_slot() {
+    let world = World::new();
+    (0..40).for_each(|_| _ = world.fund(&key(3), 1));
+    pass(10).await;
+    let faults = |most| Faults { fetches_a_second: Some(most), ..Faults::default() };
+    let _mirror =
+        world.start(0, &[20, 4, 4].map(|most| Node::new(&world.solana, most.into(), faults(most))));
+    assert_eq!(within(90, world.client(&[0]).balance(key(3).public())).await, Some(Ok(Amount(40))));
 }

@@ -146,6 +146,8 @@ pub struct Faults {
     pub stuck_at: Option<u64>,
     /// It is this many slots behind.
     pub lag: u64,
+    /// It names this slot, whichever it has.
+    pub claimed_slot: Option<u64>,
     /// Each answer takes this much longer.
     pub latency: Duration,
     /// It has no transaction from before this slot.
@@ -227,7 +229,9 @@ fn account(table: Table, value: &impl borsh::BorshSerialize) -> Account {
 #[async_trait]
 impl Rpc for Node {
     async fn finalized_slot(&self) -> Result<u64> {
-        self.answer(self.solana.finalized().min(self.slot(Commitment::Finalized))).await
+        let slot = self.solana.finalized().min(self.slot(Commitment::Finalized));
+        let slot = self.faults.lock().claimed_slot.unwrap_or(slot);
+        self.answer(slot).await
     }
 
     async fn account(&self, address: Address, at: Commitment) -> Result<(u64, Option<Account>)> {
@@ -235,6 +239,7 @@ impl Rpc for Node {
         let State { head, marks, .. } = self.solana.state_at(slot);
         let head = (address == Seed::Head.address(&PROGRAM)).then(|| account(Table::Head, &head));
         let mark = marks.iter().find(|it| it.0 == address).map(|it| account(Table::Rent, &it.1));
+        let slot = self.faults.lock().claimed_slot.unwrap_or(slot);
         self.answer((slot, head.or(mark))).await
     }
 
