@@ -8,8 +8,13 @@
 //! the incarnation in the witness's record, but only if a majority of the group still know each
 //! other's incarnations. Every such majority includes a peer from the successor's quorum.
 //!
-//! All this is kept in memory, beside the witness's record. A peer that has forgotten vouches for
-//! nobody, so forgetting costs only time. This module does no I/O, and `model::fencing` checks it.
+//! A replica whose group cannot do without it leaves its record on the machine's disk when it stops,
+//! so that it can resume after a reboot. A snapshot could bring that record back, so it works once:
+//! the next start must *renew* the incarnation, at exactly the peers that were left at the stop. Only
+//! their very processes honour the copy on the disk, since any other may have missed a renewal.
+//!
+//! Otherwise all this is kept in memory, beside the witness's record. A peer that has forgotten vouches
+//! for nobody, so forgetting costs only time. This module does no I/O, and `model::fencing` checks it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -25,6 +30,18 @@ pub struct Incarnations {
     pub own: Incarnation,
     /// By their slots.
     pub peers: [Option<Incarnation>; SLOTS],
+    #[borsh(skip)]
+    pub renewal: Option<Renewal>,
+}
+
+/// An incarnation that must be replaced before its replica resumes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Renewal {
+    pub replaces: Incarnation,
+    /// One bit for the slot of each peer at which it may be replaced.
+    peers: u8,
+    /// In the copy on the disk, their boots. A bare majority has at most three peers.
+    boots: Option<[u64; 3]>,
 }
 
 /// Tells a peer of our incarnation. It is a compare-and-swap, so that an introduction which was
@@ -40,7 +57,38 @@ pub type Answers = [(ReplicaId, Report)];
 
 impl Incarnations {
     pub fn new(own: Incarnation) -> Self {
-        Self { own, peers: [None; SLOTS] }
+        Self { own, peers: [None; SLOTS], renewal: None }
+    }
+
+    /// Call it after the last acknowledgement. With this replica, those that are `up` must be a bare
+    /// majority. Returns the copy for the disk.
+    pub fn require_renewal_at(&mut self, up: &Answers) -> Self {
+        let peers = up.iter().fold(0, |bits, (id, _)| bits | 1 << id.slot());
+        let renewal = *self.renewal.insert(Renewal { replaces: self.own, peers, boots: None });
+        // Any other may be replaced, and a snapshot would then vouch for its former machine.
+        (0..SLOTS).filter(|slot| peers & 1 << slot == 0).for_each(|slot| self.peers[slot] = None);
+        let boots = Some(std::array::from_fn(|at| up[at % up.len()].1.boot));
+        Self { renewal: Some(Renewal { boots, ..renewal }), ..*self }
+    }
+
+    /// The record as a new start takes it over. Each start has another `fresh` number.
+    pub fn restarted(self, fresh: Incarnation) -> Self {
+        let is_due = self.renewal.is_some_and(|it| it.replaces == self.own);
+        Self { own: if is_due { fresh } else { self.own }, ..self }
+    }
+
+    /// What replica `me` may tell `peer` while it is trying to resume.
+    pub fn renewal_for(
+        &self,
+        me: ReplicaId,
+        peer: ReplicaId,
+        report: &Report,
+    ) -> Option<Introduction> {
+        let Renewal { replaces, peers, boots } = self.renewal?;
+        let is_named =
+            peers & 1 << peer.slot() != 0 && boots.is_none_or(|it| it.contains(&report.boot));
+        self.introduction(me, &report.incarnations)
+            .filter(|it| is_named && it.replaces == Some(replaces))
     }
 
     fn of(&self, peer: ReplicaId) -> Option<Incarnation> {

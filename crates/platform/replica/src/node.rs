@@ -290,6 +290,7 @@ pub async fn run<M: Machine>(
     };
     node.is_stopping.store(true, Ordering::Relaxed);
     node.status.send_modify(|status| status.serving = false);
+    let last_peers = rejoin::last_peers(&node);
     if is_orderly {
         monitor::bow_out(&node, &lanes).await;
     }
@@ -305,6 +306,9 @@ pub async fn run<M: Machine>(
             let _ = node.log.flush().await;
             if node.barrier.lock().is_open() {
                 let _ = node.copier.copy_now().await;
+            }
+            if let Some(peers) = last_peers {
+                let _ = node.copier.leave_record(peers).await;
             }
         }
     };
@@ -395,7 +399,9 @@ async fn assemble<M: Machine>(
 async fn recall(host: &Host, watermark: &Watermark) -> Option<Extent> {
     let first = watermark.memory.as_deref().and_then(|it| format::v8::watermark(&*host.disk, it));
     watermark.copy(|| first).await;
-    watermark.recall().await.or(first)
+    let recalled = watermark.recall().await.or(first);
+    watermark.restore_record();
+    recalled
 }
 
 fn is_known(watermark: &Watermark, recovered: &Recovered) -> bool {

@@ -23,6 +23,8 @@ use crate::{
 };
 
 const NEW_FLOOR_EVERY: Duration = Duration::from_secs(1);
+/// A peer that has been silent for less may only be stopping along with this replica.
+const DOWN: Duration = Duration::from_secs(2);
 const FIRST_COMPLAINT: Duration = Duration::from_secs(2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
@@ -135,10 +137,11 @@ async fn survey(node: &Node, peer: ReplicaId) -> Option<Survey> {
 
 async fn introduce(node: &Node, peer: ReplicaId, report: Report) -> Option<Report> {
     let incarnations = node.log.witness().incarnations();
-    let introduction = incarnations.introduction(node.config.id, &report.incarnations);
-    let Some(introduction) = introduction.filter(|_| !is_resuming(node)) else {
-        return Some(report);
+    let introduction = match is_resuming(node) {
+        true => incarnations.renewal_for(node.config.id, peer, &report),
+        false => incarnations.introduction(node.config.id, &report.incarnations),
     };
+    let Some(introduction) = introduction else { return Some(report) };
     match node.peers.call(peer, &Call::Introduce(introduction)).await {
         Ok(Reply::Report(report)) => Some(report),
         _ => None,
@@ -161,9 +164,21 @@ fn try_to_resume(node: &Node, round: &Round) -> bool {
     let may_resume = is_resuming(node) && [round.group, &own].into_iter().all(vouches);
     if may_resume {
         tracing::info!("this disk is the one that this replica last wrote: it skips the barrier");
+        let _ = node.disk.alarm.check(node.log.witness().end_renewal());
         *node.barrier.lock() = RestartBarrier::new(&node.config, DiskState::Current);
     }
     may_resume
+}
+
+/// The other voters that are up, if the group has been going on with a bare majority.
+pub fn last_peers(node: &Node) -> Option<Vec<(ReplicaId, Report)>> {
+    let voters = node.members.others().filter(|id| node.members.is_voter(*id));
+    let is_up = |id: &ReplicaId| node.probed.lock().get(id).is_some_and(|at| at.elapsed() < DOWN);
+    let up = Vec::from_iter(voters.filter(|id| node.reaches(*id) || is_up(id)));
+    let is_voter = node.members.is_voter(node.config.id) && node.barrier.lock().is_open();
+    (is_voter && !up.is_empty() && up.len() + 1 == node.members.majority()).then_some(())?;
+    let reports = node.reports();
+    up.iter().map(|id| reports.iter().find(|(peer, _)| peer == id).copied()).collect()
 }
 
 /// Whether no earlier incarnation can be resumed. A replica that was not let resume its own begins

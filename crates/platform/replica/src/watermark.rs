@@ -14,8 +14,9 @@ use meterline_host::{File, Host, Priority};
 use tokio::{sync::Mutex, time::sleep};
 
 use crate::{
-    Config,
+    Config, ReplicaId,
     log::{Log, generation::Extent, witness},
+    net::Report,
     record,
     threads::{Helper, Threads},
 };
@@ -26,13 +27,15 @@ const COPY_EVERY: Duration = Duration::from_secs(1);
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Stored {
     end: Extent,
+    /// See [`Copier::leave_record`].
+    witness_record: Vec<u8>,
     /// See [`Copier::announce`].
     next_generation: Option<u64>,
 }
 
 impl Stored {
     fn of(end: Extent) -> Self {
-        Self { end, next_generation: None }
+        Self { end, witness_record: Vec::new(), next_generation: None }
     }
 }
 
@@ -97,6 +100,18 @@ impl Watermark {
     /// another `/var/tmp`. That copy will fall behind, and must not vouch for later backups.
     pub fn may_have_another_copy(&self, generation: u64) -> bool {
         self.is_inherited || self.first_copy.is_none_or(|it| it.generation < generation)
+    }
+
+    /// After a reboot, puts back the record that [`Copier::leave_record`] left, if it left one.
+    pub fn restore_record(&self) {
+        let (Some(memory), Some(lasting)) = (&self.memory, &self.lasting) else { return };
+        if let Some(Stored { witness_record: left, .. }) = record::read_file(&**lasting)
+            && !left.is_empty()
+            && witness::extent(&**memory).is_none()
+            && let Err(error) = memory.write_at(&left, 0)
+        {
+            tracing::warn!(%error, "cannot write to memory: this start will wait for peers");
+        }
     }
 
     /// Makes the copy say, durably, that the log reaches `end`.
@@ -174,6 +189,19 @@ impl Copier {
             Ok(())
         };
         self.thread.run(copy).await
+    }
+
+    /// Lets the next start resume with these `peers` even after a reboot, and with no others (see
+    /// `incarnation`). Call it at a stop, once nothing more can be acknowledged.
+    pub async fn leave_record(&self, peers: Vec<(ReplicaId, Report)>) -> io::Result<()> {
+        let (watermark, log) = (self.watermark.clone(), self.log.clone());
+        let leave = async move {
+            let copied = watermark.copied.lock().await;
+            let (Some(file), Some(Ok(end))) = (&watermark.lasting, *copied) else { return Ok(()) };
+            let witness_record = log.witness().require_renewal_at(&peers)?;
+            write(&**file, Stored { witness_record, ..Stored::of(end) }).await
+        };
+        self.thread.run(leave).await
     }
 }
 

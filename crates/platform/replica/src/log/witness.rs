@@ -17,7 +17,7 @@ use meterline_host::File;
 use super::generation::Extent;
 use crate::{
     ReplicaId,
-    incarnation::{Incarnation, Incarnations, Introduction},
+    incarnation::{Answers, Incarnation, Incarnations, Introduction, Renewal},
     record,
 };
 
@@ -136,7 +136,9 @@ impl WitnessFile {
             ),
         }
         let (incarnations, lacks_corroboration) = match previous {
-            Some((_, incarnations, _, lacks)) if witness.disk_is_current() => (incarnations, lacks),
+            Some((_, incarnations, _, lacks)) if witness.disk_is_current() => {
+                (incarnations.restarted(next_segment), lacks)
+            }
             // A segment's salt is random, so it can also name a new incarnation.
             _ => (Incarnations::new(next_segment), true),
         };
@@ -196,15 +198,38 @@ impl WitnessFile {
         self.save()
     }
 
+    /// Returns the record for the machine's disk.
+    pub fn require_renewal_at(&mut self, peers: &Answers) -> io::Result<Vec<u8>> {
+        let for_disk = self.incarnations.require_renewal_at(peers);
+        self.save()?;
+        Ok(self.bytes(for_disk).unwrap_or_default())
+    }
+
+    pub fn end_renewal(&mut self) -> io::Result<()> {
+        self.incarnations.renewal = None;
+        self.save()
+    }
+
+    fn bytes(&self, incarnations: Incarnations) -> Option<Vec<u8>> {
+        let (latest, mut bytes) = (self.witness.record()?, Vec::new());
+        let Incarnations { own, peers: [a, b, c, d, e, later @ ..], renewal } = incarnations;
+        let stored: Stored = (
+            latest,
+            own,
+            [a, b, c, d, e],
+            self.generation,
+            later,
+            self.lacks_corroboration,
+            renewal,
+        );
+        record::put(&mut bytes, 0, &stored, &[]);
+        Some(bytes)
+    }
+
     /// Fails only if an outdated record may remain, since that could vouch for an old disk.
     fn save(&mut self) -> io::Result<()> {
         let Some(file) = &self.file else { return Ok(()) };
-        let Some(latest) = self.witness.record() else { return file.resize(0) };
-        let mut bytes = Vec::new();
-        let Incarnations { own, peers: [a, b, c, d, e, later @ ..] } = self.incarnations;
-        let stored: Stored =
-            (latest, own, [a, b, c, d, e], self.generation, later, self.lacks_corroboration);
-        record::put(&mut bytes, 0, &stored, &[]);
+        let Some(bytes) = self.bytes(self.incarnations) else { return file.resize(0) };
         if let Err(error) = file.write_at(&bytes, 0) {
             tracing::warn!(%error, "cannot write to memory: the next start will wait for peers");
             file.resize(0)?;
@@ -215,13 +240,25 @@ impl WitnessFile {
 }
 
 /// The record in the file. Fields are added at its end, and read as zeros where they are missing.
-type Stored =
-    (WitnessRecord, Incarnation, [Option<Incarnation>; 5], u64, [Option<Incarnation>; 3], bool);
+type Stored = (
+    WitnessRecord,
+    Incarnation,
+    [Option<Incarnation>; 5],
+    u64,
+    [Option<Incarnation>; 3],
+    bool,
+    Option<Renewal>,
+);
 
 fn read(file: &dyn File) -> Option<(WitnessRecord, Incarnations, u64, bool)> {
-    let (record, own, [a, b, c, d, e], generation, [f, g, h], lacks): Stored =
+    let (record, own, [a, b, c, d, e], generation, [f, g, h], lacks, renewal): Stored =
         record::read_file(file)?;
-    Some((record, Incarnations { own, peers: [a, b, c, d, e, f, g, h] }, generation, lacks))
+    Some((
+        record,
+        Incarnations { own, peers: [a, b, c, d, e, f, g, h], renewal },
+        generation,
+        lacks,
+    ))
 }
 
 /// Where the synced log ends, by the record in this memory file.

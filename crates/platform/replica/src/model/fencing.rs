@@ -25,6 +25,10 @@ enum Bug {
     QuorumTooSmall,
     /// An introduction overwrites whatever the peer knew.
     NoCompareAndSwap,
+    /// The record that a stop has left is renewed at whichever peers answer.
+    RenewalAnywhere,
+    /// Its copy on the disk is honoured by a named peer's later processes too.
+    RenewalAtAnyBoot,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -45,6 +49,8 @@ struct Replica {
     has_moved: bool,
     /// The last incarnation that passed the barrier. Only the checker knows.
     newest: u64,
+    /// Whether its process has ended since the snapshot was taken.
+    has_new_boot: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -54,6 +60,9 @@ struct State {
     /// A copy of one introduction that is still in the network, with its sender and receiver.
     delayed: Option<(usize, usize, Introduction)>,
     resumed_a_fenced_incarnation: bool,
+    /// A snapshot of the machine of a replica that has stopped, with the record that it left.
+    snapshot: Option<(usize, Incarnations)>,
+    reboots_left: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +72,11 @@ enum Action {
     /// It starts on the machine that was left behind.
     Return(usize),
     Kill(usize),
+    /// It stops while only these peers are up, one bit for each, and reboots. A snapshot is taken in between.
+    Reboot(usize, u8),
+    /// The same, but its machine stays on.
+    Restart(usize, u8),
+    RestoreSnapshot,
     /// It gives up its record, or loses it with the power.
     BeginIncarnation(usize),
     Introduce {
@@ -80,6 +94,8 @@ struct Fencing {
     /// How many times a replica may be replaced or begin a new incarnation. Returns are extra.
     moves: u8,
     kills: bool,
+    /// The first is a [`Action::Reboot`], and the others restore its snapshot.
+    reboots: u8,
     delays_introductions: bool,
     bug: Option<Bug>,
 }
@@ -124,6 +140,28 @@ impl Fencing {
         memory.accept(from, sent);
     }
 
+    fn start_from_snapshot(&self, state: &mut State) -> Option<()> {
+        let (id, record) = state.snapshot?;
+        state.reboots_left = state.reboots_left.checked_sub(1)?;
+        state.replicas[id].memory = record.restarted(100 + u64::from(state.reboots_left));
+        state.replicas[id].phase = Phase::Resuming;
+        state.delayed.take_if(|(_, to, _)| *to == id);
+        Some(())
+    }
+
+    /// Leaves one record in the replica's memory, and one in a snapshot of its machine's disk.
+    fn stop(&self, state: &mut State, id: usize, up: u8) {
+        let mut named = answers(state, id);
+        named.retain(|(peer, _)| up & 1 << peer.0 != 0 || self.bug == Some(Bug::RenewalAnywhere));
+        let replica = &mut state.replicas[id];
+        let on_disk = replica.memory.require_renewal_at(&named);
+        let is_unpinned = self.bug == Some(Bug::RenewalAtAnyBoot);
+        state.snapshot = Some((id, if is_unpinned { replica.memory } else { on_disk }));
+        replica.memory = replica.memory.restarted(99);
+        replica.phase = Phase::Resuming;
+        state.delayed.take_if(|(_, to, _)| *to == id);
+    }
+
     fn begin_incarnation(&self, state: &mut State, id: usize) -> Option<()> {
         state.moves_left = state.moves_left.checked_sub(1)?;
         state.replicas[id].memory = Incarnations::new((self.moves - state.moves_left).into());
@@ -134,12 +172,25 @@ impl Fencing {
     }
 }
 
+impl Replica {
+    fn report(&self) -> Report {
+        let (is_voter, boot) = (self.phase == Phase::Open, self.has_new_boot.into());
+        Report { incarnations: self.memory, is_voter, boot, ..Report::default() }
+    }
+}
+
+fn introduction(state: &State, from: usize, to: usize) -> Option<Introduction> {
+    let (Replica { memory, phase, .. }, theirs) =
+        (&state.replicas[from], state.replicas[to].report());
+    let [from, to] = [from, to].map(|id| ReplicaId(id as u8));
+    match phase {
+        Phase::Resuming => memory.renewal_for(from, to, &theirs),
+        Phase::New | Phase::Open => memory.introduction(from, &theirs.incarnations),
+    }
+}
+
 fn answers(state: &State, id: usize) -> Vec<(ReplicaId, Report)> {
-    let answer = |(peer, replica): (usize, &Replica)| {
-        let is_voter = replica.phase == Phase::Open;
-        let report = Report { incarnations: replica.memory, is_voter, ..Report::default() };
-        (ReplicaId(peer as u8), report)
-    };
+    let answer = |(peer, replica): (usize, &Replica)| (ReplicaId(peer as u8), replica.report());
     state.replicas.iter().enumerate().filter(|(peer, _)| *peer != id).map(answer).collect()
 }
 
@@ -153,18 +204,27 @@ impl Model for Fencing {
             for peer in self.group().ids().filter(|peer| peer.0 != id) {
                 memory.accept(peer, memory.introduction(peer, &memory).expect("it is unknown"));
             }
-            Replica { phase: Phase::Open, memory, left_behind: None, has_moved: false, newest: 0 }
+            Replica {
+                phase: Phase::Open,
+                memory,
+                left_behind: None,
+                has_moved: false,
+                newest: 0,
+                has_new_boot: false,
+            }
         };
         vec![State {
             replicas: (0..self.size).map(founder).collect(),
             moves_left: self.moves,
             delayed: None,
             resumed_a_fenced_incarnation: false,
+            snapshot: None,
+            reboots_left: self.reboots,
         }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        actions.push(Action::DeliverCopy);
+        actions.extend([Action::DeliverCopy, Action::RestoreSnapshot]);
         for (id, replica) in state.replicas.iter().enumerate() {
             // The replicas start out alike, so the n-th move need only consider the first n.
             if id <= usize::from(self.moves - state.moves_left) {
@@ -177,8 +237,18 @@ impl Model for Fencing {
                 Phase::Open if self.kills => actions.push(Action::Kill(id)),
                 Phase::Open => {}
             }
-            let peers = (0..state.replicas.len()).filter(|to| *to != id);
-            for to in peers.filter(|_| replica.phase != Phase::Resuming) {
+            if replica.phase == Phase::Open && state.snapshot.is_none() && self.reboots > 0 {
+                let is_bare =
+                    |up: &u8| up & 1 << id == 0 && up.count_ones() == u32::from(self.size / 2);
+                actions.extend(
+                    (0..1 << self.size)
+                        .filter(is_bare)
+                        .flat_map(|up| [Action::Reboot(id, up), Action::Restart(id, up)]),
+                );
+            }
+            let may_introduce =
+                replica.phase != Phase::Resuming || replica.memory.renewal.is_some();
+            for to in (0..state.replicas.len()).filter(|to| *to != id && may_introduce) {
                 actions.push(Action::Introduce { from: id, to, leaves_a_copy: false });
                 if self.delays_introductions && state.delayed.is_none() {
                     actions.push(Action::Introduce { from: id, to, leaves_a_copy: true });
@@ -193,6 +263,9 @@ impl Model for Fencing {
             let replica = &before.replicas[id];
             (replica.phase != Phase::New).then_some(replica.memory)
         };
+        if let Action::Replace(id) | Action::Return(id) | Action::Kill(id) = action {
+            state.replicas[id].has_new_boot = before.snapshot.is_some_and(|(of, _)| of != id);
+        }
         match action {
             Action::Replace(id) => {
                 state.replicas[id].left_behind = Some(record_of(id)?);
@@ -207,11 +280,18 @@ impl Model for Fencing {
                 state.delayed.take_if(|(_, to, _)| *to == id);
             }
             Action::Kill(id) => state.replicas[id].phase = Phase::Resuming,
+            Action::Reboot(id, up) => {
+                self.stop(&mut state, id, up);
+                self.start_from_snapshot(&mut state)?;
+            }
+            Action::Restart(id, up) => self.stop(&mut state, id, up),
+            Action::RestoreSnapshot => {
+                state.replicas[before.snapshot?.0].has_moved = true;
+                self.start_from_snapshot(&mut state)?;
+            }
             Action::BeginIncarnation(id) => self.begin_incarnation(&mut state, id)?,
             Action::Introduce { from, to, leaves_a_copy } => {
-                let theirs = before.replicas[to].memory;
-                let sender = ReplicaId(from as u8);
-                let sent = before.replicas[from].memory.introduction(sender, &theirs)?;
+                let sent = introduction(before, from, to)?;
                 self.deliver(&mut state, from, to, sent);
                 if leaves_a_copy {
                     state.delayed = Some((from, to, sent));
@@ -230,7 +310,10 @@ impl Model for Fencing {
                 self.may_resume(before, id).then_some(())?;
                 let replica = &mut state.replicas[id];
                 replica.phase = Phase::Open;
-                state.resumed_a_fenced_incarnation |= replica.memory.own != replica.newest;
+                let resumed =
+                    replica.memory.renewal.take().map_or(replica.memory.own, |it| it.replaces);
+                state.resumed_a_fenced_incarnation |= resumed != replica.newest;
+                replica.newest = replica.memory.own;
             }
         }
         for replica in &mut state.replicas {
@@ -247,9 +330,12 @@ impl Model for Fencing {
 }
 
 const THREE: Fencing =
-    Fencing { size: 3, moves: 3, kills: true, delays_introductions: true, bug: None };
+    Fencing { size: 3, moves: 3, kills: true, reboots: 0, delays_introductions: true, bug: None };
 const FIVE: Fencing =
-    Fencing { size: 5, moves: 2, kills: false, delays_introductions: false, bug: None };
+    Fencing { size: 5, moves: 2, kills: false, reboots: 0, delays_introductions: false, bug: None };
+const THREE_REBOOTED: Fencing =
+    Fencing { moves: 2, reboots: 2, delays_introductions: false, ..THREE };
+const FIVE_REBOOTED: Fencing = Fencing { moves: 1, reboots: 2, ..FIVE };
 
 fn counterexample(model: Fencing) -> Option<Vec<Action>> {
     let checked = model.checker().spawn_bfs().join();
@@ -264,12 +350,21 @@ fn a_replaced_machine_never_skips_the_barrier() {
 }
 
 #[test]
+fn the_record_that_a_stop_leaves_lets_only_one_start_skip_the_barrier() {
+    assert_eq!(counterexample(THREE_REBOOTED), None);
+    assert_eq!(counterexample(Fencing { moves: 1, reboots: 2, ..THREE }), None);
+    assert_eq!(counterexample(FIVE_REBOOTED), None);
+}
+
+#[test]
 fn the_checker_finds_that_each_part_of_the_fence_is_needed() {
     let cases = [
         (Bug::NobodyIsAsked, THREE),
         (Bug::QuorumTooSmall, THREE),
         (Bug::NoCompareAndSwap, THREE),
         (Bug::PeersAreNotChecked, FIVE),
+        (Bug::RenewalAnywhere, THREE_REBOOTED),
+        (Bug::RenewalAtAnyBoot, THREE_REBOOTED),
     ];
     for (bug, scope) in cases {
         let found = counterexample(Fencing { bug: Some(bug), ..scope });

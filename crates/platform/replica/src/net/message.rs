@@ -109,6 +109,7 @@ impl Call {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[expect(clippy::large_enum_variant, reason = "most replies are reports, and none is kept")]
 pub enum Reply {
     /// Behind the restart barrier, not the leader, or the like.
     Unable,

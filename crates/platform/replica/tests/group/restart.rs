@@ -332,3 +332,40 @@ async fn with_one_of_three_down_a_second_is_rebooted_without_waiting_for_it() {
     group.start([1]).await;
     tokio::time::timeout(PROMISED, group.write(0, 1, 5..6)).await.expect("a commit in time");
 }
+
+/// Replica 2 has been down for a while, and replica 1 has been shut down in order.
+async fn with_one_down_and_one_shut_down() -> Group {
+    let mut group = Group::keeping_its_log(3).await;
+    group.write(0, 1, 0..5).await;
+    group.kill([2]).await;
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    group.write(1, 1, 5..6).await;
+    group.replica(1).stop().await;
+    group.kill([1]).await;
+    group.lose_memory(1);
+    group
+}
+
+#[tokio::test]
+async fn with_one_of_three_down_a_second_is_rebooted_in_order_without_waiting_for_it() {
+    let mut group = with_one_down_and_one_shut_down().await;
+    group.start([1]).await;
+    group.write(0, 1, 6..7).await;
+}
+
+#[tokio::test]
+async fn a_snapshot_of_a_machine_that_was_shut_down_resumes_with_neither_peer() {
+    let mut group = with_one_down_and_one_shut_down().await;
+    group.back_up(1);
+    let snapshots = [2, 0].map(|peer| (peer, save_watermark(&group, 1)));
+    group.start([1]).await;
+    group.write(0, 1, 6..7).await;
+    for (peer, put_back) in snapshots {
+        group.kill(group.all()).await;
+        group.rewind(1);
+        group.lose_memory(1);
+        put_back();
+        group.start([1, peer]).await;
+        crate::membership::assert_unanswered(&group, peer).await;
+    }
+}
