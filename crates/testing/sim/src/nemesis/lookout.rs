@@ -39,7 +39,9 @@ impl Lookout {
                 let asked = Some(record.lock().now.ms);
                 let status = match &route {
                     Some(route) => route.status(replica, WITHIN).await.ok().map(|status| {
-                        let Record { now, leases, .. } = &mut *record.lock();
+                        let Record { now, leases, violations, .. } = &mut *record.lock();
+                        let stopped = status.foreign_root.filter(|_| !scenario.settings.hub_ends());
+                        violations.extend(stopped.map(|why| format!("lost receipt: {why}")));
                         let lease = leases.entry(route.hub()).or_default();
                         lease.observe(&status, scenario.settings.lease(), now.ms);
                         (status.serving, status.leader)
