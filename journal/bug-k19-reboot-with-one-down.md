@@ -12,7 +12,7 @@ A snapshot of the stopped machine holds that record too, and could use it a seco
 The fence's model checks this, and finds the loss if any peer will do. It also broke the first version, whose record still vouched for the former machine of a peer that had been down.
 In the second, a named peer's former machine returned, had missed the renewal, and honoured a snapshot. Having a replica forget what its peers know better did not cure that, and broke the fence itself. So the copy on the disk now names the peers' processes, which can have missed nothing.
 
-Leaving the record at every stop was rejected, since each ordinary restart would then depend on one particular peer. A peer counts as down after 2 s, so that stopping a whole group leaves none.
+Only a group of three leaves the record, since the model of five was too large to finish. Leaving the record at every stop was rejected, since each ordinary restart would then depend on one particular peer. A peer counts as down after 2 s, so that stopping a whole group leaves none.
 
 **Why a crash stays.** It leaves no record, unless each commit also waits for a sync of `/var/tmp`. A snapshot of the running machine would then hold a valid record, which a renewal at the next start comes too late to spoil. One restored machine could lose receipts, where today it loses none.
 

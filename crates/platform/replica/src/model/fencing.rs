@@ -335,7 +335,6 @@ const FIVE: Fencing =
     Fencing { size: 5, moves: 2, kills: false, reboots: 0, delays_introductions: false, bug: None };
 const THREE_REBOOTED: Fencing =
     Fencing { moves: 2, reboots: 2, delays_introductions: false, ..THREE };
-const FIVE_REBOOTED: Fencing = Fencing { moves: 1, reboots: 2, ..FIVE };
 
 fn counterexample(model: Fencing) -> Option<Vec<Action>> {
     let checked = model.checker().spawn_bfs().join();
@@ -353,7 +352,6 @@ fn a_replaced_machine_never_skips_the_barrier() {
 fn the_record_that_a_stop_leaves_lets_only_one_start_skip_the_barrier() {
     assert_eq!(counterexample(THREE_REBOOTED), None);
     assert_eq!(counterexample(Fencing { moves: 1, reboots: 2, ..THREE }), None);
-    assert_eq!(counterexample(FIVE_REBOOTED), None);
 }
 
 #[test]
