@@ -16,8 +16,9 @@ What can be known is now used. `accept` writes each attempt down before it sends
 So if only the first and the third were sent, the third is paid. Before, the first got 10 if it was asked about first, and the third was called short.
 Where several attempts fitted, `accept` at first named them, but still reported an amount for the one that was asked about. That was a guess.
 
-**The fix.** Such attempts form a group, which the pair's record keeps for good. Its whole range is recovered as one step under one id, and each member is told that sum as `undivided`. `Keeper::submit` writes its attempts down by itself, and one that goes unanswered is kept for 90 days, since a hub is frozen only after a day.
+**The fix.** A live hub still knows the pair's newest step, so it is asked for that. A first form overlooked this, and an independent test found it. Attempts that are still in doubt form a group, which the pair's record keeps for good. Its whole range is recovered as one step under one id, and each member is told that sum as `undivided`. `Keeper::submit` writes its attempts down by itself, and one that goes unanswered is kept for 90 days, since a hub is frozen only after a day.
 Allowing only one undecided voucher for each pair would prevent the doubt. It was not built, because a pair could then have only one voucher on its way.
 
-Two tests demanded the true division in both histories, which no rule can give. Their successors play the same histories, and demand the sum, once: `two_lost_steps_with_no_price_are_owed_their_sum_once_and_a_later_one_its_own` and `lost_steps_that_overlap_are_owed_their_sum_and_none_of_the_next_one`.
+Tests of the true division, which now write their attempts down: `the_upper_of_two_lost_steps_with_no_price_is_owed_only_its_own_part`, `of_lost_steps_that_overlap_only_those_that_the_hub_accepted_are_owed`.
+Tests of the sum, where a later step hides it: `two_lost_steps_with_no_price_are_owed_their_sum_once_and_a_later_one_its_own`, `lost_steps_that_overlap_are_owed_their_sum_and_none_of_the_next_one`.
 Other tests: `accept_pays_the_one_overlapping_step_that_fits_and_says_when_several_do`, `an_attempt_is_displaced_only_if_nothing_can_follow_it_and_another_explains_the_total`, `groups_that_two_processes_form_never_share_a_total`.

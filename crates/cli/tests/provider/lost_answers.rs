@@ -159,16 +159,58 @@ async fn lose(keeper: &Keeper, sent: &[Submission], accepted: &[Submission]) {
     }
 }
 
+#[tokio::test]
+async fn the_upper_of_two_lost_steps_with_no_price_is_owed_only_its_own_part() {
+    let shop = Shop::start(Terms::default()).await;
+    let keeper = shop.keeper(Policy::default());
+    let mut owed = Vec::new();
+    for (payer, reaches_the_hub) in [(0, true), (1, false)] {
+        let [first, lower, upper] =
+            [100, 110, 130].map(|total| keeper.provider().attempt(shop.sign(payer, total), None));
+        assert!(matches!(keeper.submit_new(first).await, Ok(Outcome::Paid(_))));
+        lose(&keeper, &[lower, upper], &[]).await;
+        for lost in reaches_the_hub.then_some(lower).into_iter().chain([upper]) {
+            assert!(matches!(keeper.provider().submit(lost).await, Outcome::Paid(_)));
+        }
+        for lost in [upper, lower] {
+            owed.push(timeout(EVER, keeper.recover_work(&lost)).await.unwrap().unwrap().0);
+        }
+    }
+    assert_eq!(owed, [20, 10, 30, 0]);
+}
+
+#[tokio::test]
+async fn of_lost_steps_that_overlap_only_those_that_the_hub_accepted_are_owed() {
+    let shop = Shop::start(Terms::default()).await;
+    let keeper = shop.keeper(Policy::default());
+    let mut owed = Vec::new();
+    for (payer, accepted) in [(0, 0..2), (1, 2..3)] {
+        let steps = [(10, 10), (30, 20), (30, 30)].map(|(total, price)| {
+            keeper.provider().attempt(shop.sign(payer, total), Some(Amount(price)))
+        });
+        assert_eq!(keeper.objection(&steps[0]).await.unwrap(), None);
+        lose(&keeper, &steps, &[]).await;
+        for &lost in &steps[accepted] {
+            assert!(matches!(keeper.provider().submit(lost).await, Outcome::Paid(_)));
+        }
+        for lost in steps {
+            owed.push(timeout(EVER, keeper.recover_work(&lost)).await.unwrap().unwrap().0);
+        }
+    }
+    assert_eq!(owed, [10, 20, 0, 0, 0, 30]);
+}
+
 /// The two payers' pairs look alike in the root and in the store, so any division is wrong for one.
 #[tokio::test]
 async fn two_lost_steps_with_no_price_are_owed_their_sum_once_and_a_later_one_its_own() {
     let shop = Shop::start(Terms::default()).await;
     let keeper = shop.keeper(Policy::default());
     let story = async |payer, first_accepted| {
-        let [first, lower, upper, later] = [100, 110, 130, 137]
+        let [first, lower, upper, hiding, later] = [100, 110, 130, 131, 138]
             .map(|total| keeper.provider().attempt(shop.sign(payer, total), None));
         assert!(matches!(keeper.submit_new(first).await, Ok(Outcome::Paid(_))));
         lose(&keeper, &[lower, upper], &[lower, upper][first_accepted..]).await;
+        assert!(matches!(keeper.submit_new(hiding).await, Ok(Outcome::Paid(_))));
         let both = undivided(&keeper, &[upper, lower]).await;
         assert_eq!((both.sum, both.attempts.len()), (Amount(30), 2));
         lose(&keeper, &[later], &[later]).await;

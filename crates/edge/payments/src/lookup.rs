@@ -68,7 +68,8 @@ impl Lookup {
         })
     }
 
-    async fn receipted(&self, account: AccountId) -> Option<Option<Box<(Voucher, Receipt)>>> {
+    /// As [`Self::newest`], with no check of the voucher's signature.
+    pub async fn receipted(&self, account: AccountId) -> Option<Option<Box<(Voucher, Receipt)>>> {
         let route = self.client.route(account.hub).await.ok()?;
         let start = || {
             let (questions, queue) = mpsc::channel(MAX_QUERIES);

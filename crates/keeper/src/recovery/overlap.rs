@@ -47,6 +47,8 @@ impl Span {
 pub enum Verdict {
     /// The hub accepted another attempt in its place.
     Displaced,
+    /// The hub has shown that it accepted this attempt, as a step of this size.
+    Accepted(Amount),
     /// No other attempt can have any of its money.
     Alone,
     /// The hub may have accepted others, in its place or for a part of its sum. Nothing can tell.

@@ -130,6 +130,7 @@ impl Keeper {
             }
             match self.judge(submission).await? {
                 Verdict::Displaced => return Ok(Amount::ZERO),
+                Verdict::Accepted(step) => most = Some(step),
                 Verdict::Alone => most = price.or(Some(total - below)),
                 Verdict::Shared(new) => {
                     let group =
@@ -156,7 +157,7 @@ impl Keeper {
         let mut attempts = match self.store().pair_record(account).await?.group_at(total) {
             Some(group) => group.attempts.clone(),
             None => match self.judge(submission).await? {
-                Verdict::Displaced | Verdict::Alone => Vec::new(),
+                Verdict::Displaced | Verdict::Accepted(_) | Verdict::Alone => Vec::new(),
                 Verdict::Shared(group) => group.attempts,
             },
         };
@@ -195,13 +196,34 @@ impl Keeper {
     }
 
     async fn judge(&self, submission: &Submission) -> Result<Verdict, Error> {
+        let Voucher { account, total, .. } = submission.voucher;
+        let verdict = self.judge_beside(submission, None).await?;
+        let Verdict::Shared(group) = &verdict else { return Ok(verdict) };
+        // A hub that still answers knows the pair's newest step, which may be one of these.
+        let newest = self.hubs.lookup.receipted(account).await.flatten().map(|it| it.1.statement);
+        match newest.filter(|it| group.attempts.contains(&it.attempt)) {
+            None => Ok(verdict),
+            Some(it) if it.attempt == submission.attempt => {
+                Ok(Verdict::Accepted(total.saturating_sub(it.previous)))
+            }
+            Some(it) if it.previous < total => Ok(Verdict::Displaced),
+            Some(it) => self.judge_beside(submission, Some((it.previous, it.total))).await,
+        }
+    }
+
+    /// `proven` are the totals before and after a step that the store does not have.
+    async fn judge_beside(
+        &self,
+        submission: &Submission,
+        proven: Option<(Amount, Amount)>,
+    ) -> Result<Verdict, Error> {
         let (Voucher { account, total, .. }, asked) = (submission.voucher, Span::from(submission));
         // The root is read first, since every step that it holds was written down before that.
         let mut rooted = None;
         loop {
             let steps = self.store().steps_of(account).await?;
             let mut known = Vec::from_iter(steps.iter().map(|&((.., from, to), _)| (from, to)));
-            known.extend(self.store().pair_record(account).await?.closed());
+            known.extend(self.store().pair_record(account).await?.closed().chain(proven));
             let below = known.iter().map(|it| it.1).filter(|&to| to < total).max();
             let above = known.iter().filter(|it| it.1 >= total).map(|it| it.0).min();
             let below = below.unwrap_or_default();
