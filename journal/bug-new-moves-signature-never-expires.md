@@ -8,4 +8,6 @@ After a move there and back, the first signature still led wallets to the accoun
 
 A wallet cannot see the ledger, so it cannot know that a move was undone. Numbering the moves would protect only a wallet that has seen the later one, and has not restarted. So the signature now has an expiry, and can be replayed only until then.
 
+The first version changed the two actions in place, and a ledger's folder that held one no longer opened. They now have new numbers, and `the_bytes_of_a_move_without_an_expiry_never_change` pins the old.
+
 Test: "Nor does a move that has expired" in `sdk/wallet-cases.txt`, which all three wallets run.

@@ -201,12 +201,14 @@ impl Needs<'_> {
                 Some(old) => self.account(from).opening(old.owner, hub, old.signer),
                 None => self.account(from),
             },
-            Action::BeginMove { from, hub, .. } => {
+            Action::BeginMove { from, hub, .. } | Action::OldBeginMove { from, hub, .. } => {
                 let new =
                     |old: AccountInfo| Seed::Account { owner: old.owner, hub, signer: old.signer };
                 self.account(from).add([Seed::Hub(hub)]).add(book.account(from).map(new))
             }
-            Action::FinishMove { from, to, .. } => self.account(from).account(to),
+            Action::FinishMove { from, to, .. } | Action::OldFinishMove { from, to, .. } => {
+                self.account(from).account(to)
+            }
             Action::Deposit { account, .. }
             | Action::TopUp { account, .. }
             | Action::RequestWithdrawal { account, .. } => self.account(account),

@@ -33,9 +33,11 @@ pub struct SignedMove {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Successor {
     None,
-    Signed(SignedMove),
+    /// By an `OldFinishMove`.
+    Undated(AccountId, Signature),
     /// A `Redeposit` has moved its money, and does not say where.
     Unrecorded,
+    Signed(SignedMove),
 }
 
 /// A move that has begun, and is not finished.
@@ -102,6 +104,7 @@ impl AccountRecord {
     pub fn signed_move(&self) -> Option<SignedMove> {
         match self.moves.successor {
             Successor::Signed(signed) => Some(signed),
+            Successor::Undated(to, signature) => Some(SignedMove { to, expires: 0, signature }),
             _ => None,
         }
     }

@@ -105,6 +105,23 @@ pub enum Action {
     /// Replaces a provider's hot key, and bars the old one from every other provider. The sender
     /// must be its payee, and the new key must have signed [`provider_key_message`].
     ReplaceProviderKey { provider: ProviderId, new_key: Attestation },
+    /// As `BeginMove` with no `old_moves`. Ledgers' histories hold it.
+    OldBeginMove { from: AccountId, hub: HubId, withdrawals: u64 },
+    /// As `FinishMove`, with a signature that has no expiry, and that no wallet follows. Ledgers'
+    /// histories hold it.
+    OldFinishMove {
+        from: AccountId,
+        to: AccountId,
+        requests: u64,
+        withdrawn: Amount,
+        amount: Amount,
+        owner: Attestation,
+    },
+    /// As `Deposit`, but it fails if the account has been cut off, has moved or is moving.
+    TopUp { account: AccountId, amount: Amount },
+    /// Pays credit back to an account's owner, from the sender's balance, unless the named store has
+    /// refunded more than it knows of. The provider's hot key must have signed [`Repayment::message`].
+    Repay { repayment: Box<Repayment>, hot_key: Attestation },
     /// Records that `from` is moving to `hub`, and asks its own hub to release everything. The
     /// sender must be its owner, and has collected for that many earlier `withdrawals`. It says
     /// that `old_moves` of those were in truth the requests of moves without a record.
@@ -121,11 +138,6 @@ pub enum Action {
         expires: u32,
         owner: Attestation,
     },
-    /// As `Deposit`, but it fails if the account has been cut off, has moved or is moving.
-    TopUp { account: AccountId, amount: Amount },
-    /// Pays credit back to an account's owner, from the sender's balance, unless the named store has
-    /// refunded more than it knows of. The provider's hot key must have signed [`Repayment::message`].
-    Repay { repayment: Box<Repayment>, hot_key: Attestation },
 }
 
 /// What a move asks for, where a withdrawal of everything asks for [`Amount::MAX`]. No rule treats

@@ -149,6 +149,10 @@ impl Book {
                 self.begin_move(sender, from, hub, withdrawals, old_moves)
             }
             Op::FinishMove(ref arrival) => self.finish_move(sender, arrival),
+            Op::OldBeginMove { from, hub, withdrawals } => {
+                self.begin_move(sender, from, hub, withdrawals, 0)
+            }
+            Op::OldFinishMove(ref arrival) => self.finish_old_move(sender, arrival),
             Op::TopUp { account, amount } => self.top_up(sender, account, amount),
             Op::Repay { ref repayment, hot_key } => self.repay(sender, repayment, hot_key),
             Op::BuyPairs { account, pairs } => self.buy_pairs(sender, account, pairs),

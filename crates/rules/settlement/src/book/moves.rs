@@ -4,9 +4,10 @@
 //! comes back to an unfinished move knows what to deposit.
 
 use meterline_protocol::{
-    AccountId, Amount, HubId, PublicKey,
+    AccountId, Amount, HubId, PublicKey, Signature,
     ledger::{
-        ALL_FOR_A_MOVE, AccountRecord, Effect, Failure, Moves, Outcome, PendingMove, Successor,
+        ALL_FOR_A_MOVE, AccountRecord, Effect, Failure, Moves, Outcome, PendingMove, SignedMove,
+        Successor,
     },
 };
 
@@ -79,6 +80,21 @@ impl Book {
         };
         self.moves.insert(signed.to, arrived);
         Ok(Effect::Deposited { account: signed.to, amount })
+    }
+
+    #[inline(never)]
+    pub(super) fn finish_old_move(
+        &mut self,
+        sender: PublicKey,
+        arrival: &Arrival<(AccountId, Signature)>,
+    ) -> Outcome {
+        let &Arrival { from, signed: (to, signature), owner, requests, withdrawn, amount } =
+            arrival;
+        let signed = SignedMove { to, expires: 0, signature };
+        let effect = self
+            .finish_move(sender, &Arrival { from, signed, owner, requests, withdrawn, amount })?;
+        self.moves[&from].successor = Successor::Undated(to, signature);
+        Ok(effect)
     }
 
     /// A withdrawal of everything calls a pending move off. A smaller one would share its payout.

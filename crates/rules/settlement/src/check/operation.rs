@@ -10,7 +10,7 @@ use alloc::{borrow::ToOwned, boxed::Box, string::String, vec::Vec};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
     AccountId, AccountLeaf, Amount, Attestation, Certificate, Epoch, HubId, LedgerId, Proof,
-    ProviderId, PublicKey, Root,
+    ProviderId, PublicKey, Root, Signature,
     ledger::{
         Action, Admission, BadRow, Failure, MAX_VALIDATORS, PairLimit, Repayment, Replacement,
         SignedMove, StorePosition, addresses_fit, move_message, provider_key_message,
@@ -149,13 +149,12 @@ pub(crate) enum Op {
         provider: ProviderId,
         key: PublicKey,
     },
-    BeginMove {
+    OldBeginMove {
         from: AccountId,
         hub: HubId,
         withdrawals: u64,
-        old_moves: u64,
     },
-    FinishMove(Box<Arrival>),
+    OldFinishMove(Box<Arrival<(AccountId, Signature)>>),
     TopUp {
         account: AccountId,
         amount: Amount,
@@ -165,13 +164,20 @@ pub(crate) enum Op {
         repayment: Box<Repayment>,
         hot_key: PublicKey,
     },
+    BeginMove {
+        from: AccountId,
+        hub: HubId,
+        withdrawals: u64,
+        old_moves: u64,
+    },
+    FinishMove(Box<Arrival>),
 }
 
 /// The end of a move. `owner` has made the signature in `signed`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Arrival {
+pub(crate) struct Arrival<S = SignedMove> {
     pub from: AccountId,
-    pub signed: SignedMove,
+    pub signed: S,
     pub owner: PublicKey,
     pub requests: u64,
     pub withdrawn: Amount,
@@ -218,6 +224,13 @@ fn reduce(ledger: LedgerId, action: Action) -> Result<Op, Failure> {
             let (signed, owner) =
                 (SignedMove { to, expires, signature: owner.signature }, owner.key);
             arrival(ledger, Arrival { from, signed, owner, requests, withdrawn, amount })?
+        }
+        Action::OldBeginMove { from, hub, withdrawals } => {
+            Op::OldBeginMove { from, hub, withdrawals }
+        }
+        Action::OldFinishMove { from, to, requests, withdrawn, amount, owner } => {
+            let (signed, owner) = ((to, owner.signature), owner.key);
+            old_arrival(ledger, Arrival { from, signed, owner, requests, withdrawn, amount })?
         }
         Action::TopUp { account, amount } => Op::TopUp { account, amount },
         Action::Repay { repayment, ref hot_key } => attested(ledger, repayment, hot_key)?,
@@ -283,6 +296,16 @@ fn arrival(ledger: LedgerId, arrival: Arrival) -> Result<Op, Failure> {
         return Err(Failure::BadAttestation { key: owner });
     }
     Ok(Op::FinishMove(Box::new(arrival)))
+}
+
+#[inline(never)]
+fn old_arrival(ledger: LedgerId, arrival: Arrival<(AccountId, Signature)>) -> Result<Op, Failure> {
+    let Arrival { from, signed: (to, signature), owner, .. } = arrival;
+    let [without_expiry @ .., _, _, _, _] = move_message(ledger, from, to, 0);
+    if !owner.verifies(&without_expiry, &signature) {
+        return Err(Failure::BadAttestation { key: owner });
+    }
+    Ok(Op::OldFinishMove(Box::new(arrival)))
 }
 
 fn attested(ledger: LedgerId, repayment: Box<Repayment>, by: &Attestation) -> Result<Op, Failure> {

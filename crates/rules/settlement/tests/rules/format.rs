@@ -96,6 +96,34 @@ fn a_move_and_a_new_key() -> Vec<(usize, Action)> {
     actions.map(|it| (RICH, it)).into()
 }
 
+/// The same, as it was before moves had an expiry and refunds a count.
+fn an_old_move_and_a_new_key() -> Vec<(usize, Action)> {
+    let old = |action| match action {
+        Action::NameStore { .. } | Action::Repay { .. } => None,
+        Action::BeginMove { from, hub, withdrawals, .. } => {
+            Some(Action::OldBeginMove { from, hub, withdrawals })
+        }
+        Action::FinishMove { from, to, requests, withdrawn, amount, .. } => {
+            let owner =
+                Attestation::sign(&KEYS[RICH], &move_message(book().ledger(), from, to, 0)[..25]);
+            Some(Action::OldFinishMove { from, to, requests, withdrawn, amount, owner })
+        }
+        other => Some(other),
+    };
+    a_move_and_a_new_key().into_iter().filter_map(|(sender, it)| Some((sender, old(it)?))).collect()
+}
+
+#[test]
+fn the_bytes_of_a_move_without_an_expiry_never_change() {
+    assert_eq!(
+        record(vec![an_old_move_and_a_new_key()]).0,
+        [
+            "ce696283cb907472ebc12ddf0461f8ac37a9ffbef20ae5731e68c66b542dc463",
+            "c84a9e0b1914e35548331953f51fa7c38d5bf313dadd14dd7e38c988956c8f21"
+        ]
+    );
+}
+
 /// The digests of what `story` logs and saves, and the tables that had rows.
 fn record(story: Vec<Vec<(usize, Action)>>) -> ([String; 2], BTreeSet<u8>) {
     let mut chain = Chain::new(&genesis()).unwrap();
@@ -127,8 +155,8 @@ fn the_bytes_of_transactions_and_checkpoints_never_change() {
     assert_eq!(
         of_moves,
         [
-            "942bb7a9e7332b12538a77e19b0342362a5328648772c8c33e44cc9a294dadd7",
-            "e807a6c1714407e0356809270f9e7bbce0abc32d4e87a8e793fec9b068c0e320"
+            "5f7d1c0ef1fe1e0c671fe405a89d6dbe39d35b9be9d5ee3e4fd4aa82bf691050",
+            "7b590ada1b796fbd231b1b3811a142956536dc331461ee604c5a702a311140d6"
         ]
     );
     // An empty table leaves no chunk, and would not be pinned.
