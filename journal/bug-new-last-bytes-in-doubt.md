@@ -12,7 +12,8 @@ This is what is left of [the kill between a charge and its answer](bug-new-kille
 
 And a provider loses the price of a call in this one:
 
-4. The gateway's machine goes down after an answer has left, and before that fact is on the disk, which takes up to 50 ms and one sync. The payer then says falsely that it had no answer. With PostgreSQL a kill is enough. With a folder it was too, if the gateway's `/dev/shm` was lost with it. That fact is now also written, unsynced, to a file in the folder, which the kernel keeps. This leaves the moment before that write, and costs one write for each call. `test_a_payer_cannot_take_back_an_answer_that_left_just_before_its_containers_end` shows it.
+4. The gateway's machine goes down after an answer has left, and before that fact is on the disk, which takes up to 50 ms and one sync. The payer then says falsely that it had no answer. A kill is enough only within the few milliseconds before the store's next write, and only with PostgreSQL or if the gateway's `/dev/shm` is lost with it. `test_a_payer_cannot_take_back_an_answer_that_left_an_unsynced_moment_before_a_kill` holds that a kill does not depend on the sync.
+   We built a second, unsynced note in the folder for that case, and removed it: the store's own write is unsynced too, so no test could tell the two apart.
    To give no credit where the answer is stored would close the rest. But a wallet gives up after a minute, so a reboot would then charge honest payers for nothing.
 
 **No rule is right for both parties.** Take two runs. In one the answer's last bytes are lost, and in the other they arrive. Let the payer of the second run do and say just what the payer of the first does, which it can, since it knows all that the first knows. The server then has the same disk, the same memory and the same messages in both runs, so it decides both alike. If it keeps the charge, the first payer has paid for nothing. If it gives credit, the second has the answer and its money. More messages, such as an acknowledgement, only make another message the last one.

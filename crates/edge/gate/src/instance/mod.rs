@@ -1,6 +1,5 @@
 //! One process that sells for a provider: what a gateway and a facilitator have in common.
 
-mod answered;
 mod closed_hubs;
 mod identity;
 mod serve;

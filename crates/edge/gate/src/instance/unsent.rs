@@ -17,7 +17,6 @@ use meterline_payments::{Processor, Unavailable, Unconfirmed};
 use meterline_protocol::{Amount, PublicKey};
 use parking_lot::Mutex;
 
-use super::answered::Answered;
 use crate::billing::Charge;
 
 /// No slot crosses a page, so a kill cannot leave one half written.
@@ -27,7 +26,6 @@ const SLOT_BYTES: usize = 64;
 pub struct Unsent {
     /// A copy of the slots, and its name.
     file: Option<(memory::Record, String)>,
-    answered: Option<Answered>,
     slots: Mutex<Slots>,
 }
 
@@ -61,17 +59,11 @@ pub struct Delivery {
 impl Unsent {
     /// Acts on the list that the last process in `folder` left. The caller has the folder's lock.
     pub async fn recover(folder: &Path, name: String, processor: &Processor) -> Result<Self> {
-        let parent = folder.parent().expect("a store's folder is in its gateway's");
-        let notes = Answered::read(parent)
-            .into_iter()
-            .map(|(signer, call)| Some(Note { signer, call, has_left: true }));
-        report(processor, &Vec::from_iter(notes)).await?;
-        let answered = Answered::start(parent).ok();
         let file = match memory::open(folder, &name) {
             Ok(file) => file,
             Err(error) => {
                 tracing::warn!(%error, "without /dev/shm, a kill can leave unanswered calls charged");
-                return Ok(Self { answered, ..Self::default() });
+                return Ok(Self::default());
             }
         };
         let mut bytes = vec![0; file.metadata()?.len().try_into()?];
@@ -79,7 +71,7 @@ impl Unsent {
         let notes = bytes.chunks(SLOT_BYTES).map(|mut slot| Option::<Note>::deserialize(&mut slot));
         report(processor, &notes.collect::<Result<Vec<_>, _>>()?).await?;
         file.set_len(0)?;
-        Ok(Self { file: Some((file, name)), answered, ..Self::default() })
+        Ok(Self { file: Some((file, name)), ..Self::default() })
     }
 
     /// Call it before any commit that can charge the call.
@@ -157,7 +149,6 @@ impl Delivery {
         let Self { entry, charge } = self;
         let note = Note { signer: charge.signer(), call: charge.id(), has_left: true };
         entry.list.write(&mut entry.list.slots.lock(), entry.slot, Some(note));
-        entry.list.answered.iter().for_each(|it| it.add(note.signer, note.call));
         charge.confirm_then(|| drop(entry));
     }
 
