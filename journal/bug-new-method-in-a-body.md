@@ -7,6 +7,7 @@ Cost: Where another method of a path is dearer, bodies are scanned, and a compre
 Rack, Laravel and others obey `_method` in a form or in JSON, and the gateway passed bodies on unread. With `upstream_drains_bodies` set wrongly, an unread body ran as an unpaid request.
 
 To hold and parse bodies would have bounded uploads, and needed each framework's parser. But a framework reads the whole body before it routes. So the gateway scans the body as it passes, with every escape undone, and breaks it off before the piece that names a dearer method. A text that merely quotes such a form is refused too.
+At first this refusal pledged a tenth of the price. An independent test showed that an honest payer's eleventh compressed request was then charged. It is now free, and [counts as an unsold answer](bug-new-unpaid-work.md).
 
 `upstream_drains_bodies` no longer vouches for a body. A connection is shared only after a body that the gateway has seen whole, and that holds nothing like a request.
 

@@ -115,6 +115,9 @@ def test_a_body_cannot_name_a_dearer_method(fleet):
     signer = gate.signer("/cheap", {"a": 1})
     refused = gate.send("/cheap", signer.header(100), {"_method": "put"})
     assert (refused.status, settlement(refused)["amount"], len(gate.api.seen)) == (400, "0", 2)
+    for _ in range(11):
+        assert gate.send("/cheap", signer.header(100), {"a": 1}, {"content-encoding": "gzip"}).status == 400
+    assert gate.standing(signer)["standing"] == "0"
 
 
 def orders(gate, signer, target, body=None):

@@ -6,7 +6,7 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use hyper::{StatusCode, http::request::Parts};
+use hyper::{StatusCode, header::CONTENT_ENCODING, http::request::Parts};
 use meterline_orders::{Item, Work};
 use meterline_payments::Refused;
 use meterline_protocol::Amount;
@@ -125,6 +125,7 @@ impl PricedRequest {
         self.funds.running.begin();
         let (method, target) = (request.method().clone(), request.uri().clone());
         let holds_no_request = request.body().holds_no_request();
+        let is_encoded = request.headers().get(CONTENT_ENCODING).is_some_and(|it| it == "gzip");
         let payer = Some(self.funds.payer);
         let asking = gate.upstream.pass_on(request.map(http::boxed), payer, holds_no_request);
         let (mut answer, paused) = count_pauses(asking).await;
@@ -134,30 +135,19 @@ impl PricedRequest {
         }
         let cost = gate.take_cost(&method, &target, &mut answer, &self.price).await;
         match answer {
+            // The API may have worked on the head of a request that was broken off.
+            Err(Silence::Overridden) if !is_encoded => gate.unsold.note_unsold(buyer),
             Err(Silence::Unframed | Silence::UnknownUnit) => gate.unsold.note_unsold(buyer),
             Ok(_) if cost > Amount::ZERO => gate.unsold.note_sale(&buyer),
             _ => {}
         }
         let (head, body) = match answer {
             Ok(answer) => answer.into_parts(),
-            Err(Silence::Overridden) => return self.refuse_override().await,
             Err(silence) => return self.fail(silence.into(), Cause::Failed).await,
         };
         let answer = WholeAnswer { bill: self.bill(cost), ..WholeAnswer::new(head, Bytes::new()) };
         let download = self.download(body, upload);
         self.deliver(answer, cost, download, place, caller).await
-    }
-
-    /// The API may have begun on the request's head, so this refusal must not be had for nothing at will.
-    async fn refuse_override(self) -> Served {
-        let charge = Ending::new(Cause::InDoubt, self.price.amount).charge();
-        let work = Work { cost: charge.before_refund(self.price.amount), ..Work::default() };
-        match self.funds.close(&self.gate.instance, work, charge).await {
-            Ok((charged, standing)) => {
-                Served::new(Silence::Overridden.into(), charged).with_standing(standing)
-            }
-            Err(served) => served,
-        }
     }
 
     pub async fn refuse_for_room(self) -> Served {
