@@ -6,7 +6,7 @@ Found by: the end-to-end check of the promises
 
 This is what is left of [the kill between a charge and its answer](bug-new-killed-between-charge-and-answer.md) and of [the loss of power](bug-new-power-cut-before-the-answer.md), which are fixed. A payer still loses the price of one call, whose work the API has done, in these cases:
 
-1. The gateway's machine goes down during the charge's sync, and the payer does not name the call afterwards. Its client does not know how, or its SDK wallet has been restarted too, or has had [16,384 other failed calls](bug-new-unanswered-calls-forgotten.md) at that origin.
+1. The gateway's machine goes down during the charge's sync, and the payer does not name the call afterwards. Its client does not know how, or its SDK wallet has been restarted too and the call [has no name](bug-new-restarted-wallet-pays-again.md), or has had [16,384 other failed calls](bug-new-unanswered-calls-forgotten.md) at that origin.
 2. The gateway is killed between taking the charge off its list and the write to the socket, or the network loses the answer.
 3. A service behind a facilitator has [confirmed its work](bug-new-service-fails-after-its-settlement.md), and its answer is then lost.
 

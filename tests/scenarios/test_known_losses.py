@@ -26,9 +26,17 @@ ROUTE = 'route = [{ path = "/work", per_request = %d }]'
 @pytest.mark.xfail(reason="known bug: journal/bug-new-stream-outlives-its-deposit.md")
 def test_a_stream_that_its_deposit_covered_is_not_cut_short(fleet, trigger):
     """Trigger: the payer pays all that is left to another provider while the stream runs."""
+    stream_and_spend(fleet, trigger, MODEL)
+
+
+def test_a_stream_that_is_prepaid_outlives_its_deposit(fleet):
+    stream_and_spend(fleet, True, MODEL.replace("max_output", "prepay_percent = 100, max_output"))
+
+
+def stream_and_spend(fleet, trigger, model):
     fleet.launch()
     fleet.json("register --key other.key")
-    gate = Gateway(fleet).start(MODEL)
+    gate = Gateway(fleet).start(model)
     gate.api.may_answer.clear()
     wallet, text = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5), ""
     with httpx2.Client(transport=PayingTransport(wallet), timeout=90) as client, suppress(httpx2.ReadError):

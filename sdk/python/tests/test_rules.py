@@ -16,6 +16,7 @@ from meterline.payment import Reply, Send
 
 CASES = (Path(__file__).parents[2] / "wallet-cases.txt").read_text().strip().split("\n\n")[1:]
 LEDGER = b"ledger01"
+NETWORK = f"mline:{LEDGER.hex()}"
 SIGNER, FORGER = Signer(bytes([1] * 32), "2/5"), Signer(bytes(32), "2/5")
 MODEL = dict.fromkeys(["input", "cached", "written", "fee", "templateTokens"], 0)
 MODEL |= {"output": 1_000_000, "context": 10_000, "maxOutput": 1000, "prepayPercent": 10}
@@ -39,8 +40,10 @@ def signed_move(key, old, new, expires=2**32 - 1):
 class Caller:
     """One call, with the test in the place of its transport."""
 
-    def __init__(self, wallet, price, is_model=False, origin="https://api.example", stream=None, provider="7"):
-        self.offer = {"price": price, "provider": provider}
+    def __init__(
+        self, wallet, price, is_model=False, origin="https://api.example", stream=None, provider="7", ledger="ledger01"
+    ):
+        self.offer, self.paused = {"price": price, "provider": provider, "ledger": ledger}, 0
         self.is_model, self.is_stream, self.orders = is_model, bool(stream), []
         body = json.dumps({"model": "m", "max_tokens": int(price), "stream": self.is_stream}).encode()
         self.call = Call(wallet, OfferCache(), ("POST", origin, "/"), origin, body)
@@ -49,7 +52,11 @@ class Caller:
 
     def name_terms(self, **changes):
         self.offer |= changes
-        terms = {"scheme": "batch-settlement", "network": f"mline:{LEDGER.hex()}", "asset": "meterline"}
+        terms = {
+            "scheme": "batch-settlement",
+            "network": f"mline:{self.offer['ledger'].encode().hex()}",
+            "asset": "meterline",
+        }
         terms |= {"amount": self.offer["price"], "payTo": self.offer["provider"]}
         terms["extra"] = {"pricesId": "1"} if self.is_model else {}
         return self.go_on(Reply(402, {"payment-required": encode_header({"accepts": [terms]})}, PRICES))
@@ -63,6 +70,7 @@ class Caller:
             extra["moves"] = [signed_move(*it.split(":")) for it in moves.split(",") if it]
         if "receipt" in extra:
             extra["receipt"] = struct.pack("<18xQQ", *map(int, extra["receipt"].split(".."))).hex()
+        extra |= {name[5:]: json.loads(it) for name, it in extra.items() if name.startswith("json.")}
         settlement = {"success": code == "paid", "errorReason": code, "amount": amount, "extra": extra}
         headers = {"payment-response": encode_header(settlement), "content-type": "text/event-stream" * self.is_stream}
         return self.go_on(Reply(200 if code == "paid" and not due else 402, headers))
@@ -76,6 +84,7 @@ class Caller:
                     self.account = payload["voucher"]["account"]
                     self.orders.append(order := payload["order"])
                     return "declines" if step.method == "DELETE" else f"{payload['voucher']['total']}/{order['limit']}"
+                self.paused += step
         except StopIteration:
             return "done"
         except PaymentError as error:
@@ -91,14 +100,18 @@ def test_rules(case, monkeypatch):
     monkeypatch.setattr(time, "monotonic", lambda: now)
     monkeypatch.setattr(time, "time", lambda: now)
     monkeypatch.setattr(time, "time_ns", lambda: int(now * 10**9))
-    for line in case.splitlines()[1:]:
+    lines = case.splitlines()[:0:-1]
+    while lines:
+        line = lines.pop()
         command, _, expected = line.partition(" -> ")
         options = dict(word.split("=") for word in command.split() if "=" in word)
-        now, result = now + 0.001, ""
+        seconds, timed = options.pop("for", None), calls.get(command.split()[0])
+        now, result, paused = now + (0 if seconds else 0.001), "", timed and timed.paused
         match [word for word in command.split() if "=" not in word]:
             case ["wallet", budget]:
                 origins = options.pop("origins").split(",") if "origins" in options else "any"
                 settings = {"origins": origins, "exclusive": bool(options.pop("exclusive", None))}
+                settings["network"] = NETWORK if origins == "any" else None
                 if "owner" in options:
                     settings["owner"] = key_of(options.pop("owner")).public_key().public_bytes_raw().hex()
                 limits = {name: int(value) for name, value in options.items()}
@@ -106,8 +119,8 @@ def test_rules(case, monkeypatch):
             case ["known", total]:
                 (caller := Caller(wallet, "1", **options)).name_terms()
                 caller.settle("meterline_refused", total=total, standing=total)
-            case ["after", seconds]:
-                now += int(seconds)
+            case ["after", passed]:
+                now += int(passed)
             case ["spent", amount]:
                 assert wallet.spent == int(amount)
             case ["told", *payments]:
@@ -126,8 +139,8 @@ def test_rules(case, monkeypatch):
                 assert calls[name].reserve == amount, line
             case [name, "from", account]:
                 assert calls[name].account == account, line
-            case [name, "dated", seconds]:
-                assert int(calls[name].orders[-1]["call"][:12], 16) == 1000 * int(seconds)
+            case [name, "dated", date]:
+                assert int(calls[name].orders[-1]["call"][:12], 16) == 1000 * int(date)
             case [name, "needs", limit]:
                 calls[name].flow = calls[name].call.top_up(Need(FOLLOW_UP, int(limit)))
                 result = calls[name].go_on()
@@ -135,7 +148,7 @@ def test_rules(case, monkeypatch):
                 calls[name].call.check_bill(bill(charge))
             case [name, "resumes"]:
                 result = calls[name].go_on()
-            case [name, "503" | "524" as status]:
+            case [name, "404" | "503" | "524" as status]:
                 result = calls[name].go_on(Reply(int(status)))
             case [name, "lost"]:
                 result = calls[name].go_on(Reply(error=ConnectionError()))
@@ -145,11 +158,16 @@ def test_rules(case, monkeypatch):
                 result = calls[name].settle(code, **options)
             case _:
                 pytest.fail(line)
-        assert result == expected, line
+        if seconds and "/" in result:
+            now += timed.paused - paused
+            assert timed.paused < int(seconds) + 2, line
+            lines.append(line)
+            continue
+        assert result == expected and (not seconds or timed.paused >= int(seconds)), line
 
 
 def test_one_instance_with_no_store_costs_little_time_and_a_whole_outage_few_requests():
-    caller = Caller(Wallet(SIGNER, budget=1000, origins="any"), "10")
+    caller = Caller(Wallet(SIGNER, budget=1000, origins="any", network=NETWORK), "10")
     caller.name_terms()
     busy = encode_header({"success": False, "errorReason": "meterline_busy", "extra": {"outage": "store"}})
 

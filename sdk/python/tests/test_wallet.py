@@ -47,7 +47,10 @@ def test_no_replies_make_two_wallets_on_one_account_sign_beyond_their_limits(see
             return super().sign(ledger, provider, total)
 
     limits = {"budget": draw.choice([1500, 10**6]), "per_call": 400, "exclusive": seed % 2 == 0}
-    started = {Wallet(Watched(bytes([1] * 32), "2/5"), origins="any", **limits): 0 for _ in range(2)}
+    started = {
+        Wallet(Watched(bytes([1] * 32), "2/5"), origins="any", network=f"mline:{LEDGER.hex()}", **limits): 0
+        for _ in range(2)
+    }
     callers = []
     for _ in range(200):
         price = str(draw.choice([1, 100, 200, 400]))
@@ -106,6 +109,7 @@ def test_a_bad_key_file_or_account_is_explained(tmp_path, digits, mode, account,
         ({"origins": ["api.example"]}, "origins must be a list"),
         ({"origins": ["https://api.example/v1"]}, "origins must be a list"),
         ({"origins": ["https://*.example"]}, "origins must be a list"),
+        ({"origins": "any"}, "needs a network"),
         ({"network": "meterline:6c65646765723031"}, 'must be "mline:" and'),
         ({"perCall": 5}, "no option 'perCall'"),
     ],
@@ -126,7 +130,7 @@ def test_a_wallet_with_no_origins_pays_only_on_loopback():
     for origin in "http://localhost", "http://127.0.0.2:8402", "https://[::1]:8402":
         Wallet(SIGNER, budget=1).check_origin(origin)
     for origin in "https://api.example", "http://127.0.0.1.example", "http://localhost.example":
-        Wallet(SIGNER, budget=1, origins="any").check_origin(origin)
+        Wallet(SIGNER, budget=1, origins="any", network=f"mline:{LEDGER.hex()}").check_origin(origin)
         with pytest.raises(PaymentError, match="origin_not_allowed"):
             Wallet(SIGNER, budget=1).check_origin(origin)
 

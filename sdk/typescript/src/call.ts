@@ -4,6 +4,7 @@
 
 import { isDeepStrictEqual } from "node:util";
 
+import { CallName } from "./call-name.js";
 import { rpcItem, rpcRequest } from "./mcp.js";
 import {
   billsByUsage,
@@ -51,11 +52,12 @@ export class Call {
   readonly #route: string;
   readonly #url: URL;
   readonly #body: Uint8Array;
+  readonly #name?: CallName;
   #quote?: Quote;
   /** It is undefined until the route has named a price for this request. */
   #payer?: Payer;
 
-  constructor({ wallet, offers, approved }: Buyer, method: string, url: URL, body: Uint8Array) {
+  constructor({ wallet, offers, approved }: Buyer, method: string, url: URL, body: Uint8Array, idempotencyKey = "") {
     this.path = url.pathname;
     this.#wallet = wallet;
     this.#offers = offers;
@@ -63,6 +65,7 @@ export class Call {
     this.#route = `${method} ${url.origin}${url.pathname}${rpcItem(rpcRequest(body))}`;
     this.#url = url;
     this.#body = body;
+    this.#name = CallName.parse(idempotencyKey, method, url.href, body);
   }
 
   /** Makes the caller's request, and pays for it. The last response is the caller's. */
@@ -111,10 +114,10 @@ export class Call {
 
   /** Ends the call. It throws if the bill is false, and then the wallet pays this origin no more. */
   checkBill(bill: Json): void {
-    const [charged, { most }] = [whole(bill.charged) ?? 0n, this.#payer!.purchase];
+    const [charged, { most }] = [whole(bill.charged), this.#payer!.purchase];
     const fault = this.#quote
       ? faultInBill(this.#quote, bill)
-      : charged > most && `it charges ${charged} for a request that costs ${most} at most`;
+      : (charged ?? 0n) > most && `it charges ${charged} for a request that costs ${most} at most`;
     this.#payer!.end(charged);
     if (!fault) return;
     this.#wallet.block(this.#url.origin, fault);
@@ -168,7 +171,8 @@ export class Call {
     }
     const { settlement } = reply;
     if (!this.#payer || !settlement) {
-      // The route is free, or the request was refused before its payment was looked at.
+      // The route may be free. But an error page can also have replaced a charged answer.
+      if (this.#payer) this.#payer.isInDoubt = true;
       this.#offers.forget(this.#route);
       return;
     }
@@ -227,6 +231,8 @@ export class Call {
     if (this.#payer?.purchase.terms.pair !== terms.pair) {
       this.close();
       const opened = this.#wallet.open(terms, this.#url.origin, this.#payer?.purchase.used);
+      // A stream cannot be fetched again.
+      if (this.#name && !this.#asksForStream()) opened.renewId(this.#name);
       opened.noteRoute(this.#route.split(" ")[0]!, this.path);
       this.#payer = new Payer(this.#wallet, opened, this.#url.href);
     }
@@ -250,7 +256,8 @@ export class Call {
     const accepts = items(decodeHeader(reply.headers.get("payment-required")).accepts);
     const offered = accepts.map(parseTerms).find((it) => it && this.#wallet.canPay(it));
     if (!offered) {
-      throw new PaymentError("unsupported_terms", `the provider does not take ${this.#wallet.network ?? "Meterline"}`);
+      const ours = this.#wallet.network ?? this.#wallet.paidOn ?? "Meterline";
+      throw new PaymentError("unsupported_terms", `the provider does not take ${ours}`);
     }
     const offer = { terms: offered, prices: billsByUsage(offered) ? fields(parseJson(reply.body).prices) : {} };
     const terms = this.#termsOf(offer);

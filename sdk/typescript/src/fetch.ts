@@ -42,7 +42,7 @@ export async function payFor(
   const signal = init?.signal ?? (input instanceof Request ? input.signal : undefined);
   const options = { ...init, method, headers, body, signal, redirect };
 
-  const call = new Call(payer, method, url, body ?? new Uint8Array());
+  const call = new Call(payer, method, url, body ?? new Uint8Array(), headers.get("idempotency-key") ?? "");
   const sender = new Sender(payer.inner, url, () => options);
   let response: Response;
   try {

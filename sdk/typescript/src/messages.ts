@@ -122,6 +122,9 @@ export interface Settlement {
   /** What must still be paid before the gateway hands over the answer. */
   readonly due?: Json;
   readonly bill?: Json;
+  /** How long the server says that it waits for a stream's money, and that a running call may take, or 0. */
+  readonly timeToPayMs: number;
+  readonly timeToRunMs: number;
 }
 
 /** An account's move, with its owner's signature. */
@@ -133,6 +136,7 @@ export interface Move {
 }
 
 const MAX_MOVES = 4;
+const MAX_WAIT_S = 86_400n;
 
 export function parseSettlement(body: Json): Settlement | undefined {
   if (typeof body.success !== "boolean") return;
@@ -147,13 +151,15 @@ export function parseSettlement(body: Json): Settlement | undefined {
     amount: whole(body.amount),
     report: parseReport(extra, code),
     nowMs: Number(whole(extra.now) ?? 0n),
-    isOutage: Boolean(extra.outage),
+    isOutage: Boolean(text(extra.outage)),
     moves: items(extra.moves)
       .slice(0, MAX_MOVES)
       .map((it) => ({ to: text(it.to), expires: Number(whole(it.expires) ?? 0n), signature: text(it.signature) })),
     receipt: /^([0-9a-f]{2}){34,}$/.exec(text(extra.receipt))?.[0],
-    due: extra.due ? fields(extra.due) : undefined,
-    bill: extra.bill ? fields(extra.bill) : undefined,
+    due: Object.keys(fields(extra.due)).length > 0 ? fields(extra.due) : undefined,
+    bill: whole(fields(extra.bill).charged) === undefined ? undefined : fields(extra.bill),
+    timeToPayMs: 1000 * Number(min(MAX_WAIT_S, whole(extra.timeToPay) ?? 0n)),
+    timeToRunMs: 1000 * Number(min(MAX_WAIT_S, whole(extra.timeToRun) ?? 0n)),
   };
 }
 

@@ -46,6 +46,13 @@ export class Site {
   path = "/";
   /** The calls that we have given up, until it says that they have ended. */
   readonly unanswered = new Set<string>();
+  /** How many of each named call's ids have failed. */
+  readonly failures = new Map<string, number>();
+
+  noteFailure(name: string, failures: number): void {
+    if (this.failures.size >= MAX_UNANSWERED) this.failures.clear();
+    this.failures.set(name, failures + 1);
+  }
 
   /** A full list keeps its oldest, since the first calls to fail in an outage are those at stake. */
   giveUp(call: string): void {

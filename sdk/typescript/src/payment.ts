@@ -29,7 +29,7 @@ const OUTAGE_PAUSE_MS = 40;
 const TIME_TO_PAY_MS = 60_000;
 /** How proxies say that they have lost a request. Those from 520 are Cloudflare's. */
 const PROXY_ERRORS = new Set([502, 503, 504, 520, 521, 522, 523, 524, 525, 526, 527]);
-/** How long a call whose connection broke waits for work that the server says is still running. */
+/** How long a call whose connection broke waits for work that the server says is still running, beyond the time that it names. */
 const RETRY_FOR_MS = 540_000;
 /** The first pause of a call that asks whether it is its turn. */
 const POLL_MS = 10;
@@ -97,6 +97,8 @@ export class Payer {
   isClosed = false;
   /** Whether the stream has asked for more, which it does only once the last payment has reached it. */
   hasNextNeed = false;
+  /** The longest that the server has said it waits for the call's money. */
+  #timeToPayMs = 0;
   /** When each copy of its answer broke off. */
   readonly #breaks: number[] = [];
   /** The last order that may have paid, while `onPayment` has not been told of it. */
@@ -181,15 +183,15 @@ export class Payer {
       if (since >= first + TIME_TO_PAY_MS) throw new PaymentError("meterline_closed", "every copy broke off");
       yield pollPause(first);
     }
-    let runningAt = since;
-    while (performance.now() < Math.min(since + RETRY_FOR_MS, runningAt + TIME_TO_PAY_MS)) {
+    let [runningAt, latest] = [since, since + RETRY_FOR_MS];
+    while (performance.now() < Math.min(latest, runningAt + TIME_TO_PAY_MS)) {
       const reply = yield { payment: this.#header(this.purchase.sign().payload) };
       if (reply.settlement && !reply.code) return;
       const isUndecided = SEND_AGAIN.has(reply.code) || reply.code === "meterline_running" || isLost({}, reply);
       if (reply.failure?.isTimeout || !isUndecided) break;
       yield BACKOFF_MS + pollPause(since);
       // A gateway can take a minute to notice the break, and then charges for the answer that it stores.
-      if (reply.code === "meterline_running") runningAt = performance.now();
+      if (reply.code === "meterline_running") [runningAt, latest] = [performance.now(), since + timeToRun(reply)];
     }
     throw new PaymentError("meterline_closed", "the answer broke off, and the provider did not repeat it");
   }
@@ -222,7 +224,7 @@ export class Payer {
         yield* this.#waitForStreams(settlement.error, since);
       } else if (
         code === "meterline_running" &&
-        performance.now() < (runningSince ??= performance.now()) + RETRY_FOR_MS
+        performance.now() < (runningSince ??= performance.now()) + timeToRun(reply)
       ) {
         yield BACKOFF_MS + pollPause(since);
       } else if (this.#canRepeat(send, reply) || (isCancelling && mayBeCancelled(reply))) {
@@ -230,10 +232,11 @@ export class Payer {
         isCancelling ||= code === "settlement_pending";
         // The answer may be stored, and a client's own retry would be charged as a new call.
         if (this.hasBegun || isLost(send, reply) || settlement?.isOutage) {
-          deadline ||= performance.now() + TIME_TO_PAY_MS;
+          deadline ||= performance.now() + Math.max(TIME_TO_PAY_MS, this.#timeToPayMs);
         }
         if (++tries >= MAX_TRIES && performance.now() >= deadline) return this.#giveUp(send, reply);
         if (code === "meterline_expired") this.purchase.renewId();
+        else if (code === "meterline_closed" && !isCancelling) this.purchase.renewId(this.purchase.name);
         else if (outages) yield OUTAGE_PAUSE_MS * 2 ** Math.min(outages - 1, MAX_TRIES);
         else if (code !== "meterline_replay" || tries > 1) yield BACKOFF_MS * Math.min(tries, MAX_TRIES);
       } else {
@@ -259,6 +262,7 @@ export class Payer {
     }
     if (settlement) {
       this.purchase.hear(order, settlement);
+      this.#timeToPayMs = Math.max(this.#timeToPayMs, settlement.timeToPayMs);
       this.hasBegun ||= !code || code === "meterline_running";
       this.isInDoubt &&= Boolean(code);
       this.mayBeRecorded ||= code === "meterline_busy";
@@ -329,7 +333,9 @@ export class Payer {
 
   #canRepeat(send: Send, reply: Reply): boolean {
     // The old id may have been served and forgotten, whatever our own clock says.
-    if (reply.code === "meterline_expired") return !this.hasBegun && !this.isInDoubt;
+    if (reply.code === "meterline_expired" || (reply.code === "meterline_closed" && this.purchase.name)) {
+      return !this.hasBegun && !this.isInDoubt;
+    }
     if (reply.failure && !send.method) return this.isInDoubt && !reply.failure.isTimeout;
     return isLost(send, reply) || SEND_AGAIN.has(reply.code);
   }
@@ -385,6 +391,10 @@ function pollPause(since: number): number {
 function isLost(send: Send, reply: Reply): boolean {
   const isProxyError = send.method ? reply.status >= 400 : PROXY_ERRORS.has(reply.status);
   return Boolean(reply.failure) || (isProxyError && !reply.settlement);
+}
+
+function timeToRun(reply: Reply): number {
+  return RETRY_FOR_MS + (reply.settlement?.timeToRunMs ?? 0);
 }
 
 function mayBeCancelled(reply: Reply): boolean {

@@ -2,6 +2,7 @@
 //
 // This is "Choosing the total" in docs/x402.md, and sdk/wallet-cases.txt has examples. It does no I/O.
 
+import type { CallName } from "./call-name.js";
 import { BALANCE_SEQ } from "./inquiry.js";
 import {
   billsByUsage,
@@ -37,6 +38,8 @@ export interface Limits {
   readonly perCall: bigint;
   readonly exclusive: boolean;
   spent: bigint;
+  /** The first network on which a payment was taken. */
+  paidOn?: string;
   /** The streams that have a limit and have not ended, at all providers. */
   readonly streams: Set<Purchase>;
   /** By network and id. */
@@ -78,6 +81,8 @@ export interface Order {
 export class Purchase {
   terms: Terms;
   id = "";
+  name?: CallName;
+  #failures = 0;
   /** The highest cost that the call can have. */
   most: bigint;
   /** The most that its orders let it be charged. */
@@ -165,8 +170,11 @@ export class Purchase {
     [this.#site.method, this.#site.path] = [method, path];
   }
 
-  renewId(): void {
-    this.id = newCallId(Date.now() + this.#site.skewMs);
+  renewId(name?: CallName): void {
+    [this.name, this.#failures] = [name, (name && this.#site.failures.get(name.digest)) ?? 0];
+    this.id = name?.id(this.#failures) ?? newCallId(Date.now() + this.#site.skewMs);
+    this.#seq = Math.max(this.#seq, name?.seq() ?? 0);
+    this.#site.unanswered.delete(this.id);
   }
 
   /** The most that it can have used of its ceiling. */
@@ -266,8 +274,11 @@ export class Purchase {
   }
 
   /** Takes in the reply to an order. It adopts a higher total only under the wallet's own signature. */
-  hear(order: Order, { report, bill, error, nowMs }: Settlement): void {
+  hear(order: Order, { report, bill, error, nowMs, amount }: Settlement): void {
     if (nowMs) this.#site.skewMs = nowMs - Date.now();
+    if (this.name && (error?.code === "meterline_closed" || amount === 0n)) {
+      this.#site.noteFailure(this.name.digest, this.#failures);
+    }
     if (!report) return;
     const [pair, standing, { ledger, provider }] = [this.#pair, this.#standing, this.terms];
     const { total, signature } = report;
@@ -275,6 +286,7 @@ export class Purchase {
       // The first that a wallet hears may be of its own earlier run.
       const hasHistory = [...pair.standings.values()].some((it) => it.version);
       if (total > pair.allowed && hasHistory) pair.sharedFor = SHARED_FOR_CALLS;
+      this.#limits.paidOn ??= this.terms.network;
       pair.settled = total;
       pair.allowed = max(total, pair.allowed);
     }

@@ -5,7 +5,7 @@
 import type { Call } from "./call.js";
 import { fields, type Json, type Need, parseJson, parseNeed, PaymentError, text } from "./messages.js";
 
-const MAX_EVENT_LENGTH = 16 << 20;
+const MAX_EVENT_BYTES = 16 << 20;
 /** The `type` of the event that completes a stream. Chat streams end with `[DONE]` instead. */
 const LAST_EVENTS = ["message_stop", "response.completed", "response.incomplete"];
 
@@ -19,6 +19,7 @@ export class StreamReader {
   #isBilled = false;
   #isComplete = false;
   #unfinished = "";
+  #unfinishedBytes = 0;
 
   constructor(private readonly call: Pick<Call, "checkBill" | "declined" | "noteNeed" | "noteUnanswered" | "path">) {}
 
@@ -33,8 +34,11 @@ export class StreamReader {
       start = endOfEvent.lastIndex;
     }
     this.#unfinished = buffer.slice(start);
-    if (this.#unfinished.length > MAX_EVENT_LENGTH) {
-      throw new PaymentError("bad_response", `an event is longer than ${MAX_EVENT_LENGTH} characters`);
+    this.#unfinishedBytes = start
+      ? Buffer.byteLength(this.#unfinished)
+      : this.#unfinishedBytes + Buffer.byteLength(chunk);
+    if (this.#unfinishedBytes > MAX_EVENT_BYTES) {
+      throw new PaymentError("bad_response", `an event is longer than ${MAX_EVENT_BYTES} bytes`);
     }
   }
 

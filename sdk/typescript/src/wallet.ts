@@ -33,7 +33,7 @@ export interface WalletOptions {
   perCall?: bigint | number;
   /** Such as ["https://api.example.com"], or "any". It pays at no other origin, and by default only on loopback. */
   origins?: Iterable<string>;
-  /** Such as "mline:6c65646765723031". With this, it signs for no other ledger. */
+  /** Such as "mline:6c65646765723031". It signs for no other ledger, or by default keeps to the first that it pays on. */
   network?: string;
   /** The public key of the account's owner, if not the wallet's own. It follows only moves that this key signed. */
   owner?: string;
@@ -56,6 +56,7 @@ export class Wallet implements Limits {
   perCall: bigint;
   /** The most that this wallet can have cost so far. A refused voucher counts: it stays spendable. */
   spent = 0n;
+  paidOn?: string;
   readonly streams = new Set<Purchase>();
   readonly providers = new Map<string, Provider>();
   readonly origins?: ReadonlySet<string>;
@@ -79,6 +80,9 @@ export class Wallet implements Limits {
     this.origins = origins == null || this.#paysAnywhere ? undefined : new Set(Array.from(origins, canonicalOrigin));
     if (network != null && !isNetwork(network)) {
       throw new RangeError(`network must be "${NETWORK_PREFIX}" and the 16 hex digits of a ledger, not "${network}"`);
+    }
+    if (this.#paysAnywhere && network == null) {
+      throw new RangeError('origins: "any" needs a network, or any site could choose the ledger that pays it');
     }
     this.network = network;
     this.exclusive = exclusive === true;
@@ -111,7 +115,7 @@ export class Wallet implements Limits {
   }
 
   canPay(terms: Terms): boolean {
-    return (this.network ?? terms.network) === terms.network;
+    return (this.network ?? this.paidOn ?? terms.network) === terms.network;
   }
 
   /** Throws if the wallet will not pay at this origin. */
@@ -134,7 +138,10 @@ export class Wallet implements Limits {
   /** Begins a call, or throws if the wallet will not pay on those terms or at that origin. */
   open(terms: Terms, origin: string, used = 0n): Purchase {
     if (!this.canPay(terms)) {
-      throw new PaymentError("unsupported_terms", `the provider is on ${terms.network}, not ${this.network}`);
+      throw new PaymentError(
+        "unsupported_terms",
+        `the provider is on ${terms.network}, not ${this.network ?? this.paidOn}`,
+      );
     }
     this.checkOrigin(origin);
     return new Purchase(this, this.#signer, terms, origin, used);

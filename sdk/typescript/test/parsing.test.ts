@@ -88,3 +88,9 @@ test("a price is never rounded or converted", async () => {
     await assert.rejects(new ServerScheme().parsePrice(price), /write a price like/);
   }
 });
+
+test("an event's length is counted in bytes", () => {
+  const reader = new StreamReader({ path: "/", checkBill() {}, noteNeed() {}, noteUnanswered() {} });
+  assert.deepEqual([...reader.feed("é".repeat(8 << 20))], []);
+  assert.throws(() => [...reader.feed("é")], /longer than/);
+});

@@ -51,6 +51,7 @@ class Caller {
   flow: Flow<unknown>;
   reserve: unknown;
   account: unknown;
+  paused = 0;
 
   constructor(
     wallet: Wallet,
@@ -65,8 +66,12 @@ class Caller {
   }
 
   nameTerms(changes: Options = {}) {
-    const { price: amount, provider: payTo = "7" } = Object.assign(this.options, changes);
-    const terms = { scheme: "batch-settlement", network: `mline:${LEDGER.toString("hex")}`, asset: "meterline" };
+    const { price: amount, provider: payTo = "7", ledger = "ledger01" } = Object.assign(this.options, changes);
+    const terms = {
+      scheme: "batch-settlement",
+      network: `mline:${Buffer.from(ledger).toString("hex")}`,
+      asset: "meterline",
+    };
     const accepts = [{ ...terms, amount, payTo, extra: this.isModel ? { pricesId: "1" } : {} }];
     return this.goOn(new Reply(402, new Headers({ "payment-required": encodeHeader({ accepts }) }), PRICES));
   }
@@ -82,7 +87,10 @@ class Caller {
         rest.movedTo &&
         (rest.signed ?? `1:${text(this.account)}:${rest.movedTo}`).split(",").filter(Boolean).map(signedMove),
     };
-    const extra = { standing: "0", ...rest, total, voucher, ended, ...notes };
+    const raw = Object.entries(rest).flatMap(([name, it]) =>
+      name.startsWith("json.") ? [[name.slice(5), JSON.parse(it!)]] : [],
+    );
+    const extra = { standing: "0", ...rest, total, voucher, ended, ...notes, ...Object.fromEntries(raw) };
     const settlement = encodeHeader({ success: code === "paid", errorReason: code, amount, extra });
     const headers = { "payment-response": settlement, "content-type": this.options.stream ? "text/event-stream" : "" };
     return this.goOn(new Reply(code === "paid" && !due ? 200 : 402, new Headers(headers)));
@@ -93,7 +101,10 @@ class Caller {
       for (let pauses = 0; pauses < 10; pauses++) {
         const step = await this.flow.next(reply);
         if (step.done) return "done";
-        if (typeof step.value === "number") continue;
+        if (typeof step.value === "number") {
+          this.paused += step.value;
+          continue;
+        }
         const payload = fields(decodeHeader(step.value.payment!).payload);
         const [voucher, order] = [fields(payload.voucher), fields(payload.order)];
         this.orders.push(order);
@@ -115,15 +126,16 @@ for (const rules of CASES.trim().split("\n\n").slice(1)) {
     const idOf = (name: string) => calls.get(name)!.orders.at(-1)!.call;
     let [wallet, total, now] = [new Wallet(SIGNER, { budget: 0 }), "0", 0];
     context.mock.method(performance, "now", () => now);
-    context.mock.method(Date, "now", () => now);
-    for (const line of lines) {
+    context.mock.method(Date, "now", () => Math.floor(now));
+    for (let line; (line = lines.shift());) {
       const [command, expected] = line.split(" -> ");
       const words = command!.split(" ");
       const options: Options = Object.fromEntries(words.filter((it) => it.includes("=")).map((it) => it.split("=")));
       const [name = "", verb = "", ...rest] = words.filter((it) => !it.includes("="));
       const caller = calls.get(name)!;
       let result;
-      now++;
+      const paused = caller?.paused;
+      if (!options.for) now++;
       if (name === "wallet") {
         const [perProvider, perCall] = [options.per_provider, options.per_call].map((it) =>
           it ? BigInt(it) : undefined,
@@ -134,6 +146,7 @@ for (const rules of CASES.trim().split("\n\n").slice(1)) {
           perProvider,
           perCall,
           ...settings,
+          network: options.origins ? undefined : `mline:${LEDGER.toString("hex")}`,
           owner: options.owner && publicKeyOf(options.owner),
           onPayment: (it) => told.push(it),
         });
@@ -166,6 +179,13 @@ for (const rules of CASES.trim().split("\n\n").slice(1)) {
         total = options.total ??= total;
         result = await caller.settle(verb, options, Array.from(options.ended ?? "", idOf));
       }
+      if (options.for && result?.includes("/")) {
+        now += caller.paused - paused;
+        assert(caller.paused < 1000 * Number(options.for) + 2000, line);
+        lines.unshift(line);
+        continue;
+      }
+      assert(!options.for || caller.paused >= 1000 * Number(options.for), line);
       assert.equal(result, expected, `${line}, but got ${result}`);
     }
   });

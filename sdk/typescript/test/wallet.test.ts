@@ -63,6 +63,7 @@ test("a limit that would not hold is refused", () => {
     [{ origins: ["api.example"] }, /origins must be a list/],
     [{ origins: ["https://api.example/v1"] }, /origins must be a list/],
     [{ origins: ["https://*.example"] }, /origins must be a list/],
+    [{ origins: "any" }, /needs a network/],
     [{ network: "meterline:6c65646765723031" }, /must be "mline:" and/],
     [{ per_call: 5 }, /no option "per_call"/],
   ] as const) {
@@ -78,7 +79,8 @@ test("unanswered calls take turns, and a full list keeps its oldest", () => {
 });
 
 test("a wallet with no origins pays only on loopback", () => {
-  const wallet = (origins?: string) => new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 1, origins });
+  const wallet = (origins?: string) =>
+    new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 1, origins, network: `mline:${"0".repeat(16)}` });
   for (const origin of ["http://localhost", "http://127.0.0.2:8402", "https://[::1]:8402"])
     wallet().checkOrigin(origin);
   for (const origin of ["https://api.example", "http://127.0.0.1.example", "http://localhost.example"]) {

@@ -255,6 +255,12 @@ pub struct Standing {
     /// What this instance cannot reach. A failover or another instance may soon serve the call.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub outage: Option<String>,
+    /// For how many seconds a stream waits for each payment.
+    #[serde(rename = "timeToPay", skip_serializing_if = "Option::is_none")]
+    pub time_to_pay: Option<u64>,
+    /// For how many seconds a running call's API may be silent.
+    #[serde(rename = "timeToRun", skip_serializing_if = "Option::is_none")]
+    pub time_to_run: Option<u64>,
     /// Those of the order's unanswered calls that have ended.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ended: Vec<CallId>,

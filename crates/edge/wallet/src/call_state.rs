@@ -38,6 +38,8 @@ pub struct CallState {
     /// Whether the stream has asked for more, which it does only once the last payment has reached it.
     pub has_next_need: bool,
     pub has_ended: bool,
+    /// The longest that the server has said it waits for the call's money.
+    pub time_to_pay: Duration,
     /// Whether its answer is still arriving. A break can make it free, so its spender's hold stays.
     pub is_arriving: bool,
     /// What its spender will be counted as charged, and whether that is known.

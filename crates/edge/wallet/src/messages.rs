@@ -1,6 +1,6 @@
 //! What a provider says, in the form that the rules need. None of it is trusted.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use borsh::BorshDeserialize;
 use hyper::header::HeaderValue;
@@ -16,6 +16,9 @@ use meterline_protocol::{
 use serde_json::{Map, Value, json};
 
 use crate::{Lost, PairId, Units, units, wallet::Payee};
+
+/// The longest that a server's word keeps a call waiting.
+const MAX_WAIT_S: u64 = 86_400;
 
 /// Why a call failed. `code` is an `errorReason` of the binding, or one of `docs/agents.md`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -135,6 +138,9 @@ pub(crate) struct Settlement {
     pub paid: Option<Units>,
     pub due: Option<x402::Need>,
     pub bill: Option<Bill>,
+    /// How long the server says that it waits for a stream's money, and that a running call may take, or 0.
+    pub time_to_pay: Duration,
+    pub time_to_run: Duration,
 }
 
 impl Settlement {
@@ -144,6 +150,7 @@ impl Settlement {
         let code = error_reason.unwrap_or_default();
         let lacks_funds = !success && matches!(&*code, "meterline_short" | "insufficient_funds");
         let number = |text: Option<Text<Amount>>| text.map(|it| units(it.0));
+        let wait = |it: Option<u64>| Duration::from_secs(MAX_WAIT_S.min(it.unwrap_or(0)));
         let standing = extra.standing.filter(|it| it.0.unsigned_abs() < 1 << 80);
         Some(Self {
             error: (!success).then(|| refusal(code, error_message)),
@@ -164,6 +171,8 @@ impl Settlement {
             paid: extra.receipt.as_deref().and_then(amount_of_receipt),
             due: extra.due,
             bill: extra.bill,
+            time_to_pay: wait(extra.time_to_pay),
+            time_to_run: wait(extra.time_to_run),
         })
     }
 
@@ -177,7 +186,12 @@ fn without_malformed_fields(header: &HeaderValue) -> Option<x402::Settlement> {
     let read = |fields: Value| serde_json::from_value::<x402::Settlement>(fields).ok();
     let mut fields: Map<String, Value> = x402::from_header(header).ok()?;
     if let Some(Value::Object(extra)) = fields.get_mut("extra") {
+        let is_due = extra.get("due").and_then(Value::as_object).is_some_and(|it| !it.is_empty());
         extra.retain(|name, it| read(json!({"success": true, "extra": {name: it}})).is_some());
+        // Nor may a request for more money pass for the answer.
+        if is_due {
+            extra.entry("due").or_insert(json!({"url": "", "amount": "0", "limit": "0"}));
+        }
     }
     fields.retain(|name, it| read(json!({"success": true, name: it})).is_some());
     read(fields.into())

@@ -27,7 +27,8 @@ const BACKOFF: Duration = Duration::from_millis(250);
 const OUTAGE_PAUSE: Duration = Duration::from_millis(40);
 /// How long a gateway waits for a call's money by default, and so how long a call tries or waits.
 const TIME_TO_PAY: Duration = Duration::from_secs(60);
-/// How long a call whose connection broke waits for work that the server says is still running.
+/// How long a call whose connection broke waits for work that the server says is still running, beyond
+/// the time that the server names.
 const RETRY_FOR: Duration = Duration::from_secs(540);
 /// The first pause of a call that asks whether it is its turn.
 const POLL: Duration = Duration::from_millis(10);
@@ -165,7 +166,7 @@ impl Payer {
             via.pause(self.poll_pause(first_at)).await;
         }
         let mut running_at = since;
-        let latest = since + RETRY_FOR;
+        let mut latest = since + RETRY_FOR;
         while self.now() < latest.min(running_at + TIME_TO_PAY) {
             let reply = Reply::new(via.send(Target::Call, Some(self.sign(true).0)).await);
             self.purchase().note_closing(&reply);
@@ -180,7 +181,7 @@ impl Payer {
             via.pause(BACKOFF + self.poll_pause(since)).await;
             // A gateway can take a minute to notice the break, and then charges for the answer that it stores.
             if reply.code() == Some("meterline_running") {
-                running_at = self.now();
+                (running_at, latest) = (self.now(), since + time_to_run(&reply));
             }
         }
         None
@@ -232,7 +233,7 @@ impl Payer {
             } else if let (Some(error), Some("meterline_queued")) = (error, code) {
                 self.wait_for_streams(via, error, since).await?;
             } else if code == Some("meterline_running")
-                && self.now() < *running_since.get_or_insert(self.now()) + RETRY_FOR
+                && self.now() < *running_since.get_or_insert(self.now()) + time_to_run(&reply)
             {
                 via.pause(BACKOFF + self.poll_pause(since)).await;
             } else if self.can_repeat(target, &reply) || (is_cancelling && reply.may_be_cancelled())
@@ -243,7 +244,8 @@ impl Payer {
                 let has_begun = self.purchase().has_begun;
                 if has_begun || reply.is_lost(target) || outages > 0 {
                     // The answer may be stored, and a client's own retry would be charged as a new call.
-                    deadline.get_or_insert(self.now() + TIME_TO_PAY);
+                    deadline
+                        .get_or_insert(self.now() + TIME_TO_PAY.max(self.purchase().time_to_pay));
                 }
                 if tries >= MAX_TRIES && deadline.is_none_or(|it| self.now() >= it) {
                     return self.give_up(target, reply);
@@ -433,4 +435,8 @@ impl Payer {
     fn poll_pause(&self, since: Duration) -> Duration {
         MAX_POLL.min(POLL + (self.now() - since) / 10)
     }
+}
+
+fn time_to_run<B>(reply: &Reply<B>) -> Duration {
+    RETRY_FOR + reply.settlement.as_ref().map_or(Duration::ZERO, |it| it.time_to_run)
 }

@@ -11,6 +11,7 @@ use serde_json::Value;
 
 use crate::{Call, Need, PaymentError, Transport};
 
+const MAX_EVENT_BYTES: usize = 16 << 20;
 /// The `type` of the event that completes a stream. Chat streams end with `[DONE]` instead.
 const LAST_EVENTS: [&str; 3] = ["message_stop", "response.completed", "response.incomplete"];
 
@@ -33,7 +34,7 @@ impl StreamReader {
     /// Adds a chunk. All earlier events must have been taken.
     pub fn push(&mut self, chunk: &[u8]) -> Result<(), PaymentError> {
         let too_long = |_| PaymentError::new("bad_response", "an event of the stream is too long");
-        self.events.push(chunk).map_err(too_long)
+        self.events.push_within(chunk, MAX_EVENT_BYTES).map_err(too_long)
     }
 
     /// Adds the caller's events to `out`. Those before an error are paid for, and are added too.

@@ -99,6 +99,7 @@ impl Environment for World {
 struct Traffic {
     sent: Vec<(Target, Payload)>,
     reply: Option<Reply>,
+    paused: Duration,
 }
 
 #[derive(Clone, Default)]
@@ -113,7 +114,8 @@ impl Transport for Wire {
         poll_fn(|_| self.0.lock().reply.take().map_or(Poll::Pending, Poll::Ready)).await
     }
 
-    async fn pause(&self, _: Duration) {
+    async fn pause(&self, duration: Duration) {
+        self.0.lock().paused += duration;
         let mut next = Poll::Pending;
         poll_fn(|_| std::mem::replace(&mut next, Poll::Ready(()))).await
     }
@@ -135,7 +137,9 @@ impl Caller {
         self.price = options.get("price").map_or(self.price, |it| parse(it));
         self.provider = options.get("provider").map_or(self.provider, |it| parse(it));
         let prices_id = self.is_model.then(|| "1".into());
-        let terms = Requirements::new(LEDGER, self.provider, self.price, prices_id);
+        let ledger =
+            options.get("ledger").map_or(LEDGER, |it| LedgerId(it.as_bytes().try_into().unwrap()));
+        let terms = Requirements::new(ledger, self.provider, self.price, prices_id);
         let model = json!({
             "input": "0", "cached": "0", "written": "0", "output": "1000000", "fee": "0",
             "templateTokens": 0, "context": 10_000, "maxOutput": 1000, "prepayPercent": 10,
@@ -180,6 +184,9 @@ impl Caller {
         extra["bill"] = json!(options.get("charged").map(|it| bill(it)));
         extra["receipt"] = json!(receipt.map(hex::encode));
         (extra["ended"], extra["due"]) = (json!(ended), json!(due));
+        for (name, text) in options {
+            name.strip_prefix("json.").inspect(|name| extra[name] = parse(text));
+        }
         let settlement = json!({
             "success": code == "paid", "errorReason": code, "amount": options.get("amount"), "extra": extra,
         });
@@ -334,6 +341,22 @@ impl<'a> Case<'a> {
         }
     }
 
+    /// Runs a line until its call sends no more orders, while the clock follows its pauses.
+    fn repeat(&mut self, words: &[&'a str], options: Words<'a>) -> String {
+        let (wire, seconds) = (self.calls[words[0]].wire.clone(), parse::<u64>(options["for"]));
+        loop {
+            let before = wire.0.lock().paused;
+            let next = self.step(words, options.clone());
+            let paused = wire.0.lock().paused;
+            self.world.0.lock().now += paused - before;
+            assert!(paused.as_secs() < seconds + 2);
+            if !next.contains('/') {
+                assert!(paused.as_secs() >= seconds);
+                return next;
+            }
+        }
+    }
+
     /// Runs a line that has a `->`, and returns what the call does next.
     fn step(&mut self, words: &[&'a str], mut options: Words<'a>) -> String {
         match *words {
@@ -357,7 +380,7 @@ impl<'a> Case<'a> {
                 self.caller(name).go_on(None)
             }
             [name, "resumes"] => self.caller(name).go_on(None),
-            [name, status @ ("503" | "524")] => {
+            [name, status @ ("404" | "503" | "524")] => {
                 self.caller(name).go_on(Some(response(parse(status), &[], String::new())))
             }
             [name, "lost"] => self.caller(name).go_on(Some(Err(Lost::Broken("lost".into())))),
@@ -379,11 +402,15 @@ fn run(file: &str) {
         let mut case = Case { total: "0", ..Case::default() };
         for line in lines.lines().inspect(|line| println!("{line}")).skip(1) {
             let (command, expected) = line.split_once(" -> ").unwrap_or((line, ""));
-            let options = command.split(' ').filter_map(|word| word.split_once('=')).collect();
+            let options: Words =
+                command.split(' ').filter_map(|word| word.split_once('=')).collect();
             let words = Vec::from_iter(command.split(' ').filter(|word| !word.contains('=')));
             case.world.0.lock().now += Duration::from_millis(1);
             match expected {
                 "" => case.state(&words, options),
+                _ if options.contains_key("for") => {
+                    assert_eq!(case.repeat(&words, options), expected, "{line}")
+                }
                 _ => assert_eq!(case.step(&words, options), expected, "{line}"),
             }
         }

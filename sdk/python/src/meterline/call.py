@@ -8,6 +8,7 @@ import time
 import weakref
 from urllib.parse import urlsplit
 
+from .call_name import CallName
 from .messages import Json, Need, PaymentError, Terms, decode_header, fields, items, parse_json, whole
 from .offers import Offer, OfferCache, Route
 from .payment import MAX_TRIES, TIME_TO_PAY_S, Flow, Payer, Reply, Send
@@ -33,6 +34,7 @@ class Call:
         used: int = 0,
         patience_s: float = TIME_TO_PAY_S,
         timeout_s: float = math.inf,
+        idempotency_key: str = "",
     ) -> None:
         #: Its later payments go to this path too, so they pass any proxy that has passed the call.
         self.path = urlsplit(url).path or "/"
@@ -50,6 +52,7 @@ class Call:
         self._origin = route[1]
         self._url = url
         self._body = body
+        self._name = CallName.parse(idempotency_key, route[0], url, body)
         self._approved = approved
         self._used_before = used
         self._patience_s = patience_s
@@ -109,11 +112,11 @@ class Call:
     def check_bill(self, bill: Json) -> None:
         """Ends the call. It raises if the bill is false, and then the wallet pays this origin no more."""
         assert self._payer
-        charged, most = whole(bill.get("charged")) or 0, self._payer.purchase.most
+        charged, most = whole(bill.get("charged")), self._payer.purchase.most
         if self._quote:
             fault = self._quote.fault_in(bill)
         else:
-            fault = f"it charges {charged} for a request that costs {most} at most" if charged > most else None
+            fault = f"it charges {charged} for a request that costs {most} at most" if (charged or 0) > most else None
         self._payer.end(charged)
         if fault:
             self._wallet.block(self._origin, fault)
@@ -165,7 +168,9 @@ class Call:
                 self._payer.purchase.note_due()
                 reply = yield from self.top_up(Need.parse(reply.settlement.due, self.path))
         if not (self._payer and (settlement := reply.settlement)):
-            # The route is free, or the request was refused before its payment was looked at.
+            # The route may be free. But an error page can also have replaced a charged answer.
+            if self._payer:
+                self._payer.is_in_doubt = True
             self._offers.forget(self._route)
             return
         if settlement.error:
@@ -218,6 +223,9 @@ class Call:
         if not self._payer or self._payer.purchase.terms.pair != terms.pair:
             self.close()
             purchase = self._wallet.open(terms, self._origin, self.used)
+            # A stream cannot be fetched again.
+            if self._name and parse_json(self._body).get("stream") is not True:
+                purchase.renew_id(self._name)
             purchase.note_route(self._route[0], self.path)
             self._payer = Payer(self._wallet, purchase, self._url, self._patience_s, self._timeout_s)
         payer, purchase = self._payer, self._payer.purchase
@@ -233,7 +241,8 @@ class Call:
         accepts = items(decode_header(reply.headers.get("payment-required")).get("accepts"))
         offered = next((it for it in map(Terms.parse, accepts) if it and self._wallet.can_pay(it)), None)
         if not offered:
-            raise PaymentError("unsupported_terms", f"the provider does not take {self._wallet.network or 'Meterline'}")
+            ours = self._wallet.network or self._wallet.paid_on or "Meterline"
+            raise PaymentError("unsupported_terms", f"the provider does not take {ours}")
         offer = Offer(offered, fields(parse_json(reply.body).get("prices")) if offered.bills_by_usage else {})
         if not (terms := self._terms_of(offer)):
             fault = "differ from those that were approved" if self._approved else "give no price for this request"

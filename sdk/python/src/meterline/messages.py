@@ -16,6 +16,7 @@ DECIMALS = 6
 Json = dict[str, Any]
 
 _MAX_MOVES = 4
+_MAX_WAIT_S = 86_400
 #: The binding's own codes. A middleware that loses its facilitator gives its own error in their place, or none.
 _OUR_CODES = re.compile(
     "meterline_[a-z_]+|settlement_pending|insufficient_funds|invalid_(payload|payment_requirements|x402_version)"
@@ -146,8 +147,11 @@ class Settlement:
     receipt: str | None
     #: What must still be paid before the gateway hands over the answer. It is empty if nothing is due.
     due: Json
-    #: Empty if there is no bill.
+    #: Empty if there is no bill that names a charge.
     bill: Json
+    #: How long the server says that it waits for a stream's money, and that a running call may take, or 0.
+    time_to_pay_s: int
+    time_to_run_s: int
 
     @property
     def paid(self) -> int:
@@ -164,6 +168,7 @@ class Settlement:
         if not isinstance(body.get("success"), bool):
             return None
         extra = fields(body.get("extra"))
+        bill = fields(extra.get("bill"))
         code, receipt = text(body.get("errorReason")), text(extra.get("receipt"))
         message = text(body.get("errorMessage")) or "no reason given"
         if not _OUR_CODES.fullmatch(code):
@@ -173,14 +178,16 @@ class Settlement:
             amount=whole(body.get("amount")),
             report=Report.parse(extra, code),
             now_ms=whole(extra.get("now")) or 0,
-            is_outage=bool(extra.get("outage")),
+            is_outage=bool(text(extra.get("outage"))),
             moves=[
                 (text(it.get("to")), whole(it.get("expires")) or 0, text(it.get("signature")))
                 for it in items(extra.get("moves"))[:_MAX_MOVES]
             ],
             receipt=receipt if re.fullmatch("([0-9a-f]{2}){34,}", receipt) else None,
             due=fields(extra.get("due")),
-            bill=fields(extra.get("bill")),
+            bill=bill if whole(bill.get("charged")) is not None else {},
+            time_to_pay_s=min(_MAX_WAIT_S, whole(extra.get("timeToPay")) or 0),
+            time_to_run_s=min(_MAX_WAIT_S, whole(extra.get("timeToRun")) or 0),
         )
 
 

@@ -56,6 +56,13 @@ class Site:
     path: str = "/"
     #: The calls that we have given up, until it says that they have ended. This is an ordered set.
     unanswered: dict[str, None] = field(default_factory=dict)
+    #: How many of each named call's ids have failed.
+    failures: dict[str, int] = field(default_factory=dict)
+
+    def note_failure(self, name: str, failures: int) -> None:
+        if len(self.failures) >= MAX_UNANSWERED:
+            self.failures.clear()
+        self.failures[name] = failures + 1
 
     def copy(self) -> "Site":
         return replace(self, unanswered=self.unanswered.copy())

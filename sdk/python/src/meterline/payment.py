@@ -26,7 +26,8 @@ OUTAGE_PAUSE_S = 0.04
 TIME_TO_PAY_S = 60.0
 #: How proxies say that they have lost a request. Those from 520 are Cloudflare's.
 PROXY_ERRORS = (502, 503, 504, *range(520, 528))
-#: How long a call whose connection broke waits for work that the server says is still running.
+#: How long a call whose connection broke waits for work that the server says is still running, beyond the time that
+#: the server names.
 RETRY_FOR_S = 540
 #: The first pause of a call that asks whether it is its turn.
 POLL_S = 0.01
@@ -103,6 +104,8 @@ class Payer:
         self._url = url
         self._patience_s = patience_s
         self._timeout_s = timeout_s
+        #: The longest that the server has said it waits for the call's money.
+        self._time_to_pay_s = 0
         #: When each copy of its answer broke off.
         self._breaks: list[float] = []
         #: The last order that may have paid, while `on_payment` has not been told of it.
@@ -172,12 +175,13 @@ class Payer:
     def fetch_again(self) -> Flow[None]:
         """Asks for the stored answer of a call that has ended. The last response has it, unless this raises."""
         since = running_at = time.monotonic()
+        latest = since + RETRY_FOR_S
         self._breaks.append(since)
         if len(self._breaks) >= MAX_TRIES:
             if since >= self._breaks[0] + self._patience_s:
                 raise PaymentError("meterline_closed", "every copy of the answer broke off")
             yield _poll_pause(self._breaks[0])
-        while time.monotonic() < min(since + RETRY_FOR_S, running_at + TIME_TO_PAY_S):
+        while time.monotonic() < min(latest, running_at + TIME_TO_PAY_S):
             reply = yield Send(payment=self._header(self.purchase.sign().payload))
             if reply.settlement and not reply.code:
                 return
@@ -186,7 +190,8 @@ class Payer:
                 break
             yield BACKOFF_S + _poll_pause(since)
             # A gateway can take a minute to notice the break, and then charges for the answer that it stores.
-            running_at = time.monotonic() if reply.code == "meterline_running" else running_at
+            if reply.code == "meterline_running":
+                running_at, latest = time.monotonic(), since + _time_to_run_s(reply)
         raise PaymentError("meterline_closed", "the answer broke off, and the provider did not repeat it")
 
     def pay(self, send: Send) -> Flow[Reply]:
@@ -214,7 +219,7 @@ class Payer:
                 shorts += 1
             elif settlement and settlement.error and code == "meterline_queued":
                 yield from self._wait_for_streams(settlement.error, since)
-            elif code == "meterline_running" and time.monotonic() < running_since + RETRY_FOR_S:
+            elif code == "meterline_running" and time.monotonic() < running_since + _time_to_run_s(reply):
                 if time.monotonic() > running_since + self._timeout_s:
                     raise AnswerTimeout(f"the call is still running after {self._timeout_s} s, and may be charged")
                 yield BACKOFF_S + _poll_pause(since)
@@ -226,10 +231,13 @@ class Payer:
                     # The answer may be stored, and a client's own retry would be charged as a new call.
                     lost_at = lost_at or time.monotonic()
                 patience_s = TIME_TO_PAY_S if self.has_begun or self.is_in_doubt else self._patience_s
+                patience_s = max(patience_s, self._time_to_pay_s)
                 if tries >= MAX_TRIES and not (lost_at and time.monotonic() < lost_at + patience_s):
                     return self._give_up(send, reply)
                 if code == "meterline_expired":
                     self.purchase.renew_id()
+                elif code == "meterline_closed" and not is_cancelling:
+                    self.purchase.renew_id(self.purchase.name)
                 elif outages:
                     yield OUTAGE_PAUSE_S * 2 ** min(outages - 1, MAX_TRIES)
                 elif code != "meterline_replay" or tries > 1:
@@ -253,6 +261,7 @@ class Payer:
             self._untold = self._untold if code == "meterline_busy" else earlier
         if settlement:
             self.purchase.hear(order, settlement)
+            self._time_to_pay_s = max(self._time_to_pay_s, settlement.time_to_pay_s)
             self.has_begun |= code in (None, "meterline_running")
             self.is_in_doubt &= bool(code)
             self.may_be_recorded |= code == "meterline_busy"
@@ -316,7 +325,7 @@ class Payer:
             yield _poll_pause(since)
 
     def _can_repeat(self, send: Send, reply: Reply) -> bool:
-        if reply.code == "meterline_expired":
+        if reply.code == "meterline_expired" or (reply.code == "meterline_closed" and self.purchase.name):
             # The old id may have been served and forgotten, whatever our own clock says.
             return not (self.has_begun or self.is_in_doubt)
         if reply.error and not send.method:
@@ -361,6 +370,10 @@ class Payer:
 
 def _poll_pause(since: float) -> float:
     return min(MAX_POLL_S, POLL_S + (time.monotonic() - since) / 10)
+
+
+def _time_to_run_s(reply: Reply) -> int:
+    return RETRY_FOR_S + (reply.settlement.time_to_run_s if reply.settlement else 0)
 
 
 def _may_be_cancelled(reply: Reply) -> bool:

@@ -10,6 +10,7 @@ from bisect import insort
 from dataclasses import dataclass, field
 from typing import Literal
 
+from .call_name import CallName
 from .inquiry import BALANCE_SEQ
 from .messages import Json, PaymentError, Report, Settlement, Terms
 from .pair import Pair, Site, Spending, Standing
@@ -37,6 +38,8 @@ class Limits:
     exclusive: bool
     #: The most that the wallet can have cost so far. A refused voucher counts: it stays spendable.
     spent: int = 0
+    #: The first network on which a payment was taken.
+    paid_on: str | None = None
     #: The streams that have a limit and have not ended, at all providers.
     streams: set["Purchase"] = field(default_factory=set, repr=False)
     #: By network and id.
@@ -151,8 +154,12 @@ class Purchase:
         with self._limits.lock:
             self._site.method, self._site.path = method, path
 
-    def renew_id(self) -> None:
-        self.id = new_call_id(unix_ms() + self._site.skew_ms)
+    def renew_id(self, name: CallName | None = None) -> None:
+        with self._limits.lock:
+            self.name, self._failures = name, self._site.failures.get(name.digest, 0) if name else 0
+            self.id = name.id(self._failures) if name else new_call_id(unix_ms() + self._site.skew_ms)
+            self._seq = max(self._seq, name.seq() if name else 0)
+            self._site.unanswered.pop(self.id, None)
 
     @property
     def used(self) -> int:
@@ -249,6 +256,9 @@ class Purchase:
         """Takes in the reply to an order. It adopts a higher total only under the wallet's own signature."""
         if settlement.now_ms:
             self._site.skew_ms = settlement.now_ms - unix_ms()
+        is_closed = settlement.error and settlement.error.code == "meterline_closed"
+        if self.name and (is_closed or settlement.amount == 0):
+            self._site.note_failure(self.name.digest, self._failures)
         if not (report := settlement.report):
             return
         with self._limits.lock:
@@ -258,6 +268,7 @@ class Purchase:
                 # The first that a wallet hears may be of its own earlier run.
                 if report.total > pair.allowed and any(it.version for it in pair.standings.values()):
                     pair.shared_for = SHARED_FOR_CALLS
+                self._limits.paid_on = self._limits.paid_on or terms.network
                 pair.settled, pair.allowed = report.total, max(report.total, pair.allowed)
             # A fixed price has no bill, and may be in the standing. Only a base that is too low corrects itself.
             may_be_charged = standing.base is None and not settlement.error and not terms.bills_by_usage

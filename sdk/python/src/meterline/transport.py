@@ -82,7 +82,8 @@ class TransportBase:
         timeout_s = request.extensions.get("timeout", {}).get("read") or math.inf
         patience_s = min(TIME_TO_PAY_S, timeout_s)
         url, used = str(request.url), sum(signed_before(request))
-        return Call(self._wallet, self._offers, route, url, request.content, approved, used, patience_s, timeout_s)
+        key = request.headers.get("idempotency-key", "")
+        return Call(self._wallet, self._offers, route, url, request.content, approved, used, patience_s, timeout_s, key)
 
     def _end(self, request: httpx2.Request, call: Call, response: httpx2.Response) -> None:
         # No redirect follows a success. If the caller then sends the same request again, that is a new call.

@@ -50,7 +50,7 @@ class WalletOptions(TypedDict):
     per_call: NotRequired[int | None]
     #: Such as ["https://api.example.com"], or "any". It pays at no other origin, and by default only on loopback.
     origins: NotRequired[Iterable[str] | None]
-    #: Such as "mline:6c65646765723031". With this, it signs for no other ledger.
+    #: Such as "mline:6c65646765723031". It signs for no other ledger, or by default keeps to the first that it pays on.
     network: NotRequired[str | None]
     #: The public key of the account's owner, if not the wallet's own. It follows only moves that this key signed.
     owner: NotRequired[str | None]
@@ -82,6 +82,8 @@ class Wallet(Limits):
             raise ValueError(
                 f'network must be "{NETWORK_PREFIX}" and the 16 hex digits of a ledger, not {self.network!r}'
             )
+        if self._pays_anywhere and self.network is None:
+            raise ValueError('origins="any" needs a network, or any site could choose the ledger that pays it')
         self.approve = options.get("approve")
         self.on_payment = options.get("on_payment")
         self._signer = signer if (owner := options.get("owner")) is None else signer.owned_by(owner)
@@ -117,7 +119,7 @@ class Wallet(Limits):
         return await asyncio.to_thread(self.close, http)
 
     def can_pay(self, terms: Terms) -> bool:
-        return self.network in (None, terms.network)
+        return (self.network or self.paid_on) in (None, terms.network)
 
     def check_origin(self, origin: str) -> None:
         """Raises if the wallet will not pay at this origin."""
@@ -134,7 +136,9 @@ class Wallet(Limits):
     def open(self, terms: Terms, origin: str, used: int = 0) -> Purchase:
         """Begins a call, or raises if the wallet will not pay on those terms or at that origin."""
         if not self.can_pay(terms):
-            raise PaymentError("unsupported_terms", f"the provider is on {terms.network}, not {self.network}")
+            raise PaymentError(
+                "unsupported_terms", f"the provider is on {terms.network}, not {self.network or self.paid_on}"
+            )
         self.check_origin(origin)
         with self.lock:
             dropped = [self.dropped.pop() for _ in range(len(self.dropped))]

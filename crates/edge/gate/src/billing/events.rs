@@ -25,11 +25,16 @@ pub struct EventTooLong;
 
 impl Splitter {
     /// Adds bytes. The caller must take all complete events before it adds more.
-    pub fn push(&mut self, mut bytes: &[u8]) -> Result<(), EventTooLong> {
+    pub fn push(&mut self, bytes: &[u8]) -> Result<(), EventTooLong> {
+        self.push_within(bytes, MAX_EVENT_BYTES)
+    }
+
+    /// The same, with another bound on an event.
+    pub fn push_within(&mut self, mut bytes: &[u8], most: usize) -> Result<(), EventTooLong> {
         self.buffer.drain(..self.start);
         self.searched -= self.start;
         self.start = 0;
-        if self.buffer.len() > MAX_EVENT_BYTES {
+        if self.buffer.len() > most {
             return Err(EventTooLong);
         }
         while !bytes.is_empty() {

@@ -128,7 +128,10 @@ impl Gate {
             Ok(Taken::Closed(closed)) => Failure::Closed(closed.charge),
             Err(failure) => failure,
         };
-        let settlement = self.instance.refusal(Some(&report), &failure);
+        let mut settlement = self.instance.refusal(Some(&report), &failure);
+        if matches!(failure, Failure::Running) {
+            settlement.extra.time_to_run = Some(self.config.upstream_timeout_s.get().into());
+        }
         with_header(error_response(&failure), &settlement, Some(&report))
     }
 
@@ -243,6 +246,7 @@ impl Gate {
                 let mut settlement = settlement::success(self.instance.ledger(), &report, amount);
                 settlement.extra.bill = bill.map(|bill| Bill { credit: report.credit(), ..bill });
                 settlement.extra.due = due;
+                settlement.extra.time_to_pay = Some(self.config.payment_timeout().as_secs());
                 settlement
             }
             Err(failure) => self.instance.refusal(Some(&report), &failure),

@@ -83,6 +83,7 @@ impl<'a> Purchase<'a> {
             may_be_recorded: false,
             has_next_need: false,
             has_ended: false,
+            time_to_pay: Default::default(),
             is_arriving: false,
             spenders_charge: None,
             is_free: false,

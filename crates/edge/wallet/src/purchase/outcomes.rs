@@ -68,6 +68,7 @@ impl Purchase<'_> {
         let Some(settlement) = &reply.settlement else { return };
         self.hear(order, settlement, author);
         self.earlier_hold = self.earlier_hold.filter(|_| code.is_some());
+        self.time_to_pay = self.time_to_pay.max(settlement.time_to_pay);
         self.has_begun |= matches!(code, None | Some("meterline_running"));
         self.is_in_doubt &= code.is_some();
         self.may_be_recorded |= is_busy;

@@ -1,0 +1,40 @@
+"""Calls that an idempotency key names."""
+
+import time
+import uuid
+
+import httpx2
+import pytest
+
+from meterline import PayingTransport, Signer, Wallet
+from meterline.messages import decode_header, encode_header
+
+TERMS = {
+    "scheme": "batch-settlement",
+    "network": f"mline:{'0' * 16}",
+    "asset": "meterline",
+    "amount": "5",
+    "payTo": "0",
+}
+PAID, FREE = {"success": True, "amount": "5"}, {"success": True, "amount": "0"}
+CLOSED, EXPIRED = ({"success": False, "errorReason": f"meterline_{it}"} for it in ("closed", "expired"))
+
+
+@pytest.mark.parametrize(
+    "replies, ids",
+    [([PAID, PAID], [0, 0]), ([FREE, PAID], [0, 1]), ([CLOSED, PAID, PAID], [0, 1, 1]), ([EXPIRED, PAID], [0, 1])],
+)
+def test_a_name_keeps_its_id_until_that_has_failed(replies, ids):
+    calls, name = [], str(uuid.UUID(f"{time.time_ns() // 10**6:012x}70008000{0:012x}"))
+
+    def answer(request):
+        if not (payment := request.headers.get("payment-signature")):
+            return httpx2.Response(402, headers={"payment-required": encode_header({"accepts": [TERMS]})})
+        calls.append(decode_header(payment)["payload"]["order"]["call"])
+        return httpx2.Response(200, headers={"payment-response": encode_header(replies[len(calls) - 1])})
+
+    transport = PayingTransport(Wallet(Signer(bytes(32), "0/0"), budget=5), httpx2.MockTransport(answer))
+    with httpx2.Client(transport=transport) as client:
+        for _ in range(sum(it["success"] for it in replies)):
+            assert client.get("http://localhost", headers={"idempotency-key": name}).is_success
+    assert list(map(calls.index, calls)) == ids
