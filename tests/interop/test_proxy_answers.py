@@ -206,12 +206,13 @@ def test_a_retry_after_a_kill_of_the_proxy_is_the_same_call(proxy, site):
 
     def answer(request, order):
         calls.append(order["call"])
-        proxy.kill() if len(calls) == 1 else request.reply(b"work", payment_response=PAID)
+        proxy.processes[0].child.kill() if len(calls) == 1 else request.reply(b"work", payment_response=PAID)
 
     sell(site, answer)
     proxy.start()
     with pytest.raises(httpx.TransportError):
         proxy.get("/paid", **{"idempotency-key": "1"})
+    proxy.kill()
     proxy.start()
     assert (proxy.get("/paid", **{"idempotency-key": "1"}).text, len(set(calls))) == ("work", 1)
 
