@@ -16,6 +16,8 @@ The hard part is to tell a retry from a new request with the same bytes.
 | Any request with the same bytes | `set 1` is cut off, `set 2` is answered, and a new `set 1` would be swallowed. |
 | **The same bytes, unless the key has had an answer that does not commute with the call** | Chosen. The key then cannot tell it from a first try that failed and a second that ran. |
 
+An independent test broke the first version. A client's count of its retries does not say which call it retries, so it now counts only for a model. An idempotency key crossed users, so the other headers count beside it. A retried write left an older read's answer in use, an answer at earlier prices passed for a false bill, and a call that SIGTERM cut off could not be retried.
+
 An answer must never be given twice, so a call's end is written before its last bytes leave. To sync that would double the syncs. The hash has the boot id instead, so that after a loss of power only an idempotency key makes a retry.
 A kill between that write and the socket is [the last bytes](bug-new-last-bytes-in-doubt.md) again, and an idempotency key closes it.
 

@@ -3,6 +3,7 @@
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
+import httpx
 import pytest
 
 from meterline import new_call_id
@@ -28,21 +29,32 @@ def test_a_handlers_error_leaves_its_price_as_credit(world, account, tag, kind):
 
 @pytest.mark.parametrize("kind", SERVICES)
 def test_a_payer_takes_back_the_call_that_its_service_died_in_and_no_other(world, account, tag, kind):
-    service = world.spawn(f"doomed-{kind}", *SERVICES[kind], world.facilitators[0], world.upstream, reserve_port(), "1")
+    service = world.spawn(f"doomed-{kind}", *SERVICES[kind], world.facilitators[0], world.upstream, reserve_port(), "4")
     origin, terms = world.servers[kind][0], world.terms(f"{service.url}/work")
-    served, lost = new_call_id(), new_call_id()
+    served, slow, lost = (new_call_id() for _ in range(3))
 
     def buy(call, total, query):
         return world.get(f"{service.url}/work?{query}", encode(world.payment(account, origin, terms, total, call=call)))
 
-    def disown():
-        inquiry = world.payment(account, origin, world.terms(f"{origin}/work"), 0, 0, unanswered=[served, lost])
+    def disown(*calls):
+        inquiry = world.payment(account, origin, world.terms(f"{origin}/work"), 0, 0, unanswered=calls)
         extra = decode(world.get(f"{origin}/work", encode(inquiry)).headers["payment-response"])["extra"]
         return len(extra.get("ended", [])), int(extra["credit"])
 
-    assert buy(served, 2 * PRICE, f"tag={tag}served").text == "work"
+    assert buy(served, 3 * PRICE, f"tag={tag}served").text == "work"
     with ThreadPoolExecutor() as threads:
-        threads.submit(buy, lost, 0, f"tag={tag}&together=2")
+        threads.submit(buy, slow, 0, f"tag={tag}&together=2")
         until(lambda: world.work(tag)["calls"], "the work")
-        service.kill()
-    until(lambda: disown() == (2, PRICE), "the credit of one call")
+        until(lambda: disown(slow) == (1, PRICE), "the confirmation of work that is still running")
+        world.http.get(f"{world.upstream}/release?tag={tag}")
+    with pytest.raises(httpx.TransportError):
+        buy(lost, 0, "dies=1")
+    until(lambda: disown(served, slow, lost) == (3, PRICE), "the credit of one call")
+
+
+@pytest.mark.parametrize("kind", SERVICES)
+def test_a_payment_that_no_confirmation_could_name_buys_nothing(world, account, tag, kind):
+    url = f"{(origin := world.servers[kind][0])}/work?tag={tag}"
+    payment = world.payment(account, origin, world.terms(url), total=PRICE)
+    payment["payload"]["order"]["limit"] = f"{PRICE:0400}"
+    assert (world.get(url, encode(payment)).status_code, world.work(tag)["calls"]) == (402, 0)

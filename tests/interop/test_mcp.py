@@ -8,7 +8,6 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -16,7 +15,7 @@ import httpx2
 import pytest
 
 from market import Market
-from meterline import PayingTransport, PaymentError, Wallet, async_paying_client, paying_client
+from meterline import PayingTransport, Wallet, async_paying_client, paying_client
 from processes import PATIENCE_S, reserve_port, until
 from proxies import API_KEY, Proxy
 from receipts import decode
@@ -264,7 +263,7 @@ def test_the_example_runs(market: Market) -> None:
 
 
 @pytest.mark.parametrize("fail", ["throw", "result"])
-def test_a_tool_that_fails_behind_a_facilitator_leaves_its_price_as_credit(
+def test_a_tool_that_fails_behind_a_facilitator_is_charged_as_at_a_gateway(
     market: Market, endpoints: dict[str, str], payer: Account, tag: str, fail: str
 ) -> None:
     wallet = Wallet.from_key_file(payer.key, account=payer.id, budget=CHEAP)
@@ -274,13 +273,8 @@ def test_a_tool_that_fails_behind_a_facilitator_leaves_its_price_as_credit(
             http.headers["accept"] = "application/json, text/event-stream"
             return await http.post(f"{endpoints['x402']}/json", json=call("cheap", tag=tag, fail=fail))
 
-    def credit() -> int | None:
-        with suppress(PaymentError):
-            return wallet.balance(endpoints["json"]).credit
-        return None
-
-    assert asyncio.run(ask()).json()["result"]["isError"]
-    until(lambda: credit() == CHEAP, "the credit")
+    result = asyncio.run(ask()).json()["result"]
+    assert (result["isError"], result["_meta"]["x402/payment-response"]["amount"]) == (True, str(CHEAP))
 
 
 @pytest.mark.parametrize("client", ["python", "typescript-2"])

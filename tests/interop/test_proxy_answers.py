@@ -112,7 +112,7 @@ def test_a_redirect_takes_no_key_from_a_client_that_keeps_authorization(proxy, s
 
     def answer(request):
         keys.append(request.headers.get("authorization"))
-        request.reply({}, 307 if len(keys) == 1 else 200, location=elsewhere)
+        request.reply({}, 307 if len(keys) == 1 else 200, location=elsewhere, uri=elsewhere)
 
     site.answer = answer
     proxy.start()
@@ -215,6 +215,31 @@ def test_a_retry_after_a_kill_of_the_proxy_is_the_same_call(proxy, site):
     proxy.kill()
     proxy.start()
     assert (proxy.get("/paid", **{"idempotency-key": "1"}).text, len(set(calls))) == ("work", 1)
+
+
+def test_an_idempotency_key_gives_no_user_anothers_answer(proxy, site):
+    sell(site, lambda request, order: request.reply(order["call"].encode(), payment_response=PAID))
+    proxy.start()
+    first, other, again = (proxy.get("/paid", **{"idempotency-key": "1", "cookie": it}).text for it in "aba")
+    assert first == again != other
+
+
+def test_a_call_that_outlasts_a_stop_can_be_retried(proxy, site):
+    calls = []
+
+    def answer(request, order):
+        calls.append(order["call"])
+        if len(calls) > 1:
+            return request.reply(b"work", payment_response=PAID)
+        proxy.processes[0].child.terminate()
+        request.rfile.read()
+
+    sell(site, answer)
+    first = proxy.start()
+    pytest.raises(httpx.TransportError, proxy.get, "/paid")
+    first.child.wait(PATIENCE_S)
+    proxy.start()
+    assert (proxy.get("/paid").text, len(set(calls))) == ("work", 1)
 
 
 def test_a_folder_keeps_to_the_first_ledger_that_took_a_payment(proxy, site):

@@ -7,6 +7,7 @@ import httpx
 import httpx2
 import pytest
 from fastapi import FastAPI, Response
+from fastapi.responses import StreamingResponse
 from fastapi.testclient import TestClient
 from x402 import x402ResourceServer
 from x402.http import FacilitatorConfig, HTTPFacilitatorClient, PaymentOption, RouteConfig
@@ -52,6 +53,16 @@ def stream_and_spend(fleet, trigger, model):
 
 def test_a_call_that_fails_behind_a_facilitator_is_not_charged(fleet, trigger):
     """Trigger: the handler answers 500, behind the official middleware."""
+    buy_from_service(fleet, trigger, Response(status_code=500 if trigger else 200))
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-middleware-hides-a-failure.md")
+def test_a_call_whose_body_fails_behind_a_facilitator_is_not_charged(fleet, trigger):
+    """Trigger: the body's generator raises."""
+    buy_from_service(fleet, trigger, StreamingResponse(map(bytes.fromhex, ["no" if trigger else "00"])))
+
+
+def buy_from_service(fleet, trigger, response):
     fleet.launch()
     facilitator = Facilitator(fleet)
     terms = facilitator.terms
@@ -61,16 +72,16 @@ def test_a_call_that_fails_behind_a_facilitator_is_not_charged(fleet, trigger):
     server = x402ResourceServer(plugin.Facilitator(HTTPFacilitatorClient(config)))
     price = PaymentOption(scheme=terms["scheme"], network=terms["network"], pay_to="0", price="$0.00025")
     app = FastAPI()
-    app.get("/work")(lambda: Response(status_code=500 if trigger else 200))
+    app.get("/work")(lambda: response)
     app.add_middleware(
         PaymentMiddlewareASGI,
         routes={"/work": RouteConfig(accepts=price)},
         server=server.register(plugin.ANY_LEDGER, plugin.ServerScheme()),
     )
-    with TestClient(app, base_url=ORIGIN) as client:
+    with TestClient(app, base_url=ORIGIN, raise_server_exceptions=False) as client:
         [offer] = decode_header(client.get("/work").headers["payment-required"])["accepts"]
         answer = client.get("/work", headers={"payment-signature": Signer(fleet, offer, ORIGIN).header(PRICE)})
-        require(answer.status_code == (500 if trigger else 200), answer.text)
+        require(answer.status_code == response.status_code, answer.text)
         assert within(5, lambda: facilitator.books() == (PRICE, 0 if trigger else PRICE)), facilitator.books()
 
 

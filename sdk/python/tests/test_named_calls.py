@@ -17,12 +17,19 @@ TERMS = {
     "payTo": "0",
 }
 PAID, FREE = {"success": True, "amount": "5"}, {"success": True, "amount": "0"}
+AT_AN_OLD_PRICE = {"success": True, "extra": {"bill": {"charged": "9"}}}
 CLOSED, EXPIRED = ({"success": False, "errorReason": f"meterline_{it}"} for it in ("closed", "expired"))
 
 
 @pytest.mark.parametrize(
     "replies, ids",
-    [([PAID, PAID], [0, 0]), ([FREE, PAID], [0, 1]), ([CLOSED, PAID, PAID], [0, 1, 1]), ([EXPIRED, PAID], [0, 1])],
+    [
+        ([PAID, PAID], [0, 0]),
+        ([AT_AN_OLD_PRICE], [0]),
+        ([FREE, PAID], [0, 1]),
+        ([CLOSED, PAID, PAID], [0, 1, 1]),
+        ([EXPIRED, PAID], [0, 1]),
+    ],
 )
 def test_a_name_keeps_its_id_until_that_has_failed(replies, ids):
     calls, name = [], str(uuid.UUID(f"{time.time_ns() // 10**6:012x}70008000{0:012x}"))

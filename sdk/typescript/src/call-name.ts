@@ -9,7 +9,7 @@ const SEQS_PER_MS = 16;
 
 export class CallName {
   private constructor(
-    private readonly unixMs: number,
+    readonly unixMs: number,
     readonly digest: string,
   ) {}
 

@@ -119,9 +119,15 @@ export class Call {
       ? faultInBill(this.#quote, bill)
       : (charged ?? 0n) > most && `it charges ${charged} for a request that costs ${most} at most`;
     this.#payer!.end(charged);
-    if (!fault) return;
+    if (!fault || (charged !== undefined && charged <= this.#wallet.perCall && this.#mayHaveRunBefore())) return;
     this.#wallet.block(this.#url.origin, fault);
     throw new PaymentError("false_bill", `${this.#url.origin} sent a false bill: ${fault}`);
+  }
+
+  /** Whether the call may be from before the wallet knew the present prices. */
+  #mayHaveRunBefore(): boolean {
+    const [{ purchase, mayBeRecorded }, readAtMs = Infinity] = [this.#payer!, this.#offers.get(this.#route)?.readAtMs];
+    return !mayBeRecorded && purchase.name !== undefined && purchase.name.unixMs <= readAtMs;
   }
 
   noteNeed(): void {
@@ -259,7 +265,11 @@ export class Call {
       const ours = this.#wallet.network ?? this.#wallet.paidOn ?? "Meterline";
       throw new PaymentError("unsupported_terms", `the provider does not take ${ours}`);
     }
-    const offer = { terms: offered, prices: billsByUsage(offered) ? fields(parseJson(reply.body).prices) : {} };
+    const offer = {
+      readAtMs: Date.now(),
+      terms: offered,
+      prices: billsByUsage(offered) ? fields(parseJson(reply.body).prices) : {},
+    };
     const terms = this.#termsOf(offer);
     if (!terms) {
       const fault = this.#approved ? "differ from those that were approved" : "give no price for this request";

@@ -20,6 +20,8 @@ const MAX_WAITING = 1024;
 const RETRY_MS = 500;
 /** How long an answer waits for the facilitator to hear how its work went. The telling then goes on without it. */
 const REPORT_WAIT_MS = 1000;
+/** The most time that a facilitator gives a handler. */
+const MAX_WORK_S = 86_400;
 /** These refuse every copy of a request. After any other refusal, a copy that a proxy made may yet be charged. */
 const FINAL = /^(invalid_.*|meterline_(no_binding|bad_binding|bad_signature|wrong_origin|inquiry|cancelled))$/;
 /** The facilitator's store is down. */
@@ -35,7 +37,10 @@ export class Facilitator implements FacilitatorClient {
   /** The confirmations and cancellations that the facilitator has not answered yet, oldest first. */
   readonly #waiting: Report[] = [];
   /** The settlements whose handlers are running. A middleware names one by the same payload object each time. */
-  readonly #working = new WeakMap<PaymentPayload, [PaymentRequirements, SettleResponse]>();
+  readonly #working = new WeakMap<
+    PaymentPayload,
+    { keyed: PaymentRequirements; answer: SettleResponse; timer?: NodeJS.Timeout }
+  >();
 
   constructor(client: FacilitatorClient) {
     this.#client = client;
@@ -54,15 +59,29 @@ export class Facilitator implements FacilitatorClient {
   async settle(payload: PaymentPayload, requirements: PaymentRequirements) {
     if (!isOurs(requirements)) return this.#client.settle(payload, requirements);
     const [work, { cancel, paymentFlow }] = [this.#working.get(payload), fields(requirements.extra)];
-    if (work && (cancel || paymentFlow === "escrow")) return this.#end(payload, ...work, Boolean(cancel));
+    if (work && (cancel !== undefined || paymentFlow === "escrow")) {
+      clearTimeout(work.timer);
+      return this.#end(payload, work.keyed, work.answer, Boolean(cancel));
+    }
     if (this.#waiting.length >= MAX_WAITING) {
       const answer = await this.#send(...this.#waiting.pop()!);
       if (answer.errorReason === BUSY)
         return { success: false, errorReason: BUSY, transaction: "", network: requirements.network };
     }
     const keyed = withExtra(requirements, { settlementKey: randomBytes(16).toString("hex") });
-    const answer = await this.#send(payload, keyed);
-    if (answer.success) this.#working.set(payload, [keyed, answer]);
+    const early = reportOf(payload, withExtra(keyed, { confirm: true }));
+    // Only what a report can name is settled, or its work could never be confirmed.
+    const answer = await this.#send({ ...payload, payload: { ...payload.payload, ...early[0].payload } }, keyed);
+    if (answer.success) {
+      // A payer can make a handler slow. So one that is still running at half its time is confirmed then.
+      const confirm = () => void this.#send(...early).catch(() => {});
+      const waitMs = 500 * Math.min(keyed.maxTimeoutSeconds, MAX_WORK_S);
+      this.#working.set(payload, {
+        keyed,
+        answer,
+        timer: paymentFlow === "escrow" ? setTimeout(confirm, waitMs).unref() : undefined,
+      });
+    }
     if (answer.success || !fields(payload.payload)[IN_REASON]) return answer;
     return { ...answer, errorReason: `${answer.errorReason} ${encodeHeader({ ...answer })}` };
   }

@@ -8,6 +8,7 @@ export interface Offer {
   readonly terms: Terms;
   /** The price table of a model's route. It is empty for a route with a fixed price. */
   readonly prices: Json;
+  readonly readAtMs?: number;
 }
 
 /** The offers of the routes that named their terms most recently. A route is a method, a URL and any JSON-RPC item. */

@@ -80,9 +80,15 @@ export class ServerScheme implements SchemeNetworkServer {
   readonly defaultAssetTransferMethod = "default";
   readonly paymentFlows = { default: { supported: ["escrow", "upfront"], default: "escrow" } } as const;
 
-  /** The handler has failed, so its price is to be the payer's credit. */
-  async settleOnCancel({ requirements }: { requirements: PaymentRequirements }) {
-    return withExtra(requirements, { cancel: true });
+  /** The handler has failed, so its price is to be the payer's credit. But a payer can make an MCP tool fail at will. */
+  async settleOnCancel({
+    requirements,
+    transportContext,
+  }: {
+    requirements: PaymentRequirements;
+    transportContext?: unknown;
+  }) {
+    return withExtra(requirements, { cancel: !("toolName" in fields(transportContext)) });
   }
 
   /** As everywhere in x402, "$0.00025" is in the currency, and `{ asset, amount }` in millionths. */

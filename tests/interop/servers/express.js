@@ -18,6 +18,7 @@ const routes = {
 const app = express();
 app.use(paymentMiddleware(routes, new x402ResourceServer(facilitator).register(ANY_LEDGER, new ServerScheme())));
 app.get("/work", async (request, response) => {
+  if (request.query.dies) process.kill(process.pid, "SIGKILL");
   const work = await fetch(upstream + request.url);
   response.status(work.status).send(await work.text());
 });

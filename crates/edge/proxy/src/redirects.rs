@@ -28,6 +28,8 @@ fn path_at(provider: &Origin, location: &HeaderValue) -> Option<HeaderValue> {
 
 /// Whichever header has the key, some client sends it to another origin too.
 pub fn withhold_if_leaving(headers: &mut HeaderMap) {
+    // Python's `urllib` follows this obsolete header if there is no `Location`.
+    headers.remove("uri");
     if !headers.get_all(LOCATION).iter().all(stays_here)
         && let Some(target) = headers.remove(LOCATION)
     {

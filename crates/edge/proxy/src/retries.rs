@@ -46,10 +46,8 @@ impl Fingerprints {
         add(target.as_bytes());
         add(body);
         add(if has_key { b"" } else { self.boot_id.as_bytes() });
-        let counts =
-            |name| if has_key { name == IDEMPOTENCY_KEY } else { !ABOUT_THE_TRY.contains(&name) };
         let headers = head.headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
-        let mut headers = Vec::from_iter(headers.filter(|it| counts(it.0)));
+        let mut headers = Vec::from_iter(headers.filter(|it| !ABOUT_THE_TRY.contains(&it.0)));
         headers.sort_by_key(|it| it.0);
         for (name, value) in headers {
             add(name.as_bytes());

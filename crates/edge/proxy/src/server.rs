@@ -93,6 +93,7 @@ impl Proxy {
                 () = shutdown => {}
                 () = log.failed() => {}
             }
+            log.note_stopping();
         };
         let most = fit_connections(MAX_CONNECTIONS, 1 + UPSTREAM_PER_CALL);
         let answer = move |request| Box::pin(handler.clone().answer(request));

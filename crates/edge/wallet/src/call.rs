@@ -32,7 +32,8 @@ pub struct Request {
     pub spender: Arc<Spender>,
     /// Without one, no retry can take the call over.
     pub fingerprint: Option<Fingerprint>,
-    /// Whether its client says that an earlier try has failed.
+    /// Whether its client says that an earlier try has failed. That does not say which, so it counts
+    /// only for a model, where any of them has as good an answer.
     pub is_retry: bool,
     /// Whether it can change what other requests are answered. A call to a model never counts as that.
     pub is_write: bool,
@@ -97,8 +98,9 @@ impl<T: Transport> Call<T> {
         while result.is_err() && self.payer.take_if(|it| it.purchase().end_if_stale()).is_some() {
             result = self.fetch().await;
         }
-        if result.is_ok() && !self.payer.as_ref().is_some_and(|it| it.purchase().is_resumed) {
-            self.wallet.supersede(&self.request);
+        if result.is_ok() {
+            let is_resumed = self.payer.as_ref().is_some_and(|it| it.purchase().is_resumed);
+            self.wallet.supersede(&self.request, is_resumed);
         }
         if !matches!(result, Ok((_, Delivery::Metered))) {
             self.close();
@@ -117,8 +119,12 @@ impl<T: Transport> Call<T> {
         let mut purchase = self.payer().purchase();
         let (charged, most) = (bill.map(|it| units(it.charged.0)), purchase.most);
         purchase.end(charged, true);
+        // A call that a retry has taken over may have run at earlier prices.
+        let is_allowed =
+            purchase.is_resumed && charged.is_some_and(|it| it <= purchase.highest_limit);
         drop(purchase);
         let fault = match &self.priced {
+            _ if is_allowed => None,
             Some(priced) => priced.fault_in(bill),
             None => (charged.filter(|it| *it > most))
                 .map(|it| format!("it charges {it} for a request that costs {most} at most")),
@@ -263,6 +269,7 @@ impl<T: Transport> Call<T> {
             (ledger, provider) == (terms.ledger, terms.provider)
         });
         if !is_same_pair {
+            self.request.is_retry &= priced.is_some();
             self.request.is_write &= priced.is_none();
             self.request.fingerprint.take_if(|_| priced.as_ref().is_some_and(|it| it.streams));
             let used = self.payer.take().map_or(0, |payer| payer.purchase().used());

@@ -118,9 +118,15 @@ class Call:
         else:
             fault = f"it charges {charged} for a request that costs {most} at most" if (charged or 0) > most else None
         self._payer.end(charged)
-        if fault:
+        if fault and not (charged is not None and charged <= self._wallet.per_call and self._may_have_run_before()):
             self._wallet.block(self._origin, fault)
             raise PaymentError("false_bill", f"{self._origin} sent a false bill: {fault}")
+
+    def _may_have_run_before(self) -> bool:
+        """Whether the call may be from before the wallet knew the present prices."""
+        assert self._payer
+        name, offer = self._payer.purchase.name, self._offers.get(self._route)
+        return bool(name and not self._payer.may_be_recorded and (not offer or name.unix_ms <= offer.read_at_ms))
 
     def note_need(self) -> None:
         assert self._payer

@@ -1,9 +1,10 @@
 """What routes have said that they charge. Remembering it saves a route's later calls the 402."""
 
 import threading
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from .messages import Json, Terms
+from .voucher import unix_ms
 
 MAX_ROUTES = 1024
 
@@ -16,6 +17,7 @@ class Offer:
     terms: Terms
     #: The price table of a model's route. It is empty for a route with a fixed price.
     prices: Json
+    read_at_ms: int = field(default_factory=unix_ms)
 
 
 class OfferCache:

@@ -11,7 +11,7 @@ import threading
 import time
 import weakref
 from collections import deque
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from typing import Any, TypeVar
 
@@ -28,6 +28,8 @@ MAX_WAITING = 1024
 RETRY_S = 0.5
 #: How long an answer waits for the facilitator to hear how its work went. The telling then goes on without it.
 REPORT_WAIT_S = 1.0
+#: The most time that a facilitator gives a handler.
+MAX_WORK_S = 86_400
 #: These refuse every copy of a request. After any other refusal, a copy that a proxy made may yet be charged.
 _FINAL = re.compile("invalid_.*|meterline_(no_binding|bad_binding|bad_signature|wrong_origin|inquiry|cancelled)")
 #: The facilitator's store is down.
@@ -38,6 +40,7 @@ _FIELDS = {
 }
 
 _Request = tuple[PaymentPayload, PaymentRequirements]
+_Stop = Callable[[], object]
 _Result = TypeVar("_Result")
 
 
@@ -62,14 +65,26 @@ def _busy(requirements: PaymentRequirements) -> SettleResponse:
     return SettleResponse(success=False, error_reason=_BUSY, transaction="", network=requirements.network)
 
 
-def _report(payload: PaymentPayload, keyed: PaymentRequirements) -> _Request:
-    """It has only the plain fields of the payer's, who could otherwise make a report fail for ever."""
-    plain: Json = {
+def _plain(payload: PaymentPayload) -> Json:
+    """The plain fields of a payer's voucher and order. With any others, it could make a report fail for ever."""
+    return {
         part: {name: value for name in names if _is_plain(value := fields(payload.payload.get(part)).get(name))}
         for part, names in _FIELDS.items()
     }
+
+
+def _reportable(payload: PaymentPayload) -> PaymentPayload:
+    """Only what a report can name is settled, or its work could never be confirmed."""
+    return payload.model_copy(update={"payload": {**payload.payload, **_plain(payload)}})
+
+
+def _report(payload: PaymentPayload, keyed: PaymentRequirements) -> _Request:
     report = keyed if _is_report(keyed) else _with_extra(keyed, cancel=True)
-    return PaymentPayload(accepted=report, payload=plain), report
+    return PaymentPayload(accepted=report, payload=_plain(payload)), report
+
+
+def _is_escrow(terms: PaymentRequirements) -> bool:
+    return terms.extra.get("paymentFlow") == "escrow"
 
 
 def _is_plain(value: object) -> bool:
@@ -91,21 +106,27 @@ def _marked(supported: SupportedResponse) -> SupportedResponse:
 class _Work:
     """The settlements whose handlers are running. A middleware names one by the same payload object each time."""
 
-    def __init__(self) -> None:
-        self._settled: dict[int, tuple[PaymentRequirements, SettleResponse]] = {}
+    def __init__(self, send_after: Callable[[float, _Request], _Stop]) -> None:
+        self._send_after = send_after
+        self._settled: dict[int, tuple[PaymentRequirements, SettleResponse, _Stop | None]] = {}
 
     def begin(self, payload: PaymentPayload, keyed: PaymentRequirements, answer: SettleResponse) -> SettleResponse:
+        """A payer can make a handler slow. So one that is still running at half its time is confirmed then."""
         if answer.success:
-            self._settled[id(payload)] = keyed, answer
+            early = _report(payload, _with_extra(keyed, confirm=True))
+            wait_s = min(keyed.max_timeout_seconds, MAX_WORK_S) / 2
+            self._settled[id(payload)] = keyed, answer, self._send_after(wait_s, early) if _is_escrow(keyed) else None
             weakref.finalize(payload, self._settled.pop, id(payload), None)
         return answer
 
     def end(self, payload: PaymentPayload, terms: PaymentRequirements) -> tuple[_Request, SettleResponse] | None:
         """The report to send and the first answer, if this settlement follows the handler."""
         has_failed = terms.extra.get("cancel")
-        if not (has_failed or terms.extra.get("paymentFlow") == "escrow") or id(payload) not in self._settled:
+        if not (has_failed or _is_escrow(terms)) or id(payload) not in self._settled:
             return None
-        keyed, answer = self._settled.pop(id(payload))
+        keyed, answer, stop_timer = self._settled.pop(id(payload))
+        if stop_timer:
+            stop_timer()
         return _report(payload, keyed if has_failed else _with_extra(keyed, confirm=True)), answer
 
 
@@ -151,7 +172,7 @@ class Facilitator:
     def __init__(self, client: FacilitatorClient) -> None:
         self._client = client
         self._reports = _Reports()
-        self._work = _Work()
+        self._work = _Work(self._send_after)
         self._tasks: set[asyncio.Task[Any]] = set()
 
     def get_supported(self) -> SupportedResponse:
@@ -169,12 +190,15 @@ class Facilitator:
         if (excess := self._reports.take_excess()) and not _is_final(await self._send(*excess), excess[1]):
             return _busy(requirements)
         keyed = _with_extra(requirements, settlementKey=secrets.token_hex(16))
-        return self._work.begin(payload, keyed, await self._send(payload, keyed))
+        return self._work.begin(payload, keyed, await self._send(_reportable(payload), keyed))
 
     def _start(self, job: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]:
         self._tasks.add(task := asyncio.create_task(job))
         task.add_done_callback(self._tasks.discard)
         return task
+
+    def _send_after(self, seconds: float, report: _Request) -> _Stop:
+        return asyncio.get_running_loop().call_later(seconds, lambda: self._start(self._try(report))).cancel
 
     async def _try(self, report: _Request) -> SettleResponse | None:
         with suppress(Exception):
@@ -207,7 +231,7 @@ class FacilitatorSync:
     def __init__(self, client: FacilitatorClientSync) -> None:
         self._client = client
         self._reports = _Reports()
-        self._work = _Work()
+        self._work = _Work(self._send_after)
 
     def get_supported(self) -> SupportedResponse:
         return _marked(self._client.get_supported())
@@ -223,7 +247,13 @@ class FacilitatorSync:
         if (excess := self._reports.take_excess()) and not _is_final(self._send(*excess), excess[1]):
             return _busy(requirements)
         keyed = _with_extra(requirements, settlementKey=secrets.token_hex(16))
-        return self._work.begin(payload, keyed, self._send(payload, keyed))
+        return self._work.begin(payload, keyed, self._send(_reportable(payload), keyed))
+
+    def _send_after(self, seconds: float, report: _Request) -> _Stop:
+        timer = threading.Timer(seconds, self._try, [report])
+        timer.daemon = True
+        timer.start()
+        return timer.cancel
 
     def _try(self, report: _Request) -> SettleResponse | None:
         heard: list[SettleResponse] = []

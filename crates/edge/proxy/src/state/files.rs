@@ -206,9 +206,8 @@ impl Appender {
         let (number, books, length, file) = match newest {
             Some(Segment { number, mut books, length, .. }) => {
                 check_not_outdated(&books)?;
-                // Folders of the oldest format may share a path and an account, and are no copies.
                 if books.mark == [0; 32] {
-                    books.mark[..8].copy_from_slice(&id.to_le_bytes());
+                    books.mark = place(folder, signer)?;
                 }
                 let file =
                     File::options().read(true).write(true).open(segment_path(folder, number))?;

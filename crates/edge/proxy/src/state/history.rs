@@ -54,11 +54,13 @@ impl History {
     }
 }
 
-/// Both maps are by a call's number.
+/// The maps are by a call's number.
 #[derive(Default)]
 struct Calls {
     open: BTreeMap<u64, CallRecord>,
     kept: BTreeMap<u64, CallRecord>,
+    /// The charges of those that a retry has opened again.
+    known: BTreeMap<u64, Amount>,
     most: usize,
 }
 
@@ -77,11 +79,15 @@ impl Calls {
             Entry::Ended { call, released, is_known, .. } => {
                 let record = self.open.remove(&call)?;
                 let charged = record.charged.saturating_sub(released);
-                let is_known = is_known || record.is_known;
+                let is_known = self.known.remove(&call) == Some(charged) || is_known;
                 self.keep(call, CallRecord { charged, is_known, ..record });
             }
             // A retry may be taking it over.
-            Entry::Sent { call, .. } => _ = self.open.insert(call, self.kept.remove(&call)?),
+            Entry::Sent { call, .. } => {
+                let record = self.kept.remove(&call)?;
+                self.known.extend(record.is_known.then_some((call, record.charged)));
+                self.open.insert(call, CallRecord { is_known: false, ..record });
+            }
             Entry::Gone { .. }
             | Entry::FalseBill { .. }
             | Entry::Forgiven { .. }

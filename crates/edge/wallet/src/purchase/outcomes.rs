@@ -162,6 +162,9 @@ impl Purchase<'_> {
         if may_be_charged || self.may_be_recorded {
             self.give_up();
         }
+        if let Some(held) = self.earlier_hold.filter(|_| !self.has_begun) {
+            return self.end_retry(held);
+        }
         self.end((!may_be_charged).then_some(0), may_be_charged);
     }
 

@@ -4,7 +4,7 @@ use meterline_orders::CallId;
 
 use super::Purchase;
 use crate::{
-    Entry, Request, SentCall, Wallet, amount, units,
+    Entry, Request, SentCall, Units, Wallet, amount, units,
     wallet::{Payee, Shared},
 };
 
@@ -26,13 +26,13 @@ impl Shared {
 }
 
 impl Wallet {
-    /// A new request has been answered. An earlier call's answer can then pass for a later one's only
-    /// if the order of the two makes no difference.
-    pub(crate) fn supersede(&self, request: &Request) {
+    /// A request has been answered. An earlier call's answer can then pass for a later one's only
+    /// if the order of the two makes no difference. Two writes that were under way together have none.
+    pub(crate) fn supersede(&self, request: &Request, is_resumed: bool) {
         let mut shared = self.shared.lock();
         let earlier = shared.books.sent.0.range(..=self.calls_at_start).filter(|(_, it)| {
             !it.is_superseded
-                && (it.is_write || request.is_write)
+                && if it.is_write { !is_resumed } else { request.is_write }
                 && it.spender == request.spender.name
         });
         for (call, sent) in Vec::from_iter(earlier.map(|(call, it)| (*call, it.clone()))) {
@@ -92,10 +92,15 @@ impl Purchase<'_> {
     /// Ends a call that was over before its retry came, if this is one.
     pub fn end_if_stale(&mut self) -> bool {
         let Some(held) = self.earlier_hold.filter(|_| self.is_gone) else { return false };
-        // The retry has added nothing to what the call may have cost.
+        self.end_retry(held);
+        true
+    }
+
+    /// The retry has added nothing to what the call may have cost.
+    pub(super) fn end_retry(&mut self, held: Units) {
         self.is_arriving = true;
         self.end(None, false);
         self.spenders_charge = Some((held, false));
-        true
+        self.charge_spender();
     }
 }
