@@ -2,7 +2,7 @@
 
 State: fixed
 Found by: a search of the project's own records
-Cost: A second request to the facilitator and a second commit for each call. Its answer waits up to a second for them.
+Cost: A second request to the facilitator and a second commit for each call. Its answer waits for them, and is withheld uncharged after a minute.
 
 The middleware settled before the work, and nothing told the facilitator how the work went.
 
@@ -22,5 +22,7 @@ An independent test broke the first version in three ways, each of which gave wo
 - A payer padded a field, which reports leave out, so that no confirmation named its call. The plug-ins now settle only what a report can name.
 - A payer held back its upload until it could disown the call. A handler that is still running at half its time is now confirmed then. So a death after that stays charged.
 - A payer cancelled an MCP tool, which then threw. A tool's error is now charged, as at a gateway.
+
+The first version also let an answer go after a second with no confirmation. It now leaves only once its whole price is confirmed.
 
 Tests: `test_failed_services.py`, `test_a_call_that_fails_behind_a_facilitator_is_not_charged` and `a_payer_takes_back_only_what_its_service_has_not_confirmed_in_time`.

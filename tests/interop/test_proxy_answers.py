@@ -224,24 +224,6 @@ def test_an_idempotency_key_gives_no_user_anothers_answer(proxy, site):
     assert first == again != other
 
 
-def test_a_call_that_outlasts_a_stop_can_be_retried(proxy, site):
-    calls = []
-
-    def answer(request, order):
-        calls.append(order["call"])
-        if len(calls) > 1:
-            return request.reply(b"work", payment_response=PAID)
-        proxy.processes[0].child.terminate()
-        request.rfile.read()
-
-    sell(site, answer)
-    first = proxy.start()
-    pytest.raises(httpx.TransportError, proxy.get, "/paid")
-    first.child.wait(PATIENCE_S)
-    proxy.start()
-    assert (proxy.get("/paid").text, len(set(calls))) == ("work", 1)
-
-
 def test_a_folder_keeps_to_the_first_ledger_that_took_a_payment(proxy, site):
     network, totals = TERMS["network"], []
 

@@ -60,3 +60,20 @@ def test_a_cancellation_names_its_order_and_nothing_else_of_the_payers_and_outla
 
     asyncio.run(settle())
     assert sent[1:] == [{"voucher": {"total": "1"}, "order": order}] * 2
+
+
+def test_an_answer_leaves_only_once_its_confirmation_is_accepted():
+    async def serve(*reasons):
+        replies = iter([None, *reasons])
+
+        class Client:
+            async def settle(self, _, terms):
+                reason = next(replies)
+                return SettleResponse(success=not reason, error_reason=reason, transaction="", network=terms.network)
+
+        terms = TERMS.model_copy(update={"extra": {"paymentFlow": "escrow"}})
+        wrapper, payload = Facilitator(Client()), PaymentPayload(accepted=terms, payload={})
+        return [(await wrapper.settle(payload, terms)).success for _ in range(2)]
+
+    assert asyncio.run(serve("meterline_busy", None)) == [True, True]
+    assert asyncio.run(serve("meterline_busy", "meterline_closed")) == [True, False]

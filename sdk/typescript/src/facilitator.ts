@@ -18,7 +18,9 @@ export const CANCELS = "cancelsLostSettlements";
 /** Once this many reports wait, each settlement must first send one of them. So none is ever dropped. */
 const MAX_WAITING = 1024;
 const RETRY_MS = 500;
-/** How long an answer waits for the facilitator to hear how its work went. The telling then goes on without it. */
+/** How long an answer waits for its confirmation. It is then withheld, and its charge is cancelled. */
+const CONFIRM_WAIT_MS = 60_000;
+/** How long an error waits for its cancellation, which then goes on without it. */
 const REPORT_WAIT_MS = 1000;
 /** The most time that a facilitator gives a handler. */
 const MAX_WORK_S = 86_400;
@@ -89,9 +91,23 @@ export class Facilitator implements FacilitatorClient {
   /** Returns what the payer is told. The price stands until its cancellation is certain. */
   async #end(payload: PaymentPayload, keyed: PaymentRequirements, settled: SettleResponse, hasFailed: boolean) {
     this.#working.delete(payload);
-    const sent = this.#send(...reportOf(payload, hasFailed ? keyed : withExtra(keyed, { confirm: true })));
+    if (!hasFailed && (await this.#confirm(payload, keyed))) return settled;
+    const sent = this.#send(...reportOf(payload, keyed));
     const heard = await Promise.race([sent.catch(() => undefined), sleep(REPORT_WAIT_MS, undefined, { ref: false })]);
-    return heard?.errorReason === "meterline_cancelled" ? { ...settled, amount: "0" } : settled;
+    if (hasFailed) return heard?.errorReason === "meterline_cancelled" ? { ...settled, amount: "0" } : settled;
+    // A middleware then withholds the work, so no payer can disown an answer that it has.
+    const why = { errorReason: "meterline_closed", errorMessage: "the call's charge could not be confirmed" };
+    return { ...settled, success: false, transaction: "", amount: undefined, ...why };
+  }
+
+  async #confirm(payload: PaymentPayload, keyed: PaymentRequirements): Promise<boolean> {
+    const report = reportOf(payload, withExtra(keyed, { confirm: true }));
+    for (const deadline = performance.now() + CONFIRM_WAIT_MS; performance.now() < deadline;) {
+      const heard = await this.#client.settle(...report).catch(() => undefined);
+      if (heard && heard.errorReason !== BUSY) return heard.success;
+      await sleep(RETRY_MS);
+    }
+    return false;
   }
 
   async #send(payload: PaymentPayload, keyed: PaymentRequirements) {
@@ -127,7 +143,7 @@ function isFinal({ success, errorReason = "" }: SettleResponse, keyed: PaymentRe
 /** It has only the plain fields of the payer's, who could otherwise make a report fail for ever. */
 function reportOf(payment: PaymentPayload, keyed: PaymentRequirements): Report {
   const { voucher, order } = fields(payment.payload);
-  const payload = { voucher: plainFields(voucher, VOUCHER_FIELDS), order: plainFields(order, ORDER_FIELDS) };
+  const payload = { voucher: plainFields(voucher, VOUCHER_FIELDS), order: order && plainFields(order, ORDER_FIELDS) };
   const accepted = isReport(keyed) ? keyed : withExtra(keyed, { cancel: true });
   return [{ x402Version: 2, accepted, payload }, accepted];
 }

@@ -234,11 +234,11 @@ impl Facilitator {
     async fn confirm(&self, call: Call) -> Settlement {
         let confirmed = async {
             let (order, _) = self.instance.verifier.read(call.payment).await?;
-            self.instance
-                .processor
-                .confirm(&order)
-                .await
-                .map_err(|why| Failure::Refused(why.into()))
+            match self.instance.processor.confirm(&order).await {
+                Ok(charge) if charge < call.requirements.amount.0 => Err(Failure::Closed(charge)),
+                Ok(_) => Ok(()),
+                Err(why) => Err(Failure::Refused(why.into())),
+            }
         };
         let ledger = self.instance.ledger();
         match confirmed.await {

@@ -141,9 +141,14 @@ impl Processor {
     }
 
     /// The work that was settled for `order` is done, so its charge stands whatever its payer says.
-    pub async fn confirm(&self, order: &Order) -> Result<(), Unavailable> {
+    /// Returns that charge, which is lower if the payer has taken it back and spent it.
+    pub async fn confirm(&self, order: &Order) -> Result<Amount, Unavailable> {
         let done = Command::Checkpoint { call: order.call, charge: Amount::MAX };
-        self.0.run(order.signer, done).await.map(drop)
+        Ok(match self.0.run(order.signer, done).await?.verdict {
+            Verdict::Closed { closed, .. } => closed.charge,
+            // Long work outlasts the row of its early confirmation. One that was taken back stays.
+            _ => order.limit,
+        })
     }
 
     /// Makes credit of what was settled for `order` under `key`. If that settlement has yet to

@@ -76,7 +76,7 @@ struct Download {
 }
 
 impl Source for Download {
-    /// The log has a call's end before its client has, so that no later request gets this answer too.
+    /// The log has a call's end before its client has, so that no restart lists it as unanswered.
     async fn next(&mut self) -> Result<Option<Bytes>, BodyError> {
         let part = self.next_part().await?;
         let length = part.as_ref().map_or(0, |it| it.len() as u64);

@@ -8,7 +8,6 @@ use meterline_gate::{
     Origin,
     shared::{Answer, RpcError, RpcRequest, error, fit_connections, json},
 };
-use meterline_host::{Os, System, memory};
 use meterline_http::{BodyError, Connection, Request, Response};
 use meterline_protocol::{AccountId, SecretKey};
 use meterline_wallet::{Books, Call, Delivery, Options, PaymentError, Wallet};
@@ -18,7 +17,7 @@ use crate::{
     ApiKeys,
     access::Access,
     bodies, lengths, redirects,
-    retries::{Fingerprints, says_retry},
+    retries::Fingerprints,
     state::{Log, Writer},
     upstream::{Forwarder, Upstream},
 };
@@ -62,9 +61,7 @@ impl Proxy {
     pub fn open(settings: Settings, address: SocketAddr) -> Result<Self> {
         let Settings { to, signer, account, limits, api_keys, state, forgive } = settings;
         let (log, books, writer) = Log::open(state, signer.public())?;
-        let boot_id = memory::boot_id().unwrap_or_else(|_| Os.random().to_string());
-        let fingerprints =
-            Fingerprints { provider: to.clone(), secret: *signer.expose_seed(), boot_id };
+        let fingerprints = Fingerprints { provider: to.clone(), secret: *signer.expose_seed() };
         let wallet = Arc::new(Wallet::new(signer, account, limits, books, log.clone()));
         forgive.inspect(|call| wallet.forgive(*call));
         let upstream = Upstream::new(to, UPSTREAM_PER_CALL * MAX_CONNECTIONS)?.into();
@@ -93,7 +90,6 @@ impl Proxy {
                 () = shutdown => {}
                 () = log.failed() => {}
             }
-            log.note_stopping();
         };
         let most = fit_connections(MAX_CONNECTIONS, 1 + UPSTREAM_PER_CALL);
         let answer = move |request| Box::pin(handler.clone().answer(request));
@@ -128,9 +124,7 @@ impl Handler {
             origin: self.upstream.origin.clone(),
             path: head.uri.path().into(),
             body: body.clone(),
-            fingerprint: Some(self.fingerprints.of(&spender, &head, &body)),
-            is_retry: says_retry(&head),
-            is_write: !head.method.is_safe(),
+            fingerprint: self.fingerprints.of(&spender, &head, &body),
             spender,
         };
         let (upstream, log, sent) = (self.upstream.clone(), self.log.clone(), body.clone());

@@ -32,11 +32,6 @@ pub struct Request {
     pub spender: Arc<Spender>,
     /// Without one, no retry can take the call over.
     pub fingerprint: Option<Fingerprint>,
-    /// Whether its client says that an earlier try has failed. That does not say which, so it counts
-    /// only for a model, where any of them has as good an answer.
-    pub is_retry: bool,
-    /// Whether it can change what other requests are answered. A call to a model never counts as that.
-    pub is_write: bool,
 }
 
 impl Request {
@@ -97,10 +92,6 @@ impl<T: Transport> Call<T> {
         let mut result = self.fetch().await;
         while result.is_err() && self.payer.take_if(|it| it.purchase().end_if_stale()).is_some() {
             result = self.fetch().await;
-        }
-        if result.is_ok() {
-            let is_resumed = self.payer.as_ref().is_some_and(|it| it.purchase().is_resumed);
-            self.wallet.supersede(&self.request, is_resumed);
         }
         if !matches!(result, Ok((_, Delivery::Metered))) {
             self.close();
@@ -269,8 +260,6 @@ impl<T: Transport> Call<T> {
             (ledger, provider) == (terms.ledger, terms.provider)
         });
         if !is_same_pair {
-            self.request.is_retry &= priced.is_some();
-            self.request.is_write &= priced.is_none();
             self.request.fingerprint.take_if(|_| priced.as_ref().is_some_and(|it| it.streams));
             let used = self.payer.take().map_or(0, |payer| payer.purchase().used());
             self.payer =

@@ -53,7 +53,6 @@ pub struct CallState {
     /// What that request held, for as long as no order of this one can have started the call.
     pub earlier_hold: Option<Units>,
     pub fingerprint: Option<Fingerprint>,
-    pub is_write: bool,
     pub id: CallId,
     pub origin: String,
     /// The account that pays, and whether the call has followed a move to it.

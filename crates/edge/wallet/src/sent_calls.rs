@@ -14,14 +14,8 @@ const KEPT_MS: u64 = 3_600_000;
 /// How many calls pass between two searches for those.
 const SWEEP_EVERY: u64 = 256;
 
-/// What tells a retry from a new request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Fingerprint {
-    /// The hash of all that can change the answer, and of who asks.
-    pub hash: [u8; 32],
-    /// Whether that includes an idempotency key, so that even an answered call is not made again.
-    pub has_key: bool,
-}
+/// The hash of a request that has an idempotency key, and of who makes it.
+pub type Fingerprint = [u8; 32];
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SentCall {
@@ -34,10 +28,6 @@ pub struct SentCall {
     pub(crate) held: Amount,
     /// A stream has none, since it cannot be fetched again.
     pub(crate) fingerprint: Option<Fingerprint>,
-    /// Whether it can change what other requests are answered.
-    pub(crate) is_write: bool,
-    /// Whether its spender has gone on without its answer, so that the same request may mean a new call.
-    pub(crate) is_superseded: bool,
     /// How often a retry has taken it over.
     pub(crate) resumptions: u8,
     /// Whether its provider need not be told that it went unanswered.
@@ -69,9 +59,7 @@ impl SentCalls {
         let Some(sent) = self.0.get_mut(&call) else { return };
         sent.held = sent.held.saturating_sub(released);
         sent.has_ended |= is_known;
-        sent.is_superseded |= sent.resumptions == 0;
-        let has_key = sent.fingerprint.is_some_and(|it| it.has_key);
-        if is_known && !(has_key && sent.held > Amount::ZERO) {
+        if is_known && !(sent.fingerprint.is_some() && sent.held > Amount::ZERO) {
             self.0.remove(&call);
         }
     }

@@ -88,8 +88,6 @@ pub trait Environment: Send + Sync {
 pub struct Wallet {
     pub(crate) signer: SecretKey,
     pub(crate) voucher_signer: MarkedSigner,
-    /// The number of the last call of an earlier wallet with the same books.
-    pub(crate) calls_at_start: u64,
     pub(crate) account: AccountId,
     pub(crate) options: Options,
     pub(crate) environment: Arc<dyn Environment>,
@@ -172,21 +170,10 @@ impl Wallet {
                 shared.sites[site].give_up(sent.id);
             }
         }
-        let (voucher_signer, calls_at_start) =
-            (MarkedSigner::new(&signer, books.mark), books.calls);
+        let voucher_signer = MarkedSigner::new(&signer, books.mark);
         let shared = Mutex::new(Shared { books, ..shared });
         let (offers, paid_route) = Default::default();
-        Self {
-            signer,
-            voucher_signer,
-            calls_at_start,
-            account,
-            options,
-            environment,
-            shared,
-            offers,
-            paid_route,
-        }
+        Self { signer, voucher_signer, account, options, environment, shared, offers, paid_route }
     }
 
     pub fn books(&self) -> Books {

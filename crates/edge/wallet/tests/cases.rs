@@ -268,12 +268,7 @@ impl<'a> Case<'a> {
             path: format!("/{}", self.world.random()),
             body: body.to_string().into(),
             spender: Spender { name: spender.to_string(), budget }.into(),
-            fingerprint: (options.get("request")).map(|it| Fingerprint {
-                hash: [parse(it); 32],
-                has_key: options.contains_key("key"),
-            }),
-            is_retry: options.contains_key("retry"),
-            is_write: options.contains_key("write"),
+            fingerprint: options.get("request").map(|it| [parse(it); 32]),
         };
         let (wire, started) = (Wire::default(), Arc::new(OnceLock::new()));
         let mut call = Call::new(self.wallet.clone().unwrap(), request, wire.clone());

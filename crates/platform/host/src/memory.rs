@@ -99,13 +99,8 @@ fn forget_in(place: &str, folder: &Path) -> io::Result<()> {
     links(&directory)?.iter().filter(describes_it).try_for_each(|link| remove_with_file(link))
 }
 
-/// It is new whenever the machine starts.
-pub fn boot_id() -> io::Result<String> {
-    Ok(fs::read_to_string(BOOT_ID)?.trim().into())
-}
-
 fn of_this_boot(name: &str) -> io::Result<String> {
-    Ok(format!("{}-{name}", boot_id()?))
+    Ok(format!("{}-{name}", fs::read_to_string(BOOT_ID)?.trim()))
 }
 
 /// Anyone can write to both places, and so can take a name first. Our directory is the first one of

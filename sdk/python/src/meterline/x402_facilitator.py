@@ -26,7 +26,9 @@ CANCELS = "cancelsLostSettlements"
 #: Once this many reports wait, each settlement must first send one of them. So none is ever dropped.
 MAX_WAITING = 1024
 RETRY_S = 0.5
-#: How long an answer waits for the facilitator to hear how its work went. The telling then goes on without it.
+#: How long an answer waits for its confirmation. It is then withheld, and its charge is cancelled.
+CONFIRM_WAIT_S = 60
+#: How long an error waits for its cancellation, which then goes on without it.
 REPORT_WAIT_S = 1.0
 #: The most time that a facilitator gives a handler.
 MAX_WORK_S = 86_400
@@ -70,6 +72,7 @@ def _plain(payload: PaymentPayload) -> Json:
     return {
         part: {name: value for name in names if _is_plain(value := fields(payload.payload.get(part)).get(name))}
         for part, names in _FIELDS.items()
+        if part in payload.payload
     }
 
 
@@ -130,6 +133,14 @@ class _Work:
         return _report(payload, keyed if has_failed else _with_extra(keyed, confirm=True)), answer
 
 
+def _answer(settled: SettleResponse, heard: SettleResponse | None) -> SettleResponse:
+    """A middleware withholds the work unless this is a success, so no payer can disown an answer that it has."""
+    if heard and heard.success:
+        return settled
+    why = {"error_reason": "meterline_closed", "error_message": "the call's charge could not be confirmed"}
+    return settled.model_copy(update={"success": False, "transaction": "", "amount": None, **why})
+
+
 def _receipt(settled: SettleResponse, heard: SettleResponse | None) -> SettleResponse:
     """What the payer is told. The price stands until its cancellation is certain."""
     is_free = heard and heard.error_reason == "meterline_cancelled"
@@ -185,6 +196,8 @@ class Facilitator:
         if not _is_ours(requirements.network):
             return await self._client.settle(payload, requirements)
         if ended := self._work.end(payload, requirements):
+            if ended[0][1].extra.get("confirm"):
+                return _answer(ended[1], await self._confirm(*ended[0]))
             done, _ = await asyncio.wait([self._start(self._try(ended[0]))], timeout=REPORT_WAIT_S)
             return _receipt(ended[1], done.pop().result() if done else None)
         if (excess := self._reports.take_excess()) and not _is_final(await self._send(*excess), excess[1]):
@@ -199,6 +212,16 @@ class Facilitator:
 
     def _send_after(self, seconds: float, report: _Request) -> _Stop:
         return asyncio.get_running_loop().call_later(seconds, lambda: self._start(self._try(report))).cancel
+
+    async def _confirm(self, payload: PaymentPayload, keyed: PaymentRequirements) -> SettleResponse | None:
+        deadline = time.monotonic() + CONFIRM_WAIT_S
+        while time.monotonic() < deadline:
+            with suppress(Exception):
+                if _is_final(heard := await self._client.settle(payload, keyed), keyed):
+                    return heard
+            await asyncio.sleep(RETRY_S)
+        self._start(self._try((payload, _with_extra(keyed, cancel=True))))
+        return None
 
     async def _try(self, report: _Request) -> SettleResponse | None:
         with suppress(Exception):
@@ -243,6 +266,8 @@ class FacilitatorSync:
         if not _is_ours(requirements.network):
             return self._client.settle(payload, requirements)
         if ended := self._work.end(payload, requirements):
+            if ended[0][1].extra.get("confirm"):
+                return _answer(ended[1], self._confirm(*ended[0]))
             return _receipt(ended[1], self._try(ended[0]))
         if (excess := self._reports.take_excess()) and not _is_final(self._send(*excess), excess[1]):
             return _busy(requirements)
@@ -254,6 +279,16 @@ class FacilitatorSync:
         timer.daemon = True
         timer.start()
         return timer.cancel
+
+    def _confirm(self, payload: PaymentPayload, keyed: PaymentRequirements) -> SettleResponse | None:
+        deadline = time.monotonic() + CONFIRM_WAIT_S
+        while time.monotonic() < deadline:
+            with suppress(Exception):
+                if _is_final(heard := self._client.settle(payload, keyed), keyed):
+                    return heard
+            time.sleep(RETRY_S)
+        self._try((payload, _with_extra(keyed, cancel=True)))
+        return None
 
     def _try(self, report: _Request) -> SettleResponse | None:
         heard: list[SettleResponse] = []

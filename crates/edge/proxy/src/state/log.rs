@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Error, Result};
 use meterline_host::{Os, System};
-use meterline_protocol::{Amount, PublicKey};
+use meterline_protocol::PublicKey;
 use meterline_wallet::{Books, Entry, Environment, Payment};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
@@ -36,7 +36,6 @@ struct Queue {
     /// How many entries so far must be saved before a payment leaves.
     required: u64,
     recorded: u64,
-    is_stopping: bool,
     is_closing: bool,
 }
 
@@ -80,11 +79,6 @@ impl Log {
         let recorded = self.queue.lock().recorded;
         self.has_work.notify_one();
         let _ = self.written.subscribe().wait_for(|it| *it >= recorded).await;
-    }
-
-    /// From now on a call that is cut off stays open in the log, as at a kill, so that it can be retried.
-    pub fn note_stopping(&self) {
-        self.queue.lock().is_stopping = true;
     }
 
     pub async fn failed(&self) {
@@ -146,11 +140,6 @@ impl Environment for Log {
         // Any other entry is followed by a sync, or by its call's end.
         let is_last = matches!(entry, Entry::Ended { .. });
         let mut queue = self.queue.lock();
-        if queue.is_stopping
-            && matches!(entry, Entry::Ended { is_known: false, released: Amount::ZERO, .. })
-        {
-            return;
-        }
         queue.required += u64::from(entry.must_be_saved());
         queue.recorded += 1;
         queue.entries.push(entry);

@@ -91,7 +91,6 @@ impl<'a> Purchase<'a> {
             is_resumed: false,
             earlier_hold: None,
             fingerprint: request.fingerprint,
-            is_write: request.is_write,
             id: CallId([0; 16]),
             origin,
             account,

@@ -4,7 +4,7 @@ use meterline_orders::CallId;
 
 use super::Purchase;
 use crate::{
-    Entry, Request, SentCall, Units, Wallet, amount, units,
+    Entry, Request, SentCall, Units, amount, units,
     wallet::{Payee, Shared},
 };
 
@@ -17,28 +17,10 @@ impl Shared {
         let fingerprint = request.fingerprint?;
         let (call, sent) = self.books.sent.0.iter().find(|(call, it)| {
             (it.fingerprint, it.payee) == (Some(fingerprint), payee)
-                && (fingerprint.has_key || request.is_retry || !it.is_superseded)
                 && it.resumptions < u8::MAX
                 && !self.calls.contains_key(call)
         })?;
         Some((*call, sent.clone()))
-    }
-}
-
-impl Wallet {
-    /// A request has been answered. An earlier call's answer can then pass for a later one's only
-    /// if the order of the two makes no difference. Two writes that were under way together have none.
-    pub(crate) fn supersede(&self, request: &Request, is_resumed: bool) {
-        let mut shared = self.shared.lock();
-        let earlier = shared.books.sent.0.range(..=self.calls_at_start).filter(|(_, it)| {
-            !it.is_superseded
-                && if it.is_write { !is_resumed } else { request.is_write }
-                && it.spender == request.spender.name
-        });
-        for (call, sent) in Vec::from_iter(earlier.map(|(call, it)| (*call, it.clone()))) {
-            let sent = SentCall { is_superseded: true, ..sent }.into();
-            self.record(&mut shared, Entry::Sent { call, sent });
-        }
     }
 }
 
@@ -70,8 +52,6 @@ impl Purchase<'_> {
             day: self.day,
             held: amount(self.highest_limit),
             fingerprint: self.fingerprint,
-            is_write: self.is_write,
-            is_superseded: false,
             resumptions: 0,
             has_ended: false,
         };

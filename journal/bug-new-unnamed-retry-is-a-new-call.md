@@ -1,0 +1,14 @@
+# A retry that does not name its call is charged again
+
+State: open
+Symptom: A call under way when the paying proxy or an SDK's program is killed may be charged. A retry is **charged again** unless it has the same `Idempotency-Key`, which for an SDK must be a UUID of version 7.
+Found by: a review of the documents' limits
+
+A retry and a new request can have the same bytes, and to take the second for the first gives a wrong answer.
+
+We built a guess: the same bytes were a retry, unless their API key had since had an answer that does not commute with the call. A model client's count of its tries overrode that.
+An independent test made it swallow a write, and answer a read with the value from before an acknowledged write. Each patch left another order of calls, and writers elsewhere cannot be seen at all. A wrong answer is worse than a second charge, so the guess is gone.
+
+The loss is one price for each call under way. `test_ten_kills_under_load_do_not_add_to_any_budget` holds that bound.
+
+Test, expected to fail: `test_retries_after_a_kill_neither_run_nor_pay_again`, with no keys.
