@@ -275,7 +275,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A validator that started on a kept store with another key erased every hub that had paid out](bug-new-kept-store-erased.md) | A validator that was replaced while it was down keeps that hub's objects until its operator deletes them. |
 | [A hot key that 0.2.0 had replaced could still sell for its thief](bug-new-key-replaced-by-the-earlier-release.md) | One more lookup at a provider's start. A provider that has itself reused another's old key must replace it. |
 | [A gateway that was killed or stopped while it synced a charge kept that charge, though the payer got no answer](bug-new-killed-between-charge-and-answer.md) | Each call makes two small writes to a file in `/dev/shm`, and adds two records to the store's log. Not measured. |
-| [A call under way when the proxy was killed was charged again at its retry](bug-new-killed-proxy-pays-again.md) | Format 3 of the proxy's folder. Each request is hashed, and each answer waits for one write to the log, with no sync. |
+| [A call under way when the proxy was killed was charged again at its retry](bug-new-killed-proxy-pays-again.md) | Format 3 of the proxy's folder. Each request with a key is hashed, and each answer waits for one write to the log, with no sync. |
 | [A short lack of descriptors aborts all of a hub's replicas](bug-new-lack-of-descriptors-aborts-a-hub.md) | none |
 | [A large answer on a narrow link cost a live instance its calls](bug-new-large-answer-ends-a-lease.md) | One more connection, from the first time that a commit with an answer takes over a second. |
 | [A voucher that landed after its wallet had taken it for lost used up another call's ceiling](bug-new-late-voucher-uses-up-a-ceiling.md) | In one of 40,000 random histories a hostile site got more than before, within the sum of the calls' ceilings. |
@@ -428,6 +428,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A restart ended the grace of old prices](bug-new-restart-forgets-old-prices.md) | A file `replaced-prices` in the gateway's folder, or one record in the database. During the grace, an unpaid request to a model is parsed twice. |
 | [A restarted gateway said that it was ready, and then took no payment while the ledger was away](bug-new-restarted-gateway-needs-the-ledger.md) | A gateway lists the hubs once before it listens. |
 | [A validator counted as faulty after an orderly restart](bug-new-restarted-validator-counts-as-faulty.md) | one sync at a stop, and one at a start. |
+| [A program that restarted could not fetch the answer that it had paid for](bug-new-restarted-wallet-pays-again.md) | None. The program must name its call. |
 | [A restored database sold work for credit that was already spent, and ran a used order again](bug-new-restored-credit-is-spent-again.md) | That of [the marks](marks.md). After a restore or a lost store, an order that is dated before the old store's latest is refused as expired, and a wallet sends it again. `books` refuses a database whose synchronous standby is away. |
 | [Credit from a restored backup bought no work while its payer's hub was down](bug-new-restored-credit-waits-for-its-hub.md) | None. Such a call waits 4 s for the hub first. |
 | [A database that was restored by the documented steps refunded twice, and served a used header](bug-new-restored-database-refunds-twice.md) | After `forget-store`, a sound database whose server has restarted needs `adopt-store`, or it counts as a backup. |
@@ -442,7 +443,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [One unpaid request could end a gateway](bug-new-second-parse-ends-the-gateway.md) | None. |
 | [An API's answer, and five typing mistakes, could still show a secret](bug-new-secrets-in-answers-and-messages.md) | With a key in `upstream`'s query, each answer is scanned, and the API is asked not to compress. |
 | [While the ledger was away, a payer was served as another account](bug-new-served-as-another-account.md) | While the ledger is away, an account that has never paid this provider cannot spend its key's credit unless it pays something. It gets `meterline_busy`. |
-| [A call that failed behind a facilitator stayed charged](bug-new-service-fails-after-its-settlement.md) | A second request to the facilitator and a second commit for each call. Its answer waits up to a second for them. |
+| [A call that failed behind a facilitator stayed charged](bug-new-service-fails-after-its-settlement.md) | A second request to the facilitator and a second commit for each call. Its answer waits for them, and is withheld uncharged after a minute. |
 | [A `gate.toml` in Windows-1252 lost a route's price](bug-new-settings-in-another-encoding.md) | none. |
 | [The watcher spent the whole hot key on settling, and then could not present at another hub](bug-new-settling-empties-the-hot-key.md) | With 50 fees or fewer on the hot key, reserved receipts wait until it is given more, or until their payers take their refunds. |
 | [If every replica of five had a cut link, the clients of one follower could wait for the whole cut](bug-new-several-cut-links.md) | While a link is cut, a third replica carries that follower's log and commands too. The protocol between replicas has two more kinds of stream, and a replica takes a peer's word for whose stream it passes on. |
@@ -521,7 +522,9 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [If one wallet's vouchers land out of order, a call that is close to its ceiling can pay for no answer](bug-new-vouchers-out-of-order-use-up-a-ceiling.md) | A call whose ceiling has no room for a wasted payment takes one more request for each payment. |
 | [`forget-store` and `accept` took a long epoch for a hub that posts no roots](bug-new-waits-ignore-the-epoch.md) | They may wait for up to two epochs longer, and never for more than the lease. |
 | [By default a wallet paid any site that asked](bug-new-wallet-pays-any-origin.md) | A program that pays beyond loopback must give `origins`, or `origins="any"`. |
+| [By default a wallet paid on any ledger that a site named](bug-new-wallet-pays-on-any-ledger.md) | `origins="any"` needs a `network`, and one wallet no longer pays on two ledgers. |
 | [A wallet did not follow a move that carried no money](bug-new-wallet-stays-after-an-empty-move.md) | None known. |
+| [The three wallets read some replies differently, and copied the gateway's deadlines](bug-new-wallets-disagree.md) | About 20 more bytes in the head of each answer. |
 | [After `replace-key`, a running watcher went on claiming, and lost its receipts at a freeze](bug-new-watcher-after-replace-key.md) | A watcher makes one more lookup on the ledger every 10 s. A gateway whose key is replaced stops. |
 | [After a repair, a machine took old disks for new ones, and new disks for old ones](bug-new-watermark-after-a-repair.md) | Each repair syncs the folder once more, and leaves an empty file, `generation-N`. The records in `/dev/shm` and `/var/tmp` are 8 bytes longer. The older ones are still read, so no version was raised. |
 | [A fleet could be founded with an account that anyone could sign for](bug-new-weak-keys-in-a-genesis.md) | Founding takes about one check of a signature for each key of an account. |
