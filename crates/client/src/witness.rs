@@ -21,6 +21,8 @@ pub struct Witness {
     endpoint: usize,
     identity: Identity,
     provider: ProviderId,
+    /// For a relay, the replica to turn to while it is away.
+    pub fallback: Option<Box<Self>>,
 }
 
 pub struct WitnessLink {
@@ -32,18 +34,25 @@ pub struct WitnessLink {
 }
 
 impl Provider {
-    /// All of a hub's relays, as this client prefers them, and then its replicas.
+    /// All of a hub's relays, as this client prefers them, or else its replicas.
     pub fn witnesses(&self, hub: &HubInfo) -> Vec<Witness> {
         // Each has a route of its own, since its answers do not show that vouchers get any.
-        let witness = |relays, endpoint| Witness {
+        let witness = |relays, endpoint, fallback| Witness {
             route: self.client().new_route(&HubInfo { relays, ..hub.clone() }),
             endpoint,
             identity: self.identity().clone(),
             provider: self.id(),
+            fallback,
         };
-        let relays = self.client().relay_pool.rank(&hub.relays).into_iter();
-        let replicas = (0..hub.addresses.len()).map(|replica| witness(Vec::new(), replica));
-        relays.map(|relay| witness(vec![relay], MAX_ADDRESSES)).chain(replicas).collect()
+        let replica = |place| witness(Vec::new(), place % hub.addresses.len(), None);
+        if hub.relays.is_empty() {
+            return (0..hub.addresses.len()).map(replica).collect();
+        }
+        let relay = |relay| {
+            let place = hub.relays.iter().position(|it| *it == relay);
+            witness(vec![relay], MAX_ADDRESSES, place.map(|it| replica(it).into()))
+        };
+        self.client().relay_pool.rank(&hub.relays).into_iter().map(relay).collect()
     }
 }
 

@@ -30,7 +30,7 @@ use crate::{Error, Storage, hubs::Hubs};
 
 /// How many witnesses a process tells.
 const TELLERS: usize = 3;
-/// How long a hub's witnesses are waited for, and how much longer once one of them has answered.
+/// How long a witness is waited for, and how much longer once another of its hub has answered.
 const PATIENCE: Duration = Duration::from_secs(2);
 const STRAGGLERS: Duration = Duration::from_millis(250);
 /// How often a witness that is away is tried, and one with no news is shown to be there.
@@ -128,10 +128,15 @@ impl Witnesses {
     }
 
     async fn ask_one_hub(&self, witnesses: &[Witness]) -> Vec<Mark> {
-        let mut answers = FuturesUnordered::from_iter(witnesses.iter().map(Witness::connect));
-        let (mut deadline, mut marks) = (Instant::now() + PATIENCE, Vec::new());
+        let mut answers = FuturesUnordered::from_iter(witnesses.iter().map(|witness| async move {
+            match (timeout(PATIENCE, witness.connect()).await, &witness.fallback) {
+                (Ok(Ok(answer)), _) => Some(answer),
+                (_, fallback) => timeout(PATIENCE, fallback.as_ref()?.connect()).await.ok()?.ok(),
+            }
+        }));
+        let (mut deadline, mut marks) = (Instant::now() + 2 * PATIENCE, Vec::new());
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
-            if let Ok((_, answer)) = answer {
+            if let Some((_, answer)) = answer {
                 marks.extend(self.believe(answer));
                 deadline = deadline.min(Instant::now() + STRAGGLERS);
             }
@@ -208,6 +213,11 @@ impl Teller {
                 match self.tell(witness).await {
                     Ok(()) => return,
                     Err(trouble) => tracing::debug!(%trouble, "a witness is away"),
+                }
+                if let Some(fallback) = &witness.fallback
+                    && timeout(REPEAT_INTERVAL, self.tell(fallback)).await == Ok(Ok(()))
+                {
+                    return;
                 }
             }
             // A sale at another hub, or the first at any, ends the pause.
