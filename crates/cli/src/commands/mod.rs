@@ -105,7 +105,7 @@ fn report_outcome(voucher: Voucher, outcome: Outcome, options: &str) -> Report {
             let mut json = match &reason {
                 Reason::Hub(refusal) => json!(refusal),
                 Reason::Replay(receipt) => json!({ "reason": "replay", "receipt": receipt }),
-                Reason::NotOurs { .. } => json!({ "reason": "not_ours" }),
+                Reason::NotOurs { .. } | Reason::HasStore => json!({ "reason": "not_ours" }),
                 Reason::UnknownHub(_) => json!({ "reason": "unknown_hub" }),
                 Reason::OverCap { room } => json!({ "reason": "over_cap", "room": room }),
             };

@@ -2,6 +2,7 @@
 
 use std::{os::unix::fs::FileExt, time::Duration};
 
+use meterline_client::{Outcome, Provider, Reason};
 use meterline_host::memory;
 use meterline_keeper::{Keeper, Policy};
 use meterline_protocol::{Amount, ledger::Terms};
@@ -124,4 +125,12 @@ async fn a_machine_that_is_restored_to_before_the_ledgers_position_refuses_its_s
 #[tokio::test]
 async fn a_machine_that_is_restored_to_after_the_ledgers_position_refuses_its_store() {
     restore_a_machine(false).await;
+}
+
+#[tokio::test]
+async fn a_bare_provider_takes_nothing_once_a_store_is_named() {
+    let shop = Shop::start(Terms::default()).await;
+    shop.pay(&shop.keeper(Policy::default()), 0, 1).await;
+    let bare = Provider::resume(&shop.fleet.client(), shop.provider().key()).await.unwrap();
+    assert_eq!(bare.accept(shop.sign(0, 2), None).await, Outcome::Refused(Reason::HasStore));
 }
