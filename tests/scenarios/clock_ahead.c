@@ -1,11 +1,14 @@
 // Preloaded into a process, it puts that process's time of day an hour ahead.
+// If AHEAD_IF names a file, it does so only once that exists.
 
+#include <stdlib.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = syscall(SYS_clock_gettime, clock, time);
-    if (clock == CLOCK_REALTIME) time->tv_sec += 3600;
+    const char *file = getenv("AHEAD_IF");
+    if (clock == CLOCK_REALTIME && (!file || access(file, F_OK) == 0)) time->tv_sec += 3600;
     return result;
 }

@@ -67,7 +67,6 @@ def test_a_request_passes_over_an_instance_that_ends_during_its_upload(fleet, sh
             assert b" 402 " in upload.readline()
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-silent-connection-holds-a-call.md")
 def test_a_connection_that_falls_silent_holds_no_call_for_10_s(fleet, shop, trigger):
     """Trigger: one instance's connections to the database stall, although new ones work."""
     origin, link = start_three(fleet, shop, Delay)

@@ -85,17 +85,14 @@ def test_a_store_whose_disk_is_full_takes_no_more_payments_and_loses_none(fleet,
 
 @pytest.mark.parametrize(
     ("table", "change"),
-    [("signer", "body = set_bit(body, 20, 1)"), ("hub", "total = 0"), ("sale", "charged = charged + 1")],
+    [("hub", "total = 0"), ("sale", "charged = charged + 1")],
 )
 def test_a_damaged_row_stops_every_instance_until_a_backup_is_restored(fleet, shop, table, change):
     fleet.launch()
     gates = sell_with_credit(shop)
     shop.database.dump()
     shop.database.sql(f"UPDATE meterline.{table} SET {change}")
-    if table == "signer":
-        assert status_of(shop, gates[0], 0) != 200
-    else:
-        assert "damaged" in shop.run("sales").err
+    assert "damaged" in shop.run("sales").err
     for n in 0, 1:
         assert within(30, lambda: f"`{table}`" in shop.log(n)), shop.log(n)  # noqa: B023
         assert status_of(shop, gates[n], 4) != 200

@@ -115,6 +115,8 @@ enum Command {
     ForgetStore(Reported<provider::ForgetStore>),
     /// As a provider: let a store that has moved to this machine take payments here
     AdoptStore(Reported<provider::AdoptStore>),
+    /// As a provider: rebuild or drop the damaged rows of a store in PostgreSQL
+    RepairStore(Reported<provider::RepairStore>),
     /// As a provider: merge an earlier release's stores into one, or move a store into PostgreSQL
     MigrateStore(Reported<commands::migrate::Args>),
     /// As a provider: turn a payer's voucher into a receipt
@@ -273,6 +275,7 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
         Command::ReplaceKey(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Register(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::AdoptStore(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::RepairStore(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::MigrateStore(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::ForgetStore(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Accept(it) => it.run(async |args| args.run(&network.client()?).await).await,

@@ -17,6 +17,7 @@ use crate::{
     hubs::{Hub, Hubs},
     pace::Slots,
     standing::Standing,
+    watch::KEY_INTERVAL,
 };
 
 /// A hub whose newest root is this many blocks old, or a quarter of the ledger's `silence`, may be
@@ -257,7 +258,11 @@ impl Guard {
         let info = &self.hubs.provider.client().hub(self.hub.id).await?;
         // Receipts that must wait do not hold up the claim.
         let settled = self.hubs.provider.settle_reserved(info.id).await;
-        let mut claim = self.hubs.provider.claim_from(std::slice::from_ref(info)).await?;
+        let Some(mut claim) = self.hubs.claim_with_spare_fees(std::slice::from_ref(info)).await?
+        else {
+            sleep(KEY_INTERVAL).await;
+            return Ok(settled?);
+        };
         if let Some((_, error)) = claim.missed.pop() {
             return Err(error.into());
         }

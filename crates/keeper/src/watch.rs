@@ -28,7 +28,7 @@ use crate::{Error, Keeper, exposure::sum, guard::Guard, outage::outlast, tasks::
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 
 const NEW_HUB_INTERVAL: Duration = Duration::from_secs(10);
-const KEY_INTERVAL: Duration = Duration::from_secs(10);
+pub const KEY_INTERVAL: Duration = Duration::from_secs(10);
 const BALANCE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// What the watcher knows of its claims.
@@ -269,7 +269,7 @@ impl Keeper {
         if claims.due() < due {
             return Ok(());
         }
-        let claim = self.provider().claim_from(&hubs).await?;
+        let Some(claim) = self.hubs.claim_with_spare_fees(&hubs).await? else { return Ok(()) };
         tracing::info!(paid = %claim.paid, hubs = claim.rows.len(), "claimed");
         for (hub, error) in &claim.missed {
             tracing::warn!(%hub, %error, "cannot claim from a hub; its earnings stay due");

@@ -97,6 +97,22 @@ impl AdoptStore {
 }
 
 #[derive(clap::Args)]
+pub struct RepairStore {
+    #[command(flatten)]
+    files: ProviderFiles,
+}
+
+impl RepairStore {
+    pub async fn run(self, client: &Client) -> Result<Report> {
+        let provider = Provider::resume(client, self.files.key.read()?).await?;
+        let repairs = Keeper::repair(&provider, self.files.store()?).await?;
+        let text =
+            if repairs.is_empty() { "No row is damaged.".into() } else { repairs.join("\n") };
+        Ok(Report::new(text, json!({ "repairs": repairs })))
+    }
+}
+
+#[derive(clap::Args)]
 pub struct ForgetStore {
     /// Go on although there may be receipts that no root holds, because their store is lost
     #[arg(long)]

@@ -52,6 +52,15 @@ impl Provider {
 
     /// As [`Self::claim`], from these hubs only.
     pub async fn claim_from(&self, hubs: &[HubInfo]) -> Result<Claim, Error> {
+        self.claim_for_at_most(hubs, usize::MAX).await
+    }
+
+    /// The same, for no more than so many `fees`. The rows that need more stay due.
+    pub async fn claim_for_at_most(
+        &self,
+        hubs: &[HubInfo],
+        mut fees: usize,
+    ) -> Result<Claim, Error> {
         let info = self.info().await?;
         let hubs = Vec::from_iter(hubs.iter().filter(|hub| self.may_owe(hub)));
         let leaves = join_all(hubs.iter().map(|hub| self.leaf(hub))).await;
@@ -75,7 +84,7 @@ impl Provider {
             }
         }
         for rows in transactions(rows, 0) {
-            self.send_claim(rows, &mut claim).await?;
+            fees -= self.send_claim(rows, fees, &mut claim).await?;
         }
         Ok(claim)
     }
@@ -86,12 +95,17 @@ impl Provider {
         anyone_earned && hub.pool > Amount::ZERO && !self.paid_off.lock().contains(&hub.id)
     }
 
-    /// Sends one claim, and adds its outcome to `claim`.
-    async fn send_claim(&self, rows: Vec<ClaimRow>, claim: &mut Claim) -> Result<(), Error> {
+    /// Sends one claim, and adds its outcome to `claim`. Returns how many of the `fees` it took.
+    async fn send_claim(
+        &self,
+        rows: Vec<ClaimRow>,
+        fees: usize,
+        claim: &mut Claim,
+    ) -> Result<usize, Error> {
         let hubs = Vec::from_iter(rows.iter().map(|row| row.hub));
-        for (first, effect) in
-            self.execute_all(vec![Action::Claim { provider: self.id, rows }], usize::MAX).await
-        {
+        let parts = self.execute_all(vec![Action::Claim { provider: self.id, rows }], fees).await;
+        let count = parts.len();
+        for (first, effect) in parts {
             let Effect::Claimed { paid, bad_rows, .. } = effect? else {
                 return Err(ledger::Error::Nonsense.into());
             };
@@ -101,7 +115,7 @@ impl Provider {
                 claim.missed.push((hub, Error::Ledger(Failure::Row { row }.into())));
             }
         }
-        Ok(())
+        Ok(count)
     }
 
     /// Our leaf in the hub's newest root, or in a later one that has landed since, with that root.

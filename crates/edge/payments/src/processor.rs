@@ -196,7 +196,7 @@ impl Shared {
         answer: Option<Bytes>,
     ) -> Result<Reply, Unavailable> {
         let result = self.store.run(signer, command, answer).await;
-        self.note_store(result.as_ref().err());
+        self.note_store(result.as_ref().err().filter(|it| **it != Unavailable::for_one_signer()));
         result.inspect(|reply| {
             let mut health = self.health.lock();
             health.received += reply.received;

@@ -10,6 +10,13 @@ use meterline_protocol::{AccountId, Amount, Epoch, HubId, PublicKey};
 #[error("{0}")]
 pub struct Unavailable(pub String);
 
+impl Unavailable {
+    /// The store serves all others as before.
+    pub fn for_one_signer() -> Self {
+        Self("one of this signer's rows is damaged: run `meterline repair-store`".into())
+    }
+}
+
 /// Runs the rules of selling, and saves what they change. It supplies their
 /// [context](meterline_orders::Context), so it also keeps this instance's id and its lease.
 #[async_trait]

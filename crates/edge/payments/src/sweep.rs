@@ -73,7 +73,9 @@ impl Shared {
             by_signer.entry(signer).or_default().push(call);
         }
         let sweep = |(signer, calls)| self.run(signer, Command::Sweep { calls });
-        join_all(by_signer.into_iter().map(sweep)).await.into_iter().try_for_each(|it| it.map(drop))
+        let swept = join_all(by_signer.into_iter().map(sweep)).await;
+        let mut troubles = swept.into_iter().filter_map(Result::err);
+        troubles.find(|it| *it != Unavailable::for_one_signer()).map_or(Ok(()), Err)
     }
 
     async fn resolve(

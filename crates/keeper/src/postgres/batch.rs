@@ -26,8 +26,9 @@ use crate::{
     exposure::Takings,
     marks::Business,
     recovery::PairTakings,
+    retention::answer_expiry_ms,
     sales::{Day, Totals},
-    store::{Deposit, Purpose, Verdict, answer_expiry_ms, is_step_taken},
+    store::{Deposit, Purpose, Verdict, is_step_taken},
 };
 
 const HOUR_MS: u64 = 3600 * 1000;
@@ -43,6 +44,8 @@ pub enum Work {
 pub enum Outcome {
     Reply(Reply),
     Verdict(Verdict),
+    /// The command was not run, since its signer has a damaged row.
+    SetAside,
 }
 
 pub struct Request {
@@ -137,6 +140,9 @@ impl Batch {
             (key, Unit { number, signer, calls_read, changed_calls, has_effects: false, losses: 0 })
         }));
         let outcomes = Vec::from_iter(requests.iter().map(|request| match &request.work {
+            Work::Command { signer, .. } if self.snapshot.set_aside.contains(signer) => {
+                (units[signer].number, Outcome::SetAside)
+            }
             Work::Command { signer, command, answer } => {
                 let unit = units.get_mut(signer).expect("it was wanted");
                 unit.losses = unit.losses.max(request.losses);

@@ -30,10 +30,16 @@ pub fn unseal<T: BorshDeserialize>(
     key: impl BorshSerialize,
     body: &[u8],
 ) -> Result<T> {
-    match body.split_last_chunk() {
-        Some((value, sum)) if crc(&key, value).to_le_bytes() == *sum => decode(table, value),
-        _ => Err(damaged(table)),
-    }
+    decode(table, checked_value(key, body).ok_or_else(|| damaged(table))?)
+}
+
+pub fn is_sealed(key: impl BorshSerialize, body: &[u8]) -> bool {
+    checked_value(key, body).is_some()
+}
+
+fn checked_value(key: impl BorshSerialize, body: &[u8]) -> Option<&[u8]> {
+    let (value, sum) = body.split_last_chunk()?;
+    (crc(&key, value).to_le_bytes() == *sum).then_some(value)
 }
 
 pub fn decode<T: BorshDeserialize>(table: &str, bytes: &[u8]) -> Result<T> {

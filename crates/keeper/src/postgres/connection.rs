@@ -37,11 +37,16 @@ const SETTINGS: &str = "
 /// A file of the log is named after its timeline, which rises with each promotion.
 const ROLE: &str = "
     SELECT CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END,
-        current_setting('fsync')::bool, extract(epoch FROM pg_postmaster_start_time())::text";
+        current_setting('fsync')::bool, extract(epoch FROM pg_postmaster_start_time())::text,
+        pg_backend_pid()";
+const IS_AT_WORK: &str = "
+    SELECT FROM pg_stat_activity WHERE pid = $1
+        AND (state <> 'idle' OR state_change > clock_timestamp() - interval '1 s') IS NOT false";
 
 pub struct Connection {
     client: Client,
     server: String,
+    backend: i32,
     pub timeline: String,
     /// No copy of the files keeps this: to use one, a server must be started on it or be promoted.
     pub run: String,
@@ -137,7 +142,15 @@ impl Connection {
         }
         let server = server.name.clone();
         let run = format!("{}/{timeline}", role[0].get::<_, &str>(2));
-        Ok(Self { client, server, timeline, run, prepared: Mutex::default(), _driver: driver })
+        Ok(Self {
+            client,
+            server,
+            backend: role[0].get(3),
+            timeline,
+            run,
+            prepared: Mutex::default(),
+            _driver: driver,
+        })
     }
 
     pub async fn query(&self, sql: &'static str, parameters: Parameters<'_>) -> Result<Vec<Row>> {
@@ -152,6 +165,11 @@ impl Connection {
         Ok(self.client.query(&statement, parameters).await?)
     }
 
+    /// For a statement whose columns may differ from one time to the next.
+    pub async fn query_once(&self, sql: &str) -> Result<Vec<Row>> {
+        Ok(self.client.query_typed(sql, &[]).await?)
+    }
+
     pub async fn script(&self, sql: &str) -> Result<()> {
         Ok(self.client.batch_execute(sql).await?)
     }
@@ -163,30 +181,39 @@ impl Connection {
         url: &Url,
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        self.while_reachable(url, work).await?
+        self.while_reachable(url, false, work).await?
     }
 
     /// As [`Self::unless_lost`], but the outer error says that no primary can be reached at all.
+    ///
+    /// With `is_brief` it also gives up if the server has no work of ours, as when a firewall has
+    /// forgotten the connection. A statement that is long on its way would look the same.
     pub async fn while_reachable<T>(
         &self,
         url: &Url,
+        is_brief: bool,
         work: impl Future<Output = Result<T>>,
     ) -> Result<Result<T>> {
         tokio::select! {
             biased;
             outcome = work => Ok(outcome),
-            server = self.successor(url) => {
-                Ok(Err(Fault::Unavailable(format!("{} has been promoted", server?))))
-            }
+            why = self.loss(url, is_brief) => Ok(Err(Fault::Unavailable(why?))),
         }
     }
 
-    async fn successor(&self, url: &Url) -> Result<String> {
+    async fn loss(&self, url: &Url, is_brief: bool) -> Result<String> {
         loop {
             sleep(PROBE_INTERVAL).await;
             match Box::pin(Self::search(url, |it| it.timeline > self.timeline)).await {
-                Ok(it) if (&it.server, &it.timeline) == (&self.server, &self.timeline) => {}
-                Ok(it) => return Ok(it.server),
+                Ok(it) if (&it.server, &it.timeline) == (&self.server, &self.timeline) => {
+                    let is_idle = async {
+                        it.query(IS_AT_WORK, &[&self.backend]).await.is_ok_and(|it| it.is_empty())
+                    };
+                    if is_brief && timeout(PROBE_INTERVAL, is_idle).await == Ok(true) {
+                        return Ok("a connection has fallen silent".into());
+                    }
+                }
+                Ok(it) => return Ok(format!("{} has been promoted", it.server)),
                 Err(fault) => return Err(fault.into_outage()),
             }
         }

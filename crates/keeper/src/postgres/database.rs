@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use super::{
-    Fault, Result, Shared, Url,
+    Fault, Result, Shared, Url, answers,
     batch::{Outcome, Request, Work},
     connection::Connection,
     expiry,
@@ -78,6 +78,8 @@ impl Database {
         let mut tasks = JoinSet::new();
         tasks.spawn(writer::run(shared.clone(), requests, access));
         if access == Access::Write {
+            let trimming = answers::run(shared.clone());
+            tasks.spawn(async { match trimming.await {} });
             let expiring = expiry::run(shared.clone());
             tasks.spawn(async { match expiring.await {} });
         }
@@ -140,7 +142,7 @@ impl Database {
     pub async fn deposit(&self, deposit: Deposit) -> Result<Verdict, Error> {
         match self.request(Work::Deposit(deposit.into())).await? {
             Outcome::Verdict(verdict) => Ok(verdict),
-            Outcome::Reply(_) => unreachable!("only a command has a reply"),
+            Outcome::Reply(_) | Outcome::SetAside => unreachable!("only a command has a reply"),
         }
     }
 

@@ -11,13 +11,13 @@ const INTERVAL: Duration = Duration::from_secs(60);
 /// Each is repeated until it returns no row.
 const DELETIONS: [&str; 6] = [
     "DELETE FROM answer WHERE ctid = ANY (ARRAY(
-        SELECT ctid FROM answer WHERE until_ms < (SELECT now_ms()) LIMIT 4096)) RETURNING true",
+        SELECT ctid FROM answer WHERE until_ms < (SELECT least($1, now_ms())) LIMIT 4096)) RETURNING true",
     "DELETE FROM step WHERE ctid = ANY (ARRAY(
-        SELECT ctid FROM step WHERE until_ms < (SELECT now_ms()) LIMIT 4096)) RETURNING true",
-    "DELETE FROM attempt WHERE until_ms < now_ms()",
-    "DELETE FROM record WHERE name LIKE 'request %' AND written < now() - interval '25 hours'",
-    "DELETE FROM lease WHERE until_ms < now_ms() - 86400000",
-    "WITH idle AS (DELETE FROM session WHERE used_ms < now_ms() - 86400000 RETURNING *)
+        SELECT ctid FROM step WHERE until_ms < (SELECT least($1, now_ms())) LIMIT 4096)) RETURNING true",
+    "DELETE FROM attempt WHERE until_ms < least($1, now_ms())",
+    "DELETE FROM record WHERE name LIKE 'request %' AND written < to_timestamp(least($1, now_ms()) / 1000) - interval '25 hours'",
+    "DELETE FROM lease WHERE until_ms < least($1, now_ms()) - 86400000",
+    "WITH idle AS (DELETE FROM session WHERE used_ms < least($1, now_ms()) - 86400000 RETURNING *)
     UPDATE store SET records = records + (SELECT sum(records) FROM idle),
         dropped_ms = greatest(dropped_ms, (SELECT max(used_ms) FROM idle) + 3600000)
     WHERE EXISTS (SELECT FROM idle)",
@@ -37,7 +37,9 @@ pub async fn run(shared: Arc<Shared>) -> Infallible {
 }
 
 async fn delete_in_turn(shared: &Shared) -> Result<()> {
+    let asked = std::time::Instant::now();
     let now_ms: i64 = shared.scans.query("SELECT now_ms()", &[]).await?[0].try_get(0)?;
+    shared.clock.lock().note(asked, now_ms.cast_unsigned());
     let turn = now_ms / INTERVAL.as_millis() as i64;
     if shared.update_record("expiry", |last| std::mem::replace(last, turn)).await? == turn {
         return Ok(());
@@ -55,7 +57,7 @@ pub async fn delete(shared: &Shared) -> Result<()> {
 }
 
 async fn repeat(shared: &Shared, sql: &'static str) -> Result<()> {
-    while !shared.scans.query(sql, &[]).await?.is_empty() {}
+    while !shared.scans.query(sql, &[&shared.expiry_ms()]).await?.is_empty() {}
     Ok(())
 }
 

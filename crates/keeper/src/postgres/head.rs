@@ -12,7 +12,7 @@ use meterline_protocol::{LedgerId, ProviderId, ledger::StorePosition};
 
 use super::{
     Fault, Result,
-    checksum::{damaged, decode, seal, unseal},
+    checksum::{decode, seal, unseal},
     connection::Connection,
     position,
     signer::Signer,
@@ -41,11 +41,19 @@ pub fn old_copy(why: &str) -> String {
     )
 }
 
-pub fn damage(why: &str) -> String {
+pub const DAMAGED: &str = "it is damaged";
+/// The one record that has no checksum.
+pub const SERVER_RUN: &str = "server run";
+
+pub fn beyond_repair(why: &str) -> String {
     format!(
-        "it is damaged: {why}. Stop all instances, restore a backup, run `meterline forget-store`, \
-         and start them again"
+        "{DAMAGED} beyond repair: {why}. Stop all instances, restore a backup, run `meterline \
+         forget-store`, and start them again"
     )
+}
+
+pub fn damage(why: &str) -> String {
+    format!("{DAMAGED}: {why}. Run `meterline repair-store`, and start the instances again")
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -119,14 +127,15 @@ impl Head {
         let sql = "SELECT format, body, refusal, getdatabaseencoding() IN ('UTF8', 'SQL_ASCII')
                    FROM meterline.store";
         let rows = db.query(sql, &[]).await?;
-        let [row] = &rows[..] else { return Err(damaged("store")) };
+        let damaged = || Fault::Refused(beyond_repair("the table `store` fails its check"));
+        let [row] = &rows[..] else { return Err(damaged()) };
         let format: i32 = row.try_get(0)?;
         if format != FORMAT {
             return Err(Fault::Refused(format!(
                 "it has format {format}, and this release reads only {FORMAT}: use a later release"
             )));
         }
-        let (owner, home) = unseal("store", format, row.try_get(1)?)?;
+        let (owner, home) = unseal("store", format, row.try_get(1)?).map_err(|_| damaged())?;
         Ok(Some(Self {
             owner,
             home,

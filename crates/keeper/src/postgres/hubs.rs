@@ -49,10 +49,15 @@ pub async fn read(
 ) -> Result<BTreeMap<HubId, (HubView, i64)>> {
     let (first, last) = hub.map_or((0, i32::MAX), |hub| (hub.0.into(), hub.0.into()));
     let rows = turn.query(VIEWS, &[&first, &last]).await?;
-    rows.chunk_by(|one, next| one.get::<_, i32>(0) == next.get::<_, i32>(0)).map(view).collect()
+    rows.chunk_by(is_same_hub).map(view).collect()
 }
 
-pub fn view(rows: &[Row]) -> Result<(HubId, (HubView, i64))> {
+pub fn is_same_hub(one: &Row, next: &Row) -> bool {
+    one.get::<_, i32>(0) == next.get::<_, i32>(0)
+}
+
+/// A hub's body, with its revenue added.
+pub fn add_up(rows: &[Row]) -> Result<(Takings, HubRecord)> {
     let hub = id(rows[0].try_get(0)?)?;
     let (mut takings, record) = read_body(hub, rows[0].try_get(2)?)?;
     for row in rows {
@@ -63,6 +68,11 @@ pub fn view(rows: &[Row]) -> Result<(HubId, (HubView, i64))> {
         takings.try_add(Epoch(epoch as u32), amount, Amount::MAX);
         takings.late += late;
     }
+    Ok((takings, record))
+}
+
+pub fn view(rows: &[Row]) -> Result<(HubId, (HubView, i64))> {
+    let (hub, (takings, record)) = (id(rows[0].try_get(0)?)?, add_up(rows)?);
     let number = |column| rows[0].try_get::<usize, i64>(column);
     if number(3)?.cast_unsigned() != takings.total.0 {
         return Err(damaged("hub"));

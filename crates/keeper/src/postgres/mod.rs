@@ -8,6 +8,7 @@
 //! An instance remembers nothing between batches, and holds no lock between statements. So it can
 //! be killed or paused at any time, and holds up no other. `tables.sql` has the schema.
 
+mod answers;
 mod batch;
 mod books;
 mod checksum;
@@ -24,6 +25,7 @@ mod position;
 mod progress;
 mod records;
 mod recovery;
+mod repair;
 mod session;
 mod signer;
 mod snapshot;
@@ -39,21 +41,25 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::{sync::SetOnce, time::timeout};
+use tokio::{
+    sync::{OnceCell, SetOnce},
+    time::timeout,
+};
 use tokio_postgres::error::SqlState;
 
 pub(crate) use self::import::Import;
-pub use self::{
-    database::{Access, Database},
-    url::Url,
-};
 use self::{
+    answers::Answers,
     head::Head,
     lease::Lease,
     orders::Figures,
     session::{PATIENCE, Session, Target},
 };
-use crate::{Error, marks::Progress};
+pub use self::{
+    database::{Access, Database},
+    url::Url,
+};
+use crate::{Error, marks::Progress, retention::ExpiryClock};
 
 const SCAN_PATIENCE: Duration = Duration::from_secs(600);
 
@@ -83,6 +89,9 @@ struct Shared {
     lease: Mutex<Lease>,
     figures: Mutex<Figures>,
     progress: Progress,
+    answers: Answers,
+    has_dated_credit: OnceCell<()>,
+    clock: Mutex<ExpiryClock>,
     /// Why it was last unavailable, until a commit succeeds. A full disk can still be read.
     outage: Mutex<Option<Error>>,
     /// The first error that cannot pass. Nothing is read or saved after it.
@@ -106,9 +115,17 @@ impl Shared {
             lease,
             figures,
             progress,
+            answers: Answers::default(),
+            has_dated_credit: OnceCell::new(),
+            clock: Mutex::default(),
             outage,
             failure,
         }
+    }
+
+    /// As [`ExpiryClock::limit_ms`].
+    fn expiry_ms(&self) -> i64 {
+        saturating_int8(self.clock.lock().limit_ms(std::time::Instant::now()))
     }
 
     fn check(&self) -> Result<(), Error> {

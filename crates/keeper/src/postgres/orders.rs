@@ -23,7 +23,7 @@ const SIGNERS_PER_SECOND: u64 = 20_000;
 const SURVEY: &str = "
     SELECT NULL::bytea, NULL::bytea, NULL::bytea, checked_now_ms()
     UNION ALL SELECT key, NULL, body, now_ms() FROM signer WHERE is_undecided
-    UNION ALL (SELECT signer, id, NULL, 0 FROM call WHERE deadline_ms <= (SELECT now_ms())
+    UNION ALL (SELECT signer, id, NULL, 0 FROM call WHERE deadline_ms <= (SELECT least($4, now_ms()))
         ORDER BY deadline_ms LIMIT $1)
     UNION ALL (SELECT signer, id, NULL, 0 FROM call WHERE instance <> $2
         AND instance <> ALL (ARRAY(SELECT instance FROM lease WHERE until_ms > least($3, now_ms()))) LIMIT $1)";
@@ -38,6 +38,7 @@ pub struct Figures {
     unspent: Amount,
     call_rows: usize,
     next_sums: Option<Instant>,
+    pub warned_of_damage: Option<Instant>,
 }
 
 #[async_trait]
@@ -53,8 +54,15 @@ impl meterline_payments::Store for Database {
         answer: Option<Bytes>,
     ) -> Result<Reply, Unavailable> {
         self.shared.is_selling.store(true, SeqCst);
+        if let Some(answer) = &answer {
+            self.shared.answers.admit(answer.len()).await;
+        }
         match self.request(Work::Command { signer, command, answer }).await? {
             Outcome::Reply(reply) => Ok(reply),
+            Outcome::SetAside => {
+                self.shared.note_set_aside(signer);
+                Err(Unavailable::for_one_signer())
+            }
             Outcome::Verdict(_) => unreachable!("only a deposit has a verdict"),
         }
     }
@@ -71,6 +79,10 @@ impl meterline_payments::Store for Database {
             Ok(answer.inspect_err(warn).ok().map(Bytes::from))
         };
         Ok(self.shared.checked(read).await?)
+    }
+
+    fn has_room_for(&self, bytes: u64) -> bool {
+        self.shared.answers.has_room_for(bytes)
     }
 
     async fn survey(&self) -> Result<Survey, Unavailable> {
@@ -92,9 +104,8 @@ impl Database {
         let read = async {
             let mut open = Vec::new();
             for row in self.shared.scans.query(sql, &[&after, &most]).await? {
-                let Signer { key, rows, .. } =
-                    Signer::read(decode("signer", row.try_get(0)?)?, 0, row.try_get(1)?)?;
-                open.extend(rows.open_refund().map(|refund| (key, refund)));
+                let signer = Signer::read_unless_damaged(row.try_get(0)?, row.try_get(1)?);
+                open.extend(signer.and_then(|it| Some((it.key, it.rows.open_refund()?))));
             }
             Ok(open)
         };
@@ -111,6 +122,7 @@ impl Database {
             "SELECT key FROM signer WHERE idle_since_s <= $1 AND key > $2 ORDER BY key LIMIT $3";
         let (after, most) = (after.as_ref().map(encode).unwrap_or_default(), most as i64);
         let read = async {
+            self.shared.has_dated_credit.get_or_try_init(|| self.shared.date_credit()).await?;
             let rows = self.shared.scans.query(sql, &[&i64::from(since_s), &after, &most]).await?;
             rows.iter().map(|row| decode("signer", row.try_get(0)?)).collect()
         };
@@ -123,20 +135,47 @@ impl Shared {
         let mut survey = Survey::default();
         let horizon_ms = self.lease.lock().horizon_ms(Instant::now());
         let (most, us) = (Survey::MAX_CALLS as i64, self.orders.id());
-        for row in self.records.query(SURVEY, &[&most, &us, &horizon_ms]).await? {
-            let Some(signer) = row.try_get(0)? else { continue };
+        let (asked, expiry_ms) = (std::time::Instant::now(), self.expiry_ms());
+        for row in self.records.query(SURVEY, &[&most, &us, &horizon_ms, &expiry_ms]).await? {
+            let Some(signer) = row.try_get(0)? else {
+                self.clock.lock().note(asked, row.try_get::<_, i64>(3)?.cast_unsigned());
+                continue;
+            };
             let signer = decode("signer", signer)?;
             if let Some(call) = row.try_get(1)? {
                 survey.calls.push((signer, decode("call", call)?));
-            } else {
-                let rows = Signer::read(signer, 0, row.try_get(2)?)?.rows;
+            } else if let Ok(Signer { rows, .. }) = Signer::read(signer, 0, row.try_get(2)?) {
                 survey.add_pairs(signer, &rows, row.try_get::<_, i64>(3)?.cast_unsigned());
+            } else {
+                self.note_set_aside(signer);
             }
         }
         self.update_sums().await?;
         let mut figures = self.figures.lock();
         figures.attempts.clone_from(&survey.attempts);
         Ok(Survey { unspent: figures.unspent, call_rows: figures.call_rows, ..survey })
+    }
+
+    /// 0.2.0 left `idle_since_s` null for some credit that can be refunded, and only a write sets it.
+    async fn date_credit(&self) -> Result<()> {
+        let find = "SELECT key, body, version FROM signer
+                    WHERE idle_since_s IS NULL AND unspent > 0 AND NOT is_refunding AND key > $1
+                    ORDER BY key LIMIT 4096";
+        let set = "UPDATE signer SET idle_since_s = $3 WHERE (key, version) = ($1, $2)";
+        let mut after = Vec::<u8>::new();
+        while let rows = self.scans.query(find, &[&after]).await?
+            && !rows.is_empty()
+        {
+            for row in rows {
+                after = row.try_get(0)?;
+                let signer = Signer::read_unless_damaged(&after, row.try_get(1)?);
+                if let Some(since_s) = signer.and_then(|it| it.rows.idle_since_s()) {
+                    let version: i64 = row.try_get(2)?;
+                    self.scans.query(set, &[&after, &version, &i64::from(since_s)]).await?;
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn update_sums(&self) -> Result<()> {

@@ -67,8 +67,8 @@ impl Database {
             let mut accounts = Accounts::default();
             let sql = "SELECT key, body FROM signer";
             for row in self.shared.scans.query(sql, &[]).await? {
-                let key = decode("signer", row.try_get(0)?)?;
-                accounts.signers.insert(key, Signer::read(key, 0, row.try_get(1)?)?.rows);
+                let signer = Signer::read_unless_damaged(row.try_get(0)?, row.try_get(1)?);
+                accounts.signers.extend(signer.map(|it| (it.key, it.rows)));
             }
             Ok(accounts)
         };

@@ -61,6 +61,8 @@ struct State {
 pub struct Turn<'a> {
     session: &'a Session,
     state: MutexGuard<'a, State>,
+    /// Whether its statements may take seconds to reach the server.
+    pub sends_much: bool,
 }
 
 impl Target {
@@ -105,7 +107,7 @@ impl Session {
             return Err(fault.clone());
         }
         *self.busy_since.lock() = Some(Instant::now());
-        Ok(Turn { session: self, state })
+        Ok(Turn { session: self, state, sends_much: false })
     }
 
     pub async fn query(&self, sql: &'static str, parameters: Parameters<'_>) -> Result<Vec<Row>> {
@@ -123,8 +125,8 @@ impl Turn<'_> {
     ) -> Result<Vec<Row>> {
         let patience = self.session.patience;
         let twice = async {
-            match self.try_query(sql, parameters).await? {
-                Err(Fault::Unavailable(_)) => self.try_query(sql, parameters).await?,
+            match self.try_query(sql, parameters, !self.sends_much).await? {
+                Err(Fault::Unavailable(_)) => self.try_query(sql, parameters, false).await?,
                 outcome => outcome,
             }
         };
@@ -168,6 +170,7 @@ impl Turn<'_> {
         &mut self,
         sql: &'static str,
         parameters: Parameters<'_>,
+        is_brief: bool,
     ) -> Result<Result<Vec<Row>>> {
         let connection = match self.state.connection.take() {
             Some(it) if it.timeline >= *self.session.target.timeline.lock() => it,
@@ -177,7 +180,7 @@ impl Turn<'_> {
             },
         };
         let query = connection.query(sql, parameters);
-        let outcome = connection.while_reachable(&self.session.target.url, query).await?;
+        let outcome = connection.while_reachable(&self.session.target.url, is_brief, query).await?;
         if matches!(outcome, Ok(_) | Err(Fault::Conflict)) {
             self.state.connection = Some(connection);
         }

@@ -6,7 +6,7 @@ use postgres_types::ToSql;
 
 use super::{
     Result,
-    checksum::{encode, seal, unseal},
+    checksum::{decode, encode, seal, unseal},
 };
 
 /// Saves signers whatever their versions, while no instance can be selling.
@@ -62,6 +62,11 @@ impl Signer {
     pub fn read(key: PublicKey, version: i64, body: &[u8]) -> Result<Self> {
         let (rows, calls) = unseal("signer", key, body)?;
         Ok(Self { key, version, rows, calls })
+    }
+
+    /// For those who go through many signers. A damaged one is [set aside](super::repair).
+    pub fn read_unless_damaged(key: &[u8], body: &[u8]) -> Option<Self> {
+        Self::read(decode("signer", key).ok()?, 0, body).ok()
     }
 
     /// `losses` counts this write too, in case it is lost.

@@ -8,7 +8,7 @@ use tokio_postgres::Row;
 
 use super::{
     Result,
-    checksum::{damaged, decode, encode, unseal},
+    checksum::{decode, encode, unseal},
     hubs,
     session::Turn,
     signer::Signer,
@@ -40,6 +40,8 @@ pub struct Snapshot {
     /// These two have an entry for all that was wanted.
     pub signers: BTreeMap<PublicKey, Signer>,
     pub takings: BTreeMap<HubId, Takings>,
+    /// The signers of which a row has failed its check.
+    pub set_aside: BTreeSet<PublicKey>,
     /// Whether each step that was taken before was recovered, by its key.
     pub steps: BTreeMap<Vec<u8>, bool>,
 }
@@ -73,13 +75,18 @@ impl Snapshot {
             "lease" => drop(self.alive.insert(InstanceId(number()?.cast_unsigned()))),
             "signer" => {
                 let key = decode(table, key()?)?;
-                self.signers.insert(key, Signer::read(key, number()?, body()?)?);
+                match Signer::read(key, number()?, body()?) {
+                    Ok(signer) => drop(self.signers.insert(key, signer)),
+                    Err(_) => drop(self.set_aside.insert(key)),
+                }
             }
             "call" => {
                 let key @ (signer, id): (PublicKey, CallId) = decode(table, key()?)?;
-                let signer = self.signers.get_mut(&signer).filter(|it| it.calls > 0);
-                let calls = &mut signer.ok_or_else(|| damaged("signer"))?.rows.calls;
-                calls.insert(id, unseal(table, key, body()?)?);
+                let owner = self.signers.get_mut(&signer).filter(|it| it.calls > 0);
+                match owner.zip(unseal(table, key, body()?).ok()) {
+                    Some((owner, call)) => drop(owner.rows.calls.insert(id, call)),
+                    None => drop(self.set_aside.insert(signer)),
+                }
             }
             "hub" => {
                 let hub = hubs::id(row.try_get(4)?)?;

@@ -108,6 +108,8 @@ impl Writer {
         };
         let batch = Batch::new(snapshot, &shared.target.head, instance, attempts);
         let (writes, outcomes) = batch.run(requests);
+        let answer_bytes: usize = requests.iter().map(Request::answer_len).sum();
+        turn.sends_much = answer_bytes > SMALL_ANSWER;
 
         let mut lost = Vec::new();
         if renews || is_probe || !writes.is_empty() {

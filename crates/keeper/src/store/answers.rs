@@ -1,6 +1,6 @@
 //! The answers that a retry can fetch. They are outside the log, so no compaction copies them.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, path::Path};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -9,14 +9,11 @@ use meterline_protocol::PublicKey;
 use rusqlite::{Connection, OptionalExtension};
 
 use super::db::{self, Result};
+use crate::retention::ROW_BYTES;
 
-/// Beyond this, the answers that would expire first are dropped early.
-pub const MAX_BYTES: u64 = 1 << 30;
-/// They also take at most one part in so many of the room that the disk has for them, since a full
+/// They take at most one part in so many of the room that the disk has for them, since a full
 /// disk stops all selling. SQLite's log holds a second copy for a while.
 const DISK_PARTS: u64 = 4;
-/// What an answer counts for besides its body. This bounds their number, and so the index.
-const ROW_BYTES: u64 = 512;
 const PAGE_BYTES: u64 = 4 << 20;
 
 pub type Key = (PublicKey, CallId);
@@ -30,82 +27,111 @@ pub struct Answer {
 
 /// An index of the table, in the selling process's memory. One on disk would cost a page an answer.
 pub struct Answers {
-    ids: HashMap<Key, i64>,
-    /// Each row's key and size, by its expiry and its id.
-    by_expiry: BTreeMap<(i64, i64), (Key, u64)>,
-    bytes: u64,
+    places: HashMap<Key, Place>,
+    /// Each row's key and size: first of those that have left, and then of those that are owed.
+    by_expiry: [BTreeMap<Place, (Key, u64)>; 2],
+    bytes: [u64; 2],
     max_bytes: u64,
+    /// As of the last look at the disk.
+    room: u64,
 }
 
+/// A row's expiry and its id.
+type Place = (i64, i64);
+
+const OWED: usize = true as usize;
+
 impl Answers {
-    pub fn load(db: &Connection, max_bytes: u64) -> Result<Self> {
-        let (ids, by_expiry) = Default::default();
-        let mut answers = Self { ids, by_expiry, bytes: 0, max_bytes };
+    pub fn load(db: &Connection, max_bytes: u64, is_owed: impl Fn(Key) -> bool) -> Result<Self> {
+        let (places, by_expiry, bytes) = Default::default();
+        let mut answers = Self { places, by_expiry, bytes, max_bytes, room: 0 };
         let mut select = db.prepare("SELECT call, until_ms, id, length(body) FROM answers")?;
         let mut rows = select.query([])?;
         while let Some(row) = rows.next()? {
             let key = db::decode(&row.get::<_, Vec<u8>>(0)?)?;
-            answers.index(key, (row.get(1)?, row.get(2)?), row.get::<_, u32>(3)?.into());
+            let bytes = u64::from(row.get::<_, u32>(3)?) + ROW_BYTES;
+            answers.index(key, (row.get(1)?, row.get(2)?), bytes, is_owed(key));
         }
+        answers.measure_room(db.path().unwrap_or_default().as_ref());
         Ok(answers)
     }
 
     pub fn id(&self, key: Key) -> Option<i64> {
-        self.ids.get(&key).copied()
+        self.places.get(&key).map(|place| place.1)
     }
 
-    /// Saves one commit's answers, each until its time.
+    /// The bytes that are owed, and the room for all.
+    pub fn usage(&self) -> (u64, u64) {
+        (self.bytes[OWED], self.room)
+    }
+
+    pub fn measure_room(&mut self, file: &Path) {
+        self.room = self.max_bytes.min(free_bytes(file).saturating_add(self.total()) / DISK_PARTS);
+    }
+
+    /// Saves one commit's answers, each until its time. They count as owed until [noted](Self::note).
     pub fn save(&mut self, db: &Connection, answers: &[(Key, Bytes, u64)]) -> Result<()> {
-        let most = self.max_bytes.min(free_bytes(db).saturating_add(self.bytes) / DISK_PARTS);
-        answers
-            .iter()
-            .try_for_each(|(key, body, until_ms)| self.insert(db, *key, body, *until_ms, most))
+        self.measure_room(db.path().unwrap_or_default().as_ref());
+        answers.iter().try_for_each(|(key, body, until_ms)| self.insert(db, *key, body, *until_ms))
     }
 
-    fn insert(
-        &mut self,
-        db: &Connection,
-        key: Key,
-        body: &[u8],
-        until_ms: u64,
-        most: u64,
-    ) -> Result<()> {
-        let (length, until_ms) = (body.len() as u64, until_ms.try_into().unwrap_or(i64::MAX));
-        if length + ROW_BYTES > most {
+    pub fn note(&mut self, key: Key, is_owed: bool) {
+        if let Some(&place) = self.places.get(&key)
+            && let Some((_, bytes)) = self.by_expiry[usize::from(!is_owed)].remove(&place)
+        {
+            self.bytes[usize::from(!is_owed)] -= bytes;
+            self.index(key, place, bytes, is_owed);
+        }
+    }
+
+    fn insert(&mut self, db: &Connection, key: Key, body: &[u8], until_ms: u64) -> Result<()> {
+        let bytes = body.len() as u64 + ROW_BYTES;
+        if bytes > self.room {
             return Ok(());
         }
-        while self.bytes + length + ROW_BYTES > most && self.drop_first(db)? {}
+        for kind in 0..=OWED {
+            while self.total() + bytes > self.room && self.drop_first(db, kind)? {}
+        }
+        let until_ms = until_ms.try_into().unwrap_or(i64::MAX);
         let mut insert = db.prepare_cached("INSERT INTO answers VALUES (NULL, ?, ?, ?, ?)")?;
         let id = insert.insert((borsh::to_vec(&key)?, until_ms, checksum(key, body), body))?;
-        self.index(key, (until_ms, id), length);
+        self.index(key, (until_ms, id), bytes, true);
         Ok(())
     }
 
     pub fn expire(&mut self, db: &Connection, now_ms: u64) -> Result<()> {
-        while self.by_expiry.keys().next().is_some_and(|first| first.0 <= now_ms as i64) {
-            self.drop_first(db)?;
+        for kind in 0..=OWED {
+            while self.by_expiry[kind].keys().next().is_some_and(|first| first.0 <= now_ms as i64) {
+                self.drop_first(db, kind)?;
+            }
         }
         Ok(())
     }
 
-    fn index(&mut self, key: Key, (until_ms, id): (i64, i64), length: u64) {
-        self.ids.insert(key, id);
-        self.by_expiry.insert((until_ms, id), (key, length + ROW_BYTES));
-        self.bytes += length + ROW_BYTES;
+    fn total(&self) -> u64 {
+        self.bytes.iter().sum()
+    }
+
+    fn index(&mut self, key: Key, place: Place, bytes: u64, is_owed: bool) {
+        self.places.insert(key, place);
+        self.by_expiry[usize::from(is_owed)].insert(place, (key, bytes));
+        self.bytes[usize::from(is_owed)] += bytes;
     }
 
     /// Returns whether there was any.
-    fn drop_first(&mut self, db: &Connection) -> Result<bool> {
-        let Some(((_, id), (key, bytes))) = self.by_expiry.pop_first() else { return Ok(false) };
-        self.ids.remove(&key);
-        self.bytes -= bytes;
+    fn drop_first(&mut self, db: &Connection, kind: usize) -> Result<bool> {
+        let Some(((_, id), (key, bytes))) = self.by_expiry[kind].pop_first() else {
+            return Ok(false);
+        };
+        self.places.remove(&key);
+        self.bytes[kind] -= bytes;
         db.prepare_cached("DELETE FROM answers WHERE id = ?")?.execute([id])?;
         Ok(true)
     }
 }
 
-fn free_bytes(db: &Connection) -> u64 {
-    let disk = db.path().and_then(|path| rustix::fs::statvfs(path).ok());
+fn free_bytes(file: &Path) -> u64 {
+    let disk = rustix::fs::statvfs(file).ok();
     // Some file systems report no size.
     disk.filter(|it| it.f_blocks > 0).map_or(u64::MAX, |it| it.f_bavail.saturating_mul(it.f_frsize))
 }
@@ -155,7 +181,7 @@ mod tests {
         let db = Connection::open_in_memory().unwrap();
         db.execute_batch(db::ANSWERS_SCHEMA).unwrap();
         let key = |number: u64| (PublicKey([1; 32]), CallId::new(number, 0));
-        let load = || Answers::load(&db, 3 * (ROW_BYTES + 100)).unwrap();
+        let load = || Answers::load(&db, 3 * (ROW_BYTES + 100), |_| false).unwrap();
         let kept = || {
             let body = |number| read(&db, key(number), load().id(key(number))?).unwrap();
             Vec::from_iter((0..5).filter_map(body).map(|body| body[0]))
@@ -169,5 +195,19 @@ mod tests {
         assert_eq!(kept(), [3, 4]);
         db.execute("UPDATE answers SET body = x'05' WHERE until_ms = 40", []).unwrap();
         assert_eq!(kept(), [3]);
+    }
+
+    #[test]
+    fn an_answer_that_is_owed_outlasts_newer_ones_that_have_left() {
+        let db = Connection::open_in_memory().unwrap();
+        db.execute_batch(db::ANSWERS_SCHEMA).unwrap();
+        let key = |number: u64| (PublicKey([1; 32]), CallId::new(number, 0));
+        let mut answers = Answers::load(&db, 3 * ROW_BYTES, |_| false).unwrap();
+        for number in 0..5 {
+            answers.save(&db, &[(key(number), Bytes::new(), number)]).unwrap();
+            answers.note(key(number), number == 0);
+        }
+        assert_eq!(Vec::from_iter((0..5).filter(|it| answers.id(key(*it)).is_some())), [0, 3, 4]);
+        assert_eq!(answers.usage(), (ROW_BYTES, 3 * ROW_BYTES));
     }
 }

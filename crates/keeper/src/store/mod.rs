@@ -33,6 +33,7 @@ mod retries;
 mod run;
 mod shards;
 mod state;
+mod syncer;
 mod tally;
 mod witness;
 mod writer;
@@ -58,7 +59,7 @@ pub(crate) use self::{
     convert::Merger,
     export::Export,
     hubs::HubView,
-    output::{answer_expiry_ms, is_step_taken},
+    output::is_step_taken,
     retries::Step,
     state::{Kept, keep_higher},
 };
@@ -105,7 +106,7 @@ struct Shared {
     queue: Mutex<Queue>,
     queue_changed: Condvar,
     committing_since: Mutex<Option<Instant>>,
-    syncing_since: Mutex<Option<Instant>>,
+    syncing_since: Mutex<[Option<Instant>; syncer::LANES]>,
     /// The first error. Nothing is written after it.
     failure: watch::Sender<Option<Error>>,
 }
@@ -164,11 +165,8 @@ impl Store {
         let owner =
             Owner { ledger, provider, instance: Os.random(), format: db::FORMAT, restored: 0 };
         let (db, owner, witness) = open_checked(file, owner, old_copy)?;
-        // SQLite takes no locks on this file, so our own handle on it cannot release any.
-        let wal = File::options().read(true).write(true).open(db::companion(file, "-wal"))?;
         let presence = File::open(db::companion(file, "-wal"))?;
         presence.lock_shared()?;
-        let mark = Mark::open(file)?;
         File::open(std::path::absolute(file)?.with_file_name(""))?.sync_all()?;
         let shared = Arc::new(Shared {
             file: file.into(),
@@ -190,7 +188,7 @@ impl Store {
         let closer = Arc::new(Closer(shared.clone()));
         let (to_syncer, commits) = mpsc::channel();
         shared.spawn("store-write", move |shared| writer::write(shared, &to_syncer))?;
-        shared.spawn("store-sync", move |shared| writer::sync(shared, &wal, &mark, &commits))?;
+        syncer::start(&shared, file, commits)?;
         Ok(Self { shared, _closer: closer })
     }
 
@@ -253,8 +251,9 @@ impl Store {
 
     /// How long the commit or the sync that is under way has taken so far.
     pub fn sync_delay(&self) -> Duration {
-        let since = [*self.shared.committing_since.lock(), *self.shared.syncing_since.lock()];
-        since.into_iter().flatten().min().map_or(Duration::ZERO, |since| since.elapsed())
+        let syncing = *self.shared.syncing_since.lock();
+        let since = syncing.into_iter().chain([*self.shared.committing_since.lock()]);
+        since.flatten().min().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// Reads the credit and the open attempts.

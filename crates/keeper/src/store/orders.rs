@@ -31,7 +31,11 @@ use super::{
     state,
     writer::{Commit, Done},
 };
-use crate::{Error, marks::Business};
+use crate::{
+    Error,
+    marks::Business,
+    retention::{self, ExpiryClock, MAX_ROOM, is_answer_owed},
+};
 
 /// A seller that is closing may still be writing what it had queued.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
@@ -40,6 +44,9 @@ const LOCK_WAIT: Duration = Duration::from_secs(2);
 pub struct Seller {
     pub shards: Shards,
     answers: Mutex<Answers>,
+    /// A copy of [`Answers::usage`], which waits for no disk.
+    answers_usage: Mutex<(u64, u64)>,
+    clock: Mutex<ExpiryClock>,
     /// Each hub's takings, as of the last commit that had a command.
     taken: Mutex<BTreeMap<HubId, Amount>>,
     _lock: File,
@@ -49,7 +56,7 @@ impl Seller {
     /// Moves what commands have done into the commit. The outputs keep their memory.
     pub fn save(&self, commit: &mut Commit, outputs: &mut [Output]) -> Result<()> {
         let (mut rows, mut callers, mut replies) = (RowEncoder::default(), Vec::new(), Vec::new());
-        let mut answers = Vec::new();
+        let (mut answers, mut owed) = (Vec::new(), Vec::new());
         for output in outputs.iter_mut().filter(|output| !output.is_empty()) {
             count(commit, output)?;
             rows.append(&mut output.rows);
@@ -59,22 +66,30 @@ impl Seller {
                 commit.batch.sales.entry(key.clone()).or_default().append(sold);
             }
             answers.append(&mut output.answers);
+            owed.append(&mut output.owed);
             commit.receipts.append(&mut output.receipts);
             callers.append(&mut output.callers);
             replies.append(&mut output.replies);
             commit.has_changes |= std::mem::take(&mut output.has_changes);
             commit.is_urgent |= std::mem::take(&mut output.is_urgent);
         }
-        if !answers.is_empty() {
-            self.answers.lock().save(commit.db, &answers)?;
-        }
         commit.replies.extend([Done::Saved(callers), Done::Commands(replies)]);
         commit.batch.rows = rows.finish();
         if commit.has_changes {
-            self.answers.lock().expire(commit.db, commit.now_ms)?;
+            let mut index = self.answers.lock();
+            index.expire(commit.db, self.expiry_ms(commit.now_ms))?;
+            if !answers.is_empty() {
+                index.save(commit.db, &answers)?;
+            }
+            owed.into_iter().for_each(|(key, is_owed)| index.note(key, is_owed));
+            *self.answers_usage.lock() = index.usage();
             self.taken.lock().extend(commit.head.takings.iter().map(|(hub, it)| (*hub, it.total)));
         }
         Ok(())
+    }
+
+    fn expiry_ms(&self, now_ms: u64) -> u64 {
+        now_ms.min(self.clock.lock().limit_ms(Instant::now()))
     }
 
     /// Lets go of the callers whose commands will never be saved, since the store has failed.
@@ -119,14 +134,20 @@ impl Store {
         self.blocking(|shared| {
             let lock = lock(&shared.file)?;
             let (state, answers) = shared.reader.lock().read(|db| {
-                Ok((state::load(db, |_| false)?.state, Answers::load(db, answers::MAX_BYTES)?))
+                let state = state::load(db, |_| false)?.state;
+                let call = |(signer, id)| state.accounts.signers.get(&signer)?.calls.get(&id);
+                let is_owed = |key| call(key).is_some_and(|it| is_answer_owed(it));
+                let answers = Answers::load(db, MAX_ROOM, is_owed)?;
+                Ok((state, answers))
             })?;
             let (provider, instance) = (shared.owner.provider, InstanceId(Os.random()));
             let shards = Shards::new(provider, instance);
             shards.load(state.accounts.signers);
             shared.seller.get_or_init(|| Seller {
                 shards,
+                answers_usage: answers.usage().into(),
                 answers: answers.into(),
+                clock: Mutex::default(),
                 taken: Mutex::default(),
                 _lock: lock,
             });
@@ -244,7 +265,19 @@ impl meterline_payments::Store for Store {
 
     async fn survey(&self) -> std::result::Result<Survey, Unavailable> {
         self.check()?;
-        Ok(self.seller()?.shards.survey(Os.unix_ms()))
+        let (seller, asked, now_ms) = (self.seller()?, Instant::now(), Os.unix_ms());
+        seller.clock.lock().note(asked, now_ms);
+        // A store that has no room saves no answer, and so would not notice that it has some again.
+        if let Some(mut answers) = seller.answers.try_lock() {
+            answers.measure_room(self.file());
+            *seller.answers_usage.lock() = answers.usage();
+        }
+        Ok(seller.shards.survey(now_ms, seller.expiry_ms(now_ms)))
+    }
+
+    fn has_room_for(&self, bytes: u64) -> bool {
+        let usage = self.shared.seller.get().map(|it| *it.answers_usage.lock());
+        usage.is_some_and(|(owed, room)| retention::has_room_for(bytes, owed, room))
     }
 
     fn totals(&self) -> Option<Totals> {

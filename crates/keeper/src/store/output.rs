@@ -3,15 +3,14 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use meterline_orders::{
-    Command, Effects, Item, RETENTION_MS, Reply, Revenue, Table, Verdict, Work,
-};
+use meterline_orders::{Change, Command, Effects, Item, Reply, Revenue, Table, Verdict};
 use meterline_protocol::{AccountId, Amount, HubId, PublicKey, Receipt, Statement};
 use tokio::sync::oneshot;
 
 use super::{answers, batch::RowEncoder, run::Payment};
 use crate::{
     recovery::PairTakings,
+    retention::{answer_expiry_ms, is_answer_owed},
     sales::{Day, Totals},
 };
 
@@ -37,6 +36,8 @@ pub struct Output {
     pub at_hubs: Vec<(HubId, Range<usize>, Range<usize>)>,
     /// Each with the time until which it is kept.
     pub answers: Vec<(answers::Key, Bytes, u64)>,
+    /// Whether each call that has changed is now owed an answer.
+    pub owed: Vec<(answers::Key, bool)>,
     /// Those that have their replies, and wait to hear that they hold.
     pub callers: Vec<oneshot::Sender<Result<(), Conflict>>>,
     pub replies: Vec<(oneshot::Sender<Reply>, Reply)>,
@@ -56,6 +57,11 @@ impl Output {
         let (signer, mut revenue) = (request.signer, &revenue[..]);
         self.has_changes = true;
         self.rows.push(signer, &changes);
+        for change in &changes {
+            if let Change::Call(id, Some(call)) = change {
+                self.owed.push(((signer, *id), is_answer_owed(call)));
+            }
+        }
         if let Some((hub, _)) = request.command.hub() {
             let (paid, kept) = (self.revenue.len(), self.receipts.len());
             self.at_hubs.push((hub, paid..paid + revenue.len(), kept..kept + receipts.len()));
@@ -85,12 +91,6 @@ impl Output {
             self.answers.push(((request.signer, *call), answer, until_ms));
         }
     }
-}
-
-/// Until when a finished call's answer is kept.
-pub fn answer_expiry_ms(work: &Work, verdict: &Verdict, now_ms: u64) -> u64 {
-    let wait_ms = if matches!(verdict, Verdict::Due { .. }) { work.time_to_pay_ms } else { 0 };
-    (now_ms + RETENTION_MS).saturating_add(wait_ms)
 }
 
 /// Whether a command's revenue is just the step of this receipt. If so, it is removed.

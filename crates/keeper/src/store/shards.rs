@@ -205,10 +205,13 @@ impl Shards {
         all
     }
 
-    pub fn survey(&self, now_ms: u64) -> Survey {
+    pub fn survey(&self, now_ms: u64, expiry_ms: u64) -> Survey {
         let mut all = Survey::default();
         for shard in &self.shards {
-            shard.lock().table.add_to_survey(&mut all, now_ms, |it| it == self.instance);
+            shard
+                .lock()
+                .table
+                .add_to_survey_until(&mut all, now_ms, expiry_ms, |it| it == self.instance);
         }
         all
     }

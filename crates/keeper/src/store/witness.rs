@@ -18,6 +18,7 @@ use std::{
 };
 
 use meterline_host::memory::Witnessed;
+use parking_lot::Mutex;
 
 use super::db::{Fault, Owner, Result};
 
@@ -27,6 +28,8 @@ pub struct Witness {
     recorded: AtomicU64,
     /// The highest [`Owner::restored`] of the copies with this name that have taken a payment.
     in_use: Witnessed,
+    /// Raising a number reads it and then writes it.
+    raising: Mutex<()>,
     restored: u64,
     has_noted_payment: AtomicBool,
     /// If there is a doubt, the witness has no files to write to.
@@ -43,8 +46,8 @@ enum Doubt {
 
 impl Default for Witness {
     fn default() -> Self {
-        let (log_end, recorded, in_use, has_noted_payment) = Default::default();
-        Self { log_end, recorded, in_use, restored: 0, has_noted_payment, doubt: None }
+        let (log_end, recorded, in_use, raising, has_noted_payment) = Default::default();
+        Self { log_end, recorded, in_use, raising, restored: 0, has_noted_payment, doubt: None }
     }
 }
 
@@ -129,8 +132,7 @@ impl Witness {
 
     /// A record that could not be saved would let an old copy pass, so that ends the store.
     pub fn record(&self, log_end: u64) -> io::Result<()> {
-        self.recorded.store(log_end, Relaxed);
-        save(&self.log_end, log_end)
+        self.save(&self.log_end, log_end).map(|()| _ = self.recorded.fetch_max(log_end, Relaxed))
     }
 
     /// Whether there are earlier generations, and this process has yet to make them old.
@@ -140,14 +142,17 @@ impl Witness {
 
     /// Makes the earlier generations old. A failure ends the store, as in [`Self::record`].
     pub fn note_payment(&self) -> io::Result<()> {
-        save(&self.in_use, self.restored).map(|()| self.has_noted_payment.store(true, Relaxed))
+        self.save(&self.in_use, self.restored).map(|()| self.has_noted_payment.store(true, Relaxed))
     }
-}
 
-fn save(number: &Witnessed, value: u64) -> io::Result<()> {
-    number.raise(value).and_then(|()| number.sync()).map_err(|error| {
-        io::Error::other(format!("its record in /dev/shm or /var/tmp was not saved: {error}"))
-    })
+    fn save(&self, number: &Witnessed, value: u64) -> io::Result<()> {
+        let turn = self.raising.lock();
+        let raised = number.raise(value);
+        drop(turn);
+        raised.and_then(|()| number.sync()).map_err(|error| {
+            io::Error::other(format!("its record in /dev/shm or /var/tmp was not saved: {error}"))
+        })
+    }
 }
 
 pub fn old_copy(why: &str) -> Fault {

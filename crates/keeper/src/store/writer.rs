@@ -1,13 +1,11 @@
 //! Group commit, on two threads.
 //!
 //! The writer commits all that is waiting as one record of the log. From then on the changes
-//! survive the end of the process. The syncer runs `fdatasync` behind it, so that they survive a
+//! survive the end of the process. The [syncer](super::syncer) runs `fdatasync` behind it, so that they survive a
 //! power cut, and the next commit does not wait for the disk.
 
 use std::{
-    fs::File,
-    io,
-    sync::{Arc, atomic::Ordering::SeqCst, mpsc},
+    sync::mpsc,
     thread,
     time::{Duration, Instant},
 };
@@ -23,10 +21,10 @@ use super::{
     batch::Batch,
     db::{self, Head, Result, Singleton, Table},
     hubs::takings_of,
-    mark::Mark,
     output::{Conflict, Output, Request},
     retries,
     run::{Payment, Run},
+    syncer::Unsynced,
 };
 use crate::{exposure::Takings, sales::Day};
 
@@ -37,11 +35,6 @@ const COMMIT_INTERVAL: Duration = Duration::from_millis(1);
 /// this much time for each, up to the bound. See `journal/store-speed.md`.
 const INTERVAL_PER_COMMAND: Duration = Duration::from_micros(60);
 const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(4);
-/// A commit that nobody waits for is synced within about this long.
-const SYNC_INTERVAL: Duration = Duration::from_millis(50);
-/// After a sync that took this long, the next one waits for [`SYNC_INTERVAL`] in any case. The callers
-/// that were just answered can then join it with their next change, and need not wait for two.
-const SLOW_SYNC: Duration = Duration::from_millis(250);
 
 /// What a provider does with a receipt, besides keeping it as evidence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -126,7 +119,7 @@ impl Done {
         }
     }
 
-    fn send(self) {
+    pub fn send(self) {
         match self {
             Self::Deposits(all) => all.into_iter().for_each(|(caller, it)| _ = caller.send(it)),
             Self::Commands(all) => all.into_iter().for_each(|(caller, it)| _ = caller.send(it)),
@@ -134,18 +127,6 @@ impl Done {
             Self::Sync(caller) => _ = caller.send(()),
         }
     }
-}
-
-/// A commit that has not been synced yet, and the callers that wait for that.
-#[derive(Default)]
-pub struct Unsynced {
-    commits: u64,
-    log_end: u64,
-    /// If not, its commands changed nothing, and wait only for the commits that they read.
-    needs_sync: bool,
-    /// Whether a payer waits for it.
-    is_urgent: bool,
-    replies: Vec<Done>,
 }
 
 /// A transaction, and what it will append to the log.
@@ -314,63 +295,4 @@ fn decide(db: &Connection, head: &mut Head, deposit: &Deposit, today: Day) -> Re
         retries::insert(db, deposit.step(), today, false)?;
     }
     Ok(decision)
-}
-
-/// Syncs SQLite's write-ahead log, which is all that its `synchronous = FULL` would add to a
-/// commit, and then raises the mark and the witness.
-///
-/// The first time, it rewrites that log. An earlier process may have had a sync fail, after which
-/// Linux goes on showing the lost pages and never writes them. Every commit that followed those
-/// pages in the log would be lost with them.
-pub fn sync(
-    shared: &Arc<Shared>,
-    wal: &File,
-    mark: &Mark,
-    commits: &mpsc::Receiver<Unsynced>,
-) -> Result<()> {
-    let (to_witness, log_ends) = mpsc::channel();
-    let (to_syncer, witnessed) = mpsc::channel();
-    shared.spawn("store-witness", move |shared| {
-        let _ = log_ends.iter().try_for_each(|end| to_syncer.send(shared.witness.record(end)));
-        Ok(())
-    })?;
-    let mut is_first = true;
-    let mut was_slow = false;
-    while let Ok(mut unsynced) = commits.recv() {
-        if !unsynced.needs_sync {
-            unsynced.replies.into_iter().for_each(Done::send);
-            continue;
-        }
-        let deadline = Instant::now() + SYNC_INTERVAL;
-        loop {
-            let can_wait = was_slow || !unsynced.is_urgent;
-            let left = deadline.saturating_duration_since(Instant::now());
-            let later = commits.recv_timeout(if can_wait { left } else { Duration::ZERO });
-            let Ok(later) = later else { break };
-            (unsynced.commits, unsynced.log_end) = (later.commits, later.log_end);
-            unsynced.is_urgent |= later.is_urgent;
-            unsynced.replies.extend(later.replies);
-        }
-        let began = Instant::now();
-        *shared.syncing_since.lock() = Some(began);
-        if std::mem::take(&mut is_first) {
-            db::rewrite_wal(&mut shared.writer.lock(), wal)?;
-        }
-        wal.sync_data()?;
-        mark.write(unsynced.commits)?;
-        // The two may be on different disks, and neither waits for the other.
-        let is_witness_due = shared.witness.is_behind(unsynced.log_end);
-        if is_witness_due {
-            let _ = to_witness.send(unsynced.log_end);
-        }
-        mark.file.sync_data()?;
-        if is_witness_due {
-            witnessed.recv().map_err(io::Error::other)??;
-        }
-        shared.synced_log_end.store(unsynced.log_end, SeqCst);
-        *shared.syncing_since.lock() = None;
-        was_slow = began.elapsed() >= SLOW_SYNC;
-        unsynced.replies.into_iter().for_each(Done::send);
-    }
-    Ok(())
 }

@@ -2,12 +2,9 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::{
-        OnceLock,
-        atomic::{AtomicU64, Ordering::SeqCst},
-    },
+    sync::OnceLock,
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use tokio::time::sleep;
@@ -15,13 +12,12 @@ use tokio::time::sleep;
 use crate::open;
 
 static SLOW_FILE: OnceLock<PathBuf> = OnceLock::new();
-static SYNCS: AtomicU64 = AtomicU64::new(0);
+const SYNC: Duration = Duration::from_millis(300);
 
 /// This test's part of the replaced `fsync`.
 pub fn sync(path: &Path) {
     if SLOW_FILE.get().is_some_and(|file| file == path) {
-        thread::sleep(Duration::from_millis(300));
-        SYNCS.fetch_add(1, SeqCst);
+        thread::sleep(SYNC);
     }
 }
 
@@ -42,10 +38,10 @@ async fn a_caller_that_comes_straight_back_joins_the_next_slow_sync() {
     store.synced().await.unwrap();
     // On a busy machine it may often be too late.
     for _ in 0..30 {
-        let before = SYNCS.load(SeqCst);
+        let answered = Instant::now();
         sleep(Duration::from_millis(10)).await;
         store.synced().await.unwrap();
-        if SYNCS.load(SeqCst) == before + 1 {
+        if answered.elapsed() < SYNC * 3 / 2 {
             return;
         }
     }

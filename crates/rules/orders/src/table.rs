@@ -157,8 +157,19 @@ impl Table {
         now_ms: u64,
         is_alive: impl Fn(InstanceId) -> bool,
     ) {
+        self.add_to_survey_until(survey, now_ms, now_ms, is_alive);
+    }
+
+    /// It leaves the calls whose time ends after `expiry_ms`.
+    pub fn add_to_survey_until(
+        &self,
+        survey: &mut Survey,
+        now_ms: u64,
+        expiry_ms: u64,
+        is_alive: impl Fn(InstanceId) -> bool,
+    ) {
         let Index { deadlines, running, undecided, unspent, .. } = &self.index;
-        let late = deadlines.iter().take_while(|it| it.0 <= now_ms).map(|it| (it.2, it.1));
+        let late = deadlines.iter().take_while(|it| it.0 <= expiry_ms).map(|it| (it.2, it.1));
         let orphaned = running.iter().filter(|it| !is_alive(it.0)).map(|it| (it.2, it.1));
         survey.calls.extend(orphaned.take(Survey::MAX_CALLS).chain(late.take(Survey::MAX_CALLS)));
         survey.call_rows += deadlines.len() + running.len();

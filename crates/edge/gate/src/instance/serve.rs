@@ -147,7 +147,11 @@ impl Instance {
             tracing::info!("there is no refund key, so unused credit is not paid back");
             return pending().await;
         };
-        match self.keeper.keep_refunding(policy).await {}
+        let keeper = &self.keeper;
+        match tokio::select! {
+            never = keeper.keep_refunding(policy) => never,
+            never = keeper.keep_sponsoring(&policy.key) => never,
+        } {}
     }
 
     /// Connects to each hub that has paid us, so that we know before any payer whether it is there.

@@ -1,0 +1,160 @@
+//! Syncs SQLite's write-ahead log, which is all that its `synchronous = FULL` would add to a
+//! commit, and then raises the mark and the witness.
+//!
+//! Rounds of that follow each other. While they are slow they overlap, so that no caller first sits out
+//! another's round. Each covers all earlier commits, so they may end in any order.
+
+use std::{
+    fs::File,
+    io,
+    path::Path,
+    sync::{Arc, atomic::Ordering::SeqCst, mpsc},
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+
+use super::{
+    Shared,
+    db::{self, Result},
+    mark::Mark,
+    writer::Done,
+};
+
+/// How many rounds may overlap.
+pub const LANES: usize = 6;
+/// A commit that nobody waits for is synced within about this long.
+const SYNC_INTERVAL: Duration = Duration::from_millis(50);
+const SLOW_ROUND: Duration = Duration::from_millis(250);
+
+/// A commit that has not been synced yet, and the callers that wait for that.
+pub struct Unsynced {
+    pub commits: u64,
+    pub log_end: u64,
+    /// If not, its commands changed nothing, and wait only for the commits that they read.
+    pub needs_sync: bool,
+    /// Whether a payer waits for it.
+    pub is_urgent: bool,
+    pub replies: Vec<Done>,
+}
+
+struct Syncer {
+    /// The lane that holds this begins the next round.
+    commits: Mutex<mpsc::Receiver<Unsynced>>,
+    state: Mutex<State>,
+    unused: Mutex<Vec<Lane>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct State {
+    /// When the newest round began, and how long the last to end took.
+    began: Option<Instant>,
+    took: Duration,
+    under_way: usize,
+}
+
+/// Linux reports a failed write once on each descriptor that was open then, so each lane has its own.
+struct Lane {
+    number: usize,
+    wal: File,
+    mark: Mark,
+    /// The highest that any lane has written to the mark.
+    marked: Arc<Mutex<u64>>,
+}
+
+pub fn start(shared: &Arc<Shared>, file: &Path, commits: mpsc::Receiver<Unsynced>) -> Result<()> {
+    let marked = Arc::<Mutex<u64>>::default();
+    let open = |number| {
+        // SQLite takes no locks on this file, so our own handle on it cannot release any.
+        let wal = File::options().read(true).write(true).open(db::companion(file, "-wal"))?;
+        Ok(Lane { number, wal, mark: Mark::open(file)?, marked: marked.clone() })
+    };
+    let unused = Mutex::new((0..LANES).map(open).collect::<io::Result<_>>()?);
+    Arc::new(Syncer { commits: commits.into(), state: Mutex::default(), unused }).add_lane(shared)
+}
+
+impl Syncer {
+    fn add_lane(self: &Arc<Self>, shared: &Arc<Shared>) -> Result<()> {
+        let (Some(lane), syncer) = (self.unused.lock().pop(), self.clone()) else { return Ok(()) };
+        shared.spawn("store-sync", move |shared| syncer.run(shared, &lane))
+    }
+
+    fn run(self: &Arc<Self>, shared: &Arc<Shared>, lane: &Lane) -> Result<()> {
+        let (to_witness, requests) = mpsc::channel();
+        let (to_syncer, witnessed) = mpsc::channel();
+        shared.spawn("store-witness", move |shared| {
+            let _ = requests.iter().try_for_each(|end| to_syncer.send(shared.witness.record(end)));
+            Ok(())
+        })?;
+        let mut turn = None;
+        loop {
+            let commits = turn.get_or_insert_with(|| self.commits.lock());
+            let Some(unsynced) = self.gather(commits) else { return Ok(()) };
+            let began = Instant::now();
+            shared.syncing_since.lock()[lane.number] = Some(began);
+            let (is_first, is_slow) = {
+                let mut state = self.state.lock();
+                state.under_way += 1;
+                (state.began.replace(began).is_none(), state.took >= SLOW_ROUND)
+            };
+            // An earlier process may have had a sync fail, after which Linux goes on showing the lost
+            // pages and never writes them. Every later commit in the log would be lost with them.
+            if is_first {
+                db::rewrite_wal(&mut shared.writer.lock(), &lane.wal)?;
+            }
+            if is_slow {
+                turn = None;
+                self.add_lane(shared)?;
+            }
+            lane.wal.sync_data()?;
+            lane.raise_mark(unsynced.commits)?;
+            // The two may be on different disks, and neither waits for the other.
+            let is_witness_due = shared.witness.is_behind(unsynced.log_end);
+            if is_witness_due {
+                let _ = to_witness.send(unsynced.log_end);
+            }
+            lane.mark.file.sync_data()?;
+            if is_witness_due {
+                witnessed.recv().map_err(io::Error::other)??;
+            }
+            shared.synced_log_end.fetch_max(unsynced.log_end, SeqCst);
+            shared.syncing_since.lock()[lane.number] = None;
+            let mut state = self.state.lock();
+            (state.took, state.under_way) = (began.elapsed(), state.under_way - 1);
+            drop(state);
+            unsynced.replies.into_iter().for_each(Done::send);
+        }
+    }
+
+    /// The commits of the next round. It is `None` once the store is closed.
+    fn gather(&self, commits: &mpsc::Receiver<Unsynced>) -> Option<Unsynced> {
+        let mut unsynced = commits.recv().ok()?;
+        while !unsynced.needs_sync && self.state.lock().under_way == 0 {
+            unsynced.replies.into_iter().for_each(Done::send);
+            unsynced = commits.recv().ok()?;
+        }
+        let (now, State { began, took, .. }) = (Instant::now(), *self.state.lock());
+        // Slow rounds are spread out, and the callers that one has just answered can join the next.
+        let spaced = began.filter(|_| took >= SLOW_ROUND).map(|it| it + took / LANES as u32);
+        let deadline = spaced.unwrap_or(now).max(now + SYNC_INTERVAL);
+        loop {
+            let can_wait = spaced.is_some() || !unsynced.is_urgent;
+            let left = deadline.saturating_duration_since(Instant::now());
+            let Ok(later) = commits.recv_timeout(if can_wait { left } else { Duration::ZERO })
+            else {
+                return Some(unsynced);
+            };
+            (unsynced.commits, unsynced.log_end) = (later.commits, later.log_end);
+            unsynced.is_urgent |= later.is_urgent;
+            unsynced.replies.extend(later.replies);
+        }
+    }
+}
+
+impl Lane {
+    fn raise_mark(&self, commits: u64) -> io::Result<()> {
+        let mut marked = self.marked.lock();
+        *marked = commits.max(*marked);
+        self.mark.write(*marked)
+    }
+}

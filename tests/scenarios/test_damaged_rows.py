@@ -1,0 +1,83 @@
+"""A damaged row in PostgreSQL stops as little as it can, and `repair-store` goes on with no backup."""
+
+import pytest
+
+from fleet import PRICE, SHORT_WINDOW, within
+from meterline import new_call_id
+from test_shared_store import status_of
+
+FLIP = "body = set_bit(body, 20, 1 - get_bit(body, 20))"
+
+
+def test_one_payers_damaged_row_stops_no_other_payer(fleet, shop, trigger):
+    fleet.launch()
+    fleet.do("deposit 100000 --hub 0 --key other.key")
+    shop.sell(gate := shop.start(0), 2)
+    if trigger:
+        shop.database.sql("UPDATE meterline.signer SET body = set_bit(body, 20, 1)")
+    status_of(shop, gate, 0)
+    shop.spawn(1)
+    assert shop.has_started(1)
+    shop.sell(f"http://{fleet.host}:8403", 1, "other")
+
+
+@pytest.mark.parametrize("table", ["signer", "call"])
+def test_a_signer_with_a_damaged_row_pays_nothing_and_keeps_its_credit(fleet, shop, table):
+    fleet.launch()
+    gates, call = [shop.start(0), shop.start(1)], new_call_id()
+    fleet.sell(gates[0], shop.signer(gates[0]).header(3 * PRICE, call=call))
+    shop.database.sql(f"UPDATE meterline.{table} SET {FLIP}")
+    retries = [shop.signer(gate).header(4 * PRICE, call=call, seq=9) for gate in gates]
+    for n in 0, 1:
+        assert fleet.buy(gates[n], retries[n])[0] == 503
+        assert f"`{table}`" in shop.log(n) and "repair-store" in shop.log(n), shop.log(n)
+        assert within(30, lambda: shop.readiness(n)[0] == 200)  # noqa: B023
+    assert shop.do("repair-store").endswith(f"with {2 * PRICE} of credit.")
+    assert shop.do("repair-store") == "No row is damaged."
+    fleet.api.on_work = (worked := [0]).pop
+    fleet.buy(gates[0], shop.signer(gates[0]).header(3 * PRICE, call=call, seq=10))
+    assert worked, "the call ran again"
+    fleet.api.on_work = lambda: None
+    assert (int(fleet.spent()), shop.spend_credit(gates[1])) == (3 * PRICE, 2)
+
+
+@pytest.mark.parametrize(
+    ("table", "change"),
+    [("hub", "total = 0"), ("hub", FLIP), ("sale", "charged = 1"), ("received", "amount = 1"), ("receipt", FLIP)],
+)
+def test_a_repair_keeps_the_credit_and_the_books(fleet, shop, table, change):
+    fleet.launch(SHORT_WINDOW)
+    shop.sell(shop.start(0), 3)
+    shop.kill(0)
+    shop.database.sql(f"UPDATE meterline.{table} SET {change}")
+    if table != "receipt":
+        assert "repair-store" in shop.run("sales").err and "repair-store" in shop.refusal()
+    assert len(fleet.json(shop.line("repair-store"))["repairs"]) == 1
+    assert shop.books() == (3 * PRICE, PRICE)
+    assert shop.spend_credit(gate := shop.start(0)) == 2
+    fleet.claim()
+    assert within(30, lambda: shop.buy(gate, 4)[0] == 200)
+    fleet.lose_the_hub(lambda: shop.sell(gate, 5))
+    fleet.freeze()
+    assert (said := shop.run("exit --hub 0")).code == 0, said
+    assert fleet.balance("payee") == 5 * PRICE
+
+
+def test_a_store_that_has_lost_a_record_of_payments_goes_on_as_a_backup_of_itself(fleet, shop):
+    fleet.launch()
+    shop.sell(shop.start(0), 3)
+    shop.kill(0)
+    shop.database.sql("UPDATE meterline.pair SET taken = 1")
+    assert "forget-store" in shop.do("repair-store") and "forget-store" in shop.refusal()
+    shop.do("forget-store")
+    assert shop.spend_credit(shop.start(0)) == 2
+
+
+def test_idle_credit_that_an_earlier_release_did_not_date_is_refunded(fleet, shop):
+    fleet.launch()
+    shop.sell(shop.start(0), 1001)
+    shop.kill(0)
+    shop.database.sql("UPDATE meterline.signer SET idle_since_s = NULL")
+    before = fleet.balance("payer")
+    shop.start(0, 'refund_key_file = "other.key"\nrefund_after_s = 1')
+    assert within(60, lambda: fleet.balance("payer") > before)
