@@ -151,11 +151,13 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [At the start of a flood, a relay left an established provider's allowance unused for seconds](bug-new-allowance-unused-at-a-relay.md) | A relay looks at each link's waiting providers 16 times a second during an overload; that was not measured. |
 | [A call was charged if its answer was dropped for want of memory while its payer was paying in time](bug-new-answer-dropped-during-its-payment.md) | A call whose answer is dropped early keeps its place until its payer's time is over. A payer that has its own answers dropped and then pays gets no output, but its money is credit. |
 | [During a hub's failover, honest payers' large answers were dropped, and they were charged for them](bug-new-answers-dropped-in-a-failover.md) | The provider earns nothing for an answer that it drops before its payer could pay. |
+| [Stored answers had no bound in PostgreSQL, and could fill its disk](bug-new-answers-fill-the-database.md) | Beyond 1 GiB, answers are dropped before their ten minutes, as in a file. Each instance makes one more query a second, and an answer can wait up to 3 s while room is made. |
 | [A payer that gave up on an API which hung partway through its answer was charged](bug-new-api-hangs-partway.md) | None. |
 | [On a starved machine, the test of a validator that spends another's time failed with a voucher that timed out](bug-new-attacker-starves-the-tests-client.md) | None. Only the test changed. |
 | [After an outage, a hub whose replicas all had narrow links needed far longer for its backlog than they could carry it in](bug-new-backlog-on-narrow-links.md) | The messages between replicas change; a leader with a narrow link hands over only to a follower whose link is about twice as wide; while its entries are slow, each follower spends up to a quarter of its link on tests. |
 | [A store that was restored from a backup refunded the same credit again](bug-new-backup-refunds-twice.md) | A backup's credit is refunded only on the provider's word, and cannot be the first payment of a call that is partly prepaid. |
 | [An `epoch_ms` that is too long passes a rolling restart, and then stops the hub](bug-new-bad-epoch-passes-a-rolling-restart.md) | none |
+| [A bare `Provider` sold beside a gateway, which could give credit for the same payment](bug-new-bare-provider-beside-a-store.md) | A program that uses `Provider::accept` after its provider has used a store must first run `forget-store`. |
 | [The books said that nothing was missing, because other earnings made up for it](bug-new-books-hide-missing-money.md) | None |
 | [A wallet said that a payment was not taken, although an earlier try had left it pending](bug-new-busy-after-pending.md) | None. |
 | [A byte order mark hid the first customer in `api_key_file`](bug-new-byte-order-mark-hides-a-customer.md) | None. |
@@ -175,6 +177,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [On a busy machine checkpoints starved, and the log was not purged](bug-new-checkpoints-starved-on-a-busy-machine.md) | Writing checkpoints and the scrub now compete for cores with the threads that answer vouchers. The cost in speed was not measured. |
 | [Routine claims spent the fees that presenting needed](bug-new-claims-spend-the-last-fees.md) | With 50 fees or fewer on the hot key, earnings wait in their roots until it is given more, or until `meterline claim` is run. |
 | [After the lead had left a replica with a narrow link, some vouchers still waited over 10 s](bug-new-clients-behind-a-narrow-link.md) | A follower whose commands alone wait for 3 s drops its clients' connections, and does so again if they come back to the same trouble. A client that reaches no other replica must then send its vouchers again. |
+| [After a step of the store's clock, a lost answer stayed charged and could not be fetched](bug-new-clock-step-drops-a-lost-answer.md) | After a step forward, rows stay up to ten minutes longer, and so do the funds of a call that is due and never paid. |
 | [A step of the database's clock closed live instances' calls](bug-new-clock-step-ends-leases.md) | None |
 | [A wallet said `refused` of a top-up that was paid after its call had ended](bug-new-closed-call-told-as-a-refused-payment.md) | None |
 | [After `wind-up`, `exit` said only "refunded 0", and `withdraw --collect` blamed the validators](bug-new-commands-after-a-wind-up.md) | None. |
@@ -198,6 +201,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A relay told a provider that it was cut off, just after it had passed on the hub's answer](bug-new-cut-off-after-an-answer.md) | None. |
 | [After a move by 0.2.0, a withdrawal from the old account cut nobody off](bug-new-cut-off-misses-an-old-move.md) | Such a withdrawal empties all of the signer's accounts. |
 | [One damaged stored answer stopped every instance until a backup was restored](bug-new-damaged-answer-stops-the-store.md) | None |
+| [One payer's damaged row forced the restore of a whole database](bug-new-damaged-row-needs-a-restore.md) | A new command, `repair-store` |
 | [A name that the database's encoding lacked stopped its sales](bug-new-database-encoding-stops-sales.md) | In such a database, new sales have percent-encoded names beyond ASCII. |
 | [Delisted relays said that they served, and held their providers for a minute](bug-new-delisted-relays-hold-their-providers.md) | While one of its hubs does not answer, a relay reads the ledger's list every 2 s. |
 | [`solana deploy` accepted blocks of 1.2 s](bug-new-deploy-accepts-short-blocks.md) | A deployment times the slots for 24 s, and not for 2 s. |
@@ -278,6 +282,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A call under way when the proxy was killed was charged again at its retry](bug-new-killed-proxy-pays-again.md) | Format 3 of the proxy's folder. Each request with a key is hashed, and each answer waits for one write to the log, with no sync. |
 | [A short lack of descriptors aborts all of a hub's replicas](bug-new-lack-of-descriptors-aborts-a-hub.md) | none |
 | [A large answer on a narrow link cost a live instance its calls](bug-new-large-answer-ends-a-lease.md) | One more connection, from the first time that a commit with an answer takes over a second. |
+| [The watcher's last claim at a frozen hub, and a claim that was split, spent the kept fees](bug-new-last-claim-spends-the-kept-fees.md) | A frozen hub is not retired while its last claim waits for fees. |
 | [A voucher that landed after its wallet had taken it for lost used up another call's ceiling](bug-new-late-voucher-uses-up-a-ceiling.md) | In one of 40,000 random histories a hostile site got more than before, within the sum of the calls' ceilings. |
 | [A leader whose link was too narrow for the load kept the lead, and vouchers waited up to 25 s](bug-new-leader-behind-a-narrow-link.md) | The entries that are on their way at the handover are sent again. |
 | [A provider that was away for long could not learn whether a refund was paid](bug-new-ledger-forgets-outcomes.md) | None beyond the ledger's count of refunds. A transfer that release 0.2.0 began still needs the operator's word. |
@@ -354,6 +359,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [On another machine, a gateway that was started on an old copy of its folder served from old books](bug-new-old-copy-on-another-machine.md) | A store that moves to another machine, or to a container without the host's `/var/tmp`, waits for `adopt-store`. Each commit syncs one more file, beside the mark. A provider that sells pays a fee every ten minutes. The ledger has a new action, so the protocol's version is 6, and the folders' format 12. |
 | [An old copy of a store could still repeat a refund](bug-new-old-copy-refunds-after-two-faults.md) | A new action and table of the ledger, which keeps about 80 bytes for each signer that a provider has refunded. On Solana that is an account, for about $0.13. A refund is two blocks and two fees cheaper than with leaps. |
 | [Converted or restored credit was not refunded once its hub was frozen](bug-new-old-credit-at-a-frozen-hub.md) | Such a request for a refund needs the ledger and a validator. |
+| [Credit that 0.2.0 had saved in PostgreSQL was never refunded as idle](bug-new-old-credit-is-never-idle.md) | An instance with a refund key reads the signers with undated credit once. |
 | [A group whose disks are mostly old copies serves from them on other machines](bug-new-old-disks-on-other-machines.md) | A group needs `member adopt` when half or more of it moves at once, and after a power cut if its machines keep no `/var/tmp`. A ledger that was founded on another machine waits for a hub. Each replica syncs 40 bytes a second there, off the vouchers' way. |
 | [A group served from old disks, although its machines had just proved them old](bug-new-old-disks-on-their-own-machines.md) | Each replica has one more thread, and writes a few bytes to `/var/tmp` each second, so its service may not have a private one. A group with a majority of old disks now waits for an operator, even if the rest could have repaired it. |
 | [A replica exited if a log file that it no longer needed had been removed](bug-new-old-log-file-removed.md) | None. |
@@ -458,11 +464,13 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Calls to a dead gateway kept a payer from being served at its healthy sibling](bug-new-signed-again-behind-a-dead-gateway.md) | If a server that gave no answer has just come back, two calls may sign the same total, and one of them must sign again. |
 | [After one lost voucher, a wallet with thousands of calls took quadratic time to sign them again](bug-new-signing-again-is-quadratic.md) | None. |
 | [A second without answers let a flooding payer's backlog grow for ten more](bug-new-silence-excuses-a-flood.md) | A payer that is already being turned away goes on being so through a failover that its relay hides. |
+| [A silent connection to a sound database held calls for 15 s](bug-new-silent-connection-holds-a-call.md) | On a link that needs over a second for a statement or its rows, the statement may be sent twice. |
 | [One silent name server stopped roots, failovers and new connections](bug-new-silent-name-server.md) | While lookups are slow, a connection to a name waits 0.1 s, and may first go to the name's old address. |
 | [On a slow machine, the simulation took sound seeds for endless loops](bug-new-simulation-timed-in-real-time.md) | None. |
 | [A site could steer a wallet to any account of its key](bug-new-site-steers-a-wallet.md) | A wallet whose key does not own its account follows a move only if it is given the owner's public key. A refusal of a moved account is up to 1 KB longer. |
 | [A slow disk at the holder of a count made its members refuse payments as over the cap](bug-new-slow-holder.md) | A member notices a holder that has stalled after 20 s, and not 3. A payment beyond its allowance waits that long. |
 | [Providers stayed with one slow relay and shed vouchers, while every replica had room](bug-new-slow-relay-is-never-left.md) | A slow relay's busy providers connect straight to the replicas, for 20 to 40 s at a time. In an overload of the whole hub, they make a few handshakes there and stay where they are. |
+| [While each sync at a gateway took over a second, its answers could take longer than 10 s](bug-new-slow-syncs-at-a-gateway.md) | Ten more descriptors, and up to ten more threads once a sync has been slow |
 | [With a hub's public port closed to providers, `claim --wait` said that a sound hub was down](bug-new-sound-hub-called-down-behind-relays.md) | At a hub with relays, a provider's command takes up to 15 s longer to say that the hub is down. `overdue` moved from the library's `Client` to its `Provider`. |
 | [A replica of the ledger that was behind rejected a sound transaction](bug-new-stale-rejection-by-a-follower.md) | A transaction that cannot pay its fee, or that expires too far ahead, is rejected one round trip to the leader later, and its connection waits meanwhile. |
 | [A payer that stalled its upload got the work and its money back](bug-new-stalled-upload-is-free.md) | An honest payer is charged if it is still uploading after `upstream_timeout_s`, or is a second behind 16 KiB/s when the API fails. |
