@@ -131,6 +131,6 @@ async fn a_machine_that_is_restored_to_after_the_ledgers_position_refuses_its_st
 async fn a_bare_provider_takes_nothing_once_a_store_is_named() {
     let shop = Shop::start(Terms::default()).await;
     shop.pay(&shop.keeper(Policy::default()), 0, 1).await;
-    let bare = Provider::resume(&shop.fleet.client(), shop.provider().key()).await.unwrap();
+    let bare = Provider::resume(shop.fleet.client(), shop.provider().key()).await.unwrap();
     assert_eq!(bare.accept(shop.sign(0, 2), None).await, Outcome::Refused(Reason::HasStore));
 }
