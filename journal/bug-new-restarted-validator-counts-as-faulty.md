@@ -1,13 +1,11 @@
-# A validator counted as faulty after an orderly restart
+# A validator counts as faulty after an orderly restart
 
-State: fixed
+State: open
+Symptom: A validator that restarts on its own sound store while its hub is away counts as faulty, and is not ready, until the hub is back.
 Found by: a search of the project's own records
-Cost: one sync at a stop, and one at a start.
 
-**How it showed.** A validator that restarted while its hub was away was not ready until the hub was back.
+It cannot tell its store from one that was rewound, and so may have lost a root that it signed.
 
-**The cause.** It could not tell its store from one that was rewound to before a signature.
+**Tried and undone.** An orderly stop noted in `/var/tmp` that no signed root could still land. That [gave a wrong answer after a move](bug-new-validator-moves-back.md), and so would a watermark. A fix needs a witness on another machine.
 
-**The fix.** An orderly stop ends all signing, and then notes each hub's status in `/var/tmp`. The next start erases that note before it signs. If no signed root can still land, no store can lack one. After a crash the validator still counts as faulty, since it does not know.
-
-**The test.** `test_a_validator_that_restarts_on_its_own_store_is_not_faulty`.
+Test, expected to fail: `test_a_validator_that_restarts_on_its_own_store_is_not_faulty`.

@@ -120,10 +120,7 @@ pub(crate) async fn run(node: Arc<Node>, hub: Arc<ServedHub>, was_listed_at_star
     let keep_leaves = async {
         let tip = retry("reach the ledger", || node.ledger.reach(Height(0))).await;
         follow_through(&node, &hub, tip).await;
-        let newest = hub.state.borrow().status().newest;
-        let is_clear =
-            node.last_stop.as_ref().is_some_and(|it| it.signed_nothing_after(hub.id, newest));
-        hub.storage.load(&hub, was_listed_at_start && !is_clear).await;
+        hub.storage.load(&hub, was_listed_at_start).await;
         hub.is_loaded.send_replace(true);
         let follow = async {
             let feed = follow_through(&node, &hub, Height(u64::MAX));

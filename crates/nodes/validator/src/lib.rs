@@ -18,7 +18,6 @@ mod discovery;
 mod handover;
 mod hedge;
 mod hub;
-mod last_stop;
 mod ledger;
 mod metrics;
 mod offer;
@@ -30,14 +29,7 @@ mod storage;
 pub mod store;
 mod vitals;
 
-use std::{
-    collections::BTreeMap,
-    io,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
-    },
-};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use meterline_host::{Host, Priority, Probe, keyfile};
 use meterline_listener::{Class, Listener};
@@ -75,8 +67,6 @@ struct Node {
     workers: Arc<Pool>,
     hubs: RwLock<BTreeMap<HubId, Arc<ServedHub>>>,
     vitals: NodeVitals,
-    last_stop: Option<last_stop::LastStop>,
-    is_stopping: AtomicBool,
     proof_listener: Listener,
     peer_listener: Listener,
     /// Its sender is dropped when the validator stops.
@@ -127,10 +117,6 @@ pub async fn run_with_ledger(
         true => None,
         false => Some(host.net.listen(&config.listen, &key).await?),
     };
-    let last_stop = match config.read_only {
-        true => None,
-        false => last_stop::LastStop::take(&host, ledger.id(), key.public()).await?,
-    };
     let (_stop, running) = watch::channel(());
     let descriptors = host.system.descriptors();
     let for_proofs = descriptors - DESCRIPTORS_FOR_HUBS.min(descriptors / 2);
@@ -141,8 +127,6 @@ pub async fn run_with_ledger(
         workers: Arc::new(Pool::start(&host, "check", config.worker_threads(&host))),
         hubs: RwLock::default(),
         vitals: NodeVitals::default(),
-        last_stop,
-        is_stopping: false.into(),
         host,
         config,
         key,
@@ -159,10 +143,9 @@ pub async fn run_with_ledger(
     }
     tokio::select! {
         biased;
-        () = shutdown => node.stop_signing().await,
+        () = shutdown => Ok(()),
         never = discovery::run(&node) => match never {},
     }
-    Ok(())
 }
 
 impl Node {
@@ -181,20 +164,6 @@ impl Node {
                 () = job => {}
             }
         });
-    }
-
-    async fn stop_signing(&self) {
-        self.is_stopping.store(true, SeqCst);
-        let status = |hub: &Arc<ServedHub>| {
-            let is_loaded = *hub.is_loaded.borrow();
-            is_loaded.then(|| (hub.id, hub.state.borrow().status()))
-        };
-        let hubs = self.hubs.read().values().filter_map(status).collect();
-        if let Some(last_stop) = &self.last_stop
-            && let Err(error) = last_stop.leave(hubs).await
-        {
-            tracing::warn!(%error, "cannot record this stop in /var/tmp");
-        }
     }
 
     fn hub(&self, id: HubId) -> Option<Arc<ServedHub>> {

@@ -143,10 +143,6 @@ async fn keep(
 }
 
 async fn sign(node: &Node, writer: &mut Writer, root: &Root) -> Result<(), Failure> {
-    // The root is in the hub's state by now. So it is in the record of a stop, or it is not signed.
-    if node.is_stopping.load(std::sync::atomic::Ordering::SeqCst) {
-        return std::future::pending().await;
-    }
     Ok(writer.send(&Reply::Signed(node.key.sign(&root.message()))).await?)
 }
 
