@@ -85,7 +85,6 @@ pub async fn run_with(
     });
     let serving = server.start(&host, &view, backends, &probe);
     let has_never_run = founding::has_never_run(&host, ledger, first_hubs);
-    let compare = corroboration::compare(&host, &replica, &view, is_too_old);
     let make_blocks = async {
         if let Some(key) = forgeable {
             founding::refuse_if_new(&replica, &view, key).await?;
@@ -99,7 +98,7 @@ pub async fn run_with(
         result = make_blocks => result,
         never = replicated::follow_serving(&replica, &is_serving) => match never {},
         never = replica.confirm_founding(has_never_run) => match never {},
-        never = replica.corroborate(compare) => match never {},
+        never = corroboration::run(&host, &replica, &view, is_too_old) => match never {},
         never = serving => match never {},
     };
     replica.stop().await;

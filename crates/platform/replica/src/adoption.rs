@@ -21,6 +21,8 @@ pub struct Adoption {
     pub lacks_majority: bool,
     pub looks_newly_founded: bool,
     pub corroboration: Corroboration,
+    /// An operator has waived the corroboration.
+    pub is_declared_current: bool,
 }
 
 impl Adoption {

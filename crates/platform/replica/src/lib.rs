@@ -39,6 +39,7 @@ pub mod founding_date;
 mod fuzz;
 mod identity;
 mod incarnation;
+mod label;
 mod lanes;
 mod leadership;
 mod log;
@@ -75,6 +76,7 @@ pub use config::{Config, Member, ReplicaId, Tuning};
 pub use corroboration::Corroboration;
 pub use error::{Broken, Error, Full, Unknown};
 pub use format::NAME as FOLDER_FORMAT;
+pub use label::Label;
 pub use lanes::{Lane, MAX_COMMAND_BYTES, MAX_IN_FLIGHT};
 pub use leadership::duty::Duty;
 pub use membership::{

@@ -117,7 +117,7 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>, liveness: watch::Send
             trim(&node, raft).await;
         }
         if status.serving && !is_corroborated {
-            status.awaited = Some(match adoption.corroboration {
+            status.awaited = Some(match corroboration::found(&node) {
                 Corroboration::Contradicted => Awaited::Operator,
                 Corroboration::Unknown | Corroboration::Given => Awaited::Corroboration,
             });

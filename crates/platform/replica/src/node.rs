@@ -26,7 +26,7 @@ use crate::{
     audit,
     barrier::{DiskState, RestartBarrier},
     checkpoint::{Checkpoints, Folder},
-    confirm,
+    confirm, corroboration,
     error::Alarm,
     format,
     lanes::{
@@ -114,7 +114,7 @@ impl Node {
         let is_voter = self.barrier.lock().is_open();
         let is_on_new_machine = self.adoption.lock().is_needed() && !is_voter;
         let incarnations = self.log.witness().incarnations();
-        let is_corroborated = !self.log.witness().lacks_corroboration();
+        let corroboration = corroboration::to_report(self);
         let applied = self.progress.applied();
         let health = self.health.lock();
         let reached = self.members.others().filter(|id| self.reaches(*id));
@@ -128,7 +128,7 @@ impl Node {
             checkpointed: self.checkpoints.current().map_or(0, |it| it.header.index()),
             lost_data: self.barrier.lock().lost_data(),
             is_on_new_machine,
-            is_corroborated,
+            corroboration,
             leading: self.log.leader() == Some(self.config.id),
             stranded: self.is_stranded.load(Ordering::Relaxed),
             silence_ms: self.silence().as_millis().try_into().unwrap_or(u64::MAX),

@@ -219,14 +219,17 @@ fn adopt(node: &Node, start: Option<u64>) -> Result<(), Refusal> {
             "an operator says that this disk is the last that this replica wrote"
         );
         node.adoption.lock().is_adopted = true;
-    } else if report.serving && !report.is_corroborated && start != Some(node.boot) {
+    } else if report.serving
+        && report.corroboration != Corroboration::Given
+        && start != Some(node.boot)
+    {
         // It has another number, so that an adoption which is repeated or late does not waive this.
         let number = !node.boot;
         if start != Some(number) {
             return Err(Refusal::Uncorroborated { start: number });
         }
         tracing::warn!("an operator says that this group's state is current");
-        node.adoption.lock().corroboration = Corroboration::Given;
+        node.adoption.lock().is_declared_current = true;
     }
     Ok(())
 }

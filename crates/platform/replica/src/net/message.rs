@@ -9,7 +9,7 @@ use openraft::raft::{
 };
 
 use crate::{
-    Config, ReplicaId,
+    Config, Corroboration, ReplicaId,
     error::invalid,
     incarnation::{Incarnations, Introduction},
     lanes::{CommandCheck, check_batch},
@@ -147,7 +147,7 @@ pub struct Report {
     /// It is behind its barrier, with a disk for which neither its machine nor an `adoption` vouches.
     pub is_on_new_machine: bool,
     /// See `corroboration`.
-    pub is_corroborated: bool,
+    pub corroboration: Corroboration,
     pub leading: bool,
     /// Leading, but not heard by a majority.
     pub stranded: bool,
