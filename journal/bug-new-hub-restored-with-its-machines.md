@@ -1,7 +1,7 @@
 # A group serves from old disks if its machines' records are as old
 
 State: open
-Symptom: If most of a hub's machines are restored from snapshots that are newer than its newest root, **it serves without the later receipts** until a running provider or relay that got one connects. A restored ledger serves if no hub answers at its start.
+Symptom: If most of a hub's machines are restored from snapshots that are newer than its newest root, **it serves without the later receipts** until a running provider or relay that got one connects. A restored ledger serves if no hub answers at its first start.
 Found by: a review of the design
 Cost: after most of its machines restart, a hub needs the ledger or a quorum of validators, and waits up to 1 s for a silent one. The ledger waits up to 1.5 s for a silent hub. A link copies one receipt for each frame of answers, and a hub checks one signature for each connection.
 
@@ -11,7 +11,7 @@ A hub stopped once it read a root that it lacked, but served until then, for up 
 **What is fixed.** [The documents](../docs/replicas.md#restored-machines) have the rules.
 
 - Each of those cases begins new incarnations at a majority. Those now answer no client until something outside the group agrees. A restart of the process does not end that wait.
-- A hub asks the ledger and its validators. So a snapshot from before its newest signed root never serves. No validator can hold it back alone.
+- A hub asks the ledger and its validators. So a snapshot from before its newest root on the ledger never serves. Nor does one from before a root that is only signed, if its signers run and answer in time. No validator can hold it back alone.
 - Every link shows its newest receipt first on each connection. The hub checks its own signature, and the log decides whether it is lacking, so neither a stranger nor a lagging replica can stop a sound hub.
 - The ledger asks its hubs how far they have read.
 

@@ -15,10 +15,17 @@ use meterline_protocol::{
 use meterline_replica::Corroboration;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Hub, certifier, machine::Machine, steward};
+use crate::{
+    Hub,
+    certifier::{self, NoStatus},
+    machine::Machine,
+    steward,
+};
 
 /// How long those who have not answered may still object, once enough have agreed.
 pub const GRACE: Duration = Duration::from_secs(1);
+/// The same for validators that run but have yet to read the ledger, which may have only just started.
+const STARTING_GRACE: Duration = Duration::from_secs(20);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
@@ -43,6 +50,7 @@ pub async fn compare(hub: &Hub, ledger: &dyn Ledger) {
     let began = Instant::now();
     let mut complain_at = began + GRACE * 3;
     let (mut heard, mut asked) = (Heard::default(), Vec::new());
+    let (mut agreed, mut starting) = (None, 0);
     let newest = steward::admission(hub, ledger).map(|info| Answer::Ledger(info.newest_epoch()));
     let mut answers = FuturesUnordered::from_iter([newest.boxed()]);
     loop {
@@ -50,12 +58,23 @@ pub async fn compare(hub: &Hub, ledger: &dyn Ledger) {
         for validator in &head.terms.validators {
             if !asked.contains(&validator.key) {
                 asked.push(validator.key);
-                answers.push(ask(hub, validator.clone()).boxed());
+                answers.push(ask(hub, validator.clone(), false).boxed());
             }
         }
-        match heard.judge(&Known::of(&head)) {
-            Corroboration::Given if answers.is_empty() || began.elapsed() >= GRACE => break,
-            Corroboration::Given => {}
+        let known = Known::of(&head);
+        match heard.judge(&known) {
+            Corroboration::Given => {
+                let agreed = *agreed.get_or_insert_with(Instant::now);
+                let could_object = |more| known.is_too_many(heard.objections(&known) + more);
+                let deadline = match () {
+                    () if could_object(starting) => agreed + STARTING_GRACE,
+                    () if could_object(answers.len()) => agreed + GRACE,
+                    () => began + GRACE,
+                };
+                if answers.is_empty() || known.has_ended || Instant::now() >= deadline {
+                    break;
+                }
+            }
             found if Instant::now() >= complain_at => {
                 complain_at += COMPLAIN_EVERY;
                 hub.replica.note_corroboration(found);
@@ -65,7 +84,14 @@ pub async fn compare(hub: &Hub, ledger: &dyn Ledger) {
         }
         match timeout(LOOK_EVERY, answers.next()).await {
             Ok(Some(Answer::Ledger(newest))) => heard.ledger = Some(newest),
-            Ok(Some(Answer::Validator(status))) => heard.validators.push(status),
+            Ok(Some(Answer::Starting(validator))) => {
+                starting += 1;
+                answers.push(ask(hub, validator, true).boxed());
+            }
+            Ok(Some(Answer::Validator { status, was_starting })) => {
+                starting -= usize::from(was_starting);
+                heard.validators.push(status);
+            }
             Ok(None) => sleep(LOOK_EVERY).await,
             Err(_) => {}
         }
@@ -75,14 +101,16 @@ pub async fn compare(hub: &Hub, ledger: &dyn Ledger) {
 
 enum Answer {
     Ledger(Epoch),
-    Validator(Status),
+    Starting(ValidatorInfo),
+    Validator { status: Status, was_starting: bool },
 }
 
-async fn ask(hub: &Hub, validator: ValidatorInfo) -> Answer {
+async fn ask(hub: &Hub, validator: ValidatorInfo, was_starting: bool) -> Answer {
     loop {
         match certifier::status(hub, &validator).await {
-            Some(status) => return Answer::Validator(status),
-            None => sleep(LOOK_EVERY * 3).await,
+            Ok(status) => return Answer::Validator { status, was_starting },
+            Err(NoStatus::Starting) if !was_starting => return Answer::Starting(validator),
+            Err(_) => sleep(LOOK_EVERY * 3).await,
         }
     }
 }
@@ -125,6 +153,11 @@ impl Known {
         }
     }
 
+    /// Fewer may be lying. So many could stop its roots anyway.
+    fn is_too_many(&self, objections: usize) -> bool {
+        objections > self.validators.saturating_sub(self.quorum)
+    }
+
     fn covers(&self, theirs: &Status) -> bool {
         let is_ours = theirs.signed.is_none_or(|id| self.computed.contains(&id));
         theirs.newest < self.certified || (theirs.newest == self.certified && is_ours)
@@ -139,16 +172,19 @@ struct Heard {
 }
 
 impl Heard {
+    fn objections(&self, known: &Known) -> usize {
+        self.validators.iter().filter(|it| !known.covers(it)).count()
+    }
+
     fn judge(&self, known: &Known) -> Corroboration {
-        let objections = self.validators.iter().filter(|it| !known.covers(it)).count();
-        let assents = self.validators.iter().filter(|it| known.covers(it) && !it.faulty).count();
+        let objections = self.objections(known);
+        // One that counts as faulty has read the ledger since it started, so its word is as good as
+        // the ledger's was then, and it knows what it has signed since.
+        let assents = self.validators.len() - objections;
         match self.ledger {
             // It gives no receipt again, and must be able to say so.
             _ if known.has_ended => Corroboration::Given,
-            // Fewer may be lying. So many could stop its roots anyway.
-            _ if objections > known.validators.saturating_sub(known.quorum) => {
-                Corroboration::Contradicted
-            }
+            _ if known.is_too_many(objections) => Corroboration::Contradicted,
             Some(newest) if newest <= known.certified => Corroboration::Given,
             None if assents >= known.quorum => Corroboration::Given,
             // The feed will tell whose a later root is.
@@ -176,7 +212,9 @@ mod tests {
             (Some(5), vec![], Given),
             (Some(6), vec![level; 4], Unknown),
             (None, vec![level, behind, signer], Given),
-            (None, vec![level, level, forgetful], Unknown),
+            (None, vec![level, level, forgetful], Given),
+            (None, vec![level, forgetful], Unknown),
+            (None, vec![level, level, Status { faulty: true, ..ahead }], Unknown),
             (None, vec![level, level, level, ahead], Given),
             (Some(5), vec![foreign], Given),
             (Some(5), vec![foreign, ahead], Contradicted),

@@ -9,9 +9,10 @@ use std::{convert::Infallible, time::Duration};
 use meterline_escrow::{Command, Head, Terms};
 use meterline_ledger_client::{Error as LedgerError, Ledger};
 use meterline_protocol::{
-    Attestation, Certificate, Epoch, Height, Root,
+    Attestation, Certificate, Epoch, Height, PublicKey, Root,
     ledger::{Action, HubInfo, wire::Goodbye},
 };
+use meterline_replica::Label;
 use tokio::time::{sleep, timeout};
 
 use crate::{Error, Hub};
@@ -22,6 +23,8 @@ const PAUSE: Duration = Duration::from_millis(250);
 const POST_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a root that could be posted waits for the signatures that would complete a replacement.
 const REPLACEMENT_WAIT: Duration = Duration::from_secs(3);
+/// The key that the ledger has confirmed, for a start while the ledger is away. It never changes.
+const HOT_KEY: Label = Label("hot-key-");
 
 /// Returns only if the replica must stop.
 pub async fn run(hub: &Hub, ledger: &dyn Ledger) -> Error {
@@ -35,13 +38,27 @@ pub async fn run(hub: &Hub, ledger: &dyn Ledger) -> Error {
 
 /// Were only leaders to check the hot key, a rolling restart would take a wrong file to all.
 async fn check_key_once(hub: &Hub, ledger: &dyn Ledger) -> Result<(), Error> {
+    let key = hub.key.public();
+    let confirmed: Vec<PublicKey> = HOT_KEY.values(&hub.host)?;
+    if let Some(right) = confirmed.iter().find(|it| **it != key) {
+        return Err(Error::Config(format!(
+            "`key_file` holds {key}, but this hub's key is {right}"
+        )));
+    }
     // By then the hub has been admitted for a while, and the ledger never turns its key away again.
     hub.when(|head| (head.epochs.posted > Epoch(0)).then_some(())).await;
     loop {
         match ledger.hub(hub.config.hub).await {
-            Ok(Some(info)) => return check_key(hub, &info),
+            Ok(Some(info)) => {
+                check_key(hub, &info)?;
+                if confirmed.is_empty()
+                    && let Err(error) = HOT_KEY.add(&hub.host, key)
+                {
+                    tracing::warn!(%error, "cannot note the hub's key in its folder");
+                }
+                return Ok(());
+            }
             Err(LedgerError::Goodbye(Goodbye::NotAdmitted)) => {
-                let key = hub.key.public();
                 return Err(Error::Config(format!(
                     "`key_file` holds {key}, which is no hub's key"
                 )));
