@@ -19,7 +19,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 from disks import records_of
 from fleet import PORTS, VALIDATORS, require, until, within
 from test_replaced_disks import HUB, adopt, awaits_operator, data
-from test_restored_machines import LONG_EPOCH_MS, ONE, has_stopped, is_comparing, lose_memory, snapshot
+from test_restored_machines import LONG_EPOCH_MS, ONE, is_comparing, lose_memory, snapshot
 
 LEDGER = ["ledger-0"]
 
@@ -130,7 +130,15 @@ def restore_the_ledger(fleet, nodes):
     restore = snapshot(fleet, nodes)
     fleet.accept(10)
     fleet.claim()
+    fleet.reach(fleet.height() + 2)
     restore()
+
+
+def test_validators_hold_back_a_restored_ledger_whose_hub_cannot(fleet):
+    restore_the_ledger(fleet, LEDGER)
+    fleet.kill(*ONE)
+    fleet.start(*LEDGER)
+    assert not serves(fleet, LEDGER)
 
 
 def test_a_restart_does_not_end_a_contradiction_and_an_operator_does(fleet):
@@ -156,7 +164,7 @@ def test_a_replica_that_hears_no_hub_does_not_overrule_peers_that_did(fleet):
     restore_the_ledger(fleet, nodes)
     fleet.start(*nodes)
     require(not serves(fleet, nodes), "the hub objects")
-    fleet.kill(*ONE, late)
+    fleet.kill(*ONE, *VALIDATORS, late)
     for note in data(fleet, late).glob("hub-read-*"):
         note.unlink()
     fleet.start(late)
@@ -164,20 +172,22 @@ def test_a_replica_that_hears_no_hub_does_not_overrule_peers_that_did(fleet):
     assert not within(3, lambda: any(map(fleet.is_ready, [*early, late])))
 
 
-def unposted_roots(fleet, validator):
-    metrics = fleet.metrics(validator)
-    return metrics.get('validator_roots_signed_total{hub="0"}', 0) - metrics.get('validator_newest_epoch{hub="0"}', 0)
+def roots_signed(fleet, validator):
+    return fleet.metrics(validator).get('validator_roots_signed_total{hub="0"}', 0)
 
 
 def test_a_restored_hub_waits_for_validators_that_start_with_the_ledger(fleet):
-    fleet.launch(epoch_ms=8000)
-    fleet.accept(10)
-    missed = {it: min(0, unposted_roots(fleet, it)) for it in VALIDATORS}
+    fleet.launch(epoch_ms=LONG_EPOCH_MS)
     restore = snapshot(fleet, ONE)
     fleet.accept(90)
-    fleet.reach(fleet.height() + 2)  # A root that the snapshot has is then on the ledger.
+    signed = {it: roots_signed(fleet, it) for it in VALIDATORS}
     fleet.kill(*LEDGER)
-    until("a root that cannot land", lambda: sum(unposted_roots(fleet, it) > missed[it] for it in VALIDATORS) >= 3)
+    config = fleet.folder / "out/hub0-0/node.toml"
+    settings = config.read_text()
+    config.write_text(re.sub(r"(?m)^epoch_ms = .*", "epoch_ms = 500", settings))
+    restart(fleet, *ONE)
+    until("a root that cannot land", lambda: sum(roots_signed(fleet, it) > signed[it] for it in VALIDATORS) >= 3)
+    config.write_text(settings)
     restart(fleet, *VALIDATORS)
     restore()
     fleet.start(*ONE)
@@ -188,7 +198,7 @@ def test_a_restored_hub_waits_for_validators_that_start_with_the_ledger(fleet):
     has_served = within(4, lambda: fleet.is_ready(*ONE))
     fleet.kill(*VALIDATORS, how=signal.SIGCONT)
     assert not has_served
-    assert within(30, lambda: awaits_operator(fleet, ONE) or has_stopped(fleet, ONE))
+    assert not serves(fleet, ONE)
 
 
 def test_validators_that_have_crashed_still_speak_for_a_rebooted_hub(fleet):
@@ -223,7 +233,7 @@ def test_a_validator_that_moves_away_and_back_counts_as_faulty(fleet):
     for record in first_machine:
         record.write_bytes(b"")
     fleet.start(moved)
-    until("a signature", lambda: fleet.metrics(moved).get('validator_roots_signed_total{hub="0"}'))
+    until("a signature", lambda: roots_signed(fleet, moved))
     fleet.kill(*ONE, moved)
     shutil.rmtree(folder)
     left.rename(folder)

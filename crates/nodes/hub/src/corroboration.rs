@@ -198,6 +198,16 @@ mod tests {
     use super::{Corroboration::*, *};
 
     #[test]
+    #[ignore = "known bug: journal/bug-new-lying-validators-hold-a-hub.md"]
+    fn two_validators_cannot_invent_a_root_on_the_ledger() {
+        let (certified, computed) = (Epoch(5), Vec::new());
+        let known = Known { has_ended: false, certified, computed, validators: 4, quorum: 3 };
+        let at = |newest| Status { newest: Epoch(newest), ..Status::default() };
+        let heard = Heard { ledger: Some(certified), validators: [5, 5, 99, 99].map(at).into() };
+        assert_eq!(heard.judge(&known), Given);
+    }
+
+    #[test]
     fn the_ledger_or_a_quorum_must_agree_and_one_validator_cannot_object() {
         let [ours, other] = [1, 2].map(|byte| Hash([byte; 32]));
         let computed = vec![ours];

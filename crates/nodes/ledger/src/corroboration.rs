@@ -1,7 +1,7 @@
 //! Compares the ledger's state with what its hubs have read, since its machines may have been restored
 //! from snapshots, or its founding folders used before (R7).
 
-use std::{convert::Infallible, io, ops::RangeInclusive, time::Duration};
+use std::{convert::Infallible, io, time::Duration};
 
 use futures_util::future::join_all;
 use meterline_client::Route;
@@ -56,7 +56,9 @@ pub async fn run(
 }
 
 async fn compare(host: &Host, replica: &Replica<Mock>, view: &View, is_too_old: bool) {
-    let said = newest_read(host, view).await;
+    let (by_a_hub, by_a_quorum) =
+        tokio::join!(biased; newest_read(host, view), read_by_a_quorum(host, view));
+    let said = by_a_hub.max(by_a_quorum.unwrap_or_default());
     // A peer may have been corroborated first, and have made blocks since.
     while said > view.height() && replica.read(|_| ()).await.is_err() {
         sleep(ANSWER_TIMEOUT).await;
@@ -66,9 +68,9 @@ async fn compare(host: &Host, replica: &Replica<Mock>, view: &View, is_too_old: 
         let why = match remember(host, said, ours).await {
             Err(error) => format!("cannot keep the note of what a hub has read: {error}"),
             Ok(read) if read > ours && !do_validators_end_at(host, view, ours).await => format!(
-                "a hub has read block {read}, by its own word, and this ledger ends at block \
-                 {ours}: it seems to run on old copies of its folders. Start it on the newest \
-                 ones. `member adopt` goes on from these, and loses any later blocks"
+                "a hub has read block {read}, as it or its validators say, and this ledger ends at \
+                 block {ours}: it seems to run on old copies of its folders. Start it on the \
+                 newest ones. `member adopt` goes on from these, and loses any later blocks"
             ),
             Ok(_) if ours == Height(0) && is_too_old => TOO_OLD.into(),
             Ok(_) => return replica.note_corroboration(Corroboration::Given),
@@ -91,15 +93,19 @@ async fn remember(host: &Host, said: Height, ours: Height) -> io::Result<Height>
 
 /// A hub cannot prove what it has read, but a quorum of validators has an honest one (A8).
 async fn do_validators_end_at(host: &Host, view: &View, ours: Height) -> bool {
+    read_by_a_quorum(host, view).await.is_some_and(|it| it <= ours && ours.0 - it.0 <= USUAL_LAG)
+}
+
+/// The newest block that a quorum of any hub's validators has read.
+async fn read_by_a_quorum(host: &Host, view: &View) -> Option<Height> {
     let (ledger, hubs) = live_hubs(view);
     let asked = Vec::from_iter(hubs.iter().map(|hub| read_by_validators(host, ledger, hub)));
     let sets = join_all(asked).await;
-    let has_quorum = |blocks: RangeInclusive<u64>| {
-        hubs.iter().zip(&sets).any(|(hub, read)| {
-            read.iter().filter(|it| blocks.contains(&it.0)).count() >= hub.quorum.into()
-        })
-    };
-    has_quorum(ours.0.saturating_sub(USUAL_LAG)..=ours.0) && !has_quorum(ours.0 + 1..=u64::MAX)
+    let of_each = hubs.iter().zip(sets).filter_map(|(hub, mut read)| {
+        read.sort_unstable();
+        read.get(read.len().checked_sub(hub.quorum.into())?).copied()
+    });
+    of_each.max()
 }
 
 async fn read_by_validators(host: &Host, ledger: LedgerId, hub: &HubInfo) -> Vec<Height> {
