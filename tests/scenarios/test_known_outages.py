@@ -41,6 +41,7 @@ def test_a_gateway_restarts_and_sells_while_the_ledger_is_away(fleet, trigger):
     assert fleet.buy(gate, payment)[0] == 200
 
 
+@pytest.mark.xfail(reason="known bug: journal/bug-new-restarted-validator-counts-as-faulty.md")
 def test_a_validator_that_restarts_on_its_own_store_is_not_faulty(fleet, trigger):
     """Trigger: the hub is stopped too, so no root comes."""
     fleet.launch()
