@@ -192,6 +192,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Reserving covered receipts spent the fee that an open receipt needed](bug-new-covered-receipts-take-the-last-fees.md) | A hot key with 50 fees or fewer reserves no covered receipt, so one that a root has left out can then still be lost. |
 | [A gateway's crash pledged the price of an answer that it had not sent](bug-new-crash-pledges-a-due-answer.md) | None. |
 | [If an API leaves out chunked encoding when told to close, its crash can look like the end of its answer](bug-new-crash-without-framing.md) | An API that sends neither a length nor chunks works unpaid, and its payers get 502, until it sends one or its route has `allow_unframed`. |
+| [A rebooted hub waited for the ledger although it reached all its validators](bug-new-crashed-validators-hold-a-hub.md) | validators that have truly lost a signed root can agree to a hub that has lost it too, as the ledger already could. |
 | [After a lost store, a voucher that the hub never accepted got credit, and the provider gave more than it was paid](bug-new-credit-for-an-unaccepted-step.md) | The store's format is 10, and the version between instances is 6. A store and a tally take 9 more bytes for each pair. In each round of recovery an instance reads the leaves of all pairs with open attempts. A lost answer now waits while the surplus that it needs may belong to such an attempt, so [a stream of replays can delay it](../journal/bug-new-lost-answer-waits-for-a-replay.md). The effect on speed was not measured. |
 | [Credit that two accounts had paid was never refunded](bug-new-credit-of-two-accounts-stays.md) | Such a refund is one transfer, and one fee, for each account. |
 | [A shared cache gave a customer's answer to strangers](bug-new-customers-answer-is-cached.md) | None. |
@@ -286,6 +287,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A voucher that landed after its wallet had taken it for lost used up another call's ceiling](bug-new-late-voucher-uses-up-a-ceiling.md) | In one of 40,000 random histories a hostile site got more than before, within the sum of the calls' ceilings. |
 | [A leader whose link was too narrow for the load kept the lead, and vouchers waited up to 25 s](bug-new-leader-behind-a-narrow-link.md) | The entries that are on their way at the handover are sent again. |
 | [A provider that was away for long could not learn whether a refund was paid](bug-new-ledger-forgets-outcomes.md) | None beyond the ledger's count of refunds. A transfer that release 0.2.0 began still needs the operator's word. |
+| [A restored hub served before its starting validators could object](bug-new-ledger-outruns-the-validators.md) | a rebooted hub waits up to 20 s if two of its four validators run but cannot read the ledger. |
 | [Streams that were aborted or left unread used up a wallet's budget](bug-new-left-streams-use-up-the-budget.md) | A call beside an unread stream asks before it pays, which is one more request. |
 | [URLs that psql takes were refused](bug-new-libpq-url-is-refused.md) | None |
 | [A follower could purge the log that a peer needed, if that peer had only just fallen silent](bug-new-log-purged-for-a-follower-just-gone.md) | A purge waits for the peers' next reports. |
@@ -431,9 +433,9 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Replayed payments could fill a service's queue of cancellations, so that a lost `success` stayed charged](bug-new-replays-push-cancellations-out.md) | While 1,024 cancellations wait, each settlement takes one more request to the facilitator. |
 | [The adapter for `requests` paid for an upload from a file or a generator, and sent no body](bug-new-requests-adapter-empty-upload.md) | Such a body is read into memory first, as the other transports do. |
 | [Five reservations used up a payer's fees, so its whole deposit stayed in the pool](bug-new-reservations-use-up-fees.md) | The ledger has one more table, and carries one free transaction for each reserved pair. A refund settles its pairs in turn, one block each. |
+| [A restored ledger that had heard that it was old served after a restart](bug-new-restart-forgets-a-contradiction.md) | one empty file and one sync at a ledger that a hub calls old. |
 | [A restart ended the grace of old prices](bug-new-restart-forgets-old-prices.md) | A file `replaced-prices` in the gateway's folder, or one record in the database. During the grace, an unpaid request to a model is parsed twice. |
 | [A restarted gateway said that it was ready, and then took no payment while the ledger was away](bug-new-restarted-gateway-needs-the-ledger.md) | A gateway lists the hubs once before it listens. |
-| [A validator counted as faulty after an orderly restart](bug-new-restarted-validator-counts-as-faulty.md) | one sync at a stop, and one at a start. |
 | [A program that restarted could not fetch the answer that it had paid for](bug-new-restarted-wallet-pays-again.md) | None. The program must name its call. |
 | [A restored database sold work for credit that was already spent, and ran a used order again](bug-new-restored-credit-is-spent-again.md) | That of [the marks](marks.md). After a restore or a lost store, an order that is dated before the old store's latest is refused as expired, and a wallet sends it again. `books` refuses a database whose synchronous standby is away. |
 | [Credit from a restored backup bought no work while its payer's hub was down](bug-new-restored-credit-waits-for-its-hub.md) | None. Such a call waits 4 s for the hub first. |
@@ -525,9 +527,11 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A payer that added a body to its request got most of a sound API's answer, and its price back](bug-new-unread-body.md) | An honest payer whose request has a body pays for an answer that ends in a reset, unless `upstream_drains_bodies` is set. |
 | [A log that could not be written aborted each start of a gateway](bug-new-unwritable-log-aborts-a-start.md) | none. |
 | [A used payment header could read its pair for good](bug-new-used-header-reads-its-pair.md) | `meterline_replay` and `meterline_expired` no longer say where the pair stands, and an inquiry needs a fresh id. |
+| [A validator that moved away and back did not count as faulty](bug-new-validator-moves-back.md) | a validator [counts as faulty after an orderly restart](bug-new-restarted-validator-counts-as-faulty.md) again, as in 0.2.0. |
 | [Validators that restarted behind a lagging mirror overlooked their own leaves](bug-new-validator-overlooks-its-own-leaves.md) | none. |
 | [`hub freeze` advised stopping validators that providers still need, and `status` left them out](bug-new-validators-of-a-paid-out-hub-hidden.md) | None. |
 | [If one wallet's vouchers land out of order, a call that is close to its ceiling can pay for no answer](bug-new-vouchers-out-of-order-use-up-a-ceiling.md) | A call whose ceiling has no room for a wasted payment takes one more request for each payment. |
+| [A restored ledger served while its validators knew better](bug-new-waiting-hub-clears-the-ledger.md) | a rebooted ledger waits up to 1.5 s for a silent validator. |
 | [`forget-store` and `accept` took a long epoch for a hub that posts no roots](bug-new-waits-ignore-the-epoch.md) | They may wait for up to two epochs longer, and never for more than the lease. |
 | [By default a wallet paid any site that asked](bug-new-wallet-pays-any-origin.md) | A program that pays beyond loopback must give `origins`, or `origins="any"`. |
 | [By default a wallet paid on any ledger that a site named](bug-new-wallet-pays-on-any-ledger.md) | `origins="any"` needs a `network`, and one wallet no longer pays on two ledgers. |
@@ -543,6 +547,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [`withdraw` said "Withdrew 0", with success, although its money was paid out](bug-new-withdrew-nothing.md) | A withdrawal makes two more lookups on the ledger. |
 | [A replica's start could erase the restart record of a replica in another container](bug-new-witness-removed-by-a-neighbour.md) | The small files of deleted folders stay in `/dev/shm` for ten minutes longer. |
 | [An old copy of a provider's store passed for current if its restore took over ten minutes](bug-new-witness-removed-in-a-slow-restore.md) | Up to 1,024 files of deleted folders stay in `/dev/shm`, which is about 4 MiB. |
+| [A wrong hot key passed a rolling restart while the ledger was away](bug-new-wrong-key-while-the-ledger-is-away.md) | one empty file in each folder of a hub. |
 | [`fleet add-hub` seated stolen validator keys in place of the honest ones](bug-o1-stolen-validators-seated.md) | The fleet file must name every validator by its `key` before a hub is added. |
 | [One hub's owner got its own key listed as a relay of another owner's hub](bug-o2-relay-of-another-owner.md) | A relay's line in the fleet file has a `key`, and `set-relays` writes to that file. |
 | [`set-relays` listed a stolen relay key again](bug-o3-relay-key-comes-back.md) | None. |
