@@ -48,7 +48,8 @@ class Tools(Api):
 
     def do_GET(self):
         self.begin_events()
-        self.event({"result": {}, "id": self.headers["last-event-id"]})
+        resumed = self.headers["last-event-id"]
+        self.event({"result": {}, "id": resumed} if resumed else {"method": "elicitation/create", "id": 7})
         self.chunk("")
 
     def answer(self, asked):
@@ -184,6 +185,26 @@ def test_a_call_that_outlives_its_gateway_is_charged_once_its_response_is_fetche
     assert gate.standing(signer)["credit"] == str(PRICE)
     assert '"id": 1 ' in rest_of(gate.send("/mcp", headers={"last-event-id": gate.api.alias}))
     until("the charge", lambda: gate.standing(signer)["credit"] == "0")
+
+
+def test_a_call_whose_server_was_away_for_a_moment_is_charged_once_its_response_is_fetched(fleet):
+    fleet.launch()
+    gate = Gateway(fleet, Tools).start(SETTINGS % [])
+    gate.api.sessions, signer = {}, gate.signer("/mcp", call("a"))
+    assert cost_of(gate, "a", "events id progress stop") == 0
+    rest_of(gate.send("/mcp", headers={"last-event-id": gate.api.alias}))
+    until("the charge", lambda: gate.standing(signer)["standing"] == str(PRICE))
+
+
+def test_a_question_that_is_left_unanswered_in_the_sessions_stream_pledges_a_tenth(fleet):
+    fleet.launch()
+    gate = Gateway(fleet, Tools).start(SETTINGS.replace("= 5", "= 15") % [])
+    gate.api.sessions = {}
+    with ThreadPoolExecutor() as threads:
+        used = threads.submit(cost_of, gate, "a", session := "events hang")
+        until("the tool to begin", lambda: session in gate.api.sessions)
+        rest_of(gate.send("/mcp", headers={"mcp-session-id": session}))
+        assert used.result() == PRICE // 10
 
 
 def test_a_stopping_gateway_gives_a_charged_calls_response_to_its_client(fleet):

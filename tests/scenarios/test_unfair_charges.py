@@ -66,6 +66,11 @@ class Scripted(Api):
                 self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
                 self.rfile.close()
                 self.connection.close()
+            elif step == "export":
+                self.begin_events()
+                self.chunk("x" * (9 << 20))
+                self.server.may_answer.wait(120)
+                self.chunk("")
             elif step == "feed":
                 self.begin_events()
                 while not self.server.may_answer.wait(0.05):
@@ -160,6 +165,28 @@ def test_a_large_answer_is_kept_for_its_retry_or_not_charged_however_many_are_un
             last = unread.enter_context(next(retries).getresponse())
         assert len(last.read()) == 15 << 20 and last_charge(calls[-1]) == (250, True)
     assert set(map(last_charge, calls)) <= {(250, True), (0, False)}
+
+
+def export_many(fleet):
+    """More answers of unknown length are under way than there is room to copy. Returns each call's next orders."""
+    gate = begin(fleet)
+    signer, answers = gate.signer("/work"), []
+    gate.api.may_answer.clear()
+    for retries in (calls := [orders(gate, signer, "/work?export") for _ in range(18)]):
+        answers.append(next(retries).getresponse())
+        assert len(answers[-1].read(9 << 20)) == 9 << 20
+    gate.api.may_answer.set()
+    assert {it.read() for it in answers} == {b""}
+    return calls
+
+
+def test_no_answer_of_unknown_length_is_cut_for_want_of_room_to_copy_it(fleet):
+    assert {last_charge(it)[0] for it in export_many(fleet)} == {250}
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-no-room-to-keep-an-answer.md")
+def test_every_charged_answer_of_unknown_length_is_kept(fleet):
+    assert all(last_charge(it)[1] for it in export_many(fleet))
 
 
 def test_a_models_answer_that_is_not_kept_costs_its_share_and_nothing_if_it_is_cut_off(fleet):

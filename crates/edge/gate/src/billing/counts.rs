@@ -13,6 +13,8 @@ pub struct Counts {
     pub written: Option<u64>,
     pub written_5m: Option<u64>,
     pub output: Option<u64>,
+    /// The part of the output that is reasoning, whether or not the text shows it.
+    pub reasoning: Option<u64>,
 }
 
 impl Counts {
@@ -37,6 +39,7 @@ impl Counts {
         self.cached = newest(self.cached, later.cached);
         self.written = newest(self.written, later.written);
         self.written_5m = newest(self.written_5m, later.written_5m);
+        self.reasoning = newest(self.reasoning, later.reasoning);
         self.output = newest(self.output, later.output);
     }
 
@@ -157,15 +160,20 @@ impl WireUsage {
             cached: largest(cached.into_iter().chain(details.map(|it| it.cached_tokens))),
             written: largest(written.chain([self.cache_creation_input_tokens])),
             written_5m: largest(self.cache_creation.map(|it| it.ephemeral_5m_input_tokens)),
+            reasoning: self.reasoning(),
             output: largest([self.completion_tokens, self.output_tokens]),
         }
+    }
+
+    fn reasoning(&self) -> Option<u64> {
+        let details = [self.completion_tokens_details, self.output_tokens_details];
+        largest(details.map(|it| it?.reasoning_tokens))
     }
 
     /// The tokens of input and of output that the server left out of those two counts. Some leave out
     /// the cache, and others the hidden reasoning. The total shows that.
     fn left_out(&self, input: u64, output: u64, in_cache: u64, total: Option<u64>) -> (u64, u64) {
-        let details = [self.completion_tokens_details, self.output_tokens_details];
-        let reasoning = largest(details.map(|it| it?.reasoning_tokens)).unwrap_or(0);
+        let reasoning = self.reasoning().unwrap_or(0);
         match total.map(|total| total.saturating_sub(input).saturating_sub(output)) {
             Some(rest) if rest == reasoning => (0, rest),
             Some(rest) if input == 0 => (rest, 0),

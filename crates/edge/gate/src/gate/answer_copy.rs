@@ -1,7 +1,7 @@
 //! The copy of an answer that is being passed on, which is stored with its charge.
 //!
-//! No answer is sold without the room to keep it. A copy that needs more waits, and takes it from
-//! one whose payer has stopped reading or has had a long time.
+//! No answer of known length is sold without the room to keep it. A copy waits for that, and takes it
+//! from one whose payer has stopped reading or has had a long time.
 
 use std::{future::pending, sync::Arc, time::Duration};
 
@@ -53,12 +53,10 @@ impl AnswerCopy {
             let since = *self.waiting_since.get_or_insert_with(Instant::now);
             let room =
                 self.room.get_or_insert_with(|| self.gate.answer_copies.reserve(Some(self.signer)));
-            // Copies that are growing could otherwise wait for each other.
-            room.protect_until(since + MAX_PAUSE);
             if room.try_take(size, self.began + MAX_PROTECTION) {
                 self.bytes.reserve_exact(size - held);
                 (self.room_bytes, self.waiting_since) = (size, None);
-            } else if room.is_evicted() || since.elapsed() >= MAX_WAIT {
+            } else if rest.is_none() || room.is_evicted() || since.elapsed() >= MAX_WAIT {
                 return false;
             } else {
                 sleep(TICK).await;
@@ -89,10 +87,6 @@ impl AnswerCopy {
                 None => pending().await,
             }
         }
-    }
-
-    pub fn is_old(&self) -> bool {
-        self.began.elapsed() >= MAX_PROTECTION
     }
 
     pub fn into_bytes(self) -> Bytes {

@@ -147,11 +147,20 @@ fn names_secret(name: &str) -> bool {
         .any(|it| name.contains(it))
 }
 
+/// To hide a plain setting would spoil answers, so this is stricter than [`may_be_secret`].
+fn is_key(name: &str, value: &str) -> bool {
+    let name = name.to_lowercase();
+    let ends = ["key", "token", "secret", "password", "auth", "sig", "signature", "appid"];
+    let is_words =
+        value.len() < 20 && value.bytes().all(|it| it.is_ascii_lowercase() || it == b'_');
+    (name == "code" || ends.iter().any(|it| name.ends_with(it)))
+        && value.len() >= MIN_KEY_BYTES
+        && !is_words
+}
+
 /// A secret parameter as it is sent, as the API reads it, and as a part of another parameter.
 fn spellings(pair: &str) -> Vec<Spelling> {
-    let secret = pair
-        .split_once('=')
-        .filter(|(name, value)| names_secret(name) && value.len() >= MIN_KEY_BYTES);
+    let secret = pair.split_once('=').filter(|(name, value)| is_key(name, value));
     let Some((_, value)) = secret else { return Vec::new() };
     let ways: [fn(&str) -> Vec<u8>; 3] = [
         |text| text.into(),

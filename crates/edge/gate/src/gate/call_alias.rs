@@ -37,6 +37,8 @@ struct Listed {
     holds: [Option<oneshot::Sender<()>>; 2],
     /// Whether the payer's stop has been passed on.
     is_stopped: bool,
+    /// Whether the server has put a question to the client in the session's own stream meanwhile.
+    was_asked: bool,
 }
 
 /// It is listed until it is dropped.
@@ -56,7 +58,8 @@ impl Aliases {
             hex::encode(ticket)
         );
         if let Some(session) = session {
-            let call = Listed { id: id.clone(), holds: [None, None], is_stopped: false };
+            let call =
+                Listed { id: id.clone(), holds: [None, None], is_stopped: false, was_asked: false };
             self.0.lock().entry(session.clone()).or_default().insert(text.clone(), call);
         }
         Alias { text, id: id.clone(), session: session.cloned(), list: self.clone() }
@@ -84,6 +87,12 @@ impl Aliases {
         calls.take(if id.is_some() { 1 } else { usize::MAX }).map(hold).collect()
     }
 
+    pub fn note_question(&self, session: &HeaderValue) {
+        if let Some(calls) = self.0.lock().get_mut(session) {
+            calls.values_mut().for_each(|call| call.was_asked = true);
+        }
+    }
+
     /// Notes that the end of a session is being passed on.
     pub fn note_end(&self, session: &HeaderValue) {
         if let Some(calls) = self.0.lock().get_mut(session) {
@@ -96,6 +105,10 @@ impl Alias {
     /// The tool has shown that it does not hang, so any stop may now reach it.
     pub fn note_life(&self) {
         self.with_entry(|call| call.is_stopped |= take(&mut call.holds)[0].is_some());
+    }
+
+    pub fn was_asked(&self) -> bool {
+        self.with_entry(|call| call.was_asked) == Some(true)
     }
 
     pub fn note_stop(&self) {

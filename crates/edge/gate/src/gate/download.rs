@@ -51,6 +51,8 @@ pub struct Download {
     is_payer_to_blame: bool,
     /// Whether the API has failed in a way that a sound one can be made to.
     is_in_doubt: bool,
+    /// Whether this is a tool's answer whose rest its server may give in another stream.
+    pub is_resumable: bool,
     /// Why it is no longer read, if the API has not ended it.
     stopped: Option<Stop>,
     is_earned_at_first_byte: bool,
@@ -83,6 +85,7 @@ impl Download {
             has_begun: false,
             is_payer_to_blame: false,
             is_in_doubt: false,
+            is_resumable: false,
             stopped: None,
             is_earned_at_first_byte,
             received_bytes: 0,
@@ -169,6 +172,7 @@ impl Download {
             (Some(_), _) if self.is_payer_to_blame => Cause::Spoiled,
             (Some(call), stop) => {
                 let cause = call.cause(stop).await;
+                self.is_resumable = call.answer.is_resumable;
                 if !matches!(cause, Cause::Answered | Cause::Spoiled) {
                     // The head has named the price, so the answer must not pass for whole.
                     (self.end, self.is_earned_at_first_byte) = (Some(End::Broken), false);
@@ -305,10 +309,9 @@ impl Download {
             frame = reading => frame,
         };
         let Some(frame) = frame else {
-            // A feed would never be stored, so it can go on without its copy.
-            let is_old =
-                self.copy.take_if(|_| self.end.is_none()).is_some_and(|copy| copy.is_old());
-            if !(is_old && self.whole_length().is_none()) {
+            self.copy.take_if(|_| self.end.is_none());
+            // One of unknown length may be too long to store anyway, so it goes on without its copy.
+            if self.whole_length().is_some() {
                 self.stopped = Some(Stop::NoRoom);
             }
             return;

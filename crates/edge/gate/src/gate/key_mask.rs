@@ -46,8 +46,8 @@ mod tests {
     #[test]
     fn only_the_key_is_hidden_wherever_the_answer_is_cut() {
         let base: BaseUrl =
-            "http://a?zip_code=1&api-version=2024-02-15-preview&key=01234%2B67".parse().unwrap();
-        let rest = " zip_code=1&api-version=2024-02-15-preview key=01";
+            "http://a?author=Shakespeare&sort_key=created_at&api-version=2024-02-15-preview&key=01234%2B67".parse().unwrap();
+        let rest = " author=Shakespeare&sort_key=created_at&api-version=2024-02-15-preview key=01";
         let sent = format!("?key=01234%2B67 key=01234+67 %3Fkey%3D01234%252B67{rest}");
         for cut in 0..sent.len() {
             let (mut mask, (start, end)) = (KeyMask::new(&base.keys).unwrap(), sent.split_at(cut));

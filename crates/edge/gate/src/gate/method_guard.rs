@@ -67,8 +67,9 @@ struct Finder {
 impl Finder {
     /// Whether the word `_method` has come, and later on one of the methods.
     fn finds(&mut self, bytes: &[u8]) -> bool {
-        // Without its zeros, UTF-16 reads as ASCII does.
-        bytes.iter().any(|&byte| byte != 0 && self.unescape(byte)) || self.is_at_method()
+        // Without its zeros, UTF-16 reads as ASCII does. But PHP ends a name at one.
+        bytes.iter().any(|&byte| if byte == 0 { self.check_word() } else { self.unescape(byte) })
+            || self.is_at_method()
     }
 
     fn unescape(&mut self, byte: u8) -> bool {
@@ -90,11 +91,21 @@ impl Finder {
             self.word.extend((self.word.len() < MAX_WORD_BYTES).then_some(byte));
             return false;
         }
-        let is_found = self.is_at_method();
-        // PHP takes a dot in a name for an underscore.
-        self.has_parameter |= matches!(&self.word[..], b"_method" | b".method");
+        // PHP joins the lines of a part's header.
+        let is_in_name =
+            matches!(&self.word[..], [b'_' | b'.', rest @ ..] if b"metho".starts_with(rest));
+        if is_in_name && !self.has_parameter && b"\r\n".contains(&byte) {
+            return false;
+        }
+        let is_found = self.check_word();
         self.word.clear();
         is_found
+    }
+
+    fn check_word(&mut self) -> bool {
+        // PHP takes a dot in a name for an underscore.
+        self.has_parameter |= matches!(&self.word[..], b"_method" | b".method");
+        self.is_at_method()
     }
 
     fn is_at_method(&self) -> bool {
@@ -146,6 +157,8 @@ mod tests {
             ("a=1&_method=PUT", true),
             ("a=%&+%5fm%65thod[]=p%55t&b", true),
             (".method=put", true),
+            ("_method\0x=PUT", true),
+            ("name=\"_me\r\nthod\"\r\nA: .\r\n\r\nPUT", true),
             (r#"{"a":"\\","\u005fmethod" : "P\u0055T"}"#, true),
             ("Content-Disposition: form-data; name=\"_me\\thod\"\r\nA: b\r\n\r\nPUT\r\n", true),
             (&utf16, true),

@@ -31,7 +31,7 @@ use super::{
     whole_answer::WholeAnswer,
 };
 use crate::{
-    billing::{Cause, Ending},
+    billing::{Cause, Charge, Ending},
     failure::Failure,
     http::{self, Connection, End, RequestBody, Response},
     x402::{Bill, Text},
@@ -185,7 +185,7 @@ impl PricedRequest {
                 )
                 .await;
         }
-        if !download.make_room().await {
+        if length.exact().is_some() && !download.make_room().await {
             return self.refuse_for_room().await;
         }
         // Most of this answer will leave before its charge, so it does not begin in an outage.
@@ -231,6 +231,10 @@ impl PricedRequest {
         payer: pieces::Sender,
     ) {
         let ending = download.send_all_but_the_end(&payer, cost, self.gate.upstream.patience).await;
+        if ending.cause == Cause::Failed && download.is_resumable {
+            // A call that is dropped costs nothing, but can still be charged if its response is fetched.
+            return;
+        }
         let answer = download.take_copy().map(|body| WholeAnswer { body, ..head });
         let (charge, if_gone) = (ending.charge(), ending.after_hang_up().charge());
         let cost = charge.before_refund(cost);
@@ -268,6 +272,13 @@ impl PricedRequest {
 
     pub async fn fail(self, error: Response, cause: Cause) -> Served {
         let ending = Ending::new(cause, self.price.amount);
+        if let charge @ Charge::RefundedTo(_) = ending.charge() {
+            let work = Work { cost: ending.price, ..Work::default() };
+            return match self.funds.close(&self.gate.instance, work, charge).await {
+                Ok((charged, standing)) => Served::new(error, charged).with_standing(standing),
+                Err(served) => served,
+            };
+        }
         let bill = self.bill(ending.charge().amount());
         self.sell(WholeAnswer { bill, ..WholeAnswer::of_error(error).await }, ending, None).await
     }

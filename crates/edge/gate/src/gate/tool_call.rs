@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use http_body_util::BodyExt;
 use hyper::{
     Method, StatusCode,
     header::{self, HeaderValue},
@@ -121,6 +122,7 @@ impl Gate {
         if head.method == Method::DELETE {
             return self.end_session(head, path).await;
         }
+        let session = head.headers.get(SESSION).cloned();
         let answer = self.send_message(head, path, Bytes::new(), None).await;
         let gate = self.clone();
         let restorer = IdRestorer::reporting(Box::new(move |ticket| gate.charge_resumed(ticket)));
@@ -128,7 +130,21 @@ impl Gate {
         let mut response = passed_on(answer.map(|answer| answer.map(restore)));
         // A stream that is resumed has a paid call's result.
         make_private(response.headers_mut());
-        response
+        let Some(session) = session else { return response };
+        // A tool may put its question here, and then waits for its payer.
+        let (aliases, mut reader) = (self.aliases.clone(), AnswerReader::new(true));
+        let watch = move |frame: hyper::body::Frame<Bytes>| {
+            for event in
+                frame.data_ref().into_iter().flat_map(|it| it.split_inclusive(|it| *it == b'\n'))
+            {
+                reader.push(event);
+                if std::mem::take(&mut reader.has_asked) {
+                    aliases.note_question(&session);
+                }
+            }
+            frame
+        };
+        response.map(|body| body.map_frame(watch).boxed_unsync())
     }
 
     async fn read_message(

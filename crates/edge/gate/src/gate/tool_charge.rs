@@ -73,7 +73,11 @@ impl ToolCall {
             None if stop == Stop::HungUp || self.alias.is_stopped() => Cause::Spoiled,
             None if stop == Stop::TimedOut => {
                 cancel(&self.gate, self.request.clone(), &self.alias).await;
-                if has_asked { Cause::InDoubt } else { self.cause_of_failure().await }
+                if has_asked || self.alias.was_asked() {
+                    Cause::InDoubt
+                } else {
+                    self.cause_of_failure().await
+                }
             }
             None if is_resumable
                 && (stop == Stop::Ended || interim > 0)

@@ -62,7 +62,13 @@ impl Meter {
     /// a token in each byte, so any further ones are hidden reasoning that the first part has used.
     pub fn worth_if_left(&self) -> Amount {
         let (usage, unsent) = (self.outcome().usage, self.received_text - self.released.text);
-        let output = usage.output.saturating_sub(unsent).max(self.released.least_output);
+        // Reported reasoning was hidden if the other tokens can account for all of the text.
+        let is_hidden = |tokens: &u64| self.least_output <= usage.output.saturating_sub(*tokens);
+        let hidden = self.counts.reasoning.filter(is_hidden).unwrap_or(0);
+        let output = usage
+            .output
+            .saturating_sub(unsent)
+            .max(hidden.saturating_add(self.released.least_output));
         let least = match self.has_released_text() {
             true => self.call.price(Usage { output, ..usage }).min(self.released_cost()),
             false => Amount::ZERO,

@@ -386,3 +386,18 @@ fn each_write_to_the_cache_has_the_price_of_its_lifetime() {
         assert_eq!(meter.call.price_of(meter.outcome()), Amount(2 + 70 * brief + 30 * 3 + 50));
     }
 }
+
+#[test]
+fn padding_that_is_left_unread_does_not_cancel_reported_reasoning() {
+    // The reasoning is hidden, or is the text itself.
+    for (output, reasoning, worth) in [(900, 600, 601), (300, 290, 1)] {
+        let mut meter = meter(Server::OpenAi, Format::Chat, "", false);
+        meter.receive(sse(text("word")).as_bytes(), seconds(1));
+        release(&mut meter, u64::MAX);
+        meter.abandon();
+        let mut report = only_usage(20, output);
+        report["usage"]["completion_tokens_details"] = json!({"reasoning_tokens": reasoning});
+        meter.receive((sse(text("word")).repeat(299) + &sse(report)).as_bytes(), seconds(1));
+        assert_eq!(meter.worth_if_left(), Amount(40 + 10 * worth));
+    }
+}
