@@ -54,6 +54,7 @@ class Tools(Api):
 
     def answer(self, asked):
         session, sessions = self.headers["mcp-session-id"], self.server.sessions
+        asked.setdefault("method", "a reply")
         if asked["method"] == "notifications/cancelled" and asked["params"]["requestId"] != 1:
             sessions[session] = 202
         if asked["method"] == "ping" and "leave" in session:
@@ -215,6 +216,17 @@ def test_a_stopping_gateway_gives_a_charged_calls_response_to_its_client(fleet):
     fleet.processes["gate"].terminate()
     until("the signal", lambda: gate.send("/mcp").status == 503)
     assert '"result"' in rest_of(gate.send("/mcp", headers={"last-event-id": gate.api.alias}))
+    fleet.kill("gate")
+
+
+def test_a_stopping_gateway_passes_a_reply_on_to_a_running_tool(fleet):
+    fleet.launch()
+    gate = Gateway(fleet, Tools).start("drain_s = 90\n" + SETTINGS % [])
+    gate.api.sessions, session = {}, {"mcp-session-id": "events progress hang"}
+    with gate.send("/mcp", gate.signer("/mcp", call("a")).header(PRICE), call("a"), session):
+        fleet.processes["gate"].terminate()
+        until("the signal", lambda: gate.send("/other").status == 503)
+        assert gate.send("/mcp", body={"jsonrpc": "2.0", "id": 7, "result": {}}, headers=session).status == 200
     fleet.kill("gate")
 
 

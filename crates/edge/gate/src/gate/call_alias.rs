@@ -87,6 +87,14 @@ impl Aliases {
         calls.take(if id.is_some() { 1 } else { usize::MAX }).map(hold).collect()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+
+    pub fn has_calls_in(&self, session: &HeaderValue) -> bool {
+        self.0.lock().contains_key(session)
+    }
+
     pub fn note_question(&self, session: &HeaderValue) {
         if let Some(calls) = self.0.lock().get_mut(session) {
             calls.values_mut().for_each(|call| call.was_asked = true);

@@ -251,7 +251,7 @@ impl Gate {
         if let Some(call) = orders::call_in_query(&head.uri) {
             return self.follow_up(&head, call).await;
         }
-        if self.instance.is_stopping() && !self.resumes_a_stream(&head) {
+        if self.instance.is_stopping() && !self.continues_a_tool_call(&head) {
             return busy("the gateway is stopping");
         }
         if head.uri.path() == readiness::PATH {

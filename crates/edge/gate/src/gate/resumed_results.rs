@@ -11,7 +11,7 @@ use meterline_protocol::{Amount, PublicKey, SecretKey, encode};
 use sha2::{Digest, Sha256};
 use tokio::time::sleep;
 
-use super::{Gate, charge::MAX_STORE_DELAY, routes::Price};
+use super::{Gate, charge::MAX_STORE_DELAY, routes::Price, tool_call::SESSION};
 
 /// This outlasts a failover of the store.
 const MAX_TRIES: usize = 30;
@@ -35,17 +35,22 @@ impl TicketKey {
 }
 
 impl Gate {
-    /// Such a request belongs to a call under way, so a gateway that is stopping still serves it.
-    pub(super) fn resumes_a_stream(&self, head: &Parts) -> bool {
+    /// Whether it resumes a stream, or may reply to a running tool. A gateway that is stopping serves those.
+    pub(super) fn continues_a_tool_call(&self, head: &Parts) -> bool {
+        let resumes = head.method == Method::GET && head.headers.contains_key("last-event-id");
+        let may_reply = !head.headers.contains_key(crate::x402::SIGNATURE)
+            && head.headers.get(SESSION).is_some_and(|it| self.aliases.has_calls_in(it));
         let catalogs = self.catalogs.read();
         let route = catalogs.current.routes.find(&head.method, head.uri.path()).ok().flatten();
-        head.method == Method::GET
-            && head.headers.contains_key("last-event-id")
-            && route.is_some_and(|it| matches!(it.price, Price::PerTool(_)))
+        (resumes || may_reply) && route.is_some_and(|it| matches!(it.price, Price::PerTool(_)))
     }
 
     pub(super) fn expects_resumption(&self) -> bool {
-        self.last_left_to_resume.lock().is_some_and(|at| at.elapsed() < self.upstream.patience)
+        !self.aliases.is_empty()
+            || self
+                .last_left_to_resume
+                .lock()
+                .is_some_and(|at| at.elapsed() < self.upstream.patience)
     }
 
     /// It changes nothing in a call that was finished.
