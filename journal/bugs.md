@@ -350,7 +350,6 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A new hot key changed the verdicts of `accept --request`](bug-new-new-key-forgets-requests.md) | One more sync for each run with `--request`. |
 | [A newest log file that was emptied or overwritten passed for an unused one, and its receipts were lost](bug-new-newest-log-file-destroyed.md) | One more small write and sync for each log file; a group of one waits for that sync, at its start and once in each 64 MiB of log; the folder's format is now 11, and the replicas' version 15. |
 | [After an MCP call, the proxy's `--refund-on-stop` asked for no refund](bug-new-no-refund-on-stop-after-mcp.md) | None. |
-| [Under load, a charged answer was not kept for its retry](bug-new-no-room-to-keep-an-answer.md) | A large answer can wait 25 s for memory, and then fails uncharged, where it was sold with no copy. |
 | [After an outage, an instance sold nothing until a backup had ended](bug-new-no-sales-during-a-backup.md) | The database's user must keep the right to create a table in its schema. |
 | [After a lost reply, a wallet whose limit the call had reached exactly could not fetch the answer that it had paid for](bug-new-no-unit-left-to-fetch-an-answer.md) | None. The fetch used to take a step of 1, and now takes no money. |
 | [Behind a reverse proxy, Node took a broken stream from the proxy for a whole one](bug-new-node-misses-a-break-in-a-stream.md) | One more copy and a checksum for each such answer to Node. |
