@@ -1,5 +1,6 @@
 """Hubs and relays show a store to be old that neither its machine nor the ledger knows to be."""
 
+import json
 import shutil
 import signal
 import time
@@ -7,6 +8,7 @@ import time
 import httpx2
 import pytest
 
+from callers import Signer
 from fleet import PRICE, require, until, within
 from meterline import PayingTransport, Wallet, new_call_id
 from test_backups import on_credit, starts
@@ -42,10 +44,7 @@ def test_a_base_backup_that_nobody_declares_does_not_sell_spent_credit(fleet, sh
 def test_a_hub_that_has_restarted_is_told_again(fleet, shop):
     fleet.launch()
     spend_credit_that_a_snapshot_has(shop)
-    spare = shop.another_database()
-    spare.run("cp", "--archive", shop.database.folder / "snapshot", ".")
-    shutil.copy(spare.data / "postgresql.conf", spare.folder / "snapshot")
-    spare.roll_back()
+    spare = copy_of(shop)
     fleet.kill("hub0-0"), fleet.start("hub0-0")
     assert within(60, lambda: "old copy" in fleet.run(f"sales --key shop.key --receipts {spare.url()}").err)
     assert shop.books() == (2 * PRICE, 2 * PRICE)
@@ -146,3 +145,42 @@ def test_restored_credit_buys_work_while_its_hub_is_down(fleet, shop):
     shop.start(0)
     fleet.kill("hub0-0")
     assert shop.buy(gate, 2) == (200, "work")
+
+
+def copy_of(shop):
+    """Another server, on the database's snapshot."""
+    spare = shop.another_database()
+    spare.run("cp", "--archive", shop.database.folder / "snapshot", ".")
+    shutil.copy(spare.data / "postgresql.conf", spare.folder / "snapshot")
+    spare.roll_back()
+    return spare
+
+
+def test_marks_leave_a_frozen_hub_whose_replicas_run_on(fleet, shop):
+    fleet.launch(hubs=2, replicas=3)
+    fleet.do("deposit 100000 --hub 1 --key other.key")
+    shop.sell(gate := shop.start(0), 1)
+    fleet.freeze(), fleet.reach(fleet.height() + 2)
+    shop.database.snapshot()
+    fleet.sell(gate, Signer(fleet, fleet.offer(gate), gate, "other", hub=1).header(PRICE))
+    url = copy_of(shop).url()
+    assert within(30, lambda: "old copy" in fleet.run(f"sales --key shop.key --receipts {url}").err)
+
+
+def test_a_mark_from_a_clock_that_was_ahead_does_not_condemn_its_store(fleet, shop):
+    """The session is dropped as after a day, with a last use that is two hours before its mark."""
+    fleet.launch()
+    shop.sell(shop.start(0), 2)
+    shop.kill(0)
+    shop.database.sql("""SET search_path = meterline; WITH idle AS (DELETE FROM session RETURNING *)
+        UPDATE store SET records = records + (SELECT sum(records) FROM idle), dropped_ms = now_ms() - 3600000""")
+    shop.spawn(0)
+    assert shop.has_started(0), shop.log(0)
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-books-of-an-old-copy.md")
+def test_the_books_of_an_old_copy_are_not_given_as_current(fleet, shop, trigger):
+    fleet.launch()
+    spend_credit_that_a_snapshot_has(shop)
+    said = fleet.run(f"books --json --receipts {(copy_of(shop) if trigger else shop.database).url()}")
+    assert said.code != 0 or int(json.loads(said.out)["all_time"]["sales"]) == 2 * PRICE

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use meterline_host::frame;
 use meterline_protocol::{
-    ProviderId,
+    HubId, ProviderId,
     hub::{Finding, Query, Reply, Request},
     ledger::{HubInfo, MAX_ADDRESSES},
     mark::{MAX_MARKS, SignedMark},
@@ -57,6 +57,10 @@ impl Provider {
 }
 
 impl Witness {
+    pub fn hub(&self) -> HubId {
+        self.route.hub()
+    }
+
     /// Also returns the marks that it has, unchecked.
     pub async fn connect(&self) -> Result<(WitnessLink, Vec<SignedMark>), Trouble> {
         let connection = self.route.greet(self.endpoint, &self.identity, SILENCE).await?;

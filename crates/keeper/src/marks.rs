@@ -17,8 +17,10 @@ use meterline_client::{Provider, Trouble, Witness};
 use meterline_orders::{Command, Reply, Verdict};
 use meterline_protocol::{
     Amount, HubId,
+    hub::Goodbye,
     ledger::HubInfo,
     mark::{Mark, Marks, SignedMark},
+    relay::RelayInfo,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -30,7 +32,7 @@ use crate::{Error, Storage, hubs::Hubs};
 
 /// How many witnesses a process tells.
 const TELLERS: usize = 3;
-/// How long a witness is waited for, and how much longer once another of its hub has answered.
+/// How long a witness is waited for, and how much longer if it is its hub's last, and others had marks.
 const PATIENCE: Duration = Duration::from_secs(2);
 const STRAGGLERS: Duration = Duration::from_millis(250);
 /// How often a witness that is away is tried, and one with no news is shown to be there.
@@ -138,6 +140,8 @@ impl Witnesses {
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
             if let Some((_, answer)) = answer {
                 marks.extend(self.believe(answer));
+            }
+            if answers.len() == 1 && !marks.is_empty() {
                 deadline = deadline.min(Instant::now() + STRAGGLERS);
             }
         }
@@ -212,6 +216,7 @@ impl Teller {
             for witness in &candidates {
                 match self.tell(witness).await {
                     Ok(()) => return,
+                    Err(Trouble::Denied(_)) => self.want_news(witness.hub()),
                     Err(trouble) => tracing::debug!(%trouble, "a witness is away"),
                 }
                 if let Some(fallback) = &witness.fallback
@@ -241,8 +246,22 @@ impl Teller {
         Some(all.skip(self.number).step_by(TELLERS).collect())
     }
 
+    fn want_news(&self, hub: HubId) {
+        if let Some(hub) = self.hubs.upgrade().and_then(|it| it.find(hub)) {
+            hub.standing.lock().want_news();
+        }
+    }
+
+    /// Who would be asked for a hub's marks.
+    fn listed(&self, hub: HubId) -> Option<(bool, Vec<RelayInfo>, Vec<String>)> {
+        let hub = self.hubs.upgrade()?.find(hub)?;
+        let info = &hub.standing.lock().info;
+        Some((info.frozen.is_none(), info.relays.clone(), info.addresses.clone()))
+    }
+
     /// Succeeds when the store is closed.
     async fn tell(&mut self, witness: &Witness) -> Result<(), Trouble> {
+        let listed = self.listed(witness.hub());
         let (mut link, marks) = witness.connect().await?;
         self.hear(marks).await;
         // One that has restarted has none.
@@ -254,6 +273,9 @@ impl Teller {
             let newest = self.news.borrow_and_update().0;
             if let Some(mark) = newest {
                 link.tell(self.witnesses.sign(mark)).await?;
+            }
+            if self.listed(witness.hub()) != listed {
+                return Err(Goodbye::Elsewhere.into());
             }
             loop {
                 tokio::select! {

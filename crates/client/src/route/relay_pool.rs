@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 
 use super::channel::{Channel, RelayConnection};
 
-/// A relay's key, and the key that we prove to it.
-type Ends = (PublicKey, Option<PublicKey>);
+/// A relay's key and address, and the key that we prove to it. One hub may list a wrong address.
+type Ends = (PublicKey, String, Option<PublicKey>);
 
 /// One client's connections to relays. The routes to all hubs share it.
 pub(crate) struct RelayPool {
@@ -46,7 +46,9 @@ impl RelayPool {
     pub fn open(&self, net: &Arc<dyn Net>, relay: &RelayInfo, ours: Option<&SecretKey>) -> Channel {
         let mut connections = self.connections.lock();
         connections.retain(|_, connection| connection.strong_count() > 0);
-        let entry = connections.entry((relay.key, ours.map(SecretKey::public))).or_default();
+        let entry = connections
+            .entry((relay.key, relay.address.clone(), ours.map(SecretKey::public)))
+            .or_default();
         let connection = match entry.upgrade().filter(|it| !it.has_failed()) {
             Some(connection) => connection,
             None => RelayConnection::open(net.clone(), relay.clone(), ours.cloned()),

@@ -18,10 +18,11 @@ use crate::{
     postgres::lease::RENEWAL_INTERVAL,
 };
 
-/// A session that was dropped for its age had all its commits.
+/// A session that was dropped for its age had all its commits. `dropped_ms` is 23 hours or more
+/// behind the copy's own time, which leaves that much for a clock that was ahead.
 const LACKS_ANY: &str = "
     SELECT FROM store, unnest($1::int8[], $2::int8[], $3::int8[]) AS mark (id, number, at_ms)
-    LEFT JOIN session USING (id) WHERE coalesce(commits < number, dropped_ms < at_ms)";
+    LEFT JOIN session USING (id) WHERE coalesce(commits < number, dropped_ms + 82800000 < at_ms)";
 
 /// Checks each server that has restarted or been promoted, before anything is read from it.
 pub struct ServerCheck {

@@ -41,6 +41,8 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
             let key = |id| hub.view.directory.provider_key(ProviderId(id));
             Ok(Finding::Keys((from.0..=u32::MAX).map_while(key).take(KEYS_A_PAGE).collect()))
         }
+        // Nobody asks a frozen hub, so its marks must go elsewhere.
+        Query::KeepMark { .. } if hub.view.verified_head().frozen => Err(Denied::Frozen),
         Query::Marks { provider } => Ok(Finding::Marks(hub.marks.lock().of(provider))),
         Query::KeepMark { provider, mark } => {
             Ok(Finding::Marks(Vec::from_iter(hub.marks.lock().keep(provider, mark))))

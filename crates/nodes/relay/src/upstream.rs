@@ -99,7 +99,12 @@ impl Upstream {
         Ok(Finding::Marks(match query {
             Query::Marks { provider } => self.marks.lock().of(provider),
             Query::KeepMark { provider, mark } => {
-                Vec::from_iter(self.marks.lock().keep(provider, mark))
+                let higher = self.marks.lock().keep(provider, mark);
+                // The hub may be frozen or have dropped this relay, which nobody would then ask.
+                if self.is_unreachable() {
+                    return Err(Denied::Again);
+                }
+                Vec::from_iter(higher)
             }
             _ => return self.queries.ask(query, is_covered).await,
         }))
