@@ -308,6 +308,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A gateway whose whole machine was restored to a recent snapshot served from old books](bug-new-machine-restored-with-its-store.md) | That of [the marks](marks.md) |
 | [One malformed field in a settlement hid a charge from the proxy](bug-new-malformed-field-hides-a-charge.md) | None. |
 | [Thousands of providers that had each paid themselves once stalled an established provider on a thread](bug-new-many-names-with-a-rate-of-one.md) | An established provider's rate is looked up before each turn too, and one that waits is kept in a second map. While a queue lasts, the lightest callers may wait twice as long. The effect on speed has not been measured. |
+| [Marks went where no start read them, and one could condemn a sound database](bug-new-marks-that-nobody-reads.md) | A start waits the whole 2 s for a silent witness, unless it is its hub's only one and another has marks. |
 | [A wallet called a payment unknown although its receipt came](bug-new-mcp-receipt-is-told-as-unknown.md) | The wallet searches such a result as it passes. |
 | [A member never joined a new count at a hub that it had retired, so its lost answer was never decided](bug-new-member-at-a-retired-hub.md) | None. |
 | [Far below the cap, a member left one of two parallel payments pending](bug-new-member-at-the-cap-with-room.md) | A payment may ask the holder more than once. |
