@@ -13,6 +13,6 @@ Found by: a reading of the documents
 | Serve a reserved pair's proof only to its two parties | A provider could then keep a wind-up from ever refunding an absent payer. The ledger shows the reserved total anyway, and on Solana the proof that settles it. |
 | Hide the sums, with commitments and range proofs | The cure. It replaces the trees that hubs, validators and the ledger check, and live hubs' roots could not be converted. Not built. |
 
-So the sums that let anyone check a hub and get everybody out are what leaks. A stranger gets no proof of a pair that its provider has not reserved, and where several payers share providers, the sums do not say who paid whom.
+So the sums that let anyone check a hub and get everybody out are what leaks. A stranger gets no proof of a pair that its provider has not reserved, and where several payers share providers, one root's sums do not say who paid whom. Two roots between which only one pair paid do name it.
 
 Tests: `the_sums_name_an_only_customer_and_not_who_of_several_paid_whom`, and, expected to fail, `a_root_does_not_confirm_a_guess_at_a_providers_only_customer`.

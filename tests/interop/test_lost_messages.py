@@ -62,8 +62,10 @@ def test_a_stream_outlives_lost_payments_and_answers(world, streamer, account, t
     lose = [None, "request", None, answer]
     assert streamer.stream(world.gate, tag, 950, lose=lose) == [Result(numbered(950))]
     assert sum(payment["amount"] for payment in streamer.payments if payment["status"] != "refused") == 950
-    # Only the receipt in the lost answer is missing.
-    assert [payment["status"] for payment in streamer.payments if payment["status"] != "paid"] in ([], ["unknown"])
+    # On a slow machine the lost answer is the last payment's, and the stream can end before its retry.
+    unsure = [(n, payment["status"]) for n, payment in enumerate(streamer.payments) if payment["status"] != "paid"]
+    was_last = sum(payment["amount"] for payment in streamer.payments[:3]) == 950
+    assert not unsure or (was_last and unsure == [(2, "unknown")])
     assert world.charged(account) == streamer.spent == 950
 
     assert streamer.get(f"{world.gate}/work?tag={tag}")[0].served

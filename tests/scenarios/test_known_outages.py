@@ -90,6 +90,7 @@ def test_a_running_calls_payment_is_not_turned_away_at_the_bound(fleet, trigger)
         fleet.kill("hub0-0", how=signal.SIGCONT)
         answer = link.getresponse()
         assert answer.status == 200, f"with {undecided} undecided: {answer.read()}"
+        assert undecided > 2048 or not trigger, "it needed no spare place"
 
 
 @pytest.mark.xfail(reason="known bug: journal/bug-new-call-inside-a-hung-instance.md")

@@ -229,13 +229,23 @@ async fn a_gate_that_crashes_mid_stream_keeps_the_price_of_what_it_released() {
 
 #[tokio::test]
 async fn leaders_killed_mid_stream_lose_no_token_and_charge_none_twice() {
-    const TOKENS: u64 = 2000;
     let shop = shop(3).await;
-    let (gates, hub) = ([shop.instance(), shop.instance()], Group::Hub(HubId(0)));
+    kill_leaders_mid_stream(&shop, &[shop.instance(), shop.instance()]).await;
+}
+
+#[tokio::test]
+async fn leaders_killed_mid_stream_lose_no_token_at_a_gate_with_a_folder() {
+    let shop = shop(3).await;
+    kill_leaders_mid_stream(&shop, &[shop.gate("a", "")]).await;
+}
+
+async fn kill_leaders_mid_stream(shop: &Shop, gates: &[Server]) {
+    const TOKENS: u64 = 2000;
+    let hub = Group::Hub(HubId(0));
     let (terms, agents) = (shop.model_terms(&gates[0]).await, [0, 1].map(|it| shop.agent(it)));
     // The server does not wait for its readers, so output piles up at the gates during a failover.
     let paced = || Prompt { gap_us: 500, lockstep: None, ..prompt(TOKENS) };
-    let open = |n: usize| agents[n % 2].chat(&gates[n / 2 % 2].url, &terms, paced());
+    let open = |n: usize| agents[n % 2].chat(&gates[n / 2 % gates.len()].url, &terms, paced());
     let mut readers = join_all((0..12).map(open)).await;
 
     for round in 0..3 {
@@ -252,7 +262,7 @@ async fn leaders_killed_mid_stream_lose_no_token_and_charge_none_twice() {
         leader.start().unwrap();
         shop.fleet.ready().await.unwrap();
     }
-    finish_and_account(&shop, &gates, &agents, readers, TOKENS).await;
+    finish_and_account(shop, gates, &agents, readers, TOKENS).await;
 }
 
 #[tokio::test]

@@ -13,19 +13,28 @@ const MAX_PASSED_ON: usize = 64;
 pub struct Evidence {
     /// A restored hub has lost the end of its log. So if it lacks any of our receipts, it lacks this.
     newest: Option<Receipt>,
+    /// The last answer since then to a retry or a replay, which may be newer still.
+    repeated: Option<Box<Receipt>>,
     unsent: Vec<Receipt>,
     passed_on: usize,
 }
 
 impl Evidence {
-    pub fn keep(&mut self, verified: Verified<'_>) {
-        if self.newest.as_ref().is_none_or(|it| it.statement.epoch <= verified.statement.epoch) {
-            self.newest = Some(verified.receipt());
+    /// A link cannot tell when a repeated statement was made, so that never displaces a new one.
+    pub fn keep(&mut self, new: Option<Verified<'_>>, repeated: Option<Verified<'_>>) {
+        if let Some(new) = new {
+            (self.newest, self.repeated) = (Some(new.receipt()), None);
+        }
+        let mut kept = self.newest.iter().chain(self.repeated.as_deref());
+        if let Some(repeated) = repeated
+            && kept.all(|it| it.statement.epoch <= repeated.statement.epoch)
+        {
+            self.repeated = Some(repeated.receipt().into());
         }
     }
 
     pub fn start_connection(&mut self) {
-        self.unsent = Vec::from_iter(self.newest.clone());
+        self.unsent = self.newest.iter().chain(self.repeated.as_deref()).cloned().collect();
         self.passed_on = 0;
     }
 

@@ -38,6 +38,8 @@ struct Pair {
     total: u64,
     /// The last `seq` of any of its calls.
     seq: u32,
+    /// How many streams it has opened.
+    streams: u32,
 }
 
 pub struct Answer(pub Response<Incoming>);
@@ -161,6 +163,7 @@ impl Agent {
 
     pub fn reader(&self, origin: &str, terms: &Requirements, answer: Answer) -> Reader {
         assert_eq!(answer.status(), 200, "{}", answer.reason());
+        self.pair.lock().streams += 1;
         Reader {
             agent: self.clone(),
             origin: origin.into(),
@@ -268,6 +271,7 @@ impl Reader {
             let mut answer = agent.pay(&origin, &terms, &need, need.amount.0.0).await;
             // A parallel stream can take this money before its own has come. What is signed covers both.
             while answer.reason() == "meterline_short" {
+                assert!(agent.pair.lock().streams > 1, "an only stream's payment was short");
                 assert!(answer.settlement().extra.need.unwrap().0.0 <= agent.total());
                 answer = agent.pay(&origin, &terms, &need, 0).await;
             }

@@ -121,4 +121,13 @@ fn shards_together_open_exactly_a_hubs_attempts() {
     commit(&shards, (0..40_000).map(|it| order(it, Amount(1 << 40))[0].clone()), &mut logged);
     assert_eq!(shards.totals().attempts[&HubId(0)], MAX_ATTEMPTS_PER_HUB);
     assert_eq!(logged.attempts_at(HubId(0)), MAX_ATTEMPTS_PER_HUB);
+
+    let at_another_hub = (1..3000).map(|total| {
+        let [mut take, _] = order(40_000, Amount(1 << 40));
+        (take.order.voucher.account.hub, take.order.voucher.total) = (HubId(1), Amount(10 * total));
+        take.order.call = CallId::new(NOW_MS, total.into());
+        take
+    });
+    commit(&shards, at_another_hub, &mut logged);
+    assert_eq!(logged.attempts_at(HubId(1)), 2048);
 }
