@@ -20,8 +20,24 @@ target/release/meterline bench workloads/steady.toml --seed 7
 | `steady.toml`, p99 in ms | 25, 55, 20 | 73, 40, 120 |
 
 Rates and CPU are within the noise. A provider's first second is slower, which fits its 40,000 new pairs' notes.
-The host took over four cores in the first and the last run of `steady.toml` with the fixes, so those waits show nothing. That command also took 7 to 8 s longer in all three, outside its load, for no known reason.
+The host took over four cores in the first and the last run of `steady.toml` with the fixes, so those waits show nothing. That command also took 7 to 8 s longer in all three, in starting its fleet. By reading, that is the test of 75,000 founding keys on one thread.
 
 In the earlier comparison `provider_load` aborted, since [notes let vouchers overtake each other](bug-new-accepted-voucher-credited-again.md). `steady.toml` ran only in that one.
 
-Not measured: nginx's check of readiness for each request, the scan of a tool's answer, PostgreSQL, and the SDKs.
+## With the marks, the links' receipts and one rule for charges
+
+The same method compared `96b25370`.
+
+| | `a20ee27b` | `96b25370` |
+|---|---|---|
+| `gate_load`, requests a second | 4,630, 3,738, 4,554 | 3,729, 4,101, 3,748 |
+| `gate_load`, p99 in ms | 94, 98, 88 | 111, 99, 110 |
+| `gate_load`, µs of CPU for a request | 204, 257, 210 | 257, 234, 256 |
+| `provider_load`, cores busy | 4.4, 5.0, 4.2 | 5.1, 5.2, 5.1 |
+| `provider_load`, p99 in ms | 200, 30, 39 | 171, 268, 159 |
+| `steady.toml`, the hub's µs for a receipt | 24.8, 23.5, 23.7 | 23.5, 23.2, 24.6 |
+| `steady.toml`, p99 in ms | 29, 48, 22 | 92, 21, 25 |
+
+A gateway's median rate is 18% lower, but the ranges overlap, so three turns neither show a cost nor rule one out. The host took 3.2 cores in the run with 92 ms.
+
+Not measured: the stores' one rule for answers, nginx's check of readiness for each request, the scan of a tool's answer, PostgreSQL, and the SDKs.
