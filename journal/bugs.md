@@ -427,6 +427,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A gateway whose key was replaced cut off the calls that were under way](bug-new-replaced-key-cuts-calls-off.md) | Such a gateway can take 10 s longer to end. |
 | [A replaced hot key could register as a new provider](bug-new-replaced-key-registers-again.md) | The ledger keeps a row for each replaced key. |
 | [After `forget-store`, a member's replaced files could sell again](bug-new-replaced-member-returns.md) | The store's format changed. |
+| [A replay hid a link's newest receipt from a restored hub](bug-new-replay-hides-a-links-newest-receipt.md) | A link may show two receipts on a new connection. |
 | [After a member was restored from a backup, a replay of a later step took another payer's credit](bug-new-replay-of-a-lost-stores-step.md) | A member that sells replays its log once a second, or less often so as to read at most 1 MiB a second, and the holder saves the result. The store's format and the messages between instances changed. |
 | [If a store is lost, a replay of a bare voucher that only it knew of can be recovered](bug-new-replay-of-a-step-that-the-holder-never-saw.md) | In a store that follows another, each pair's first bare voucher waits for a query, a tally and a sync. |
 | [`accept --attempt` paid a replay out of another step whose answer was lost](bug-new-replay-paid-out-of-another-step.md) | Before it recovers a payment, `accept` reads all the steps that its store remembers. |
