@@ -10,4 +10,6 @@ The hub's own port was closed to providers. `fleet set-relays` replaced all rela
 
 **The fix.** A relay reads the list when a hub has hung up on it, and a provider when a second relay keeps it waiting.
 
+**What is left.** The first case, with four relays and three replicas, then waited 10.2 s in one run. Why is unknown, and it is among the known issues.
+
 Test: `test_relays_that_were_replaced_and_still_run_do_not_hold_a_provider`.
