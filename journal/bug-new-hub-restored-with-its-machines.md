@@ -18,7 +18,6 @@ A hub stopped once it read a root that it lacked, but served until then, for up 
 **What is left, and why.** A snapshot from within the open epoch equals, in everything that the hub, the ledger and the validators hold, a power cut at that moment. Only the holders of later receipts know better, and they may be away.
 To close that, either each receipt must wait for a validator, which ends the promise that receipts need none, or every power cut must wait for an operator.
 The ledger passes over silent hubs, since a dead hub would otherwise keep its payers from their exit. A hub that waits at its restart barrier names an old block, and is as good as silent.
-An independent test found one more way in: a backup, one run with a `/var/tmp` of its own, a reboot, and a restore of the folder alone. No fix for that has been tried.
 
 The harm is bounded by what is receipted between the restore and the first such connection, and by each provider's cap.
 

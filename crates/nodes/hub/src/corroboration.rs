@@ -99,6 +99,42 @@ pub async fn compare(hub: &Hub, ledger: &dyn Ledger) {
     hub.replica.note_corroboration(Corroboration::Given);
 }
 
+/// Returns once a quorum has signed a root that no copy from before this start has.
+pub async fn record_move(hub: &Hub) {
+    let epoch = hub.view.verified_head().epochs.open;
+    let seal = async {
+        loop {
+            let is_due = |head: &Head| head.epochs.open == epoch && head.can_seal();
+            let last = hub.when(|head| is_due(head).then_some(head.epochs.seal)).await;
+            // The lease runs from this date, so a follower's clock has no say in it.
+            let is_leading = hub.replica.status().borrow().leading;
+            let at_ms = if is_leading { hub.host.system.unix_ms() } else { last.at_ms };
+            let _ = hub.propose(Command::Seal { epoch, at_ms }).await;
+            sleep(LOOK_EVERY).await;
+        }
+    };
+    let complain = async {
+        sleep(GRACE * 3).await;
+        loop {
+            if !hub.replica.status().borrow().is_corroborated {
+                tracing::warn!(
+                    "most of this hub's folders have moved, or have another /var/tmp. It serves \
+                     once its validators have signed a new root: start those and the ledger. If \
+                     you are sure that no older copy will be started, run `member adopt` at each"
+                );
+            }
+            sleep(COMPLAIN_EVERY).await;
+        }
+    };
+    let is_recorded = |head: &Head| head.has_ended() || Known::of(head).certified >= epoch;
+    tokio::select! {
+        biased;
+        () = hub.when(|head| is_recorded(head).then_some(())) => {}
+        () = seal => {}
+        () = complain => {}
+    }
+}
+
 enum Answer {
     Ledger(Epoch),
     Starting(ValidatorInfo),

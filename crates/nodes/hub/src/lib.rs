@@ -185,6 +185,7 @@ pub async fn run_with(
         never = hub.report_foreign_root() => match never {},
         never = hub.replica.confirm_founding(steward::has_no_root(&hub, &ledger)) => match never {},
         never = hub.replica.corroborate(corroboration::compare(&hub, &ledger)) => match never {},
+        never = hub.replica.record_move(corroboration::record_move(&hub)) => match never {},
         never = hub.keep_phase() => match never {},
         never = rates::run(&hub) => match never {},
     };

@@ -121,6 +121,8 @@ impl Machine {
 impl meterline_replica::Machine for Machine {
     type Output = Verdicts;
 
+    const RECORDS_MOVES: bool = true;
+
     fn is_well_formed(command: &[u8]) -> bool {
         Command::is_well_formed(command)
     }

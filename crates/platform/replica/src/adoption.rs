@@ -23,11 +23,18 @@ pub struct Adoption {
     pub corroboration: Corroboration,
     /// An operator has waived the corroboration.
     pub is_declared_current: bool,
+    /// See `moves`.
+    pub has_moved: bool,
+    pub is_move_recorded: bool,
 }
 
 impl Adoption {
     pub fn is_needed(&self) -> bool {
         !self.is_known_to_machine && !self.is_adopted
+    }
+
+    pub fn has_unrecorded_move(&self) -> bool {
+        self.has_moved && !self.is_move_recorded
     }
 
     /// Whose word the group needs, if its peers' answers cannot let it go on.

@@ -15,7 +15,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::node::Node;
+use crate::{moves, node::Node};
 
 /// What the owner has found since this start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -29,7 +29,7 @@ pub enum Corroboration {
 
 /// What this replica tells its peers. It never passes on their findings, which could then not end.
 pub fn to_report(node: &Node) -> Corroboration {
-    if !node.log.witness().lacks_corroboration() {
+    if !moves::holds_back(node) && !node.log.witness().lacks_corroboration() {
         return Corroboration::Given;
     }
     match node.adoption.lock().corroboration {

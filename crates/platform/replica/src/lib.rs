@@ -17,8 +17,8 @@
 //! - `apply`: the machine's thread.
 //! - `membership`: who is in the group, and how an operator changes that.
 //! - `net`: authenticated links between replicas.
-//! - `barrier`, `rejoin`, `log::witness`, `incarnation`, `watermark`, `adoption`: the restart barrier
-//!   (R7), which keeps a replica with an old disk from voting.
+//! - `barrier`, `rejoin`, `log::witness`, `incarnation`, `watermark`, `adoption`, `moves`: the restart
+//!   barrier (R7), which keeps a replica with an old disk from voting.
 //! - `confirm`, `audit`: an answer waits until a majority has the same results, and a replica whose
 //!   results differ stops (R8).
 //! - `leadership`, `timeouts`: a leader that makes no progress is replaced.
@@ -47,6 +47,7 @@ mod membership;
 #[cfg(test)]
 mod model;
 mod monitor;
+mod moves;
 mod net;
 mod node;
 mod policy;
@@ -98,6 +99,9 @@ pub type Publication = Box<dyn FnOnce() + Send>;
 /// The state that is replicated. Every replica of a group must start from an equal one.
 pub trait Machine: Send + 'static {
     type Output: Send + 'static;
+
+    /// Whether its owner calls [`Replica::record_move`].
+    const RECORDS_MOVES: bool = false;
 
     /// Whether [`Machine::apply`] can decode this command. No replica appends a command that fails
     /// this check, because once committed it would stop every replica at every start.

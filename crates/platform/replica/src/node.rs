@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    convert::Infallible,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -22,7 +23,7 @@ use tokio::{
 use crate::{
     Config, Error, Machine, ReplicaId, Status,
     adoption::Adoption,
-    apply::{Applier, Peek, Progress, Worker},
+    apply::{Applier, Jobs, Peek, Progress, Worker},
     audit,
     barrier::{DiskState, RestartBarrier},
     checkpoint::{Checkpoints, Folder},
@@ -44,10 +45,10 @@ use crate::{
         Directory, Logged,
         discovery::{self, for_each_peer},
     },
-    monitor,
+    monitor, moves,
     net::{Peers, Report, burst, dedup::Forwarded, server, shortcut},
     quarantine,
-    raft::{Ballot, Raft, Runtime},
+    raft::{Ballot, Position, Raft, Runtime},
     reads::{self, Barrier},
     recover::{Recovered, recover},
     rejoin, scrub,
@@ -74,6 +75,7 @@ pub struct Node {
     /// Set once the restart barrier has a floor.
     pub raft: OnceLock<Raft>,
     pub is_well_formed: CommandCheck,
+    pub records_moves: bool,
     /// A peer's results differ from ours, and no majority has said which are right (R8).
     pub is_disputed: AtomicBool,
     /// The newest entry at which a majority is known to have this replica's results.
@@ -112,7 +114,7 @@ pub struct Node {
 impl Node {
     pub fn report(&self) -> Report {
         let is_voter = self.barrier.lock().is_open();
-        let is_on_new_machine = self.adoption.lock().is_needed() && !is_voter;
+        let adoption = *self.adoption.lock();
         let incarnations = self.log.witness().incarnations();
         let corroboration = corroboration::to_report(self);
         let applied = self.progress.applied();
@@ -127,7 +129,8 @@ impl Node {
             unapplied_bytes: self.log.with_index(|log| log.weight(applied + 1..u64::MAX)),
             checkpointed: self.checkpoints.current().map_or(0, |it| it.header.index()),
             lost_data: self.barrier.lock().lost_data(),
-            is_on_new_machine,
+            is_on_new_machine: adoption.is_needed() && !is_voter,
+            has_unrecorded_move: adoption.has_unrecorded_move(),
             corroboration,
             leading: self.log.leader() == Some(self.config.id),
             stranded: self.is_stranded.load(Ordering::Relaxed),
@@ -332,6 +335,7 @@ async fn assemble<M: Machine>(
     let recalled = recall(&host, &watermark).await;
     let (recovered, machine) = recover_into(machine, &host, &config, &disk, recalled).await?;
     parts.adoption.lock().is_known_to_machine = is_known(&watermark, &recovered);
+    parts.adoption.lock().has_moved = host.disk.list()?.iter().any(|name| name == moves::MOVED);
     // Opening the log adds a file, and a start that fails here may be repeated for days.
     let listener = host.net.listen(&config.listen, &key).await;
     let listener = listener.map_err(|error| Error::Listen(error.to_string()))?;
@@ -340,25 +344,20 @@ async fn assemble<M: Machine>(
     let (log, checkpoints, disk_state) =
         open_disk(&host, &config, threads, &disk, memory, agreed.subscribe(), recovered).await?;
 
-    let (applier, mut jobs) = Applier::new(checkpoints.clone());
+    let (applier, jobs) = Applier::new(checkpoints.clone());
     let mut worker = Worker::new(machine, log.clone(), lanes.clone(), progress.clone(), peeks);
     worker.may_lose_data = config.may_lose_data();
     worker.start_from(&checkpoints);
     let liveness = watch::Sender::new(());
     let watchdog = monitor::watchdog(config.clone(), liveness.subscribe(), status.clone());
-    threads.spawn("machine", Priority::Foreground, async move {
-        tokio::select! {
-            biased;
-            ended = worker.run(&mut jobs) => drop(alarm.check(ended)),
-            never = watchdog => match never {},
-        }
-    });
+    start_machine(threads, worker, jobs, watchdog, alarm);
     let node = Arc::new(Node {
         boot: lanes.origin.boot,
         peers: Arc::new(Peers::new(&host, config.clone(), parts.members.clone(), key)),
         members: parts.members,
         barrier: Mutex::new(RestartBarrier::new(&config, disk_state)),
         is_well_formed: M::is_well_formed,
+        records_moves: M::RECORDS_MOVES,
         is_disputed: false.into(),
         raft: OnceLock::new(),
         inlet: Inlet::closed(),
@@ -394,6 +393,22 @@ async fn assemble<M: Machine>(
     node.membership();
     start_tasks(tasks, &node, listener, lanes, applier, barriers, liveness);
     Ok(node)
+}
+
+fn start_machine<M: Machine>(
+    threads: &Threads,
+    mut worker: Worker<M>,
+    mut jobs: Jobs,
+    watchdog: impl Future<Output = Infallible> + Send + 'static,
+    alarm: Alarm,
+) {
+    threads.spawn("machine", Priority::Foreground, async move {
+        tokio::select! {
+            biased;
+            ended = worker.run(&mut jobs) => drop(alarm.check(ended)),
+            never = watchdog => match never {},
+        }
+    });
 }
 
 async fn recall(host: &Host, watermark: &Watermark) -> Option<Extent> {
@@ -466,6 +481,7 @@ fn start_tasks<O: Send + 'static>(
     tasks.spawn(audit::run(node.clone()));
     tasks.spawn(burst::run(node.clone()));
     tasks.spawn(quarantine::run(node.clone()));
+    tasks.spawn(moves::run(node.clone()));
     let scrub = scrub::run(
         node.host.disk.clone(),
         node.config.clone(),
@@ -491,6 +507,7 @@ async fn take_part(
     applier: Applier,
     barriers: mpsc::Receiver<Barrier>,
 ) -> Result<(), Error> {
+    let has_run = node.log.last() > Some(Position::default());
     let raft = rejoin::start_raft(node, applier).await?;
     let raft = node.raft.get_or_init(|| raft);
     let mut tasks = JoinSet::new();
@@ -500,7 +517,7 @@ async fn take_part(
     let own_raft = raft.clone();
     let shortcut = move |node, peer| shortcut::run(node, own_raft.clone(), peer);
     tasks.spawn(for_each_peer(node.clone(), shortcut));
-    rejoin::catch_up(node, raft).await?;
+    rejoin::catch_up(node, raft, has_run).await?;
     node.copier.copy_now().await?;
     node.copier.failed().await;
     rejoin::raise_generation(node).await?;

@@ -15,6 +15,7 @@ use crate::{
     incarnation::Fence,
     log::generation,
     membership::discovery::{self, Survey},
+    moves,
     net::{Call, Network, Reply, Report},
     node::Node,
     quarantine,
@@ -51,7 +52,8 @@ pub async fn start_raft(node: &Node, applier: Applier) -> Result<Raft, Error> {
 }
 
 /// Waits until the synced log has reached the floor, then lets Raft stand for election.
-pub async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Error> {
+/// `has_run` says whether the folder held more than a founding when this start found it.
+pub async fn catch_up(node: &Node, raft: &Raft, has_run: bool) -> Result<(), Error> {
     let lost_data = node.barrier.lock().lost_data();
     let mut synced = node.log.synced();
     let reached = async {
@@ -71,9 +73,13 @@ pub async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Error> {
     };
     // In each case the log may have gone on from an earlier place than some machine's watermark.
     let found = node.log.witness().synced_extent().map_or(0, |it| it.generation);
-    let may_have_moved = !node.adoption.lock().is_known_to_machine
-        || node.copier.watermark.may_have_another_copy(found);
-    if lost_data || may_have_moved || node.config.unsafe_skip_restart_barrier {
+    let watermark = &node.copier.watermark;
+    let has_moved =
+        !node.adoption.lock().is_known_to_machine || watermark.may_have_another_copy(found);
+    if has_moved && has_run && node.records_moves {
+        moves::note(node).await?;
+    }
+    if lost_data || has_moved || watermark.is_inherited || node.config.unsafe_skip_restart_barrier {
         raise_generation(node).await?;
     }
     // The note goes first, so that a replica which has served is never again counted as damaged.

@@ -34,6 +34,8 @@ pub struct Status {
     pub serving: bool,
     /// Without this, its group may have been restored from snapshots. See [`Replica::corroborate`].
     pub is_corroborated: bool,
+    /// See [`Replica::record_move`].
+    pub has_unrecorded_move: bool,
     /// Replaying its log after a start of the whole group. Clients have nowhere better to wait.
     pub starting: bool,
     /// Those whose silence keeps this replica behind the restart barrier.
@@ -223,6 +225,16 @@ impl<M: Machine> Replica<M> {
                 _ = is_given => {}
                 () = compare => {}
             }
+        }
+        std::future::pending().await
+    }
+
+    /// If this replica's folder has come from another machine, runs `record` once it has caught up.
+    /// That must leave something outside the group by which any earlier state is known to be old.
+    pub async fn record_move(&self, record: impl Future<Output = ()>) -> Infallible {
+        if self.status().wait_for(|it| it.serving && it.has_unrecorded_move).await.is_ok() {
+            record.await;
+            self.0.adoption.lock().is_move_recorded = true;
         }
         std::future::pending().await
     }

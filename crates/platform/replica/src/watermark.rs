@@ -45,7 +45,7 @@ pub struct Watermark {
     pub memory: Option<Arc<dyn File>>,
     lasting: Option<Arc<dyn File>>,
     /// An earlier release wrote it, which did not raise the generation at a move.
-    is_inherited: bool,
+    pub is_inherited: bool,
     /// The copy as this start found it.
     first_copy: Option<Extent>,
     /// The generation that the last run was giving the folder when it ended.
@@ -99,7 +99,7 @@ impl Watermark {
     /// Whether the run that left a folder of this generation may have kept its copy elsewhere, as in
     /// another `/var/tmp`. That copy will fall behind, and must not vouch for later backups.
     pub fn may_have_another_copy(&self, generation: u64) -> bool {
-        self.is_inherited || self.first_copy.is_none_or(|it| it.generation < generation)
+        self.first_copy.is_none_or(|it| it.generation < generation)
     }
 
     /// After a reboot, puts back the record that [`Copier::leave_record`] left, if it left one.

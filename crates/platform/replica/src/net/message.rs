@@ -32,7 +32,7 @@ pub struct Hello {
 }
 
 impl Hello {
-    pub const VERSION: u8 = 23;
+    pub const VERSION: u8 = 24;
     pub const BYTES: usize = 20;
 
     /// The greeting for a link of one stream.
@@ -146,6 +146,8 @@ pub struct Report {
     pub lost_data: bool,
     /// It is behind its barrier, with a disk for which neither its machine nor an `adoption` vouches.
     pub is_on_new_machine: bool,
+    /// See `moves`.
+    pub has_unrecorded_move: bool,
     /// See `corroboration`.
     pub corroboration: Corroboration,
     pub leading: bool,

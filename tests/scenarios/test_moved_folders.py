@@ -1,0 +1,73 @@
+"""A machine's record outlasts a run elsewhere, and must not then let a backup from before that run serve."""
+
+import shutil
+import signal
+
+import pytest
+
+from disks import records_of
+from fleet import VALIDATORS, until, within
+from test_replaced_disks import HUB, adopt, awaits_operator, data
+from test_restored_machines import LONG_EPOCH_MS, ONE, has_stopped, lose_memory
+
+
+def stop_and_hide_var_tmp(fleet, node):
+    """Returns a function that brings back that /var/tmp and the folder as it is now, after a reboot."""
+    fleet.kill(node, how=signal.SIGTERM)
+    backup = shutil.copytree(data(fleet, node), fleet.folder / f"{node}-backup")
+    left_behind = {record: record.read_bytes() for record in records_of(data(fleet, node), "/var/tmp")}
+    for record in left_behind:
+        record.write_bytes(b"")
+
+    def restore():
+        shutil.rmtree(data(fleet, node))
+        backup.rename(data(fleet, node))
+        for record, content in left_behind.items():
+            record.write_bytes(content)
+        lose_memory(fleet, [node])
+
+    return restore
+
+
+@pytest.mark.parametrize("nodes", [ONE, HUB], ids=["one", "three"])
+def test_a_backup_from_before_a_run_with_a_private_var_tmp_does_not_serve(fleet, nodes):
+    fleet.launch(replicas=len(nodes), epoch_ms=LONG_EPOCH_MS)
+    fleet.accept(10)
+    until("the hub", lambda: all(map(fleet.is_ready, nodes)))
+    restores = [stop_and_hide_var_tmp(fleet, node) for node in nodes]
+    fleet.start(*nodes)
+    fleet.accept(90)
+    fleet.kill(*nodes)
+    for restore in restores:
+        restore()
+    fleet.start(*nodes)
+
+    def refuses(node):
+        return has_stopped(fleet, [node]) or awaits_operator(fleet, [node])
+
+    until("a decision", lambda: all(map(refuses, nodes)) or any(map(fleet.is_ready, nodes)))
+    assert not any(map(fleet.is_ready, nodes))
+
+
+def test_a_hub_that_cannot_record_its_move_waits_through_a_restart_for_its_operators_word(fleet):
+    fleet.launch(epoch_ms=LONG_EPOCH_MS)
+    fleet.accept(10)
+    fleet.kill(*VALIDATORS)
+    stop_and_hide_var_tmp(fleet, *ONE)
+    for _ in range(2):
+        fleet.kill(*ONE)
+        (fleet.folder / "hub0-0.log").write_text("")
+        fleet.start(*ONE)
+        until("a decision", lambda: "have signed a new root" in fleet.log(*ONE) or fleet.is_ready(*ONE))
+        assert not fleet.is_ready(*ONE)
+    adopt(fleet, *ONE)
+    assert within(30, lambda: fleet.is_ready(*ONE))
+
+
+def test_one_replica_of_three_moves_without_the_validators(fleet):
+    fleet.launch(replicas=3, epoch_ms=LONG_EPOCH_MS)
+    until("the hub", lambda: all(map(fleet.is_ready, HUB)))
+    fleet.kill("ledger-0", *VALIDATORS)
+    stop_and_hide_var_tmp(fleet, HUB[0])
+    fleet.start(HUB[0])
+    assert within(30, lambda: all(map(fleet.is_ready, HUB)))
