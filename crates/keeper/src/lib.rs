@@ -330,7 +330,7 @@ fn start(provider: Provider, store: Storage, policy: Policy) -> (Arc<Hubs>, Join
     let following = hubs.clone().follow();
     tasks.spawn(async { drop(following.await) });
     let deciding = hubs.clone();
-    tasks.spawn(async move { drop(deciding.keep_deciding().await) });
+    tasks.spawn(async move { match deciding.keep_deciding().await {} });
     tasks.spawn(async move {
         loop {
             sleep(BLOCK_INTERVAL / 2).await;

@@ -5,6 +5,7 @@
 
 use std::{
     collections::BTreeMap,
+    pin::pin,
     sync::{
         Arc, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -12,7 +13,11 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures_util::{
+    StreamExt,
+    future::{Either, join_all, select},
+    stream::FuturesUnordered,
+};
 use meterline_client::{Provider, Trouble, Witness};
 use meterline_orders::{Command, Reply, Verdict};
 use meterline_protocol::{
@@ -130,15 +135,10 @@ impl Witnesses {
     }
 
     async fn ask_one_hub(&self, witnesses: &[Witness]) -> Vec<Mark> {
-        let mut answers = FuturesUnordered::from_iter(witnesses.iter().map(|witness| async move {
-            match (timeout(PATIENCE, witness.connect()).await, &witness.fallback) {
-                (Ok(Ok(answer)), _) => Some(answer),
-                (_, fallback) => timeout(PATIENCE, fallback.as_ref()?.connect()).await.ok()?.ok(),
-            }
-        }));
+        let mut answers = FuturesUnordered::from_iter(witnesses.iter().map(ask_with_fallback));
         let (mut deadline, mut marks) = (Instant::now() + 2 * PATIENCE, Vec::new());
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
-            if let Some((_, answer)) = answer {
+            if let Some(answer) = answer {
                 marks.extend(self.believe(answer));
             }
             if answers.len() == 1 && !marks.is_empty() {
@@ -170,6 +170,28 @@ impl Witnesses {
         let latest_call_ms = mark.latest_call_ms.max(self.latest_call_ms.load(Relaxed));
         Mark { latest_call_ms, ..mark }
             .sign(&self.provider.key(), self.provider.client().ledger().id())
+    }
+}
+
+async fn ask_with_fallback(witness: &Witness) -> Option<Vec<SignedMark>> {
+    let ask = async |it: &Witness| Some(timeout(PATIENCE, it.connect()).await.ok()?.ok()?.1);
+    or_else(ask(witness), async { ask(witness.fallback.as_ref()?).await }).await
+}
+
+/// If `own` is slow, `fallback` runs meanwhile, so that their waits do not add up.
+async fn or_else<T>(
+    own: impl Future<Output = Option<T>>,
+    fallback: impl Future<Output = Option<T>>,
+) -> Option<T> {
+    let (mut own, fallback) = (pin!(own), pin!(fallback));
+    let first = match timeout(STRAGGLERS, &mut own).await {
+        Ok(marks) => Either::Left((marks, fallback)),
+        Err(_) => select(own, fallback).await,
+    };
+    match first {
+        Either::Left((Some(marks), _)) => Some(marks),
+        Either::Left((None, fallback)) => fallback.await,
+        Either::Right((marks, own)) => own.await.or(marks),
     }
 }
 
@@ -306,3 +328,28 @@ impl Teller {
 }
 
 pub const LACKS_A_SALE: &str = "a hub has its word for a sale that it lacks";
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_relay_and_its_replica_are_waited_for_side_by_side() {
+        let after = async |(ms, answer)| {
+            tokio::time::sleep(Duration::from_millis(ms)).await;
+            answer
+        };
+        for (own, fallback, answer, ms) in [
+            ((10, Some(1)), (2000, None), Some(1), 10),
+            ((300, Some(1)), (2000, None), Some(1), 300),
+            ((900, Some(1)), (10, Some(2)), Some(1), 900),
+            ((10, None), (10, Some(2)), Some(2), 20),
+            ((2000, None), (10, Some(2)), Some(2), 2000),
+            ((2000, None), (2000, None), None, 2250),
+        ] {
+            let began = Instant::now();
+            assert_eq!(or_else(after(own), after(fallback)).await, answer);
+            assert_eq!(began.elapsed().as_millis(), ms);
+        }
+    }
+}

@@ -283,6 +283,17 @@ async fn after_a_lost_store_neither_a_replay_nor_a_step_with_no_price_takes_anot
     assert!(matches!(keeper.recover_work(&retry).await, Err(Error::EarlierStore)));
 }
 
+#[tokio::test]
+async fn a_recovery_ends_if_its_store_has_been_replaced() {
+    let shop = Shop::start(Terms::default()).await;
+    let keeper = shop.instance("replaced", Policy::default()).await;
+    let lost = lose_an_answer(&shop, &keeper, 0).await;
+    shop.run("forget-store --lost").await;
+    shop.pay(&shop.instance("new", Policy::default()).await, 1, 1).await;
+    let decision = timeout(EVER, keeper.recover(&lost)).await.expect("no decision");
+    assert!(matches!(decision, Err(Error::OtherStore { .. })), "{decision:?}");
+}
+
 /// A store serves payer 0 up to 100 and is lost. Returns the keeper of the store that follows it.
 async fn after_a_lost_store(shop: &Shop) -> Keeper {
     let open = async |name| shop.instance(name, Policy::default()).await;

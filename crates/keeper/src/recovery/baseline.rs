@@ -7,6 +7,7 @@ use std::{
 };
 
 use futures_util::FutureExt;
+use meterline_client::{Error as ClientError, Trouble};
 use meterline_protocol::{AccountId, AccountIndex, Amount, HubId, Submission};
 use parking_lot::Mutex;
 use tokio::{
@@ -121,7 +122,7 @@ impl Hubs {
         let account = submission.voucher.account;
         if self.store.pair_record(account).await?.floor_in(count).is_none() {
             let Ok(total) = timeout_at(deadline, self.ask_total(account)).await else {
-                return Err(self.provider.outage(account.hub).await.into());
+                return Err(ClientError::Hub { hub: account.hub, trouble: Trouble::Silent }.into());
             };
             let mut baseline = Baseline { count, floor: total, elsewhere: total };
             if total > Amount::ZERO {

@@ -38,7 +38,7 @@ pub use self::{
 use crate::{Error, Keeper, line::Lines};
 
 /// Tells those who wait for a payment what it is owed.
-type Callers = watch::Sender<Option<Amount>>;
+type Callers = watch::Sender<Option<Result<Amount, Error>>>;
 
 #[derive(Default)]
 pub struct Recovery {
@@ -77,7 +77,7 @@ impl Keeper {
     /// provider is paid for that step, and has not taken. Asking again gets the same answer.
     ///
     /// The voucher's signature must have been checked, and the submission must not be sent again.
-    /// This waits for a validator.
+    /// This waits for a validator. It fails if the store is found to be replaced, or an old copy.
     pub async fn recover(&self, submission: &Submission) -> Result<Amount, Error> {
         self.hubs.become_named().await?;
         let Submission { voucher, attempt, price } = *submission;
@@ -93,7 +93,7 @@ impl Keeper {
             waiting.entry(attempt.0).or_insert_with(new).1.subscribe()
         };
         tokio::select! {
-            Ok(owed) = decision.wait_for(Option::is_some) => Ok(owed.unwrap_or_default()),
+            Ok(owed) = decision.wait_for(Option::is_some) => owed.clone().expect("it was waited for"),
             error = self.store().failed() => Err(error),
         }
     }
@@ -124,8 +124,15 @@ impl Recovery {
         let mut waiting = self.waiting.lock();
         for (attempt, owed) in decided {
             if let Some((_, callers)) = waiting.remove(&attempt) {
-                callers.send_replace(Some(owed));
+                callers.send_replace(Some(Ok(owed)));
             }
+        }
+    }
+
+    /// Ends every wait, since this store can decide nothing.
+    fn give_up(&self, why: &Error) {
+        for (_, callers) in std::mem::take(&mut *self.waiting.lock()).into_values() {
+            callers.send_replace(Some(Err(why.clone())));
         }
     }
 }

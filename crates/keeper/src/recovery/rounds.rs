@@ -26,8 +26,8 @@ const FACTS_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_PAUSE: Duration = Duration::from_secs(30);
 
 impl Hubs {
-    /// Runs rounds whenever there are unanswered payments, until the store fails.
-    pub async fn keep_deciding(&self) -> Result<Infallible, Error> {
+    /// Runs rounds whenever there are unanswered payments.
+    pub async fn keep_deciding(&self) -> Infallible {
         let mut pause = BLOCK_INTERVAL / 2;
         loop {
             sleep(pause).await;
@@ -36,7 +36,11 @@ impl Hubs {
             let rounds = unanswered.into_iter().map(|(hub, it)| self.run_round(hub, it));
             for round in join_all(rounds).await {
                 has_progressed |= matches!(round, Ok(1..));
-                outlast("recover payments", round.map(drop)).await?;
+                let lasting = match round {
+                    Err(why @ Error::OtherStore { .. }) => Err(why),
+                    round => outlast("recover payments", round.map(drop)).await,
+                };
+                lasting.unwrap_or_else(|why| self.recovery.give_up(&why));
             }
             pause = if has_progressed { BLOCK_INTERVAL / 2 } else { (pause * 2).min(MAX_PAUSE) };
         }
