@@ -139,6 +139,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A voucher that one call had given up on could use up the ceiling of the next](bug-new-abandoned-voucher-uses-a-ceiling.md) | None. |
 | [After `forget-store`, `accept` said that a step was never paid although it was](bug-new-accept-after-forget-store.md) | None. |
 | [`accept --attempt` paid for a voucher that the hub never saw, out of another step](bug-new-accept-pays-a-voucher-never-accepted.md) | The store's format changed. |
+| [A store's first `accept` of a pair never ended if its hub came back after 30 s](bug-new-accept-waits-for-an-outage-that-has-ended.md) | None. |
 | [A gateway credited a payment that `accept` had taken](bug-new-accepted-voucher-credited-again.md) | A pair's first bare voucher waits for one more sync of the store. If a pair may have paid both ways, an order's forgotten payment waits for the next root. |
 | [Running relays cannot reach an added hub whose public port is closed to them](bug-new-added-hub-behind-running-relays.md) | A relay has one more thread, which reads its configuration every second. The operator must still add the hub's lines to each relay's file. |
 | [`hub set-addresses` and `validator register` accepted `0.0.0.0`, `*` and mistyped hosts](bug-new-address-that-is-no-host.md) | A fleet file can no longer give `0.0.0.0` as an address that is dialled, which worked on one machine. Its `listen` setting is for that. Short forms of IPv4 addresses, such as `127.1`, are refused too. |
@@ -403,6 +404,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [`sales` turned a backup into a store, so its second restore was not noticed](bug-new-reading-restores-a-backup.md) | A command that reads a backup first copies it to the temporary folder. |
 | [A replica with bad memory could give a wrong answer to a read of state that had no checksum](bug-new-reads-of-state-without-a-checksum.md) | A replica of the ledger keeps its state twice, and applies every command and looks up every query twice; its leader's clients hear of a block about one round trip later; a hub takes 16 more bytes for each account and provider, and 8 more in its directory; a `Pair` query that finds nothing reads the account's whole index; the effect on speed was not measured. |
 | [A gateway said that it was ready after a restart beside a dead hub, and after its relay had left a payment unanswered](bug-new-ready-beside-a-silent-hub.md) | A gateway connects to each hub that has paid it when it starts, and not at the first payment. |
+| [`Keeper::recover` never returned if its store had been replaced](bug-new-recovery-at-a-replaced-store-never-ends.md) | None. |
 | [A redirect to a priced route was charged if the route was for `PUT`, or the path had a free `GET`](bug-new-redirect-of-other-methods.md) | None. |
 | [A redirect showed payers the key in `upstream`'s query](bug-new-redirect-shows-the-apis-key.md) | None. |
 | [A redirect took the proxy's API key from some clients](bug-new-redirect-takes-authorization.md) | Every client must follow a redirect to another origin by hand. |
@@ -469,6 +471,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After one lost voucher, a wallet with thousands of calls took quadratic time to sign them again](bug-new-signing-again-is-quadratic.md) | None. |
 | [A second without answers let a flooding payer's backlog grow for ten more](bug-new-silence-excuses-a-flood.md) | A payer that is already being turned away goes on being so through a failover that its relay hides. |
 | [A silent connection to a sound database held calls for 15 s](bug-new-silent-connection-holds-a-call.md) | On a link that needs over a second for a statement or its rows, the statement may be sent twice. |
+| [While one hub was silent, every `accept` at the others took 4 s](bug-new-silent-hub-delays-every-accept.md) | A replica is asked for marks whenever its relay takes over 250 ms. A silent hub still costs each start 2.25 s. |
 | [One silent name server stopped roots, failovers and new connections](bug-new-silent-name-server.md) | While lookups are slow, a connection to a name waits 0.1 s, and may first go to the name's old address. |
 | [On a slow machine, the simulation took sound seeds for endless loops](bug-new-simulation-timed-in-real-time.md) | None. |
 | [A site could steer a wallet to any account of its key](bug-new-site-steers-a-wallet.md) | A wallet whose key does not own its account follows a move only if it is given the owner's public key. A refusal of a moved account is up to 1 KB longer. |
