@@ -2,7 +2,7 @@
 
 State: fixed
 Found by: a search of the project's own records
-Cost: Where another method of a path is dearer, bodies are scanned, and a compressed form or JSON body is refused. With `upstream_drains_bodies`, a request waits up to a second for its body, and some no longer share connections.
+Cost: Where another method of a path is dearer, bodies are scanned. With `upstream_drains_bodies`, a request waits up to a second for its body, and some no longer share connections.
 
 Rack, Laravel and others obey `_method` in a form or in JSON, and the gateway passed bodies on unread. With `upstream_drains_bodies` set wrongly, an unread body ran as an unpaid request.
 

@@ -8,10 +8,10 @@ A payer paid in full if it left a stream with no running counts, gave up on an A
 
 Routes, whole answers, streams and tools each decided their charge, and knew only "all" and "nothing". Wherever a payer could have caused the ending, they chose "all".
 
-Each now only says why its call ended and what had left, and `billing/charges.rs` decides. It has a third outcome, which the store already had for lost answers: the payer is charged its share, and a tenth of the rest is pledged. If the call's funds did not cover the work, all of the rest is pledged. A tenth of a first payment that is itself a tenth would have allowed a hundred times as much unpaid work.
+Each now only says why its call ended and what had left, and `billing/charges.rs` decides. It has a third outcome, which the store already had for lost answers: the payer is charged its share, and a tenth of the rest is pledged. That is [a tenth of the work](bug-new-left-stream-pledges-everything.md), since a tenth of a first payment that is itself a tenth would allow a hundred times as much unpaid work.
 
 - To stop the server at a hang-up would save its work, but loses the report. A payer could then read all the text and never pay for hidden reasoning. So the gateway still reads on.
-- A share by bytes alone gives most hidden reasoning away to a payer that leaves early. The unsent text is now worth at most a token for each byte. An independent test beat that with padding, so reasoning that the server reports counts in full. At a server that reports none, padding still lowers the charge, within the bound on refunds.
+- A share by bytes alone gives most hidden reasoning away to a payer that leaves early. The unsent text is now worth at most a token for each byte. An independent test beat that with padding, so reasoning that the server reports counts in full. At a server that reports none, [time decides](bug-new-padding-hides-reasoning.md).
 - A reset needs no blame if nothing has left, so such an answer is held back where its length is known.
 
 The eleventh such ending on the same money is still charged in full. [That is the bound on unpaid work](bug-new-unpaid-work.md).

@@ -1,7 +1,7 @@
 # A provider can do work that nobody pays for
 
 State: open
-Symptom: A gateway's death gives away each stream's last second, up to 100 tokens, and without running counts also the tokens that its text does not prove. A request that makes an API fail partway can keep the first part. A payer can have ten times as much unreleased work done as it paid for, and a lost answer is charged in full once all of its credit is pledged, which one stream that it left can bring about.
+Symptom: A gateway's death gives away each stream's last second, up to 100 tokens, and without running counts also the tokens that its text does not prove. A request that makes an API fail partway can keep the first part. A payer can have ten times as much unreleased work done as it paid for, and a lost answer is charged in full once all of its credit is pledged.
 Found by: a search of the project's own records
 
 Two parts are fixed:
@@ -16,6 +16,5 @@ The rest can only be moved to honest payers:
 - **Calls that are left on purpose.** A payer that hangs up looks like one whose network failed. Either both pay for work that they did not get, or neither does. The rule is neither, ten times for the same money, and then both. `lost_answers_are_worth_at_most_ten_times_what_was_paid` and `test_a_payer_that_stops_paying_llama_cpp_gets_only_what_it_paid_for` hold those bounds.
 - **A request that makes the API fail partway** looks like a crash. An answer of known length to a request with a body is now held back. One of unknown length cannot be, since it may be a feed.
 - **A tool's result that is [resumed after its gateway's end](bug-new-resumed-result-is-free.md)** goes unpaid if its payer first retries the call, which makes its charge final, or spends that credit. To withhold it, the gateway would have to hold each resumed event whole, which was not built.
-- **An answer that finds no room** is refused after its work, with nothing pledged and so with no bound. A pledge would in the end charge honest payers for the provider's lack of memory.
 
 Test, expected to fail: `test_a_gateways_death_gives_no_tokens_away`.

@@ -71,3 +71,19 @@ def test_replaced_prices_stay_good_through_a_restart(fleet, shop, is_shared):
     assert gate.signer(CHAT, QUESTION).terms["amount"] == model.terms["amount"]
     fleet.kill("gate", how=signal.SIGTERM)
     assert gate.start(f"price_grace_s = 0\n{prices(300)}").send("/work", route.header(20_000)).status == 402
+
+
+@pytest.mark.parametrize("server", ["", 'upstream = "http://%s:8000", '], ids=["main server", "own server"])
+def test_a_replaced_model_ends_no_grace_at_a_restart(fleet, server):
+    def prices(model, price):
+        models = (MODEL % model).replace("input", server.replace("%s", fleet.host) + "input")
+        return models + "\n" + (ROUTE % ("/work", price)).replace("]", ', { path = "/chat", format = "chat" }]')
+
+    fleet.launch()
+    gate = Gateway(fleet).start(prices("tiny", 200))
+    route, model = gate.signer("/work"), gate.signer("/chat", QUESTION)
+    gate.reload(prices("other", 300))
+    fleet.kill("gate", how=signal.SIGTERM)
+    gate.start(prices("other", 300))
+    assert gate.send("/work", route.header(20_000)).status == 200
+    assert (gate.send("/chat", model.header(20_000), QUESTION).status == 200) == (not server)

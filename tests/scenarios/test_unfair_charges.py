@@ -116,12 +116,12 @@ def test_a_body_cannot_name_a_dearer_method(fleet):
     for filler in "", "x" * (5 << 20):
         assert gate.send("/work", body={"a": filler, "_method": "PUT"}).status == 400
         assert gate.send("/work", body={"a": filler, "payment_method": "PUT", "_method": "POST"}).status == 200
-    assert gate.send("/work", body={"a": 1}, headers={"content-encoding": "gzip"}).status == 400
+    assert gate.send("/work", body={"a": 1}, headers={"content-encoding": "br"}).status == 400
     signer = gate.signer("/cheap", {"a": 1})
     refused = gate.send("/cheap", signer.header(100), {"_method": "put"})
     assert (refused.status, settlement(refused)["amount"], len(gate.api.seen)) == (400, "0", 2)
     for _ in range(11):
-        assert gate.send("/cheap", signer.header(100), {"a": 1}, {"content-encoding": "gzip"}).status == 400
+        assert gate.send("/cheap", signer.header(100), {"a": 1}, {"content-encoding": "br"}).status == 400
     assert gate.standing(signer)["standing"] == "0"
 
 
@@ -184,7 +184,6 @@ def test_no_answer_of_unknown_length_is_cut_for_want_of_room_to_copy_it(fleet):
     assert {last_charge(it)[0] for it in export_many(fleet)} == {250}
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-no-room-to-keep-an-answer.md")
 def test_every_charged_answer_of_unknown_length_is_kept(fleet):
     assert all(last_charge(it)[1] for it in export_many(fleet))
 

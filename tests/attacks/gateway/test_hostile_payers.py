@@ -194,7 +194,7 @@ def test_a_server_that_works_in_silence_is_stopped_unless_the_call_is_prepaid(st
     assert haul.charged == 0 < payer.used()
 
 
-@pytest.mark.parametrize("batch, model", [(1, ""), (100, "earned_at_first_byte = true")])
+@pytest.mark.parametrize("batch, model", [(1, ""), (100, ""), (100, "earned_at_first_byte = true")])
 def test_making_the_server_fail_after_its_answer_still_pays_for_the_text(
     start_gateway, stand_in, account, batch, model
 ):

@@ -1,11 +1,18 @@
 //! HTTP as every server here speaks it, and errors as agents expect them.
 
+use std::task::Poll;
+
+use bytes::Bytes;
 use hyper::{
     StatusCode,
+    body::Frame,
     header::{CACHE_CONTROL, HeaderValue},
 };
 pub use meterline_http::*;
 use serde::Serialize;
+
+/// What a body gives when it is polled.
+pub type NextFrame<E = hyper::Error> = Poll<Option<Result<Frame<Bytes>, E>>>;
 
 /// A reply of our own. It is about one request and its payment, so no cache may keep it.
 pub fn json(status: StatusCode, body: &impl Serialize) -> Response {

@@ -190,9 +190,8 @@ pub struct Work {
     pub cost: Amount,
     /// What the work was worth beyond that.
     pub written_off: Amount,
-    /// Whether that part was withheld because the payer did not pay for it. Up to as much of the
-    /// unspent funds is then [pledged](crate::Balance::pledged).
-    pub is_withheld: bool,
+    /// Up to this much of the unspent funds is [pledged](crate::Balance::pledged) for that part.
+    pub pledge: Amount,
     /// How long a due call waits for its money.
     pub time_to_pay_ms: u64,
 }

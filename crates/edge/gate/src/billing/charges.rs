@@ -57,6 +57,8 @@ pub enum Charge {
     Exactly(Amount),
     /// The rest of the price is refunded with a tenth of it pledged, unless a retry can fetch the answer.
     RefundedTo(Amount),
+    /// A tenth of the rest of the work is pledged, also of what the call's funds did not cover.
+    TenthPledged(Amount),
     /// The rest of the price is pledged, as far as the call's funds reach.
     RestPledged(Amount),
 }
@@ -95,14 +97,30 @@ impl Ending {
             (Cause::HungUp, _) => share.unwrap_or(price),
             (Cause::InDoubt, _) => share.unwrap_or_default(),
         };
-        if is_funded { Charge::RefundedTo(part) } else { Charge::RestPledged(part) }
+        match cause {
+            _ if is_funded => Charge::RefundedTo(part),
+            Cause::HungUp => Charge::TenthPledged(part),
+            _ => Charge::RestPledged(part),
+        }
     }
 }
 
 impl Charge {
     pub fn amount(self) -> Amount {
-        let (Self::Exactly(amount) | Self::RefundedTo(amount) | Self::RestPledged(amount)) = self;
+        let (Self::Exactly(amount)
+        | Self::RefundedTo(amount)
+        | Self::TenthPledged(amount)
+        | Self::RestPledged(amount)) = self;
         amount
+    }
+
+    /// What is pledged together with the charge, for work that is worth this much more.
+    pub fn pledge(self, written_off: Amount) -> Amount {
+        match self {
+            Self::Exactly(_) | Self::RefundedTo(_) => Amount::ZERO,
+            Self::TenthPledged(_) => Amount(written_off.0.div_ceil(10)),
+            Self::RestPledged(_) => written_off,
+        }
     }
 
     /// What the store is told first. It alone knows whether a refund can follow.
@@ -139,7 +157,11 @@ mod tests {
             let ending = Ending { sent, ..Ending::new(cause, Amount(100)) };
             assert_eq!(ending.charge(), charge, "{ending:?}");
             assert_eq!(Ending { is_earned_early: true, ..ending }.charge().amount(), Amount(early));
-            let unfunded = if let RefundedTo(part) = charge { RestPledged(part) } else { charge };
+            let unfunded = match charge {
+                RefundedTo(part) if cause == HungUp => TenthPledged(part),
+                RefundedTo(part) => RestPledged(part),
+                other => other,
+            };
             assert_eq!(Ending { is_funded: false, ..ending }.charge(), unfunded);
         }
         assert_eq!(Ending::new(Refused, Amount(100)).charge(), Exactly(Amount(0)));

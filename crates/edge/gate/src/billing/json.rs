@@ -85,9 +85,12 @@ pub struct TextSize {
 
 impl TextSize {
     pub fn of(text: &str) -> Self {
-        // Tokenizers split at blanks first, so each word is at least one token.
+        // Tokenizers first split at blanks, and where digits or punctuation stand between letters.
+        let splits = |it: char| it.is_ascii() && !it.is_ascii_alphabetic() && it != '\'';
+        let runs =
+            |word: &str| word.split(splits).filter(|it| it.contains(char::is_alphabetic)).count();
         let words = text.split_ascii_whitespace().filter(|it| it.contains(char::is_alphanumeric));
-        Self { bytes: text.len() as u64, words: words.count() as u64 }
+        Self { bytes: text.len() as u64, words: words.map(|it| runs(it).max(1) as u64).sum() }
     }
 
     pub fn and(self, more: Self) -> Self {

@@ -76,6 +76,9 @@ pub struct Meter {
     has_released_after_report: bool,
     /// Whether the payer stopped paying or hung up. No event is held after that.
     is_abandoned: bool,
+    /// For how long the server was seen to write what was never released, and when it was last read.
+    /// The time in which a slow reader kept it waiting is left out.
+    unsent_time: (Duration, Option<Duration>),
     end: Option<End>,
 }
 
@@ -120,12 +123,17 @@ impl Meter {
             released: Held::default(),
             has_released_after_report: false,
             is_abandoned: false,
+            unsent_time: Default::default(),
             end: None,
         }
     }
 
     /// Takes in bytes of the server's stream.
     pub fn receive(&mut self, bytes: &[u8], now: Duration) {
+        if self.is_abandoned {
+            let (time, last_read) = &mut self.unsent_time;
+            *time += now.saturating_sub(last_read.replace(now).unwrap_or(now));
+        }
         if self.skimmer.is_some() || self.splitter.push(bytes).is_err() {
             return self.skim(bytes, now);
         }
@@ -164,6 +172,8 @@ impl Meter {
     /// Notes that nothing more will be released. The meter still reads the server's reports.
     pub fn abandon(&mut self) {
         self.is_abandoned = true;
+        let newest = self.held.back().map_or(Duration::ZERO, |event| event.arrived);
+        self.unsent_time.0 += newest.saturating_sub(self.released.arrived);
         self.held = VecDeque::new();
         self.held_bytes = BytesMut::new();
         self.awaiting_count = 0;

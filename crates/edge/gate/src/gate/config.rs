@@ -226,13 +226,15 @@ impl Config {
     pub(super) fn prices(&self) -> String {
         let mut prices = self.written.clone();
         prices.retain(|name, _| PRICES.contains(&name));
-        models_in(&mut prices)
-            .for_each(|model| model.retain(|name, _| !FOR_SECRETS.contains(&name)));
+        for model in models_in(&mut prices) {
+            model.remove("upstream_headers");
+            model.get_mut("upstream").into_iter().for_each(|url| *url = "".into());
+        }
         prices.to_string()
     }
 
     /// This file with earlier [prices](Self::prices). Their models are served where they are now, so
-    /// those that it no longer has are left out.
+    /// one that it no longer has is left out if it had a server of its own, and so are its routes.
     pub(super) fn with_prices(&self, prices: &str) -> Result<Self> {
         let mut file = self.written.clone();
         file.retain(|name, _| !RELOADED.contains(&name));
@@ -240,12 +242,13 @@ impl Config {
         let mut earlier: Self = file.try_into()?;
         earlier.models.retain_mut(|model| {
             let Some(now) = self.models.iter().find(|it| it.name == model.name) else {
-                return false;
+                return model.upstream.is_none();
             };
             (model.upstream, model.upstream_headers) =
                 (now.upstream.clone(), now.upstream_headers.clone());
             true
         });
+        earlier.routes.retain(|route| !route.lacks_models(earlier.server, &earlier.models));
         Ok(earlier)
     }
 

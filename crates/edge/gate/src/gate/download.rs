@@ -5,10 +5,10 @@
 //!
 //! The API is read ahead of the payer, so a slow payer is to blame only once the spool is full.
 
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures_util::{FutureExt, future::OptionFuture};
+use futures_util::FutureExt;
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Frame, SizeHint};
 use meterline_protocol::Amount;
@@ -146,8 +146,17 @@ impl Download {
         self.has_only_last_piece().then(|| self.spool.pop().unwrap_or_default())
     }
 
-    /// Waits for the room to keep as much of the answer as is known to come. Says whether there is any.
-    pub async fn make_room(&mut self) -> bool {
+    /// Whether an answer of known length can be copied and stored.
+    pub async fn can_be_kept(&mut self) -> bool {
+        let rest = self.answer.size_hint().lower();
+        let fits =
+            self.copy.as_ref().is_none_or(|it| it.fits_store(rest)) && self.make_room().await;
+        self.copy.take_if(|_| !fits);
+        fits
+    }
+
+    /// Finds the room to keep as much of the answer as is known to come. Says whether there is any.
+    async fn make_room(&mut self) -> bool {
         let Some(copy) = &mut self.copy else { return self.stopped != Some(Stop::NoRoom) };
         copy.make_room(self.answer.size_hint().exact()).await
     }
@@ -202,8 +211,8 @@ impl Download {
     }
 
     /// The body, if it came whole and can be stored.
-    pub fn take_copy(&mut self) -> Option<Bytes> {
-        self.copy.take().filter(|_| self.is_whole()).map(AnswerCopy::into_bytes)
+    pub async fn take_copy(&mut self) -> Option<Bytes> {
+        self.copy.take().filter(|_| self.is_whole())?.into_bytes().await
     }
 
     pub fn has_released(&self) -> bool {
@@ -237,7 +246,7 @@ impl Download {
                 biased;
                 ready = payer.reserve(), if has_output => ready.map_err(|_| HungUp),
                 () = payer.closed() => Err(HungUp),
-                () = self.read_or_lose_room(has_room, has_output) => {
+                () = self.read_next(), if has_room => {
                     self.read_what_has_come();
                     continue;
                 }
@@ -289,33 +298,17 @@ impl Download {
         self.tool.as_ref().map_or(self.received_bytes, |call| call.answer.interim as u64)
     }
 
+    /// Takes in the next frame, unless its copy has no room. It is safe to cancel.
     async fn read_next(&mut self) {
-        self.read_or_lose_room(true, false).await;
-    }
-
-    /// Takes in the next frame if it `may_read`, unless the copy loses its room first. It is safe to cancel.
-    async fn read_or_lose_room(&mut self, may_read: bool, waits_for_payer: bool) {
-        let evicted = self.copy.as_ref().map(|copy| copy.evicted(waits_for_payer));
-        let reading = async {
-            match may_read {
-                true if self.make_room().await => Some(self.answer.frame().await),
-                true => None,
-                false => pending().await,
-            }
-        };
-        let frame = tokio::select! {
-            biased;
-            Some(()) = OptionFuture::from(evicted) => None,
-            frame = reading => frame,
-        };
-        let Some(frame) = frame else {
-            self.copy.take_if(|_| self.end.is_none());
+        if !self.make_room().await {
+            self.copy = None;
             // One of unknown length may be too long to store anyway, so it goes on without its copy.
             if self.whole_length().is_some() {
                 self.stopped = Some(Stop::NoRoom);
             }
             return;
-        };
+        }
+        let frame = self.answer.frame().await;
         self.receive(frame);
     }
 

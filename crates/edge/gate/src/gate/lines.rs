@@ -38,7 +38,7 @@ use tower_service::Service;
 use super::{
     call_alias::IdRestorer, framing::is_whole_json, key_mask::KeyMask, spool::PIECE_BYTES,
 };
-use crate::http::{self, Body};
+use crate::http::{self, Body, NextFrame};
 
 /// Below the 5 s after which Node and uvicorn close an idle connection, so we never race them.
 const IDLE: Duration = Duration::from_secs(4);
@@ -52,7 +52,7 @@ pub struct Lines {
     origin: Uri,
     idle: Idle,
     /// A call can outlive its client's connection, so the limit on those does not bound these.
-    descriptors: Arc<Semaphore>,
+    pub(super) descriptors: Arc<Semaphore>,
 }
 
 struct Line {
@@ -222,10 +222,7 @@ impl Answer {
         self.mask = Some(mask.into());
     }
 
-    fn poll_unmasked(
-        &mut self,
-        context: &mut Context,
-    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+    fn poll_unmasked(&mut self, context: &mut Context) -> NextFrame {
         let Self { body, loan, is_close_delimited, whole, gzip, ids, .. } = self;
         if let Some(rest) = whole.as_mut().map(mem::take) {
             return Poll::Ready((!rest.is_empty()).then(|| Ok(Frame::data(rest))));
@@ -255,10 +252,7 @@ impl hyper::body::Body for Answer {
     type Data = Bytes;
     type Error = hyper::Error;
 
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context) -> NextFrame {
         let frame = ready!(self.poll_unmasked(context)?);
         let is_last = self.is_end_stream();
         let Some(mask) = &mut self.mask else { return Poll::Ready(frame.map(Ok)) };

@@ -7,22 +7,27 @@
 //! escapes and ignores their structure, so that it finds whatever any of them would.
 
 use std::{
+    io::{self, Write},
     pin::Pin,
     sync::{Arc, OnceLock},
     task::{Context, Poll, ready},
 };
 
 use bytes::Bytes;
+use flate2::write::{MultiGzDecoder, ZlibDecoder};
 use http_body_util::BodyExt;
 use hyper::{
     body::{Frame, SizeHint},
     header::{CONTENT_ENCODING, CONTENT_TYPE},
 };
 
-use crate::http::{Body, BodyError};
+use crate::http::{Body, BodyError, NextFrame};
 
 /// No method's name is longer.
 const MAX_WORD_BYTES: usize = 20;
+/// Anyone can have a free route's body decompressed, so beyond that size it may grow only by this factor.
+const ALWAYS_DECODED: usize = 256 << 10;
+const MAX_GROWTH: usize = 64;
 
 /// The methods that cost more at a request's path than its own does. It goes with the request.
 #[derive(Clone)]
@@ -46,22 +51,68 @@ pub fn guard(request: &mut hyper::Request<Body>) -> Option<Alarm> {
     if !(kinds.is_empty() || ["form", "multipart", "json"].iter().any(|it| kinds.contains(it))) {
         return None;
     }
-    if values(CONTENT_ENCODING).any(|it| it != "identity") {
-        return Some(Alarm::new(().into()));
-    }
+    let codings = Vec::from_iter(values(CONTENT_ENCODING).filter(|it| it != "identity"));
+    let is_form = kinds.is_empty() || kinds.contains("form") || kinds.contains("multipart");
+    let raw = Finder { methods, is_form, ..Finder::default() };
+    let decoded = match codings.join(",").trim() {
+        "" => None,
+        "gzip" | "x-gzip" => Some(Decoded::Gzip(MultiGzDecoder::new(raw.clone()))),
+        "deflate" => Some(Decoded::Deflate(ZlibDecoder::new(raw.clone()))),
+        _ => return Some(Alarm::new(().into())),
+    };
     let (alarm, body) = (Alarm::default(), std::mem::take(request.body_mut()));
-    let finder = Finder { methods, ..Finder::default() };
-    *request.body_mut() = Guarded { body, finder, alarm: alarm.clone() }.boxed_unsync();
+    *request.body_mut() = Guarded { body, raw, decoded, alarm: alarm.clone() }.boxed_unsync();
     Some(alarm)
 }
 
-#[derive(Default)]
+enum Decoded {
+    Gzip(MultiGzDecoder<Finder>),
+    Deflate(ZlibDecoder<Finder>),
+}
+
+impl Decoded {
+    /// Fails if the bytes name a dearer method, are damaged, or grow too much.
+    fn check(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let more = bytes.len() * MAX_GROWTH;
+        let decoder: &mut dyn Write = match self {
+            Self::Gzip(it) => {
+                it.get_mut().may_read += more;
+                it
+            }
+            Self::Deflate(it) => {
+                it.get_mut().may_read += more;
+                it
+            }
+        };
+        decoder.write_all(bytes).and_then(|()| decoder.flush())
+    }
+}
+
+impl Write for Finder {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.has_read += bytes.len();
+        match self.has_read > self.may_read.max(ALWAYS_DECODED) || self.finds(bytes) {
+            true => Err(io::ErrorKind::InvalidData.into()),
+            false => Ok(bytes.len()),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[derive(Clone, Default)]
 struct Finder {
     methods: Vec<&'static str>,
     /// The start of an escape such as `%5F` or `\u005f`.
     escape: Vec<u8>,
     word: Vec<u8>,
     has_parameter: bool,
+    is_form: bool,
+    /// How many decompressed bytes it has read, and how many the compressed ones allow.
+    has_read: usize,
+    may_read: usize,
 }
 
 impl Finder {
@@ -103,8 +154,8 @@ impl Finder {
     }
 
     fn check_word(&mut self) -> bool {
-        // PHP takes a dot in a name for an underscore.
-        self.has_parameter |= matches!(&self.word[..], b"_method" | b".method");
+        // In a form, PHP takes a dot in a name for an underscore.
+        self.has_parameter |= self.word == b"_method" || (self.is_form && self.word == b".method");
         self.is_at_method()
     }
 
@@ -116,7 +167,9 @@ impl Finder {
 
 struct Guarded {
     body: Body,
-    finder: Finder,
+    /// A framework that ignores `Content-Encoding` reads the bytes as they are.
+    raw: Finder,
+    decoded: Option<Decoded>,
     alarm: Alarm,
 }
 
@@ -124,12 +177,12 @@ impl hyper::body::Body for Guarded {
     type Data = Bytes;
     type Error = BodyError;
 
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-    ) -> Poll<Option<Result<Frame<Bytes>, BodyError>>> {
+    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context) -> NextFrame<BodyError> {
         let frame = ready!(Pin::new(&mut self.body).poll_frame(context)?);
-        if frame.as_ref().and_then(Frame::data_ref).is_some_and(|it| self.finder.finds(it)) {
+        if let Some(bytes) = frame.as_ref().and_then(Frame::data_ref)
+            && (self.raw.finds(bytes)
+                || self.decoded.as_mut().is_some_and(|it| it.check(bytes).is_err()))
+        {
             let _ = self.alarm.set(());
             return Poll::Ready(Some(Err("the request's body names a dearer method".into())));
         }
@@ -167,7 +220,8 @@ mod tests {
         ];
         for (body, expected) in cases {
             for cut in 0..body.len() {
-                let mut finder = Finder { methods: vec!["PUT"], ..Finder::default() };
+                let mut finder =
+                    Finder { methods: vec!["PUT"], is_form: true, ..Finder::default() };
                 let (start, end) = body.as_bytes().split_at(cut);
                 assert_eq!(finder.finds(start) || finder.finds(end), expected, "{body} at {cut}");
             }

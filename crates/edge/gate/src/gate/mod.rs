@@ -57,6 +57,7 @@ use tokio::{
 };
 
 use self::{
+    answer_copy::CopyRoom,
     call_alias::Aliases,
     catalog::{Catalog, Catalogs},
     fairness::{MIN_PAYMENT_TIMEOUT, Places},
@@ -96,8 +97,6 @@ const UNPAID_BYTES: usize = 256 << 20;
 const PAID_BYTES: usize = 512 << 20;
 /// The memory for those that have come from the store, and wait for room there.
 const FETCHED_BYTES: usize = 256 << 20;
-/// The memory for copies of answers that are being passed on.
-const COPY_BYTES: usize = 256 << 20;
 /// The memory for large prompts that are paid for, and that the model server has not read yet.
 const PROMPT_BYTES: usize = 256 << 20;
 /// How many large requests are parsed at once. Parsed JSON can take 16 times its size.
@@ -133,7 +132,7 @@ pub struct Gate {
     upload_spools: SpoolBudget,
     download_spools: SpoolBudget,
     /// For the answers that are stored once they have been passed on.
-    answer_copies: MemoryBudget,
+    copy_room: CopyRoom,
     /// One permit for each large answer that may be read from the model server at once.
     large_answer_slots: Semaphore,
     turns: Turns,
@@ -196,7 +195,7 @@ impl Gate {
             unsold: Unsold::default(),
             aliases: Aliases::default(),
             shared_stops: SharedStops::default(),
-            answer_copies: MemoryBudget::new(COPY_BYTES),
+            copy_room: CopyRoom::new(),
             last_due: Mutex::default(),
             last_left_to_resume: Mutex::default(),
             metrics,

@@ -26,8 +26,7 @@ pub fn bill(call: &Call, done: Outcome, charge: Charge, metrics: &GateMetrics) -
     let cost = charge.before_refund(price).min(price);
     // The provider's books also show the work that was beyond the bounds.
     let written_off = done.cost(&call.model) - cost;
-    let is_withheld = matches!(charge, Charge::RestPledged(_));
-    let work = Work { cost, written_off, is_withheld, ..Work::default() };
+    let work = Work { cost, written_off, pledge: charge.pledge(written_off), ..Work::default() };
     let call = CallBill {
         model: call.model.name.clone(),
         outcome,

@@ -10,7 +10,7 @@ use http_body_util::BodyExt;
 use hyper::body::{Frame, SizeHint};
 use tokio::sync::mpsc;
 
-use crate::http::{Body, BodyError};
+use crate::http::{Body, BodyError, NextFrame};
 
 pub enum Piece {
     More(Bytes),
@@ -43,10 +43,7 @@ impl hyper::body::Body for Pieces {
     type Data = Bytes;
     type Error = BodyError;
 
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-    ) -> Poll<Option<Result<Frame<Bytes>, BodyError>>> {
+    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context) -> NextFrame<BodyError> {
         match self.state {
             State::Open => {}
             State::Whole => return Poll::Ready(None),

@@ -6,7 +6,7 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use hyper::{StatusCode, header::CONTENT_ENCODING, http::request::Parts};
+use hyper::{StatusCode, http::request::Parts};
 use meterline_orders::{Item, Work};
 use meterline_payments::Refused;
 use meterline_protocol::Amount;
@@ -125,7 +125,6 @@ impl PricedRequest {
         self.funds.running.begin();
         let (method, target) = (request.method().clone(), request.uri().clone());
         let holds_no_request = request.body().holds_no_request();
-        let is_encoded = request.headers().get(CONTENT_ENCODING).is_some_and(|it| it == "gzip");
         let payer = Some(self.funds.payer);
         let asking = gate.upstream.pass_on(request.map(http::boxed), payer, holds_no_request);
         let (mut answer, paused) = count_pauses(asking).await;
@@ -136,7 +135,7 @@ impl PricedRequest {
         let cost = gate.take_cost(&method, &target, &mut answer, &self.price).await;
         match answer {
             // The API may have worked on the head of a request that was broken off.
-            Err(Silence::Overridden) if !is_encoded => gate.unsold.note_unsold(buyer),
+            Err(Silence::Overridden) => gate.unsold.note_unsold(buyer),
             Err(Silence::Unframed | Silence::UnknownUnit) => gate.unsold.note_unsold(buyer),
             Ok(_) if cost > Amount::ZERO => gate.unsold.note_sale(&buyer),
             _ => {}
@@ -156,11 +155,8 @@ impl PricedRequest {
     }
 
     pub fn download(&self, body: Answer, upload: Arc<Progress>) -> Download {
-        let Self { gate, price, funds } = self;
-        let copy = gate
-            .config
-            .store_answers
-            .then(|| AnswerCopy::new(gate.clone(), funds.running.signer()));
+        let Self { gate, price, .. } = self;
+        let copy = gate.config.store_answers.then(|| AnswerCopy::new(gate.clone()));
         Download::new(body, gate.download_spools.spool(), copy, upload, price.earned_at_first_byte)
     }
 
@@ -185,8 +181,8 @@ impl PricedRequest {
                 )
                 .await;
         }
-        if length.exact().is_some() && !download.make_room().await {
-            return self.refuse_for_room().await;
+        if length.exact().is_some() && !download.can_be_kept().await && cost > Amount::ZERO {
+            return self.refuse_unkept(answer, cost, download, place).await;
         }
         // Most of this answer will leave before its charge, so it does not begin in an outage.
         if self.funds.running.has_shared_store()
@@ -209,6 +205,38 @@ impl PricedRequest {
             drop(place);
         }));
         served
+    }
+
+    /// The work is done, so a tenth of it is pledged. A payer with nothing left to pledge is charged,
+    /// and then gets the answer although it is not kept.
+    async fn refuse_unkept(
+        self,
+        answer: WholeAnswer,
+        cost: Amount,
+        mut download: Download,
+        place: Place,
+    ) -> Served {
+        let (Self { gate, funds, .. }, work) = (self, Work { cost, ..Work::default() });
+        match funds.close(&gate.instance, work, Ending::new(Cause::NoRoom, cost).charge()).await {
+            Ok((Amount::ZERO, standing)) => {
+                let error =
+                    busy("the answer cannot be kept for a retry, and the payment is now credit");
+                Served::new(error, Amount::ZERO).with_standing(standing)
+            }
+            Ok((charged, standing)) => {
+                let ((payer, body), patience) =
+                    (pieces::channel(download.length()), gate.upstream.patience);
+                drop(gate.instance.detach(async move {
+                    download.send_all_but_the_end(&payer, cost, patience).await;
+                    if download.is_whole() {
+                        download.send_the_end(payer).await;
+                    }
+                    drop(place);
+                }));
+                answer.into_served_with(body, charged).with_standing(standing)
+            }
+            Err(served) => served,
+        }
     }
 
     async fn sell(self, answer: WholeAnswer, ending: Ending, caller: Option<Caller>) -> Served {
@@ -235,7 +263,7 @@ impl PricedRequest {
             // A call that is dropped costs nothing, but can still be charged if its response is fetched.
             return;
         }
-        let answer = download.take_copy().map(|body| WholeAnswer { body, ..head });
+        let answer = download.take_copy().await.map(|body| WholeAnswer { body, ..head });
         let (charge, if_gone) = (ending.charge(), ending.after_hang_up().charge());
         let cost = charge.before_refund(cost);
         let is_earned = charge.amount() == ending.price;

@@ -57,14 +57,22 @@ impl Gate {
         let restore = async {
             let all = self.update_replaced(|all| all.clone()).await?;
             let grace = Duration::from_secs(self.config.price_grace_s.into());
+            let mut outcome = anyhow::Ok(());
             for it in all.iter().filter(|it| it.origins == self.origins() && it.until_ms > now_ms())
             {
-                let catalog = Catalog::new(&self.config.with_prices(&it.prices)?, &self.upstream)?;
+                let config = self.config.with_prices(&it.prices);
+                let catalog = match config.and_then(|it| Catalog::new(&it, &self.upstream)) {
+                    Ok(catalog) => catalog,
+                    Err(error) => {
+                        outcome = Err(error);
+                        continue;
+                    }
+                };
                 let left = Duration::from_millis(it.until_ms.saturating_sub(now_ms())).min(grace);
                 let mut catalogs = self.catalogs.write();
                 *catalogs = catalogs.with_earlier(catalog.into(), Instant::now() + left).into();
             }
-            anyhow::Ok(())
+            outcome
         };
         if let Err(error) = restore.await {
             tracing::warn!(%error, "cannot restore the prices that a reload replaced");

@@ -191,6 +191,12 @@ impl Routes {
 }
 
 impl RouteConfig {
+    pub fn lacks_models(&self, server: Option<Server>, models: &[Model]) -> bool {
+        server
+            .zip(self.format)
+            .is_some_and(|(server, it)| Endpoint::new(server, it, models).is_empty())
+    }
+
     fn route(&self, server: Option<Server>, models: &[Model]) -> Result<Route> {
         if let Some(tools) = &self.tools {
             return self.mcp_route(tools.clone());

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use super::{framing::may_hold_request, spool::Spool};
-use crate::http::{End, RequestBody, Stall};
+use crate::http::{End, NextFrame, RequestBody, Stall};
 
 /// A payer that is this far behind the least rate of a [`Stall`] may be why the API gave up.
 const MAX_STALL: Duration = Duration::from_secs(1);
@@ -98,10 +98,7 @@ impl Body for Upload {
     type Data = Bytes;
     type Error = hyper::Error;
 
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context) -> NextFrame {
         if let Some(bytes) = self.ahead.pop() {
             return Poll::Ready(Some(Ok(Frame::data(bytes))));
         }

@@ -13,7 +13,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use meterline_protocol::AccountId;
 use prometheus_client::metrics::counter::Counter;
 use rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs};
-use tokio::time::timeout;
+use tokio::{sync::OwnedSemaphorePermit, time::timeout};
 
 use super::{
     Config,
@@ -59,6 +59,8 @@ pub enum Silence {
     Paused,
     /// The request's body named a dearer method, so it was broken off.
     Overridden,
+    /// It was not asked, since the request's body is in an encoding that cannot be checked.
+    Unreadable,
 }
 
 pub fn connector(
@@ -136,6 +138,11 @@ impl Upstream {
         })
     }
 
+    /// For a file that belongs to a request.
+    pub fn spare_descriptor(&self) -> Option<OwnedSemaphorePermit> {
+        self.lines.descriptors.clone().try_acquire_owned().ok()
+    }
+
     /// The path at the gateway of a URL that the API gave out, if that URL is one of the API's own.
     pub fn own_path<'a>(&self, url: &'a Uri) -> Option<&'a str> {
         let is_own = url.authority().is_none_or(|host| self.headers[header::HOST] == host.as_str());
@@ -197,7 +204,7 @@ impl Upstream {
         let alarm = method_guard::guard(&mut request);
         let check =
             || alarm.as_ref().and_then(|it| it.get()).map_or(Ok(()), |()| Err(Silence::Overridden));
-        check()?;
+        check().map_err(|_| Silence::Unreadable)?;
         let reuse = match (holds_no_request, self.drains_bodies) {
             _ if request.body().is_end_stream() => Reuse::Allowed,
             (true, true) => Reuse::Allowed,
@@ -279,14 +286,16 @@ impl From<Silence> for Response {
     fn from(silence: Silence) -> Self {
         let (status, code) = match silence {
             Silence::TargetTooLong => (StatusCode::URI_TOO_LONG, "upstream_failed"),
-            Silence::Overridden => (StatusCode::BAD_REQUEST, "ambiguous_path"),
+            Silence::Overridden | Silence::Unreadable => {
+                (StatusCode::BAD_REQUEST, "ambiguous_path")
+            }
             Silence::TimedOut => (StatusCode::GATEWAY_TIMEOUT, "upstream_timeout"),
             _ => (StatusCode::BAD_GATEWAY, "upstream_failed"),
         };
         let why = match silence {
             Silence::Unframed => "the API's answer had no length, so it could have been cut short",
-            Silence::Overridden => {
-                "another method costs more at this path, so the body may not name it in `_method`, or be compressed"
+            Silence::Overridden | Silence::Unreadable => {
+                "another method costs more at this path, so the body may not name it in `_method`, and may be compressed only by gzip or deflate, at most 64 to 1"
             }
             Silence::UnknownUnit => "the API named a cost with no unit",
             Silence::Paused => {

@@ -34,9 +34,7 @@ impl Transaction<'_> {
             } else {
                 let charge = work.cost.min(funded);
                 self.charge(id, job, charge, has_answer, owner);
-                if work.is_withheld {
-                    self.pledge(work.written_off.min(funded - charge));
-                }
+                self.pledge(work.pledge.min(funded - charge));
             }
         }
         self.outcome(id, self.job(id).map(|job| job.owner))

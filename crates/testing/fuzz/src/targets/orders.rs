@@ -88,7 +88,7 @@ impl World {
             2 | 3 => {
                 let work = Work {
                     cost: self.amount(),
-                    is_withheld: self.dice.below(4) == 0,
+                    pledge: Amount((self.dice.below(4) == 0).into()),
                     time_to_pay_ms: 60_000,
                     ..Work::default()
                 };

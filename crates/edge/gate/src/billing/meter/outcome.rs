@@ -3,7 +3,7 @@
 use meterline_protocol::Amount;
 
 use super::{Meter, Report};
-use crate::billing::{BYTES_PER_TOKEN, Basis, Call, Outcome, Usage};
+use crate::billing::{BYTES_PER_TOKEN, Basis, Call, Format, Outcome, Usage};
 
 impl Meter {
     /// What the call is charged for if it ends now.
@@ -68,12 +68,27 @@ impl Meter {
         let output = usage
             .output
             .saturating_sub(unsent)
-            .max(hidden.saturating_add(self.released.least_output));
+            .max(hidden.saturating_add(self.released.least_output))
+            .max(self.unreported_reasoning_and_text(usage.output));
         let least = match self.has_released_text() {
             true => self.call.price(Usage { output, ..usage }).min(self.released_cost()),
             false => Amount::ZERO,
         };
         self.released_share().max(least)
+    }
+
+    /// The part of `output` that came before the payer left, if the server does not count reasoning.
+    /// A payer can pad the rest with any number of bytes, but not with time in which no token is made.
+    fn unreported_reasoning_and_text(&self, output: u64) -> u64 {
+        if self.counts.reasoning.is_some() || self.is_counted {
+            return 0;
+        }
+        // Only this format's first event is sure to come before the reasoning.
+        let start = self.started.filter(|_| self.call.format == Format::Messages);
+        let before = self.released.arrived.saturating_sub(start.unwrap_or_default()).as_micros();
+        let by_time =
+            u128::from(output) * before / (before + self.unsent_time.0.as_micros()).max(1);
+        output.saturating_sub(self.least_output - self.released.least_output).min(by_time as u64)
     }
 
     /// A server's failure costs its payer nothing, so this counts only the tokens that the text proves.

@@ -178,7 +178,12 @@ impl Stream {
         let Flow { gate, call, meter, upstream, mut out, stopped, withheld, .. } = flow;
         let model = &call.model.name;
         let (price, funded) = (call.price_of(meter.outcome()), self.funds.funded());
+        // A reader may leave just as its wallet pays, and the server's report shows all of the work.
+        let was_left = stopped.as_ref().is_some_and(|it| it.code == "hung_up")
+            && meter.has_released_text()
+            && !meter.has_running_counts();
         let (cause, worth) = match (withheld, &stopped, meter.end()) {
+            (Some(Withheld::Unpaid), ..) if was_left => (Cause::HungUp, meter.cost_if_withheld()),
             (Some(Withheld::Unpaid), ..) => (Cause::Unpaid, meter.cost_if_withheld()),
             (Some(Withheld::InOutage), ..) => (Cause::Failed, meter.cost_if_withheld()),
             (None, Some(_), _) => (Cause::HungUp, meter.worth_if_left()),
@@ -189,7 +194,7 @@ impl Stream {
             cause,
             sent: Sent::Tokens(worth),
             price: price.min(funded),
-            is_funded: price <= funded,
+            is_funded: price <= funded && withheld.is_none(),
             is_earned_early: call.model.earned_at_first_byte
                 && meter.has_released_text()
                 && withheld.is_none(),
@@ -218,6 +223,7 @@ impl Stream {
         if cause == Cause::Unpaid && meter.has_running_counts() {
             // No count shows what the server did in a silence, but it was taken to pass the funds.
             work.written_off = work.written_off.max(funded.saturating_sub(work.cost));
+            work.pledge = work.written_off;
         }
         self.funds.running.released().raise_to(meter.released_share().min(charge.amount()));
         match self.funds.close(&gate.instance, work, charge).await {
