@@ -1,13 +1,12 @@
-# A hung tool is charged if its session is ended at another gateway
+# A hung tool was charged if its session was ended at another gateway
 
-State: open
-Symptom: With several gateways, a paid MCP call whose tool hangs is charged if its client ends the session at another gateway before `upstream_timeout_s`. A hostile payer can use a second gateway to have a tool run unpaid, without its result.
-Found by: the review of a fix
+State: fixed
+Found by: the review of a fix, and an independent test of the gateway
+Cost: With PostgreSQL, an instance that has paid calls of tools reads one record each second, and writes it while any is silent. Beyond about 200 stops a second, cancellations between instances are dropped, and beyond 400, ends of sessions get 503.
 
-[A stop waits for a sign of life](bug-new-hung-tool-is-charged.md) only at the instance that runs the call. Another one does not know of the call, and passes the end on at once. The tool may then have had its effect, so it is charged.
+Only the instance that ran a call held a stop back. Another passed the end of its session on at once, and the call was charged.
+A hostile payer could also push its own end out of the 4,096 stops that the store remembered, or read a tool's question at another gateway, and so have an effect unpaid.
 
-To make it free would let any payer have tools run for nothing. To delay every end by `upstream_timeout_s` would keep ended sessions alive for minutes. The cure is for each paid call to name its session in the store, so that any instance can hold the end back. That changes the call's row, and was not built.
+To name the session in each call's row would have changed that row and needed an index. Instead an instance publishes the sessions of its silent calls, and the others hold an end back until that note is gone. The same record has the stops and questions. A note stays for 10 s whatever follows it, and each instance looks once a second.
 
-The same lack lets a hostile payer have a tool's effect unpaid. It can push its own end of the session out of the 4,096 stops that the store remembers, or read a tool's question at another gateway and leave it unanswered.
-
-Test, expected to fail: `test_a_hung_tool_whose_session_is_ended_at_another_gateway_is_free`.
+The tests are `test_a_stop_at_any_gateway_reaches_a_tool_that_has_fallen_silent_and_is_free` and `test_no_flood_of_cancellations_hides_the_end_of_a_session`.

@@ -2,11 +2,11 @@
 
 State: fixed
 Found by: an independent test of the gateway
-Cost: A paid call's `id` at the server has about 150 characters.
+Cost: A paid call's `id` at the server has about 170 characters.
 
 A call that its gateway's end cut off was closed at no charge. The server went on, and the official clients fetched its result by resuming the stream, which is free.
 
-To save the price as a checkpoint would have charged a payer whose server died with the gateway. So the call's alias now names the call, with a keyed digest, and the instance that sees it in a resumed stream makes the charge. If the payer has spent that credit meanwhile, the price is written off.
+To save the price as a checkpoint would have charged a payer whose server died with the gateway. So the call's alias now names the call, with a keyed digest, and the instance that sees it in a resumed stream makes the charge. If the payer has spent that credit meanwhile, [the response is withheld](bug-new-retry-frees-a-resumed-result.md).
 
 A call whose server was only out of reach for a moment is now left open to that charge too.
 

@@ -15,6 +15,5 @@ The rest can only be moved to honest payers:
 - **Work ahead of the money.** A new payer that will default looks like an honest one until it does. To demand full prepayment after a default stops nobody, since a new key has no record. `prepay_percent = 100` ends this case for all payers, which then hold more credit.
 - **Calls that are left on purpose.** A payer that hangs up looks like one whose network failed. Either both pay for work that they did not get, or neither does. The rule is neither, ten times for the same money, and then both. `lost_answers_are_worth_at_most_ten_times_what_was_paid` and `test_a_payer_that_stops_paying_llama_cpp_gets_only_what_it_paid_for` hold those bounds.
 - **A request that makes the API fail partway** looks like a crash. An answer of known length to a request with a body is now held back. One of unknown length cannot be, since it may be a feed.
-- **A tool's result that is [resumed after its gateway's end](bug-new-resumed-result-is-free.md)** goes unpaid if its payer first retries the call, which makes its charge final, or spends that credit. To withhold it, the gateway would have to hold each resumed event whole, which was not built.
 
 Test, expected to fail: `test_a_gateways_death_gives_no_tokens_away`.

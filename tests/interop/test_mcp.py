@@ -209,9 +209,8 @@ def test_progress_passes_while_its_tool_runs(endpoints: dict[str, str], http: ht
 
 @pytest.mark.parametrize("how", ["notification", "end of session"])
 def test_a_cancelled_call_is_charged(endpoints: dict[str, str], http: httpx2.Client, tag: str, how: str) -> None:
-    """The tool is silent, so it goes on until a call in another session lets it end."""
     open_session(http, url := endpoints["json"])
-    endless = call("dear", tag=tag, after=2)
+    endless = call("dear", tag=tag, end="never")
     with ThreadPoolExecutor() as threads:
         answer = threads.submit(http.post, url, json=endless, timeout=PATIENCE_S)
         until(lambda: runs(http, url, tag), "the tool to begin")
@@ -219,10 +218,7 @@ def test_a_cancelled_call_is_charged(endpoints: dict[str, str], http: httpx2.Cli
             http.post(url, json=message("notifications/cancelled", requestId=endless["id"])).raise_for_status()
         else:
             http.delete(url).raise_for_status()
-        del http.headers["mcp-session-id"]
-        open_session(http, url)
-        http.post(url, json=call("gift", tag=tag)).raise_for_status()
-        assert "result" in answer.result().json() and charge(answer.result()) == DEAR
+        assert "error" in answer.result().json() and charge(answer.result()) == DEAR
 
 
 @pytest.mark.parametrize("client", ["python-legacy", "typescript-1"])

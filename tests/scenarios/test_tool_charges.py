@@ -3,8 +3,7 @@
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
-
-import pytest
+from http.client import HTTPConnection
 
 from fleet import until, within
 from gateways import Api, Gateway, rest_of, settlement
@@ -49,7 +48,8 @@ class Tools(Api):
     def do_GET(self):
         self.begin_events()
         resumed = self.headers["last-event-id"]
-        self.event({"result": {}, "id": resumed} if resumed else {"method": "elicitation/create", "id": 7})
+        result = {"isError": True} if "fails" in self.headers.get("mcp-session-id", "") else {}
+        self.event({"result": result, "id": resumed} if resumed else {"method": "elicitation/create", "id": 7})
         self.chunk("")
 
     def answer(self, asked):
@@ -83,6 +83,8 @@ class Tools(Api):
                     sessions[session] = 503
                 case "wait":
                     within(60, lambda: sessions[session] != 200)
+                case "deaf":
+                    self.server.may_answer.wait(120)
                 case "work":
                     while sessions[session] == 200:
                         say(PROGRESS)
@@ -126,10 +128,10 @@ CANCELLATION = {"jsonrpc": "2.0", "method": "notifications/cancelled", "params":
 STOPS = {"cancel": {"body": CANCELLATION}, "delete": {"method": "DELETE"}}
 
 
-def two_gateways(fleet, shop):
+def two_gateways(fleet, shop, settings=SETTINGS):
     fleet.launch()
-    gate = Gateway(fleet, Tools, store=shop.database.url()).start(SETTINGS % [])
-    other = Gateway(fleet, name="other", port=8403, store=shop.database.url()).start(SETTINGS % [])
+    gate = Gateway(fleet, Tools, store=shop.database.url()).start(settings % [])
+    other = Gateway(fleet, name="other", port=8403, store=shop.database.url()).start(settings % [])
     gate.api.sessions = {}
     return gate, other
 
@@ -240,12 +242,69 @@ def test_a_message_that_only_one_of_two_parses_takes_ends_no_gateway(fleet):
         assert gate.send("/v1/responses", body=question).status == 400
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-hung-tools-session-ended-elsewhere.md")
-def test_a_hung_tool_whose_session_is_ended_at_another_gateway_is_free(fleet, shop, trigger):
-    """Trigger: the session is ended at another gateway than the one that runs the call."""
-    gate, other = two_gateways(fleet, shop)
-    with ThreadPoolExecutor() as threads:
-        cost = threads.submit(cost_of, gate, "a", session := "events hang end")
+def test_a_stop_at_any_gateway_reaches_a_tool_that_has_fallen_silent_and_is_free(fleet, shop):
+    gate, other = two_gateways(fleet, shop, SETTINGS.replace("= 5", "= 300"))
+    signer = gate.signer("/mcp", call("a"))
+    cases = {f"events hang end {at.name} {how}": (at, how) for at in (gate, other) for how in STOPS}
+    links = [gate.ask("/mcp", signer.header(10_000), call("a"), {"mcp-session-id": it}) for it in cases]
+    until("the tools to begin", lambda: gate.api.sessions.keys() == cases.keys())
+    time.sleep(10)
+    for session, (at, how) in cases.items():
+        assert at.send("/mcp", headers={"mcp-session-id": session}, **STOPS[how]).status in (200, 202)
+    assert [settlement(it.getresponse())["amount"] for it in links] == ["0"] * 4
+    assert gate.standing(signer)["standing"] == str(4 * PRICE // 10)
+
+
+def test_no_flood_of_cancellations_hides_the_end_of_a_session(fleet, shop):
+    gate, other = two_gateways(fleet, shop, SETTINGS.replace("= 5", "= 300"))
+    gate.api.may_answer.clear()
+
+    def flood(first):
+        link, headers = HTTPConnection(other.address), {"mcp-session-id": "other"}
+        for number in range(first, 4200, 42):
+            body = {**CANCELLATION, "params": {"requestId": f"meterline-call-{number}"}}
+            link.request("POST", "/mcp", json.dumps(body).encode(), headers)
+            link.getresponse().read()
+
+    gate.api.sessions["other"] = 202
+    with ThreadPoolExecutor(43) as threads:
+        cost = threads.submit(cost_of, gate, "a", session := "events deaf end")
         until("the tool to begin", lambda: session in gate.api.sessions)
-        (other if trigger else gate).send("/mcp", headers={"mcp-session-id": session}, method="DELETE")
-        assert cost.result() == 0
+        other.send("/mcp", headers={"mcp-session-id": session}, method="DELETE")
+        list(threads.map(flood, range(42)))
+        gate.api.may_answer.set()
+        assert cost.result() == PRICE
+
+
+def test_a_polled_tool_can_be_cancelled_at_any_gateway(fleet, shop):
+    gate, other = two_gateways(fleet, shop)
+    for at in gate, other:
+        assert cost_of(gate, "a", session := f"events id end {at.name}") == PRICE
+        at.send("/mcp", headers={"mcp-session-id": session}, body=CANCELLATION)
+        assert within(30, lambda session=session: gate.api.sessions[session] == 202)
+
+
+def test_a_polled_tools_error_is_free_under_free_errors(fleet):
+    fleet.launch()
+    gate = Gateway(fleet, Tools).start(SETTINGS % ["lenient"])
+    gate.api.sessions, signer = {}, gate.signer("/mcp", call("lenient"))
+    for session, charge in ("events id end fails", 0), ("events id end", PRICE):
+        answer = gate.send("/mcp", signer.header(PRICE), call("lenient"), {"mcp-session-id": session})
+        assert (settlement(answer)["amount"], '"result"' in rest_of(answer)) == (str(charge), True)
+
+
+def test_a_response_that_can_no_longer_be_charged_is_withheld_from_a_resumed_stream(fleet):
+    fleet.launch()
+    gate = Gateway(fleet, Tools).start(SETTINGS % [])
+    gate.api.sessions, signer = {}, gate.signer("/mcp", call("a"))
+    for how, credit in ("retries", PRICE), ("spends the credit", 0):
+        name, session = new_call_id(), {"mcp-session-id": f"events id progress hang {credit}"}
+        with gate.send("/mcp", signer.header(PRICE, call=name, seq=1), call("a"), session):
+            fleet.kill("gate")
+        alias = gate.start(SETTINGS % []).api.alias
+        if how == "retries":
+            assert gate.send("/mcp", signer.header(PRICE, call=name, seq=2), call("a"), session).status == 410
+        else:
+            assert gate.send("/mcp", signer.header(PRICE), call("a"), {"mcp-session-id": "result"}).status == 200
+        resumed = json.loads(rest_of(gate.send("/mcp", headers={"last-event-id": alias})).removeprefix("data:"))
+        assert ("result" in resumed, resumed["id"], gate.standing(signer)["credit"]) == (False, 1, str(credit)), how

@@ -8,6 +8,8 @@ use super::{
     scan::{Scanner, Step, keep},
 };
 
+const MAX_EVENT_ID_BYTES: usize = 4096;
+
 /// What one message of the answer is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Said {
@@ -16,8 +18,9 @@ pub enum Said {
     Interim,
     /// A request, to which the client owes a reply.
     Question,
-    /// Any result or error but the next two.
     Response,
+    /// Any error but a refusal.
+    Error,
     /// A result with `isError`.
     ToolError,
     /// The server has not run the call.
@@ -39,12 +42,18 @@ pub struct AnswerReader {
     pub is_over: bool,
     /// Whether an event had an `id`, with which a client can ask the server for the rest.
     pub is_resumable: bool,
+    /// The values of the newest fields `id` and `retry`.
+    pub last_id: Vec<u8>,
+    pub retry: Vec<u8>,
+    pub is_in_event: bool,
 }
 
 enum Line {
     /// The name of its field, so far.
     Name(Vec<u8>),
     Data,
+    Id,
+    Retry,
     Other,
 }
 
@@ -53,13 +62,24 @@ impl AnswerReader {
         Self { line: is_event_stream.then(|| Line::Name(Vec::new())), ..Self::default() }
     }
 
+    /// Takes in bytes up to the end of an event, and returns how many.
+    pub fn push_one_event(&mut self, bytes: &[u8]) -> usize {
+        let is_end = |byte: &u8| {
+            self.push(&[*byte]);
+            !self.is_in_event
+        };
+        bytes.iter().position(is_end).map_or(bytes.len(), |at| at + 1)
+    }
+
     pub fn push(&mut self, bytes: &[u8]) {
         for &byte in bytes {
+            self.is_in_event |= !matches!(byte, b'\r' | b'\n');
             let is_after_cr = std::mem::replace(&mut self.is_after_cr, byte == b'\r');
             match (&mut self.line, byte) {
                 (Some(_), b'\n') if is_after_cr => {}
                 (Some(line), b'\r' | b'\n') => {
                     if matches!(line, Line::Name(name) if name.is_empty()) {
+                        self.is_in_event = false;
                         (self.is_over, self.message) =
                             (self.response.is_some(), Default::default());
                     }
@@ -68,8 +88,23 @@ impl AnswerReader {
                 (Some(Line::Name(name)), b':') => {
                     let name = name.strip_prefix("\u{feff}".as_bytes()).unwrap_or(name);
                     self.is_resumable |= name == b"id";
-                    self.line = Some(if name == b"data" { Line::Data } else { Line::Other });
+                    self.line = Some(match name {
+                        b"data" => Line::Data,
+                        b"id" => {
+                            self.last_id.clear();
+                            Line::Id
+                        }
+                        b"retry" => {
+                            self.retry.clear();
+                            Line::Retry
+                        }
+                        _ => Line::Other,
+                    });
                 }
+                (Some(Line::Id), _) if self.last_id.len() < MAX_EVENT_ID_BYTES => {
+                    self.last_id.push(byte)
+                }
+                (Some(Line::Retry), _) => keep(&mut self.retry, byte),
                 (Some(Line::Name(name)), _) => keep(name, byte),
                 (None | Some(Line::Data), _) if self.response.is_none() => {
                     match self.message.read(byte) {
@@ -99,7 +134,8 @@ impl MessageReader {
         let Step::Ended { depth, word, is_last } = self.json.read(byte)? else { return None };
         self.said = self.said.max(match (depth, self.json.keys()) {
             (1, [b"\"id\"", _]) => Said::Question,
-            (1, [b"\"result\"" | b"\"error\"", _]) => Said::Response,
+            (1, [b"\"result\"", _]) => Said::Response,
+            (1, [b"\"error\"", _]) => Said::Error,
             (2, [b"\"result\"", b"\"isError\""]) if word == b"true" => Said::ToolError,
             (2, [b"\"error\"", b"\"code\""])
                 if REFUSALS.iter().any(|code| code.to_string().as_bytes() == word) =>
@@ -123,7 +159,7 @@ mod tests {
         let cases = [
             (format!("id: 1\ndata:\n\n: ping\n\n{refusal}"), 0, Some(Said::Refusal)),
             (format!("data: {{'method':'m'}}\n\n{refusal}"), 1, Some(Said::Refusal)),
-            ("data: {'error':{'code':0}}\n\n".into(), 0, Some(Said::Response)),
+            ("data: {'error':{'code':0}}\n\n".into(), 0, Some(Said::Error)),
             ("data: {'result':{'isError':true}}\n\n".into(), 0, Some(Said::ToolError)),
             (refusal.trim_end().into(), 0, None),
             (

@@ -117,6 +117,11 @@ impl Download {
                 && self.spool.make_room()
             {
                 self.read_next().await;
+                if let Some(call) = self.tool.as_ref().filter(|_| self.is_whole())
+                    && let Some(rest) = Box::pin(call.poll()).await
+                {
+                    (self.answer, self.end) = (rest, None);
+                }
             }
         };
         let is_late = timeout(patience, reading).await.is_err();
@@ -124,7 +129,14 @@ impl Download {
         if is_late && call.answer.response.is_some() {
             self.end = Some(End::Whole);
         }
-        (call, self.stop().or(is_late.then_some(Stop::TimedOut)))
+        (
+            call,
+            if is_late && call.answer.response.is_none() {
+                Some(Stop::TimedOut)
+            } else {
+                self.stop()
+            },
+        )
     }
 
     fn stop(&self) -> Option<Stop> {
@@ -177,12 +189,13 @@ impl Download {
             (_, Stop::NoRoom) => Cause::NoRoom,
             _ if has_broken_upload => Cause::Spoiled,
             (_, Stop::BrokeOff | Stop::TimedOut) if self.is_payer_to_blame => Cause::Spoiled,
-            (Some(call), stop) if call.answer.response.is_some() => call.cause(stop).await,
-            (Some(_), _) if self.is_payer_to_blame => Cause::Spoiled,
+            (Some(call), _) if self.is_payer_to_blame && call.answer.response.is_none() => {
+                Cause::Spoiled
+            }
             (Some(call), stop) => {
                 let cause = call.cause(stop).await;
                 self.is_resumable = call.answer.is_resumable;
-                if !matches!(cause, Cause::Answered | Cause::Spoiled) {
+                if matches!(cause, Cause::Failed | Cause::InDoubt) {
                     // The head has named the price, so the answer must not pass for whole.
                     (self.end, self.is_earned_at_first_byte) = (Some(End::Broken), false);
                 }

@@ -213,8 +213,8 @@ impl Answer {
         self.whole = Some(Bytes::new());
     }
 
-    pub(super) fn restore_ids(mut self, restorer: IdRestorer) -> Self {
-        self.ids = Some(restorer.into());
+    pub(super) fn restore_ids(mut self) -> Self {
+        self.ids = Some(Box::default());
         self
     }
 

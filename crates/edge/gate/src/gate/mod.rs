@@ -36,6 +36,8 @@ mod spool;
 mod stream;
 mod tool_call;
 mod tool_charge;
+mod tool_list;
+mod tool_notes;
 mod tool_stops;
 mod turns;
 mod unsold;
@@ -43,10 +45,10 @@ mod upload;
 mod upstream;
 mod whole_answer;
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::HashSet, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
-use hyper::{StatusCode, body::Body as _, http::request::Parts};
+use hyper::{StatusCode, body::Body as _, header::HeaderValue, http::request::Parts};
 use meterline_client::{Client, Network, keyfile};
 use meterline_orders::Purpose;
 use parking_lot::{Mutex, RwLock};
@@ -58,7 +60,6 @@ use tokio::{
 
 use self::{
     answer_copy::CopyRoom,
-    call_alias::Aliases,
     catalog::{Catalog, Catalogs},
     fairness::{MIN_PAYMENT_TIMEOUT, Places},
     memory::MemoryBudget,
@@ -66,7 +67,8 @@ use self::{
     resumed_results::TicketKey,
     routes::{Price, Route},
     spool::SpoolBudget,
-    tool_stops::SharedStops,
+    tool_list::ToolList,
+    tool_notes::ToolNotes,
     turns::Turns,
     unsold::Unsold,
     upstream::Upstream,
@@ -116,8 +118,6 @@ pub struct Gate {
     arriving_calls: Arc<()>,
     /// When an answer was last left in the store to wait for its money.
     last_due: Mutex<Option<Instant>>,
-    /// When a tool was last charged for a response that its client has yet to fetch.
-    last_left_to_resume: Mutex<Option<Instant>>,
     /// A request can outlive its connection too. Its payer can stall it cheaply, so these places are
     /// apart from the calls'.
     open_requests: Places,
@@ -137,9 +137,11 @@ pub struct Gate {
     large_answer_slots: Semaphore,
     turns: Turns,
     unsold: Unsold,
-    aliases: Aliases,
+    tools: ToolList,
     tickets: TicketKey,
-    shared_stops: SharedStops,
+    tool_notes: ToolNotes,
+    /// The sessions whose ends are held back.
+    ending_sessions: Mutex<HashSet<HeaderValue>>,
     metrics: Arc<GateMetrics>,
 }
 
@@ -193,11 +195,11 @@ impl Gate {
             large_answer_slots: Semaphore::new(LARGE_ANSWERS),
             turns: Turns::start(),
             unsold: Unsold::default(),
-            aliases: Aliases::default(),
-            shared_stops: SharedStops::default(),
+            tools: ToolList::default(),
+            tool_notes: ToolNotes::default(),
+            ending_sessions: Mutex::default(),
             copy_room: CopyRoom::new(),
             last_due: Mutex::default(),
-            last_left_to_resume: Mutex::default(),
             metrics,
             config,
         };
@@ -230,12 +232,15 @@ impl Gate {
         let gate = self.clone();
         let answer = move |request| Box::pin(gate.clone().answer(request));
         let calls_ended = async {
-            while self.expects_payments() || self.expects_resumption() {
+            while self.expects_payments() || self.tools.has_any_within(self.upstream.patience) {
                 sleep(TICK).await;
             }
         };
         let most = self.config.max_connections.get();
-        self.instance.serve(on, most, answer, shutdown, calls_ended).await
+        tokio::select! {
+            outcome = self.instance.serve(on, most, answer, shutdown, calls_ended) => outcome,
+            never = self.follow_tool_notes() => match never {},
+        }
     }
 
     /// A call that is under way, or has just become due, pays through a second connection.

@@ -1,17 +1,34 @@
-//! Charges a tool's call when its response leaves in a stream that its client has resumed.
+//! Lets a paid call's response leave in a resumed stream only if that call is charged.
 //!
 //! A gateway that ends during a call leaves it uncharged, but the server may go on and keep the
-//! response. So the call's alias holds a ticket, by which any instance finds the call again.
+//! response. So the call's alias holds a ticket, by which any instance finds the call again. A server
+//! may write the id after the result, so each event is held until it is whole.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use hyper::{Method, http::request::Parts};
-use meterline_orders::{CallId, Command};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use futures_util::stream::try_unfold;
+use http_body_util::{BodyExt, StreamBody};
+use hyper::{Method, body::Frame, header::HeaderValue, http::request::Parts};
+use meterline_orders::{CallId, Command, Verdict};
 use meterline_protocol::{Amount, PublicKey, SecretKey, encode};
 use sha2::{Digest, Sha256};
 use tokio::time::sleep;
 
-use super::{Gate, charge::MAX_STORE_DELAY, routes::Price, tool_call::SESSION};
+use super::{
+    Gate,
+    call_alias::IdRestorer,
+    charge::{FundedCall, MAX_STORE_DELAY},
+    lines::Answer,
+    routes::Price,
+    tool_call::SESSION,
+    tool_notes::News,
+};
+use crate::{
+    billing::{AnswerReader, Message, RpcError, Said},
+    http::{Body, BodyError},
+};
 
 /// This outlasts a failover of the store.
 const MAX_TRIES: usize = 30;
@@ -19,7 +36,20 @@ const MAX_TRIES: usize = 30;
 /// A tool may repeat what its caller wrote, so nobody must be able to make a ticket for another's call.
 pub struct TicketKey(Vec<u8>);
 
-type Ticket = (PublicKey, CallId, [u8; 8]);
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Ticket {
+    signer: PublicKey,
+    call: CallId,
+    price: Amount,
+    has_free_errors: bool,
+}
+
+impl Ticket {
+    pub fn new(funds: &FundedCall, message: &Message) -> Self {
+        let (signer, call) = (funds.running.signer(), funds.running.id());
+        Self { signer, call, price: funds.funded(), has_free_errors: message.has_free_errors }
+    }
+}
 
 impl TicketKey {
     /// All of a provider's instances have the same one.
@@ -27,10 +57,13 @@ impl TicketKey {
         Self(encode(&hot_key.sign(b"the key of tool calls' tickets")))
     }
 
-    pub fn ticket(&self, signer: PublicKey, call: CallId) -> Vec<u8> {
-        let digest = Sha256::digest([&self.0[..], &signer.0, &call.0].concat());
-        let ticket: Ticket = (signer, call, *digest.first_chunk().expect("a digest is longer"));
-        encode(&ticket)
+    pub fn seal(&self, ticket: Ticket) -> Vec<u8> {
+        let bytes = encode(&ticket);
+        [&bytes[..], &Sha256::digest([&self.0[..], &bytes].concat())[..8]].concat()
+    }
+
+    fn open(&self, sealed: &[u8]) -> Option<Ticket> {
+        Ticket::deserialize(&mut &*sealed).ok().filter(|it| self.seal(*it) == sealed)
     }
 }
 
@@ -39,37 +72,96 @@ impl Gate {
     pub(super) fn continues_a_tool_call(&self, head: &Parts) -> bool {
         let resumes = head.method == Method::GET && head.headers.contains_key("last-event-id");
         let may_reply = !head.headers.contains_key(crate::x402::SIGNATURE)
-            && head.headers.get(SESSION).is_some_and(|it| self.aliases.has_calls_in(it));
+            && head.headers.get(SESSION).is_some_and(|it| !self.tools.in_session(it).is_empty());
         let catalogs = self.catalogs.read();
         let route = catalogs.current.routes.find(&head.method, head.uri.path()).ok().flatten();
         (resumes || may_reply) && route.is_some_and(|it| matches!(it.price, Price::PerTool(_)))
     }
 
-    pub(super) fn expects_resumption(&self) -> bool {
-        !self.aliases.is_empty()
-            || self
-                .last_left_to_resume
-                .lock()
-                .is_some_and(|at| at.elapsed() < self.upstream.patience)
+    /// `answer` is the stream of events that a `GET` has opened.
+    pub(super) fn guard_results(
+        self: &Arc<Self>,
+        answer: Answer,
+        session: Option<HeaderValue>,
+    ) -> Body {
+        let (gate, reader, unread) = (self.clone(), AnswerReader::new(true), Bytes::new());
+        let next = |mut stream: SessionStream| async move {
+            Ok(stream.next_event().await?.map(|event| (Frame::data(event), stream)))
+        };
+        StreamBody::new(try_unfold(SessionStream { gate, answer, session, reader, unread }, next))
+            .boxed_unsync()
     }
 
-    /// It changes nothing in a call that was finished.
-    pub(super) fn charge_resumed(self: &Arc<Self>, ticket: &[u8]) {
-        let Ok((signer, call, _)) = borsh::from_slice::<Ticket>(ticket) else { return };
-        if self.tickets.ticket(signer, call) != ticket {
-            return;
-        }
-        let Some(place) = self.open_requests.take(signer) else { return };
-        let store = self.instance.keeper.orders();
-        drop(self.instance.detach(async move {
+    /// Charges a call that was interrupted, if it still can. Returns whether the call is paid for.
+    async fn charge_resumed(
+        &self,
+        Ticket { signer, call, price, .. }: Ticket,
+    ) -> Result<bool, BodyError> {
+        let _place = self.open_requests.take(signer).ok_or("too many requests are under way")?;
+        let run = async |command: Command| {
             for _ in 0..MAX_TRIES {
-                let command = Command::Checkpoint { call, charge: Amount::MAX };
-                if store.run(signer, command, None).await.is_ok() {
-                    break;
+                match self.instance.keeper.orders().run(signer, command.clone(), None).await {
+                    Ok(reply) => return Ok(reply),
+                    Err(_) => sleep(MAX_STORE_DELAY).await,
                 }
-                sleep(MAX_STORE_DELAY).await;
             }
-            drop(place);
-        }));
+            Err("the store is away")
+        };
+        let is_free = |verdict: &Verdict| matches!(verdict, Verdict::Closed { closed, .. } if closed.charge == Amount::ZERO);
+        let known = run(Command::Read { call }).await?;
+        if is_free(&known.verdict) && known.standing.credit < price {
+            return Ok(false);
+        }
+        Ok(!is_free(&run(Command::Checkpoint { call, charge: price }).await?.verdict))
+    }
+}
+
+struct SessionStream {
+    gate: Arc<Gate>,
+    answer: Answer,
+    session: Option<HeaderValue>,
+    reader: AnswerReader,
+    unread: Bytes,
+}
+
+impl SessionStream {
+    async fn next_event(&mut self) -> Result<Option<Bytes>, BodyError> {
+        let Self { gate, answer, session, reader, unread } = self;
+        let (mut event, memory) = (Vec::new(), gate.fetched_answers.reserve(None));
+        while event.is_empty() || reader.is_in_event {
+            if unread.is_empty() {
+                let frame = tokio::select! {
+                    biased;
+                    () = memory.evicted() => return Err("there is no memory for an event".into()),
+                    frame = answer.frame() => frame,
+                };
+                let Some(frame) = frame else { return Ok(None) };
+                *unread = frame?.into_data().unwrap_or_default();
+            }
+            let length = reader.push_one_event(unread);
+            event.extend_from_slice(&unread.split_to(length));
+            memory.resize(event.len());
+        }
+        // A tool may put its question here, and then waits for its payer.
+        if let Some(session) = session.as_ref().filter(|_| std::mem::take(&mut reader.has_asked)) {
+            gate.tools.in_session(session).iter().for_each(|it| it.state.lock().was_asked = true);
+            gate.post(session, News::Asked).await;
+        }
+        let mut tickets = BTreeMap::new();
+        let event = IdRestorer::default().restore_and_report(&{ event }, true, |id, sealed| {
+            tickets.extend(gate.tickets.open(sealed).map(|it| (it.call, (it, id.to_vec()))));
+        });
+        let Some(said) = reader.response else { return Ok(Some(event)) };
+        let is_first = std::mem::replace(reader, AnswerReader::new(true)).interim == 0;
+        for (ticket, id) in tickets.into_values() {
+            let is_free =
+                said == Said::Refusal || (said == Said::ToolError && ticket.has_free_errors);
+            if !(is_free && is_first || gate.charge_resumed(ticket).await?) {
+                let why = "the call was cut off and not charged, so its response is withheld";
+                let error = RpcError::new(serde_json::from_slice(&id)?, "meterline_closed", why);
+                return Ok(Some(format!("data: {}\n\n", error.to_json()).into()));
+            }
+        }
+        Ok(Some(event))
     }
 }

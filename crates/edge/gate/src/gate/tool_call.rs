@@ -3,19 +3,17 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use http_body_util::BodyExt;
 use hyper::{
-    Method, StatusCode,
+    HeaderMap, Method, StatusCode,
     header::{self, HeaderValue},
     http::request::Parts,
 };
 use meterline_orders::Item;
 use meterline_protocol::{AccountId, Amount};
-use tokio::time::Instant;
 
 use super::{
     Gate, busy,
-    call_alias::{Alias, IdRestorer},
+    call_alias::new_alias,
     catalog::Catalogs,
     charge::Caller,
     fairness::Place,
@@ -25,9 +23,11 @@ use super::{
     memory::Reservation,
     orders::Payment,
     priced_request::PricedRequest,
+    resumed_results::Ticket,
     routes::{Price, RequestPrice},
     served::Served,
     tool_charge::{Stop, ToolCall},
+    tool_list::Listed,
     upload::Progress,
     upstream::{Silence, passed_on},
     whole_answer::WholeAnswer,
@@ -91,9 +91,9 @@ impl Gate {
             Ok(admitted) => admitted,
             Err(response) => return response,
         };
-        let ticket = self.tickets.ticket(funds.running.signer(), funds.running.id());
-        let alias = self.aliases.add(head.headers.get(SESSION), &message.id, &ticket);
-        Message::insert_id(&mut body, &alias.text.as_str().into());
+        let alias = new_alias(&message.id, &self.tickets.seal(Ticket::new(&funds, &message)));
+        Message::insert_id(&mut body, &alias.as_str().into());
+        let listed = self.tools.add((head.clone(), path.into()), &message.id, alias);
         let place = self.open_requests.take(paid.report.signer).filter(|_| paid.has_place());
         let room = place.zip(self.hold_prompt(body));
         let price = RequestPrice {
@@ -106,7 +106,9 @@ impl Gate {
         let (request, path) = (PricedRequest { gate: self.clone(), funds, price }, path.to_owned());
         self.run_priced(request, paid, move |request, caller| async move {
             match room {
-                Some(room) => request.call_tool(head, &path, (&message, alias), room, caller).await,
+                Some(room) => {
+                    request.call_tool(head, &path, (&message, listed), room, caller).await
+                }
                 None => request.refuse_for_room().await,
             }
         })
@@ -124,27 +126,16 @@ impl Gate {
         }
         let session = head.headers.get(SESSION).cloned();
         let answer = self.send_message(head, path, Bytes::new(), None).await;
-        let gate = self.clone();
-        let restorer = IdRestorer::reporting(Box::new(move |ticket| gate.charge_resumed(ticket)));
-        let restore = |body: Answer| body.restore_ids(restorer);
-        let mut response = passed_on(answer.map(|answer| answer.map(restore)));
+        let mut response = match answer {
+            Ok(mut answer) if is_event_stream(answer.headers()) => {
+                answer.headers_mut().remove(header::CONTENT_LENGTH);
+                answer.map(|body| self.guard_results(body, session))
+            }
+            other => passed_on(other),
+        };
         // A stream that is resumed has a paid call's result.
         make_private(response.headers_mut());
-        let Some(session) = session else { return response };
-        // A tool may put its question here, and then waits for its payer.
-        let (aliases, mut reader) = (self.aliases.clone(), AnswerReader::new(true));
-        let watch = move |frame: hyper::body::Frame<Bytes>| {
-            for event in
-                frame.data_ref().into_iter().flat_map(|it| it.split_inclusive(|it| *it == b'\n'))
-            {
-                reader.push(event);
-                if std::mem::take(&mut reader.has_asked) {
-                    aliases.note_question(&session);
-                }
-            }
-            frame
-        };
-        response.map(|body| body.map_frame(watch).boxed_unsync())
+        response
     }
 
     async fn read_message(
@@ -186,28 +177,20 @@ impl PricedRequest {
         mut self,
         head: Parts,
         path: &str,
-        (message, alias): (&Message, Alias),
+        (message, listed): (&Message, Arc<Listed>),
         (place, body): (Place, Bytes),
         caller: Caller,
     ) -> Served {
         let (gate, price) = (self.gate.clone(), self.price.amount);
         self.funds.running.begin();
         let (has_free_errors, answer) = (message.has_free_errors, AnswerReader::default());
-        let request = (head.clone(), path.to_owned());
-        let mut call = Box::new(ToolCall {
-            gate: gate.clone(),
-            request,
-            alias: alias.into(),
-            looked_at: Instant::now(),
-            has_free_errors,
-            answer,
-        });
+        let mut call = Box::new(ToolCall { gate: gate.clone(), listed, has_free_errors, answer });
         let answer = gate.send_message(head, path, body, Some(self.funds.payer)).await;
         let (mut head, body) = match answer {
             Ok(answer) => answer.into_parts(),
             Err(silence) => return self.fail_tool(message, &call, silence).await,
         };
-        let body = body.restore_ids(IdRestorer::default());
+        let body = body.restore_ids();
         let mut download = self.download(body, Progress::of_whole_body());
         let is_encoded =
             head.headers.get(header::CONTENT_ENCODING).is_some_and(|it| it != "identity");
@@ -219,10 +202,7 @@ impl PricedRequest {
         } else if is_encoded {
             Cause::Answered
         } else {
-            let kind =
-                head.headers.get(header::CONTENT_TYPE).map(|it| it.as_bytes().to_ascii_lowercase());
-            call.answer =
-                AnswerReader::new(kind.is_some_and(|it| it.starts_with(b"text/event-stream")));
+            call.answer = AnswerReader::new(is_event_stream(&head.headers));
             // The answer ends with its response, whatever follows that.
             head.headers.remove(header::CONTENT_LENGTH);
             match download.read_first_message(call, gate.upstream.patience).await {
@@ -239,6 +219,9 @@ impl PricedRequest {
                 (call, Some(_)) => return self.fail_tool(message, call, Silence::Failed).await,
             }
         };
+        if cause == Cause::InDoubt {
+            return self.send_failure(message, Silence::Failed, cause).await;
+        }
         let cost = Ending::new(cause, price).charge().amount();
         self.deliver(WholeAnswer::new(head, Bytes::new()), cost, download, place, caller).await
     }
@@ -263,6 +246,11 @@ impl PricedRequest {
         let error = RpcError::new(message.id.clone(), code, why).to_json();
         self.fail(http::json(status, &error), cause).await
     }
+}
+
+pub fn is_event_stream(headers: &HeaderMap) -> bool {
+    let kind = headers.get(header::CONTENT_TYPE).map(|it| it.as_bytes().to_ascii_lowercase());
+    kind.is_some_and(|it| it.starts_with(b"text/event-stream"))
 }
 
 /// A wallet reads the terms from the header. This is for a client that has none.

@@ -2,10 +2,18 @@
 
 use std::{sync::Arc, time::Duration};
 
-use hyper::{StatusCode, header::HeaderValue, http::request::Parts};
-use tokio::time::{Instant, sleep, timeout};
+use bytes::Bytes;
+use hyper::{Method, StatusCode, header::HeaderValue, http::request::Parts};
+use tokio::time::{sleep, timeout};
 
-use super::{Gate, call_alias::Alias, headers::remove_if, tool_stops::Stopping, upstream::Silence};
+use super::{
+    Gate,
+    headers::remove_if,
+    lines::Answer,
+    tool_call::is_event_stream,
+    tool_list::{Listed, State, Stopped},
+    upstream::Silence,
+};
 use crate::billing::{AnswerReader, Cause, Message, Said};
 
 /// A server that is stopping may end its streams just before it closes its port.
@@ -13,17 +21,10 @@ const TIME_TO_STOP: Duration = Duration::from_millis(500);
 /// How long a server has for a message of the gateway's own.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// How often a call asks a shared store whether it was cancelled at another instance.
-const LOOK_INTERVAL: Duration = Duration::from_secs(1);
-
 /// A paid call that has been sent to its server.
 pub struct ToolCall {
     pub gate: Arc<Gate>,
-    /// Its request's head, and the route's spelling of the path.
-    pub request: (Parts, String),
-    pub alias: Arc<Alias>,
-    /// When it last looked for a cancellation at another instance.
-    pub looked_at: Instant,
+    pub listed: Arc<Listed>,
     pub has_free_errors: bool,
     pub answer: AnswerReader,
 }
@@ -45,20 +46,8 @@ impl ToolCall {
     pub fn receive(&mut self, bytes: &[u8]) {
         let before = self.answer.interim;
         self.answer.push(bytes);
-        if self.answer.interim == before {
-            return;
-        }
-        self.alias.note_life();
-        if self.looked_at.elapsed() >= LOOK_INTERVAL && !self.alias.is_stopped() {
-            self.looked_at = Instant::now();
-            let (gate, alias, request) =
-                (self.gate.clone(), self.alias.clone(), self.request.clone());
-            tokio::spawn(async move {
-                if gate.was_stopped_elsewhere(&alias, Stopping::Call).await {
-                    alias.note_stop();
-                    cancel(&gate, request, &alias).await;
-                }
-            });
+        if self.answer.interim > before {
+            self.listed.note_life();
         }
     }
 
@@ -66,38 +55,58 @@ impl ToolCall {
     pub async fn cause(&self, stop: Stop) -> Cause {
         let AnswerReader { interim, response, is_resumable, has_asked, .. } = self.answer;
         match response {
-            Some(Said::Refusal) if interim == 0 => Cause::Refused,
-            Some(Said::ToolError) if interim == 0 && self.has_free_errors => Cause::Refused,
-            Some(_) => Cause::Answered,
+            Some(Said::Refusal) if interim == 0 => return Cause::Refused,
+            Some(Said::ToolError) if interim == 0 && self.has_free_errors => return Cause::Refused,
+            None if stop == Stop::HungUp => return Cause::Spoiled,
+            None | Some(Said::Error) => self.gate.look_at_notes(&self.listed).await,
+            Some(_) => return Cause::Answered,
+        }
+        if stop == Stop::TimedOut {
+            cancel(&self.gate, &self.listed).await;
+        }
+        let State { stopped, was_asked, .. } = *self.listed.state.lock();
+        match (stopped, stop) {
+            // Some servers answer a stop with an error.
+            (Some(Stopped::Silent), _) if response.is_some() => Cause::InDoubt,
+            _ if response.is_some() => Cause::Answered,
+            // A server that cannot be reached has heard of no stop either.
+            (Some(_), _) if !self.ping().await.is_ok_and(|it| !it.is_server_error()) => {
+                Cause::Failed
+            }
             // The tool may have had its effect.
-            None if stop == Stop::HungUp || self.alias.is_stopped() => Cause::Spoiled,
-            None if stop == Stop::TimedOut => {
-                cancel(&self.gate, self.request.clone(), &self.alias).await;
-                if has_asked || self.alias.was_asked() {
-                    Cause::InDoubt
-                } else {
-                    self.cause_of_failure().await
+            (Some(Stopped::AtWork), Stop::Ended | Stop::TimedOut) => Cause::Spoiled,
+            (Some(_), _) => Cause::InDoubt,
+            (None, Stop::TimedOut) if has_asked || was_asked => Cause::InDoubt,
+            (None, Stop::TimedOut) => Cause::Failed,
+            _ if is_resumable && (stop == Stop::Ended || interim > 0) => {
+                if self.is_up(stop).await {
+                    self.gate.tools.keep_polled(self.listed.clone());
+                    return Cause::Answered;
                 }
+                // The session may be gone because its client has had the response, and left.
+                self.gate.look_at_notes(&self.listed).await;
+                let has_left = self.listed.state.lock().stopped.is_some();
+                if has_left { Box::pin(self.cause(Stop::Ended)).await } else { Cause::Failed }
             }
-            None if is_resumable
-                && (stop == Stop::Ended || interim > 0)
-                && self.is_up(stop).await =>
-            {
-                *self.gate.last_left_to_resume.lock() = Some(Instant::now());
-                Cause::Answered
-            }
-            None => self.cause_of_failure().await,
+            _ => Cause::Failed,
         }
     }
 
-    async fn cause_of_failure(&self) -> Cause {
-        let was_ended = self.gate.was_stopped_elsewhere(&self.alias, Stopping::Session).await;
-        // A server that cannot be reached has heard of no end either.
-        if was_ended && self.ping().await.is_ok_and(|it| !it.is_server_error()) {
-            Cause::Spoiled
-        } else {
-            Cause::Failed
+    /// The rest of a stream that its server has ended for polling, if the response may yet be a free error.
+    pub async fn poll(&self) -> Option<Answer> {
+        let AnswerReader { interim, response, last_id, retry, .. } = &self.answer;
+        if !self.has_free_errors || *interim > 0 || response.is_some() || last_id.is_empty() {
+            return None;
         }
+        let retry_ms = str::from_utf8(retry).ok().and_then(|it| it.trim().parse().ok());
+        sleep(Duration::from_millis(retry_ms.unwrap_or(0)).max(TIME_TO_STOP)).await;
+        let (mut head, path) = self.listed.request.clone();
+        head.method = Method::GET;
+        remove_if(&mut head.headers, |name| name == "mcp-method" || names_call(name));
+        head.headers.insert("last-event-id", HeaderValue::from_bytes(last_id.trim_ascii()).ok()?);
+        let answer = self.gate.send_message(head, &path, Bytes::new(), None).await.ok()?;
+        (answer.status().is_success() && is_event_stream(answer.headers()))
+            .then(|| answer.into_body().restore_ids())
     }
 
     /// Whether the server still has the call's session, in which a client can resume its stream.
@@ -111,15 +120,19 @@ impl ToolCall {
     }
 
     async fn ping(&self) -> Result<StatusCode, Silence> {
-        let id = format!("{}-ping", self.alias.text);
+        let id = format!("{}-ping", self.listed.alias);
         let ping = serde_json::json!({"jsonrpc": "2.0", "id": id, "method": "ping"});
-        send(&self.gate, self.request.clone(), "ping", ping.to_string().into()).await
+        send(&self.gate, self.listed.request.clone(), "ping", ping.to_string().into()).await
     }
 }
 
-async fn cancel(gate: &Gate, request: (Parts, String), alias: &Alias) {
-    let _ =
-        send(gate, request, "notifications/cancelled", Message::cancellation_of(&alias.text)).await;
+pub async fn cancel(gate: &Gate, call: &Listed) {
+    let body = Message::cancellation_of(&call.alias);
+    let _ = send(gate, call.request.clone(), "notifications/cancelled", body).await;
+}
+
+fn names_call(header: &str) -> bool {
+    header == "mcp-name" || header.starts_with("mcp-param-")
 }
 
 /// Sends a message in the session of a call's request.
@@ -129,7 +142,7 @@ async fn send(
     method: &'static str,
     body: Vec<u8>,
 ) -> Result<StatusCode, Silence> {
-    remove_if(&mut head.headers, |name| name == "mcp-name" || name.starts_with("mcp-param-"));
+    remove_if(&mut head.headers, names_call);
     head.headers.insert("mcp-method", HeaderValue::from_static(method));
     let sent = timeout(REPLY_TIMEOUT, Box::pin(gate.send_message(head, &path, body.into(), None)));
     Ok(sent.await.map_err(|_| Silence::TimedOut)??.status())

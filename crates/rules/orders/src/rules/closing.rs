@@ -9,6 +9,8 @@ use crate::{
 
 /// How long a charge that is in doubt waits for its payer's word.
 const DOUBT_MS: u64 = 30 * 24 * 3600 * 1000;
+/// How long a tool's call that was cut off is known to be unpaid, since its server may keep the response.
+const RESUMABLE_MS: u64 = 24 * 3600 * 1000;
 /// A call with more cancelled requests than this is withdrawn.
 const MAX_CANCELLED: usize = 64;
 
@@ -77,7 +79,9 @@ impl Transaction<'_> {
             self.release_funds(&job);
             let closed =
                 Closed { charge: job.checkpoint, ending: Ending::Interrupted, has_answer: false };
-            self.close(id, job, closed, Delivery::Sent, RETENTION_MS);
+            let may_be_resumed = job.item.model.is_some() && closed.charge == Amount::ZERO;
+            let keep_ms = if may_be_resumed { RESUMABLE_MS } else { RETENTION_MS };
+            self.close(id, job, closed, Delivery::Sent, keep_ms);
         }
     }
 

@@ -35,7 +35,7 @@ use super::{
     model_bill::{bill, with_charge},
 };
 use crate::{
-    billing::{self, Call, Cause, End, Sent},
+    billing::{self, Call, Cause, End, Meter, Sent},
     failure::Failure,
     http::Body,
     instance::CutOff,
@@ -178,18 +178,7 @@ impl Stream {
         let Flow { gate, call, meter, upstream, mut out, stopped, withheld, .. } = flow;
         let model = &call.model.name;
         let (price, funded) = (call.price_of(meter.outcome()), self.funds.funded());
-        // A reader may leave just as its wallet pays, and the server's report shows all of the work.
-        let was_left = stopped.as_ref().is_some_and(|it| it.code == "hung_up")
-            && meter.has_released_text()
-            && !meter.has_running_counts();
-        let (cause, worth) = match (withheld, &stopped, meter.end()) {
-            (Some(Withheld::Unpaid), ..) if was_left => (Cause::HungUp, meter.cost_if_withheld()),
-            (Some(Withheld::Unpaid), ..) => (Cause::Unpaid, meter.cost_if_withheld()),
-            (Some(Withheld::InOutage), ..) => (Cause::Failed, meter.cost_if_withheld()),
-            (None, Some(_), _) => (Cause::HungUp, meter.worth_if_left()),
-            (None, None, Some(End::Done(_))) => (Cause::Answered, price),
-            (None, None, _) => (Cause::Failed, price),
-        };
+        let (cause, worth) = cause_and_worth(&meter, withheld, stopped.as_ref(), price);
         let charge = billing::Ending {
             cause,
             sent: Sent::Tokens(worth),
@@ -248,5 +237,26 @@ impl Stream {
             Err(error) => error.write(&mut out),
         }
         Ending { bytes: out, is_whole: last_event.is_ok() }
+    }
+}
+
+/// Why a stream of this `price` has ended, and what its released events are worth.
+fn cause_and_worth(
+    meter: &Meter,
+    withheld: Option<Withheld>,
+    stopped: Option<&StreamError>,
+    price: Amount,
+) -> (Cause, Amount) {
+    // A reader may leave just as its wallet pays, and the server's report shows all of the work.
+    let was_left = stopped.is_some_and(|it| it.code == "hung_up")
+        && meter.has_released_text()
+        && !meter.has_running_counts();
+    match (withheld, stopped, meter.end()) {
+        (Some(Withheld::Unpaid), ..) if was_left => (Cause::HungUp, meter.cost_if_withheld()),
+        (Some(Withheld::Unpaid), ..) => (Cause::Unpaid, meter.cost_if_withheld()),
+        (Some(Withheld::InOutage), ..) => (Cause::Failed, meter.cost_if_withheld()),
+        (None, Some(_), _) => (Cause::HungUp, meter.worth_if_left()),
+        (None, None, Some(End::Done(_))) => (Cause::Answered, price),
+        (None, None, _) => (Cause::Failed, price),
     }
 }
