@@ -184,6 +184,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A wallet said `refused` of a top-up that was paid after its call had ended](bug-new-closed-call-told-as-a-refused-payment.md) | None |
 | [After `wind-up`, `exit` said only "refunded 0", and `withdraw --collect` blamed the validators](bug-new-commands-after-a-wind-up.md) | None. |
 | [After a move there and back, commands acted on the empty account](bug-new-commands-stay-with-the-empty-account.md) | None known. |
+| [A compressed body was refused wherever another method cost more](bug-new-compressed-body-is-refused.md) | Such a body is decompressed once at the gateway. |
 | [A paid request could fail because the gateway had closed the connection of its 402 without saying so](bug-new-connection-closed-unannounced.md) | A request whose body is not read before its answer, such as an unpaid `POST`, now always ends its connection. |
 | [Idle callers ended a hub whose `listener.connections` was above `ulimit -n`](bug-new-connections-above-the-limit-end-a-hub.md) | none. |
 | [A read-only validator could not serve a copy that was mounted read-only](bug-new-copy-on-a-read-only-mount.md) | None. |
@@ -272,7 +273,8 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A hub that did not answer a payer, and went on posting roots, kept that payer's deposit](bug-new-hub-holds-a-withdrawal.md) | `withdraw` at a hub that is down pays a fee, leaves its request standing and exits with 3, where it used to exit with 1. |
 | [Calls that hung at a paused gateway made those at its sibling take up to 34 s, or fail after their first payment](bug-new-hung-calls-block-a-sibling.md) | When a hung gateway comes back, the calls that waited there may have to sign again. |
 | [While a load balancer keeps sending a wallet's calls to a hung instance, its calls at the healthy one take up to 30 s](bug-new-hung-instance-behind-one-origin.md) | Several instances need PostgreSQL, and none sells while it is down. |
-| [A client that gave up on a hung or unreachable tool was charged](bug-new-hung-tool-is-charged.md) | A cancellation does not stop a paid tool that sends no progress. With PostgreSQL, the end of a session costs a write, and gets 503 while the database is away. |
+| [A client that gave up on a hung or unreachable tool was charged](bug-new-hung-tool-is-charged.md) | A stop can wait 25 s. With PostgreSQL, the end of a session costs a write, and gets 503 while the database is away. |
+| [A hung tool was charged if its session was ended at another gateway](bug-new-hung-tools-session-ended-elsewhere.md) | With PostgreSQL, an instance that has paid calls of tools reads one record each second, and writes it while any is silent. Beyond about 200 stops a second, cancellations between instances are dropped, and beyond 400, ends of sessions get 503. |
 | [Behind a relay, a gateway stayed ready at a hub that had no lease until one payment had failed](bug-new-idle-gateway-behind-a-relay.md) | After 10 s with no serving replica, a relay's idle providers look for another way to the hub, as they do when it is dead. |
 | [An incoming validator stayed unready if a freeze cancelled its replacement while it was behind](bug-new-incoming-validator-after-a-freeze.md) | None. |
 | [A hub's outage of over 4 s made a restarted wallet's first dear call fail as `over_ceiling`](bug-new-inquiry-in-a-failover.md) | None. |
@@ -290,6 +292,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A leader whose link was too narrow for the load kept the lead, and vouchers waited up to 25 s](bug-new-leader-behind-a-narrow-link.md) | The entries that are on their way at the handover are sent again. |
 | [A provider that was away for long could not learn whether a refund was paid](bug-new-ledger-forgets-outcomes.md) | None beyond the ledger's count of refunds. A transfer that release 0.2.0 began still needs the operator's word. |
 | [A restored hub served before its starting validators could object](bug-new-ledger-outruns-the-validators.md) | a rebooted hub waits up to 20 s if two of its four validators run but cannot read the ledger. |
+| [After one stream that its payer left, a lost answer cost its whole price](bug-new-left-stream-pledges-everything.md) | None. |
 | [Streams that were aborted or left unread used up a wallet's budget](bug-new-left-streams-use-up-the-budget.md) | A call beside an unread stream asks before it pays, which is one more request. |
 | [URLs that psql takes were refused](bug-new-libpq-url-is-refused.md) | None |
 | [A follower could purge the log that a peer needed, if that peer had only just fallen silent](bug-new-log-purged-for-a-follower-just-gone.md) | A purge waits for the peers' next reports. |
@@ -324,7 +327,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A backup from before a member became the holder started as the named store](bug-new-members-backup-is-the-named-store.md) | None. |
 | [A member's backup spent its allowance a second time, and a trial of it locked out the sound store](bug-new-members-backup-spends-again.md) | The store's format is 4. The allowance that a restored member had in hand stays reserved until `forget-store`, even if it was never spent. |
 | [A member's loss was reported as nothing once the hub had paid out](bug-new-members-loss-hidden-after-the-payout.md) | Those commands need a validator while a store has open receipts at a hub that has paid out. |
-| [A request's body could buy one route's work at another's price](bug-new-method-in-a-body.md) | Where another method of a path is dearer, bodies are scanned, and a compressed form or JSON body is refused. With `upstream_drains_bodies`, a request waits up to a second for its body, and some no longer share connections. |
+| [A request's body could buy one route's work at another's price](bug-new-method-in-a-body.md) | Where another method of a path is dearer, bodies are scanned. With `upstream_drains_bodies`, a request waits up to a second for its body, and some no longer share connections. |
 | [Behind a middleware, both wallets said `refused` of a voucher that was charged](bug-new-middleware-error-taken-for-a-refusal.md) | A failure with a code that the binding does not have is tried five times before the call fails. |
 | [A payer paid for an answer that a migration had dropped](bug-new-migration-drops-a-due-answer.md) | A migration also copies up to 1 GiB of answers. |
 | [A mirror believed any one of its RPC nodes](bug-new-mirror-believes-one-node.md) | With three nodes or more, each is asked about every instruction and every round, and a mirror stops serving unless half of them agree. |
@@ -353,6 +356,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A new hot key changed the verdicts of `accept --request`](bug-new-new-key-forgets-requests.md) | One more sync for each run with `--request`. |
 | [A newest log file that was emptied or overwritten passed for an unused one, and its receipts were lost](bug-new-newest-log-file-destroyed.md) | One more small write and sync for each log file; a group of one waits for that sync, at its start and once in each 64 MiB of log; the folder's format is now 11, and the replicas' version 15. |
 | [After an MCP call, the proxy's `--refund-on-stop` asked for no refund](bug-new-no-refund-on-stop-after-mcp.md) | None. |
+| [Under load, a charged answer was not kept for its retry](bug-new-no-room-to-keep-an-answer.md) | Beyond 256 MiB, copies are written to `/var/tmp`, and read back once. |
 | [After an outage, an instance sold nothing until a backup had ended](bug-new-no-sales-during-a-backup.md) | The database's user must keep the right to create a table in its schema. |
 | [After a lost reply, a wallet whose limit the call had reached exactly could not fetch the answer that it had paid for](bug-new-no-unit-left-to-fetch-an-answer.md) | None. The fetch used to take a step of 1, and now takes no money. |
 | [Behind a reverse proxy, Node took a broken stream from the proxy for a whole one](bug-new-node-misses-a-break-in-a-stream.md) | One more copy and a checksum for each such answer to Node. |
@@ -378,6 +382,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A call that had paid could be told that it was short, beside an overtaken one](bug-new-overtaken-order-takes-anothers-credit.md) | An order whose voucher was overtaken now asks its hub one more question even when it has credit. |
 | [If two wallets pay from one account at once, a call can reach its limits and pay for no answer](bug-new-overtaken-vouchers-use-up-a-ceiling.md) | A call with no room under its ceiling takes one more request for each payment. |
 | [Commands passed over an owner's deposit in an abandoned move's account](bug-new-own-deposit-is-passed-over.md) | None. `accounts top-up` still leaves such an account out. |
+| [A payer that asked for padding got hidden reasoning nearly free](bug-new-padding-hides-reasoning.md) | At a server with neither running counts nor `reasoning_tokens`, which also puts several tokens in an event, a payer that leaves can be charged for unsent tokens. They are at most as many as the server writes in the time that it took to begin. |
 | [Paid prompts that the model server had not read were in no memory budget](bug-new-paid-prompts-unbounded.md) | While 256 MiB of large prompts are unread, another gets 503 and its payment is credit. |
 | [A typing mistake in gate.toml printed the database's password](bug-new-password-in-an-error.md) | An error names a wrong value's place, and no longer shows it. |
 | [One pause of the gateway lengthened all of a stream's later waits for money](bug-new-pause-lengthens-later-waits.md) | None. |
@@ -390,6 +395,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Parallel payments could keep each other at the wrong instance until they failed](bug-new-payments-in-step-at-a-balancer.md) | From its second repeat, a payment at the wrong instance pauses for a random time, whose limit grows by 10 ms each time. |
 | [Second payments that met the cap together lost their answers, and their first payments were kept](bug-new-payments-meet-the-cap-together.md) | The provider earns nothing for a call whose payment stayed pending, unless some text was released. |
 | [Pledged credit that a running call held was set aside twice](bug-new-pledge-set-aside-twice.md) | None. |
+| [A tool that ended its stream for polling could not be cancelled, and its free error was charged](bug-new-polled-tool-is-out-of-reach.md) | A polled tool in `free_errors` keeps its client's request open, and must speak within `upstream_timeout_s`. |
 | [After its deposit had run out, a payer that topped up could be refused for ten minutes](bug-new-pooled-funds-are-asked-for-again.md) | A due call whose funds were pooled can free some of a later due call's funds when it ends. |
 | [A wallet paid for a call whose answer a loss of power at the gateway had kept from it](bug-new-power-cut-before-the-answer.md) | After a loss of power, a dishonest payer can take back the price of an answer that left during the last sync. Each payment grows by 60 bytes, and by up to 1.7 KB at an origin where calls have failed. |
 | [The check of the promises reported three sound runs as broken](bug-new-promise-check-misreads-three-cases.md) | None. |
@@ -412,6 +418,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Redirects that credit paid for passed the ceiling on a call](bug-new-redirects-on-credit-pass-the-ceiling.md) | None. |
 | [A refund behind a reserved receipt was dropped](bug-new-refund-dropped-behind-a-reservation.md) | One more lookup for each round of refunds at a hub whose window has closed. |
 | [`status --key` showed a refunded account as still having its money](bug-new-refunded-account-shown-as-available.md) | For an account at a frozen hub, `status` no longer shows what is spent. `statement` does. |
+| [An API worked without bound for answers that were refused for want of room](bug-new-refusal-for-room-is-unbounded.md) | Such a refusal pledges a tenth of its price. |
 | [After 4,096 refused calls, a funded payer's parallel calls expired](bug-new-refused-calls-lock-a-payer-out.md) | After 2,048 refused calls within ten minutes, a signer's unused ids expire sooner than before. Wallets then take a new id, at no charge. |
 | [After a refused promotion and a power cut, the voters wait for a dead learner](bug-new-refused-promotion-blocks-a-restart.md) | none |
 | [A payment that was refused at one instance could be charged later by another that had it in flight](bug-new-refused-then-charged-by-another-instance.md) | A refusal that may pass takes one more round trip to the hub, and one void. A payment whose request has gone may now end uncharged where it became credit. Not measured. |
@@ -419,6 +426,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A redirect to another priced route was charged if its `Location` was relative, so one answer cost twice its price](bug-new-relative-redirect.md) | None. |
 | [After a reload, a charged call's retry got 404 or ran again](bug-new-reload-hides-an-answer.md) | A payment header on a free route now has its signature checked, and a retry there reads the store. |
 | [After a reload, a call that had accepted 250 was charged 9,000](bug-new-reload-overcharges.md) | None. |
+| [A restart ended the grace of all old prices if a model had been replaced](bug-new-removed-model-ends-all-grace.md) | None. |
 | [A process hangs while it makes a removed record again, if the machine has many abandoned ones](bug-new-removed-record-deadlocks.md) | none |
 | [If a member's backup takes a new name and then joins its old holder, a lost answer can get no credit](bug-new-renamed-backup-counts-twice.md) | Several instances need PostgreSQL, and none sells while it is down. |
 | [A restarted leader never repaired the damaged checkpoint that its only peer needed](bug-new-repair-after-a-restart.md) | None. |
@@ -444,7 +452,8 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A restored database sold work for credit that was already spent, and ran a used order again](bug-new-restored-credit-is-spent-again.md) | That of [the marks](marks.md). After a restore or a lost store, an order that is dated before the old store's latest is refused as expired, and a wallet sends it again. `books` refuses a database whose synchronous standby is away. |
 | [Credit from a restored backup bought no work while its payer's hub was down](bug-new-restored-credit-waits-for-its-hub.md) | None. Such a call waits 4 s for the hub first. |
 | [A database that was restored by the documented steps refunded twice, and served a used header](bug-new-restored-database-refunds-twice.md) | After `forget-store`, a sound database whose server has restarted needs `adopt-store`, or it counts as a backup. |
-| [After a gateway's restart, a tool's result could be fetched for nothing](bug-new-resumed-result-is-free.md) | A paid call's `id` at the server has about 150 characters. |
+| [After a gateway's restart, a tool's result could be fetched for nothing](bug-new-resumed-result-is-free.md) | A paid call's `id` at the server has about 170 characters. |
+| [A payer that retried a tool's call could then fetch its result unpaid](bug-new-retry-frees-a-resumed-result.md) | Each event of a resumed stream is held until it is whole, and a response waits for the store. The row of a call that was cut off uncharged is kept for a day. |
 | [After a lost reply, a wallet signed a whole `due` again, and could pass its ceiling with the answer paid for](bug-new-retry-signs-the-due-again.md) | One more request if the lost payment turns out not to have been made. |
 | [A change to the voids came with no new version, so an upgraded replica replayed its log differently](bug-new-rule-changed-without-a-version.md) | The folders' format becomes 10, the version between replicas 14, and the protocol's 5. |
 | [A running call's payment was turned away at the bound on undecided payments](bug-new-running-call-has-no-spare-place.md) | 256 of the 16,384 places that a hub keeps for accounts' first payments can go to calls under way. |
@@ -473,6 +482,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A silent connection to a sound database held calls for 15 s](bug-new-silent-connection-holds-a-call.md) | On a link that needs over a second for a statement or its rows, the statement may be sent twice. |
 | [While one hub was silent, every `accept` at the others took 4 s](bug-new-silent-hub-delays-every-accept.md) | A replica is asked for marks whenever its relay takes over 250 ms. A silent hub still costs each start 2.25 s. |
 | [One silent name server stopped roots, failovers and new connections](bug-new-silent-name-server.md) | While lookups are slow, a connection to a name waits 0.1 s, and may first go to the name's old address. |
+| [A paid tool that sent no progress could not be cancelled](bug-new-silent-tool-cannot-be-cancelled.md) | A stop within 5 s of a tool's start or last message is charged even if that tool hangs, as in 0.2.0. A tool that is silent for 30 s and ignores its stop can have its effect for a tenth of its price in pledges. |
 | [On a slow machine, the simulation took sound seeds for endless loops](bug-new-simulation-timed-in-real-time.md) | None. |
 | [A site could steer a wallet to any account of its key](bug-new-site-steers-a-wallet.md) | A wallet whose key does not own its account follows a move only if it is given the owner's public key. A refusal of a moved account is up to 1 KB longer. |
 | [A slow disk at the holder of a count made its members refuse payments as over the cap](bug-new-slow-holder.md) | A member notices a holder that has stalled after 20 s, and not 3. A payment beyond its allowance waits that long. |
