@@ -10,5 +10,6 @@ Hubs and validators must agree on a feed to the event, so none can be made up. K
 Such a mirror also cannot tell which keys release 0.2.0 replaced, or which requests were its moves'. To refuse those questions would keep every provider from claiming, and every payer from moving.
 
 `a_mirror_with_no_checkpoint_starts_from_a_node_that_prunes` bounds the harm: the book is whole, transactions work, and no feed is shown wrongly.
+`without_the_history_only_a_key_that_the_earlier_release_replaced_is_forgotten` bounds the theft: a key that was replaced since stays barred, and the provider's present key sells for its own payee. So only a gateway that still lists a key which 0.2.0 replaced is at risk.
 
-Test, expected to fail: `a_hubs_feed_outlasts_all_checkpoints_and_all_history`.
+Tests, expected to fail: `a_hubs_feed_outlasts_all_checkpoints_and_all_history` and `without_the_history_no_client_acts_for_the_thief_of_an_old_key`.

@@ -8,4 +8,6 @@ The ledger bars only keys that the new action replaces. A thief could register a
 
 The rule cannot bar those, since histories must replay as they ran and the Solana program has no record of them. But the feed has every key that a provider ever had. So the client asks whose a key was first, and neither registers it, nor makes it the hot key of any other provider, nor acts with it for one.
 
-Test: `a_hot_key_that_it_replaced_never_sells_for_its_thief`.
+Replicas and mirrors also reject such a transaction before they log or carry it, which changes no replay. [Two ways lead past that](bug-new-old-key-gets-past-the-ledgers-door.md).
+
+Tests: `a_hot_key_that_it_replaced_never_sells_for_its_thief` and `a_mirror_does_not_register_a_key_that_the_earlier_release_replaced`.

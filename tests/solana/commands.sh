@@ -111,6 +111,7 @@ for key in id.json payer.key; do
 done
 expect "the vault, by Solana's library" "$(kit vault id.json)" "$(tokens id.json vault)"
 
+refused "program is $METERLINE_PROGRAM" solana fund 1 --program "$mint"
 refused "is no wallet" solana cash-out 1 --key payee.key --to "$mint"
 refused "off-curve" solana cash-out 1 --key payee.key --to "02$(printf %062d 0)"
 refused "is no wallet" solana fund 1 --to "$mint"

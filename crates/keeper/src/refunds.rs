@@ -6,7 +6,7 @@
 //! A copy of the store from before a transfer would pay the same credit again. So each transfer names
 //! all that its signer has had back, and the ledger, which counts that too, refuses one that is behind.
 
-use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, pin::pin, time::Duration};
 
 use futures_util::{StreamExt, future::join_all, stream};
 use meterline_client::ledger::Error as LedgerError;
@@ -52,6 +52,8 @@ pub enum Obstacle {
     Forgotten(PublicKey),
     #[error("signer {0} has a payment or a refund under way: let a gateway finish that first")]
     Undecided(PublicKey),
+    #[error("the ledger has not decided transaction {0} within a minute")]
+    Slow(TransactionId),
     #[error("no validator of hub {0} has answered")]
     NoProofs(HubId),
     #[error(transparent)]
@@ -119,7 +121,15 @@ impl Keeper {
         });
         // No round waits for a transfer, so one that is stuck holds up only its own signer.
         let send = |(signer, transfer): (PublicKey, Transfer)| async move {
-            let sent = self.send_transfer(signer, &transfer).await;
+            let mut sending = pin!(self.send_transfer(signer, &transfer));
+            let sent = loop {
+                match timeout(WARNING_INTERVAL, &mut sending).await {
+                    Ok(sent) => break sent,
+                    Err(_) => {
+                        progress.lock().obstacle = Some(Obstacle::Slow(transfer.transaction.id()))
+                    }
+                }
+            };
             let mut progress = progress.lock();
             progress.sending.remove(&transfer.transaction.id());
             progress.obstacle = sent.err().or(progress.obstacle.take());
@@ -196,9 +206,13 @@ impl Keeper {
         let key = policy.key.public();
         let balance = self.client().ledger().balance(key).await?;
         let mut money = balance.saturating_sub(promised);
-        let amount_of = |refund: &OpenRefund| refund.next.map_or(Amount::ZERO, |it| it.1);
-        let lack = sum(page.iter().map(|it| amount_of(&it.1))).saturating_sub(balance);
-        page.retain(|(_, refund)| amount_of(refund) <= money);
+        let rents = self.read_rents(&page).await?;
+        let cost = |(account, amount): (AccountId, Amount)| {
+            amount.saturating_add(rents.get(&account).copied().unwrap_or_default())
+        };
+        let cost_of = |refund: &OpenRefund| refund.next.map_or(Amount::ZERO, cost);
+        let lack = sum(page.iter().map(|it| cost_of(&it.1))).saturating_sub(balance);
+        page.retain(|(_, refund)| cost_of(refund) <= money);
         let (secured, read_all) = self.read_secured(&page).await;
         let (mut transfers, mut dismissals) = (Vec::new(), Vec::new());
         for (signer, refund) in &page {
@@ -208,15 +222,24 @@ impl Keeper {
             let version = refund.row.version;
             match next_transfer(refund, &secured).filter(|(_, amount)| *amount > fee) {
                 None => dismissals.push(self.step(*signer, RefundStep::Dismiss { version })),
-                Some((_, amount)) if amount > money || must_wait => {}
+                Some(next) if cost(next) > money || must_wait => {}
                 Some((account, amount)) => {
-                    money -= amount;
+                    money -= cost((account, amount));
                     transfers.push((*signer, refund, account, amount));
                 }
             }
         }
         self.sign_transfers(policy, transfers).await.and(all(dismissals).await).and(read_all)?;
         if lack > Amount::ZERO { Err(Obstacle::Unfunded { key, lack }) } else { Ok(()) }
+    }
+
+    /// What the key must pay on Solana beside each next transfer.
+    async fn read_rents(&self, page: &Page) -> Result<BTreeMap<AccountId, Amount>> {
+        let accounts = Vec::from_iter(page.iter().filter_map(|it| Some(it.1.next?.0)));
+        let rents = accounts.into_iter().map(|account| async move {
+            Ok((account, self.client().ledger().repay_rent(self.provider().id(), account).await?))
+        });
+        join_all(rents).await.into_iter().collect()
     }
 
     /// Tells the store what its other copies have refunded, and returns whether `row` was behind that.

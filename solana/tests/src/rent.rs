@@ -1,8 +1,9 @@
 //! What a carrier can charge a sender for rent.
 
 use meterline_protocol::{ledger::*, *};
+use meterline_solana_layout::*;
 
-use crate::{ledger::*, world::*};
+use crate::{ledger::*, story::*, world::*};
 
 #[test]
 fn a_sender_pays_only_for_accounts_that_were_really_made() {
@@ -16,4 +17,44 @@ fn a_sender_pays_only_for_accounts_that_were_really_made() {
     ledger.act_for_rent(STRANGER, pay(RICH, 100 - fee.0), 0).unwrap();
     ledger.act_for_rent(RICH, pay(STRANGER, 100), 0).unwrap();
     ledger.act_for_rent(RICH, Action::RegisterProvider { payee: key(RICH) }, 0).unwrap();
+}
+
+fn pairs_lamports(ledger: &Ledger) -> Vec<u64> {
+    let pair = |index| ledger.vm.account(at(Seed::Pair(account(0, index), PROVIDER))).lamports;
+    (0..5).map(pair).collect()
+}
+
+#[test]
+fn a_reservation_locks_one_pairs_rent_once_and_only_within_a_frozen_hubs_window() {
+    let mut send = honestly;
+    let mut story = Story::new(USUAL, &mut send);
+    let reserve = |story: &mut Story, accounts, total| {
+        let outcome = story.ledger.act(PROVIDERS[0], story.reserve(accounts, total));
+        (outcome.is_ok(), pairs_lamports(&story.ledger))
+    };
+    story.before_the_roots();
+    assert_eq!(reserve(&mut story, 4, 31), (false, vec![0; 5]));
+    story.roots();
+    let (_, locked) = reserve(&mut story, 4, 31);
+    assert!(locked[..4].iter().all(|it| (1..=1_500_000).contains(it)), "{locked:?}");
+    assert_eq!(reserve(&mut story, 4, 32), (true, locked.clone()));
+    story.ledger.pass(16 * SLOTS);
+    assert_eq!(reserve(&mut story, 5, 33), (false, locked));
+
+    story.ledger.act(PAYER, story.settle()).unwrap();
+    let pair = story.ledger.vm.account(at(Seed::Pair(account(0, 0), PROVIDER)));
+    story.ledger.sweep(Rent::due_to(&pair.data, story.ledger.now()).unwrap());
+    assert_eq!(pairs_lamports(&story.ledger)[0], 0);
+}
+
+#[test]
+fn all_providers_ids_cost_over_2500_sol_that_never_come_back() {
+    let mut ledger = Ledger::new(setup());
+    ledger.fund(key(RICH), 1000);
+    ledger.act(RICH, Action::RegisterProvider { payee: key(RICH) }).unwrap();
+    let made = [Seed::Provider(PROVIDER), Seed::ProviderName(key(RICH))];
+    let made = made.map(|seed| ledger.vm.account(at(seed)));
+    assert!(made.iter().all(|it| Rent::due_to(&it.data, Height(u64::MAX)).is_none()));
+    let all = u64::from(MAX_PROVIDERS) * (made[0].lamports + made[1].lamports);
+    assert!(all > 2500 * 1_000_000_000, "{all}");
 }

@@ -231,6 +231,7 @@ impl Claim {
             ));
             rows.push(json!({ "hub": hub, "epoch": epoch, "earned": earned, "due": due }));
         }
+        let unknown = claim.missed.iter().map(|it| &it.1).find(|it| it.is_unknown()).cloned();
         let mut troubles: BTreeMap<HubId, Error> = claim.missed.into_iter().collect();
         troubles.extend(unsettled);
         for (hub, error) in &troubles {
@@ -249,6 +250,9 @@ impl Claim {
         }
         let json = json!({ "paid": claim.paid, "rows": rows, "missed": missed });
         let report = Report::new(lines.join("\n"), json);
+        if let Some(error) = unknown {
+            return Ok(report.stopped_by(&error.into()));
+        }
         Ok(match frozen {
             Err(error) => {
                 report.stopped_by(&error.context(Unfinished("a frozen hub may owe more")))

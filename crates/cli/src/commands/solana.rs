@@ -193,14 +193,16 @@ impl Deploy {
 }
 
 impl Program {
-    /// Fails unless the program holds the ledger of the network file.
+    /// Fails unless the network file's mirrors follow this program. Its own word is worth nothing, since
+    /// any program can copy a ledger's id.
     async fn head(&self, client: &Client, wallet: &Wallet) -> Result<Head> {
+        let ledger = client.ledger();
+        let program = ledger.program().await?.context("the network's ledger is not on Solana")?;
+        let (real, given) = (Address(program), self.program);
+        ensure!(real == given, "the network's program is {real}, and not {given}: check --program");
         let (_, head) = wallet.rpc.head(self.program, Confirmed).await?;
-        let (held, wanted) = (head.ledger, client.ledger().id());
-        ensure!(
-            held == wanted,
-            "the program holds ledger {held}, and not {wanted}: check --program"
-        );
+        let (held, wanted) = (head.ledger, ledger.id());
+        ensure!(held == wanted, "the program holds ledger {held}, and not {wanted}: check --rpc");
         Ok(head)
     }
 

@@ -5,7 +5,7 @@ use meterline_fixture::Parties;
 use meterline_host::keyfile;
 use meterline_protocol::{
     Amount, Attestation, HubId, ProviderId,
-    ledger::{ALL_FOR_A_MOVE, Action, Failure, Terms, provider_key_message},
+    ledger::{ALL_FOR_A_MOVE, Action, Failure, Rejection, Terms, provider_key_message},
 };
 
 use crate::shop::{Shop, account};
@@ -28,8 +28,8 @@ async fn a_hot_key_that_it_replaced_never_sells_for_its_thief() {
     keyfile::write(&shop.folder().join("old.key"), &old).unwrap();
     let (code, said) = shop.try_run("replace-key --provider 0 --new-key old.key").await;
     assert!(code == 1 && said.contains("has been replaced"), "{said}");
-    ledger.execute(&old, Action::RegisterProvider { payee: old.public() }).await.unwrap();
-    assert_eq!(Provider::resume(&client, old).await.err(), barred);
+    let registered = ledger.execute(&old, Action::RegisterProvider { payee: old.public() }).await;
+    assert_eq!(registered, Err(Rejection::ReplacedKey { provider }.into()));
     assert_eq!(Provider::resume(&client, new).await.unwrap().id(), provider);
 }
 

@@ -1,27 +1,21 @@
 //! Refunds whose transactions the ledger holds up, or forgets.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     time::Duration,
 };
 
 use async_trait::async_trait;
 use meterline_client::{
-    Client, Outcome, Provider,
+    Outcome, Provider,
     ledger::{Error, Ledger, Undecided},
 };
-use meterline_host::{Os, Tls, keyfile};
+use meterline_host::keyfile;
 use meterline_keeper::{Keeper, Location, Policy, refunds::RefundPolicy};
-use meterline_protocol::{
-    AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey, SecretKey,
-    feed::{Cursor, Page},
-    ledger::*,
-};
+use meterline_protocol::{Amount, ledger::*};
 
 use crate::{
+    faulty::Faults,
     selling::{open_attempt, sweep},
     shop::{Shop, until},
 };
@@ -31,15 +25,16 @@ const STUCK: u32 = 0;
 const PAID_AND_FORGOTTEN: u32 = 1;
 const LOST_AND_FORGOTTEN: u32 = 2;
 
-/// The real ledger, with one fault for each payer's refund.
-struct Faulty {
-    real: Arc<dyn Ledger>,
+/// One fault for each payer's refund.
+#[derive(Default)]
+struct Forgetful {
     is_stuck: AtomicBool,
     has_lost: AtomicBool,
 }
 
-impl Faulty {
-    async fn send_refund(&self, transaction: &Transaction) -> Result<Executed, Error> {
+#[async_trait]
+impl Faults for Forgetful {
+    async fn send(&self, real: &dyn Ledger, transaction: &Transaction) -> Result<Executed, Error> {
         let Action::Repay { repayment, .. } = &transaction.body.action else { panic!() };
         match repayment.account.index.0 {
             STUCK => {
@@ -47,88 +42,48 @@ impl Faulty {
                 std::future::pending().await
             }
             LOST_AND_FORGOTTEN if !self.has_lost.swap(true, Relaxed) => {}
-            _ => drop(self.real.send(transaction).await?),
+            _ => drop(real.send(transaction).await?),
         }
         let (transaction, why) = (transaction.clone(), Rejection::Forgotten.into());
         Err(Error::Undecided(Undecided { transaction, why }.into()))
     }
 }
 
-macro_rules! pass_on {
-    ($($name:ident($($argument:ident: $kind:ty),*) -> $found:ty;)*) => {
-        #[async_trait]
-        impl Ledger for Faulty {
-            fn id(&self) -> LedgerId {
-                self.real.id()
-            }
-
-            async fn send(&self, transaction: &Transaction) -> Result<Executed, Error> {
-                self.send_refund(transaction).await
-            }
-
-            $(async fn $name(&self, $($argument: $kind),*) -> Result<$found, Error> {
-                self.real.$name($($argument),*).await
-            })*
-        }
-    };
+async fn start() -> (Shop, RefundPolicy) {
+    let shop = Shop::start_with(|plan| {
+        plan.hubs[0].accounts.iter_mut().for_each(|it| it.deposit = Amount(CREDIT));
+    });
+    (shop.await, RefundPolicy { key: keyfile::generate(), idle: Duration::ZERO })
 }
 
-pass_on! {
-    reach(height: Height) -> Height;
-    submit(sender: &SecretKey, action: Action) -> Executed;
-    sign(sender: &SecretKey, action: Action) -> Transaction;
-    block(height: Height) -> Option<Block>;
-    feed(hub: HubId, from: Cursor) -> Option<Page>;
-    balance(key: PublicKey) -> Amount;
-    hub(hub: HubId) -> Option<HubInfo>;
-    hubs() -> Vec<HubInfo>;
-    hubs_from(from: HubId) -> Vec<HubInfo>;
-    paused_hubs() -> Vec<HubId>;
-    root(hub: HubId, epoch: Epoch) -> Option<PostedRoot>;
-    account(account: AccountId) -> Option<AccountInfo>;
-    accounts_of(owner: PublicKey) -> Vec<AccountInfo>;
-    record(account: AccountId) -> Option<AccountRecord>;
-    records_of(owner: PublicKey) -> Vec<AccountRecord>;
-    move_requests(account: AccountId) -> u64;
-    provider(provider: ProviderId) -> Option<ProviderInfo>;
-    provider_of(key: PublicKey) -> Option<ProviderInfo>;
-    first_provider_of(key: PublicKey) -> Option<ProviderId>;
-    freeze(hub: HubId) -> Option<Freeze>;
-    validator(key: PublicKey) -> Option<ValidatorInfo>;
-    recovered(hub: HubId, provider: ProviderId) -> Amount;
-    presented(account: AccountId, provider: ProviderId) -> Option<Amount>;
-    reserved(hub: HubId, provider: ProviderId) -> Vec<(AccountId, Amount)>;
-    repaid(provider: ProviderId, signer: PublicKey) -> Vec<Repaid>;
-    status() -> Status;
+async fn fund(shop: &Shop, policy: &RefundPolicy, amount: u64) {
+    let fund = Action::Transfer { to: policy.key.public(), amount: Amount(amount) };
+    shop.fleet.ledger().execute(&shop.key, fund).await.unwrap();
+}
+
+async fn open(shop: &Shop, provider: Provider) -> Keeper {
+    Keeper::open_to_sell(provider, &Location::File(shop.file()), Policy::default()).await.unwrap()
+}
+
+async fn leave_credit(shop: &Shop, keeper: &Keeper, payer: u32) {
+    let submission = open_attempt(shop, keeper, payer, CREDIT).await;
+    let Outcome::Paid(receipt) = keeper.provider().submit(submission).await else { panic!() };
+    sweep(shop, keeper, payer, Some((submission.voucher, receipt))).await;
 }
 
 #[tokio::test]
 async fn forgotten_refunds_are_paid_once_and_a_stuck_one_holds_up_no_other() {
-    let shop = Shop::start_with(|plan| {
-        plan.hubs[0].accounts.iter_mut().for_each(|it| it.deposit = Amount(CREDIT));
-    })
-    .await;
-    let (real, policy) =
-        (shop.fleet.ledger(), RefundPolicy { key: keyfile::generate(), idle: Duration::ZERO });
-    let fund = Action::Transfer { to: policy.key.public(), amount: Amount(5 * CREDIT) };
-    real.execute(&shop.key, fund).await.unwrap();
-    let ledger = Arc::new(Faulty { real, is_stuck: false.into(), has_lost: false.into() });
-    let client = Client::new(Arc::new(Tls::default()), Arc::new(Os), ledger.clone());
-    let provider = Provider::new(&client, ProviderId(0), shop.key.clone());
-    let keeper = Keeper::open_to_sell(provider, &Location::File(shop.file()), Policy::default())
-        .await
-        .unwrap();
+    let (shop, policy) = start().await;
+    fund(&shop, &policy, 5 * CREDIT).await;
+    let (provider, ledger) = shop.provider_through(Forgetful::default());
+    let keeper = open(&shop, provider).await;
     let signer = |payer: u32| shop.payers[payer as usize].public();
     let before = ledger.balance(signer(PAID_AND_FORGOTTEN)).await.unwrap();
 
     let payers = async {
         for payer in [STUCK, PAID_AND_FORGOTTEN, LOST_AND_FORGOTTEN] {
-            let submission = open_attempt(&shop, &keeper, payer, CREDIT).await;
-            let Outcome::Paid(receipt) = keeper.provider().submit(submission).await else {
-                panic!()
-            };
-            sweep(&shop, &keeper, payer, Some((submission.voucher, receipt))).await;
-            until("the stuck transfer", async || ledger.is_stuck.load(Relaxed)).await;
+            leave_credit(&shop, &keeper, payer).await;
+            until("the stuck transfer", async || ledger.faults.is_stuck.load(Relaxed)).await;
         }
         for signer in [PAID_AND_FORGOTTEN, LOST_AND_FORGOTTEN].map(signer) {
             until("the refund", async || {
@@ -145,6 +100,39 @@ async fn forgotten_refunds_are_paid_once_and_a_stuck_one_holds_up_no_other() {
     };
     tokio::select! {
         () = payers => {}
+        never = keeper.keep_refunding(&policy) => match never {},
+    }
+}
+
+/// It counts how often it was asked, which is once in each round of refunds.
+struct Rent(AtomicU32);
+
+impl Faults for Rent {
+    fn rent(&self) -> Amount {
+        self.0.fetch_add(1, Relaxed);
+        Amount(1)
+    }
+}
+
+#[tokio::test]
+async fn credit_stays_spendable_while_the_refund_key_lacks_only_the_rent() {
+    let (shop, policy) = start().await;
+    fund(&shop, &policy, CREDIT).await;
+    let (provider, ledger) = shop.provider_through(Rent(0.into()));
+    let keeper = open(&shop, provider).await;
+    let signer = shop.payers[0].public();
+    let credit = async || keeper.store().accounts().await.unwrap().signers[&signer].balance.unspent;
+    let payer = async {
+        leave_credit(&shop, &keeper, 0).await;
+        let is_debited = async || credit().await == Amount::ZERO;
+        until("eight rounds", async || ledger.faults.0.load(Relaxed) > 8 || is_debited().await)
+            .await;
+        assert_eq!(credit().await, Amount(CREDIT));
+        fund(&shop, &policy, 1).await;
+        until("the refund", is_debited).await;
+    };
+    tokio::select! {
+        () = payer => {}
         never = keeper.keep_refunding(&policy) => match never {},
     }
 }

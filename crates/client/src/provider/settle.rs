@@ -19,7 +19,8 @@ pub struct Claim {
     pub paid: Amount,
     /// The hubs at which something was due.
     pub rows: Vec<Earnings>,
-    /// The hubs that could not be claimed from. Whatever they owe stays due.
+    /// The hubs that could not be claimed from. Whatever they owe stays due, unless the error
+    /// [is an unknown outcome](Error::is_unknown).
     pub missed: Vec<(HubId, Error)>,
 }
 
@@ -83,8 +84,14 @@ impl Provider {
                 self.paid_off.lock().insert(hub.id);
             }
         }
+        let mut failures = Vec::new();
         for rows in transactions(rows, 0) {
-            fees -= self.send_claim(rows, fees, &mut claim).await?;
+            fees -= self.send_claim(rows, fees, &mut claim, &mut failures).await?;
+        }
+        // An error would hide what the other transactions have paid.
+        match failures.iter().max_by_key(|(_, error)| error.is_unknown()) {
+            Some((_, error)) if claim.paid == Amount::ZERO => return Err(error.clone()),
+            _ => claim.missed.extend(failures),
         }
         Ok(claim)
     }
@@ -95,23 +102,31 @@ impl Provider {
         anyone_earned && hub.pool > Amount::ZERO && !self.paid_off.lock().contains(&hub.id)
     }
 
-    /// Sends one claim, and adds its outcome to `claim`. Returns how many of the `fees` it took.
+    /// Sends one claim, and adds its outcome to `claim`, or for a transaction that failed to `failures`.
+    /// Returns how many of the `fees` it took.
     async fn send_claim(
         &self,
         rows: Vec<ClaimRow>,
         fees: usize,
         claim: &mut Claim,
+        failures: &mut Vec<(HubId, Error)>,
     ) -> Result<usize, Error> {
         let hubs = Vec::from_iter(rows.iter().map(|row| row.hub));
         let parts = self.execute_all(vec![Action::Claim { provider: self.id, rows }], fees).await;
         let count = parts.len();
-        for (first, effect) in parts {
-            let Effect::Claimed { paid, bad_rows, .. } = effect? else {
-                return Err(ledger::Error::Nonsense.into());
+        for (rows, effect) in parts {
+            let hubs = &hubs[rows.start..rows.end.min(hubs.len())];
+            let (paid, bad_rows) = match effect {
+                Ok(Effect::Claimed { paid, bad_rows, .. }) => (paid, bad_rows),
+                Ok(_) => return Err(ledger::Error::Nonsense.into()),
+                Err(error) => {
+                    failures.extend(hubs.iter().map(|hub| (*hub, error.clone().into())));
+                    continue;
+                }
             };
             claim.paid += paid;
             for (place, row) in bad_rows {
-                let hub = *hubs.get(first + usize::from(place)).ok_or(ledger::Error::Nonsense)?;
+                let hub = *hubs.get(usize::from(place)).ok_or(ledger::Error::Nonsense)?;
                 claim.missed.push((hub, Error::Ledger(Failure::Row { row }.into())));
             }
         }

@@ -3,7 +3,10 @@
 //! A real chain takes far less in one transaction than the mock, and how much depends on more than
 //! the bytes. So the ledger is the judge: `TooLarge` comes at once, costs no fee, and is final.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{
+    ops::Range,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use futures_util::future::{BoxFuture, join_all};
 use meterline_protocol::ledger::{Action, Effect, Rejection};
@@ -11,8 +14,8 @@ use meterline_protocol::ledger::{Action, Effect, Rejection};
 use super::Provider;
 use crate::ledger::Error;
 
-/// The place of a transaction's first row in its action, and what the transaction did.
-type Part = (usize, Result<Effect, Error>);
+/// The places of a transaction's rows in its action, and what it did. The last part's have no end.
+type Part = (Range<usize>, Result<Effect, Error>);
 type Execute<'a> = dyn Fn(Action) -> BoxFuture<'a, Result<Effect, Error>> + Sync + 'a;
 
 impl Provider {
@@ -27,7 +30,8 @@ impl Provider {
 async fn execute_all(execute: &Execute<'_>, mut actions: Vec<Action>, most: usize) -> Vec<Part> {
     actions.truncate(most);
     let spare = AtomicUsize::new(most - actions.len());
-    let sent = actions.into_iter().map(|action| execute_from(execute, &spare, 0, action));
+    let sent =
+        actions.into_iter().map(|action| execute_from(execute, &spare, 0..usize::MAX, action));
     let mut parts = join_all(sent).await.concat();
     // An unknown outcome goes first, so that no other transaction's failure hides it.
     parts.sort_by_key(|(_, effect)| !matches!(effect, Err(Error::Undecided(_))));
@@ -38,18 +42,19 @@ async fn execute_all(execute: &Execute<'_>, mut actions: Vec<Action>, most: usiz
 fn execute_from<'a>(
     execute: &'a Execute<'_>,
     spare: &'a AtomicUsize,
-    first: usize,
+    rows: Range<usize>,
     action: Action,
 ) -> BoxFuture<'a, Vec<Part>> {
     Box::pin(async move {
         let effect = execute(action.clone()).await;
         let is_too_large = effect == Err(Rejection::TooLarge.into());
         let Some((middle, [front, back])) = is_too_large.then(|| halves(action)).flatten() else {
-            return vec![(first, effect)];
+            return vec![(rows, effect)];
         };
-        let mut sent = vec![execute_from(execute, spare, first, front)];
+        let middle = rows.start + middle;
+        let mut sent = vec![execute_from(execute, spare, rows.start..middle, front)];
         if spare.fetch_update(Relaxed, Relaxed, |spare| spare.checked_sub(1)).is_ok() {
-            sent.push(execute_from(execute, spare, first + middle, back));
+            sent.push(execute_from(execute, spare, middle..rows.end, back));
         }
         join_all(sent).await.concat()
     })
@@ -91,9 +96,9 @@ mod tests {
         };
         let row = |hub| ClaimRow { hub: HubId(hub), epoch: Epoch(1), proof: Proof::default() };
         let action = Action::Claim { provider: ProviderId(0), rows: (0..40).map(row).collect() };
-        let hubs = |(first, effect): Part| {
+        let hubs = |(rows, effect): Part| {
             let Effect::CashedOut { amount } = effect? else { unreachable!() };
-            assert_eq!(amount.0.trailing_zeros() as usize, first);
+            assert_eq!(amount.0.trailing_zeros() as usize, rows.start);
             Ok(Vec::from_iter((0..40).filter(|hub| amount.0 >> hub & 1 == 1)))
         };
         let parts = execute_all(&execute, vec![action], most).now_or_never().unwrap();

@@ -14,7 +14,7 @@ use std::{
 use futures_util::{FutureExt, StreamExt, stream};
 use meterline_ledger::server::{Backend, Copies, Decision, Standing, Verdict, View};
 use meterline_protocol::{
-    Height, PublicKey, SecretKey,
+    Amount, Height, PublicKey, SecretKey,
     ledger::{
         Rejection, Transaction, TransactionId,
         wire::{Finding, Query},
@@ -156,7 +156,14 @@ impl Backend for Carrier {
 
     fn find(&self, _: &View, query: Query) -> Option<(Height, Finding)> {
         let newest = self.0.newest.borrow().clone();
-        newest.find(query)
+        let finding = match query {
+            Query::Program => Finding::Program(Some(self.0.program.0)),
+            Query::RepayRent { .. } if self.0.budget.lock().has_room(Instant::now()) => {
+                Finding::Rent(Amount::ZERO)
+            }
+            _ => return newest.find(query),
+        };
+        Some((newest.chain.height(), finding))
     }
 
     /// The transaction is carried for as long as its connection waits for the decision.
@@ -263,9 +270,16 @@ impl Shared {
     /// Returns only when it gives up.
     async fn keep_sending(&self, transaction: &Transaction, is_for_rent: bool) {
         let (mut attempt, mut pause, mut since) = (0, RESEND, Instant::now());
+        let mut confirmed: Option<Instant> = None;
         loop {
-            match self.send(self.freshness.node(attempt), transaction, is_for_rent, since).await {
-                Ok(true) => since = Instant::now(),
+            let rpc = self.freshness.node(attempt);
+            // A block that is not final by then is on a dead fork, or is the node's invention.
+            let trusts_marks = confirmed.is_none_or(|at| at.elapsed() < PATIENCE);
+            match self.send(rpc, transaction, is_for_rent, since, trusts_marks).await {
+                Ok(true) => {
+                    since = Instant::now();
+                    confirmed.get_or_insert(since);
+                }
                 sent if since.elapsed() > PATIENCE => {
                     let why = sent.map_or_else(|it| it.to_string(), |_| "it does not land".into());
                     return tracing::warn!(id = %transaction.id(), why, "cannot carry a transaction");
@@ -280,18 +294,19 @@ impl Shared {
         }
     }
 
-    /// Sends a transaction that has waited from `since`, unless it is in a confirmed block. Says
-    /// whether it is.
+    /// Sends a transaction that has waited from `since`, unless we trust the node's word that it is
+    /// in a confirmed block. Says whether that is so.
     async fn send(
         &self,
         rpc: &dyn Rpc,
         transaction: &Transaction,
         is_for_rent: bool,
         since: Instant,
+        trusts_marks: bool,
     ) -> solana::Result<bool> {
         let _turn = self.sends.acquire().await;
         let (sender, id) = (transaction.body.sender, transaction.id());
-        if self.carrier_of(rpc, id).await?.is_some() {
+        if trusts_marks && self.carrier_of(rpc, id).await?.is_some() {
             return Ok(true);
         }
         let (fetched, blockhash) = self.blockhash(rpc).await?;

@@ -4,7 +4,7 @@ use std::{convert::Infallible, time::Duration};
 
 use meterline_ledger::server::View;
 use meterline_protocol::{
-    SecretKey,
+    Amount, SecretKey,
     ledger::{Action, Body},
 };
 use meterline_settlement::{Book, Operation};
@@ -49,9 +49,22 @@ impl Budget {
 
     /// Whether there was room for one more.
     pub fn take(&mut self, now: Instant) -> bool {
-        let whole_at = HOUR.checked_div(self.per_hour).map(|each| self.whole_at.max(now) + each);
-        whole_at.filter(|at| *at <= now + HOUR).map(|at| self.whole_at = at).is_some()
+        self.whole_after_one_more(now).map(|at| self.whole_at = at).is_some()
     }
+
+    pub fn has_room(&self, now: Instant) -> bool {
+        self.whole_after_one_more(now).is_some()
+    }
+
+    fn whole_after_one_more(&self, now: Instant) -> Option<Instant> {
+        let whole_at = HOUR.checked_div(self.per_hour).map(|each| self.whole_at.max(now) + each);
+        whole_at.filter(|at| *at <= now + HOUR)
+    }
+}
+
+/// What a sender pays for so many new accounts, beyond the [`Budget`].
+pub fn rent_of(book: &Book, accounts: u8) -> Amount {
+    Amount(book.terms().registration_fee.0.saturating_mul(accounts.into()))
 }
 
 /// Whether the transaction would leave its sender enough to pay for its new accounts.
@@ -60,8 +73,7 @@ pub fn can_pay_rent(book: &Book, body: &Body) -> bool {
         (book.unpaid_accounts(&body.action), body.sender, book.clone());
     let is_charged = after.charge_fee(sender).is_ok();
     let _ = after.execute(sender, &Operation::of(body.ledger, body.action.clone()));
-    let rent = book.terms().registration_fee.0.saturating_mul(accounts.into());
-    accounts > 0 && is_charged && after.balance(&sender).0 >= rent
+    accounts > 0 && is_charged && after.balance(&sender) >= rent_of(book, accounts)
 }
 
 /// Closes the wallet's expired marks and finished pairs, which returns their rent.

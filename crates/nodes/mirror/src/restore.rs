@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use imbl::OrdSet;
 use meterline_ledger::server::Copies;
 use meterline_protocol::{
-    Amount, Epoch, Height, HubId, ProviderId, PublicKey,
+    AccountId, Amount, Epoch, Height, HubId, ProviderId, PublicKey,
     ledger::{
         AccountInfo, Action, ValidatorInfo,
         wire::{Finding, Query},
@@ -25,6 +25,7 @@ use meterline_solana_layout::{
 
 use crate::{
     quorum::agreed,
+    rent::rent_of,
     replay::{Finished, constants},
     solana::Rpc,
 };
@@ -85,6 +86,9 @@ impl Finished {
     pub fn find(mut self, query: Query) -> Option<(Height, Finding)> {
         let seed = match query {
             Query::Feed { from, .. } if from.height < self.restored.since => return None,
+            Query::RepayRent { provider, account } => {
+                return Some((self.chain.height(), Finding::Rent(self.rent(provider, account))));
+            }
             Query::Balance(key) => Some(Seed::Balance(key)),
             Query::Presented { account, provider } => Some(Seed::Pair(account, provider)),
             Query::Repaid { provider, signer } => Some(Seed::Repaid(provider, signer)),
@@ -102,6 +106,13 @@ impl Finished {
             (!may_be_swept).then_some(finding)
         })?;
         Some((self.chain.height(), finding))
+    }
+
+    fn rent(mut self, provider: ProviderId, account: AccountId) -> Amount {
+        let found = self.chain.read(|chain| chain.book().account(account));
+        let seeds = found.map(|it| [Seed::Balance(it.owner), Seed::Repaid(provider, it.signer)]);
+        self.restored.name(&mut self.chain, seeds.into_iter().flatten());
+        self.chain.read(|it| rent_of(it.book(), it.book().accounts_to_repay(provider, account)))
     }
 
     /// Whether it is a whole block. A restore begins in the middle of one.

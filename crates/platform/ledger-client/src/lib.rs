@@ -158,6 +158,10 @@ pub trait Ledger: Send + Sync {
     async fn provider_of(&self, key: PublicKey) -> Result<Option<ProviderInfo>, Error>;
     /// The first provider whose hot key this was.
     async fn first_provider_of(&self, key: PublicKey) -> Result<Option<ProviderId>, Error>;
+    /// The address of the Solana program that holds this ledger, if one does.
+    async fn program(&self) -> Result<Option<[u8; 32]>, Error>;
+    /// What the sender of a `Repay` to this account would now pay for new accounts on Solana.
+    async fn repay_rent(&self, provider: ProviderId, account: AccountId) -> Result<Amount, Error>;
     /// `None` while the hub is not frozen.
     async fn freeze(&self, hub: HubId) -> Result<Option<Freeze>, Error>;
     async fn validator(&self, key: PublicKey) -> Result<Option<ValidatorInfo>, Error>;

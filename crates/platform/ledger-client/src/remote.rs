@@ -392,6 +392,14 @@ impl Ledger for Remote {
         Ok(find!(self, Query::FirstProviderOf(key), FirstProvider))
     }
 
+    async fn program(&self) -> Result<Option<[u8; 32]>, Error> {
+        Ok(find!(self, Query::Program, Program))
+    }
+
+    async fn repay_rent(&self, provider: ProviderId, account: AccountId) -> Result<Amount, Error> {
+        Ok(find!(self, Query::RepayRent { provider, account }, Rent))
+    }
+
     async fn status(&self) -> Result<Status, Error> {
         match self.line.call(|id| Request::Status { id }).await? {
             Reply::Status { status, .. } => Ok(status),

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, io};
 use meterline_protocol::{
     Amount, Hash, Height, PublicKey,
     ledger::{
-        BadGenesis, Entry, Genesis, Header, Outcome, Queued, Rejection, TransactionId,
+        Action, BadGenesis, Entry, Genesis, Header, Outcome, Queued, Rejection, TransactionId,
         wire::{Admitted, Finding, MAX_ENTRIES, MAX_LISTED_HUBS, Query},
     },
 };
@@ -55,7 +55,23 @@ impl Chain {
     pub fn screen(&self, envelope: &Envelope) -> Option<Result<Admitted, Rejection>> {
         match self.repeat(&envelope.summary) {
             Some(admitted) => Some(Ok(admitted)),
-            None => self.place(&envelope.summary).err().map(Err),
+            None => self.place(&envelope.summary).and(self.check_hot_key(envelope)).err().map(Err),
+        }
+    }
+
+    /// Turns away a hot key that a `SwapProviderKey` has replaced at another provider. No rule can, since
+    /// logs and chains hold such registrations, and must replay as they ran.
+    fn check_hot_key(&self, envelope: &Envelope) -> Result<(), Rejection> {
+        let (key, taker) = match *envelope.action() {
+            Action::RegisterProvider { .. } => (envelope.sender(), None),
+            Action::ReplaceProviderKey { provider, new_key }
+            | Action::SwapProviderKey { provider, new_key } => (new_key.key, Some(provider)),
+            _ => return Ok(()),
+        };
+        let first = self.book.first_provider_of(&key).filter(|first| Some(*first) != taker);
+        match (first, self.book.check_unused(&key, taker)) {
+            (Some(provider), Ok(())) => Err(Rejection::ReplacedKey { provider }),
+            _ => Ok(()),
         }
     }
 
@@ -183,6 +199,9 @@ impl Chain {
             Query::Repaid { provider, signer } => Finding::Repaid(book.repaid(provider, signer)),
             Query::MoveRequests(account) => Finding::MoveRequests(book.move_requests(account)),
             Query::FirstProviderOf(key) => Finding::FirstProvider(book.first_provider_of(&key)),
+            // A mirror answers these two itself.
+            Query::Program => Finding::Program(None),
+            Query::RepayRent { .. } => Finding::Rent(Amount::ZERO),
             Query::Provider(provider) => Finding::Provider(book.provider(provider)),
             Query::ProviderOf(key) => Finding::Provider(book.provider_of(&key)),
             Query::Validator(key) => Finding::Validator(book.validator(&key)),

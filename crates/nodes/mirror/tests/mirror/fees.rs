@@ -2,7 +2,7 @@
 
 use futures_util::future::join_all;
 use meterline_ledger_client::Ledger;
-use meterline_protocol::{Amount, HubId, ledger::Action};
+use meterline_protocol::{Amount, HubId, ProviderId, ledger::Action};
 use tokio::join;
 
 use crate::{
@@ -114,4 +114,16 @@ async fn strangers_do_not_hold_up_a_new_validator() {
     join_all((0..FREE_ACCOUNTS as u8).map(|n| ledger.execute(&stranger, pay(20 + n, 1)))).await;
     let register = Action::RegisterValidator { address: "v:1".into(), proof_address: "v:2".into() };
     assert!(within(60, ledger.execute(&key(2), register)).await.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_says_what_rent_a_refund_would_cost() {
+    let world = history().await;
+    let (_mirror, ledger, stranger) = (world.start(0, &[world.node()]), world.client(&[0]), key(1));
+    let rent = async || ledger.repay_rent(ProviderId(0), "0/0".parse().unwrap()).await.unwrap().0;
+    assert_eq!(rent().await, 0);
+    join_all((0..FREE_ACCOUNTS as u8).map(|n| ledger.execute(&stranger, pay(20 + n, 1)))).await;
+    assert_eq!(rent().await, 100_000);
+    ledger.execute(&key(1), pay(2, world.balance(&key(1)) - FEE)).await.unwrap();
+    assert_eq!(rent().await, 200_000, "the owner's balance needs an account too");
 }

@@ -315,3 +315,39 @@ async fn only_a_private_network_on_this_machine_is_used() {
     let sent = rpc.send(&[0]).await;
     assert!(matches!(sent, Err(client::Error::NotLocal(why)) if why.contains("mainnet")));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_confirmation_that_never_becomes_final_is_not_waited_for() {
+    let world = funded().await;
+    let node = Node::new(&world.solana, 0, Faults { confirms_all: true, ..Faults::default() });
+    let _mirror = world.start(0, &[node]);
+    within(70, world.client(&[0]).execute(&key(1), pay(2, 1))).await.unwrap().unwrap();
+    pass(100).await;
+    assert_eq!(world.balance(&key(2)), FUNDS + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_names_its_program() {
+    let world = funded().await;
+    let _mirror = world.start(0, &[world.node()]);
+    assert_eq!(world.client(&[0]).program().await, Ok(Some(solana::PROGRAM.0)));
+}
+
+#[test]
+fn a_node_at_localhost_is_reached_without_a_new_thread() {
+    // No thread of this runtime's own can be started.
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .thread_stack_size(1 << 60)
+        .build();
+    runtime.unwrap().block_on(async {
+        let server = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://localhost:{}", server.local_addr().unwrap().port());
+        let node = Http::local(&url).unwrap();
+        tokio::select! {
+            biased;
+            accepted = server.accept() => drop(accepted.unwrap()),
+            answer = node.genesis() => panic!("it never connected: {answer:?}"),
+        }
+    });
+}

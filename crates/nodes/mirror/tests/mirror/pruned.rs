@@ -1,10 +1,11 @@
 //! A mirror whose nodes have the program's accounts, and not its history.
 
+use meterline_client::Provider;
 use meterline_ledger_client::{Error, Ledger};
 use meterline_protocol::{
-    AccountId, Amount, Height, HubId,
+    AccountId, Amount, Attestation, Height, HubId, ProviderId,
     feed::{Cursor, Event},
-    ledger::Action,
+    ledger::{Action, Failure, provider_key_message},
 };
 
 use crate::{
@@ -91,4 +92,30 @@ async fn a_hubs_feed_outlasts_all_checkpoints_and_all_history() {
     let world = history().await;
     let (_mirror, first) = (start_pruned(&world), Cursor { height: Height(0), offset: 0 });
     assert!(within(60, world.client(&[0]).feed(HubId(0), first)).await.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_the_history_only_a_key_that_the_earlier_release_replaced_is_forgotten() {
+    let (world, provider) = (history().await, ProviderId(0));
+    let (whole, ledger) = (world.start(1, &[world.node()]), world.client(&[1]));
+    let new_key = Attestation::sign(&key(6), &provider_key_message(ledger.id(), provider));
+    world.fund(&key(4), FUNDS);
+    ledger.execute(&key(1), Action::ReplaceProviderKey { provider, new_key }).await.unwrap();
+    whole.kill().await;
+    pass(5).await;
+    let (_mirror, client) = (start_pruned(&world), world.full_client(0));
+    let register = Action::RegisterProvider { payee: key(4).public() };
+    let registered = client.ledger().execute(&key(4), register).await;
+    assert_eq!(registered, Err(Failure::ReplacedKey { provider }.into()));
+    // Whoever has dropped the old key from its settings is paid as before.
+    let info = Provider::resume(&client, key(6)).await.unwrap().info().await.unwrap();
+    assert_eq!((info.id, info.payee), (provider, key(1).public()));
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug: journal/bug-new-feeds-are-lost-with-the-history.md"]
+async fn without_the_history_no_client_acts_for_the_thief_of_an_old_key() {
+    let world = history().await;
+    let _mirror = start_pruned(&world);
+    assert!(Provider::resume(&world.full_client(0), key(2)).await.is_err());
 }

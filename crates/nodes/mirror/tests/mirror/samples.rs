@@ -2,11 +2,12 @@
 
 use std::{fs, path::Path};
 
+use meterline_client::{Error, Provider};
 use meterline_ledger_client::Ledger;
 use meterline_mirror::solana::{Call, address_of, wire};
 use meterline_protocol::{
     AccountId, Amount, Attestation, Height, HubId, ProviderId, encode,
-    ledger::{Action, Admission, Transaction, provider_key_message},
+    ledger::{Action, Admission, Failure, Transaction, provider_key_message},
 };
 
 use crate::{
@@ -19,6 +20,14 @@ const ADMIN: u8 = 100;
 const OWNER: u8 = 1;
 const OLD_HOT_KEY: u8 = 2;
 const VALIDATOR: u8 = 3;
+
+fn carry_own(world: &World, sender: u8, action: Action) {
+    let (sender, state) = (key(sender), world.solana.state_at(u64::MAX));
+    let signed = Transaction::sign(&sender, state.head.ledger, Height(100), 0, action);
+    let call = Call::execute(PROGRAM, address_of(&sender), state.chain.book(), &signed);
+    let blockhash = encode(&[world.solana.finalized(); 4]).try_into().unwrap();
+    world.solana.land(&wire::sign(&[call], &[&sender], blockhash).bytes);
+}
 
 /// Never change this: the sample holds its outcomes.
 pub async fn history() -> World {
@@ -54,11 +63,7 @@ pub async fn history() -> World {
         (OWNER, Action::RequestWithdrawal { account, amount }),
         (OWNER, Action::Redeposit { from: account, since, until, hub: HubId(1), amount }),
     ] {
-        let (sender, state) = (key(sender), world.solana.state_at(u64::MAX));
-        let signed = Transaction::sign(&sender, ledger, Height(100), 0, action);
-        let call = Call::execute(PROGRAM, address_of(&sender), state.chain.book(), &signed);
-        let blockhash = encode(&[world.solana.finalized(); 4]).try_into().unwrap();
-        world.solana.land(&wire::sign(&[call], &[&sender], blockhash).bytes);
+        carry_own(&world, sender, action);
     }
     pass(10).await;
     world
@@ -81,4 +86,41 @@ async fn a_mirror_goes_on_from_the_folder_or_the_history_of_an_earlier_release()
         let again = ledger.provider_of(key(OLD_HOT_KEY).public()).await.unwrap();
         assert_eq!(again.unwrap().id, ProviderId(1));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_client_acts_with_a_replaced_key_that_was_registered_before_the_upgrade() {
+    let world = history().await;
+    let _mirror = world.start(0, &[world.node()]);
+    let resumed = Provider::resume(&world.full_client(0), key(OLD_HOT_KEY)).await;
+    let barred = Failure::ReplacedKey { provider: ProviderId(0) };
+    assert_eq!(resumed.err(), Some(Error::Ledger(barred.into())));
+}
+
+/// Release 0.2.0 has replaced key 4 too, and its thief tries to register it.
+async fn thief_registers(carries_its_own: bool) -> bool {
+    let (world, provider) = (history().await, ProviderId(0));
+    let (_mirror, ledger) = (world.start(0, &[world.node()]), world.client(&[0]));
+    let new_key = Attestation::sign(&key(6), &provider_key_message(ledger.id(), provider));
+    world.fund(&key(4), 1_000_000);
+    ledger.execute(&key(OWNER), Action::SwapProviderKey { provider, new_key }).await.unwrap();
+    let register = Action::RegisterProvider { payee: key(4).public() };
+    match carries_its_own {
+        true => carry_own(&world, 4, register),
+        false => drop(ledger.execute(&key(4), register).await),
+    }
+    pass(20).await;
+    assert!(Provider::resume(&world.full_client(0), key(4)).await.is_err());
+    ledger.provider_of(key(4).public()).await.unwrap().is_some()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_does_not_register_a_key_that_the_earlier_release_replaced() {
+    assert!(!thief_registers(false).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug: journal/bug-new-old-key-gets-past-the-ledgers-door.md"]
+async fn the_program_does_not_register_a_key_that_the_earlier_release_replaced() {
+    assert!(!thief_registers(true).await);
 }

@@ -137,6 +137,8 @@ pub struct Faults {
     /// It shows its newest slot where the finalized one is asked for, except by `finalized_slot`.
     pub ignores_finality: bool,
     pub drops_sends: bool,
+    /// It shows every transaction as confirmed, as it could on a fork that is never final.
+    pub confirms_all: bool,
     /// It drops what offers a lower priority fee.
     pub least_bid: u64,
     /// This key carries each transaction itself, between its simulation and its landing.
@@ -239,8 +241,10 @@ impl Rpc for Node {
         let State { head, marks, .. } = self.solana.state_at(slot);
         let head = (address == Seed::Head.address(&PROGRAM)).then(|| account(Table::Head, &head));
         let mark = marks.iter().find(|it| it.0 == address).map(|it| account(Table::Rent, &it.1));
-        let slot = self.faults.lock().claimed_slot.unwrap_or(slot);
-        self.answer((slot, head.or(mark))).await
+        let Faults { claimed_slot, confirms_all, .. } = *self.faults.lock();
+        let invented = account(Table::Rent, &Rent { payer: PROGRAM, until: Default::default() });
+        let mark = mark.or(confirms_all.then_some(invented));
+        self.answer((claimed_slot.unwrap_or(slot), head.or(mark))).await
     }
 
     async fn history(

@@ -2,6 +2,7 @@
 
 use std::{convert::Infallible, path::PathBuf, sync::Arc, time::Duration};
 
+use meterline_client::Client;
 use meterline_host::{Folder, Host, Probe, System};
 use meterline_ledger_client::{Network, Remote, status_of};
 use meterline_mirror::{
@@ -115,6 +116,10 @@ impl World {
     pub fn client(&self, mirrors: &[u8]) -> Remote {
         let (net, system) = (self.machine.clone(), self.machine.clone());
         Remote::with_patience(net, system, &self.network(mirrors), Duration::MAX)
+    }
+
+    pub fn full_client(&self, mirror: u8) -> Client {
+        Client::new(self.machine.clone(), self.machine.clone(), Arc::new(self.client(&[mirror])))
     }
 
     /// As a command connects.

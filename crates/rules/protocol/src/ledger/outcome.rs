@@ -276,6 +276,8 @@ pub enum Rejection {
     Forgotten,
     #[error("the queue for this kind of transaction is full: send it again after the next block")]
     QueueFull,
+    #[error("that key has been replaced as the hot key of provider {provider}: generate another")]
+    ReplacedKey { provider: ProviderId },
 }
 
 impl Rejection {
@@ -292,7 +294,8 @@ impl Rejection {
             Self::CannotPayFee { .. }
             | Self::TooEarly { .. }
             | Self::Forgotten
-            | Self::QueueFull => false,
+            | Self::QueueFull
+            | Self::ReplacedKey { .. } => false,
         }
     }
 }

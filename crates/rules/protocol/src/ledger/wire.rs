@@ -191,6 +191,13 @@ pub enum Query {
     MoveRequests(AccountId),
     /// The first provider whose hot key this was.
     FirstProviderOf(PublicKey),
+    /// The address of the Solana program that holds this ledger.
+    Program,
+    /// What the sender of a `Repay` to this account would now pay for new accounts on Solana.
+    RepayRent {
+        provider: ProviderId,
+        account: AccountId,
+    },
 }
 
 /// `None` means that the ledger has no such thing.
@@ -218,4 +225,6 @@ pub enum Finding {
     Repaid(Vec<Repaid>),
     MoveRequests(u64),
     FirstProvider(Option<ProviderId>),
+    Program(Option<[u8; 32]>),
+    Rent(Amount),
 }

@@ -95,7 +95,7 @@ impl Book {
     }
 
     /// Fails if `key` is some provider's hot key, or was replaced at another than `taker`.
-    pub(super) fn check_unused(
+    pub(crate) fn check_unused(
         &self,
         key: &PublicKey,
         taker: Option<ProviderId>,

@@ -5,7 +5,7 @@
 use core::mem;
 
 use meterline_protocol::{
-    Amount, Height, PublicKey,
+    AccountId, Amount, Height, ProviderId, PublicKey,
     ledger::{Action, Effect, Failure, Outcome, Rejection},
 };
 
@@ -50,16 +50,22 @@ impl Book {
     /// Nothing that has a deadline makes any.
     #[inline(never)]
     pub fn unpaid_accounts(&self, action: &Action) -> u8 {
-        let of_balance = |key| u8::from(self.balance(&key) == Amount::ZERO);
         match action {
-            Action::Transfer { to, .. } => of_balance(*to),
+            Action::Transfer { to, .. } => u8::from(self.balance(to) == Amount::ZERO),
             Action::ReplaceProviderKey { .. } | Action::SwapProviderKey { .. } => 1,
-            Action::Repay { repayment, .. } => self.account(repayment.account).map_or(0, |it| {
-                let is_first = !self.repaid.contains_key(&(repayment.provider, it.signer));
-                of_balance(it.owner) + u8::from(is_first)
-            }),
+            Action::Repay { repayment, .. } => {
+                self.accounts_to_repay(repayment.provider, repayment.account)
+            }
             _ => 0,
         }
+    }
+
+    /// The [unpaid accounts](Self::unpaid_accounts) of a `Repay`.
+    pub fn accounts_to_repay(&self, provider: ProviderId, account: AccountId) -> u8 {
+        self.account(account).map_or(0, |it| {
+            let is_first = !self.repaid.contains_key(&(provider, it.signer));
+            u8::from(self.balance(&it.owner) == Amount::ZERO) + u8::from(is_first)
+        })
     }
 
     /// Pays `carrier` a registration fee for each of the `accounts` whose rent it has paid.

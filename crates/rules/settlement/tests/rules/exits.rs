@@ -328,3 +328,13 @@ fn a_reservation_pays_its_carrier_for_the_account_that_it_locks() {
     assert_eq!(book.reserved(ProviderId(1), account(0, 0)).count(), 1);
     assert!(book.balance(&key(SPARE)) >= book.terms().registration_fee);
 }
+
+#[test]
+#[ignore = "known bug: journal/bug-new-providers-ids-can-be-used-up.md"]
+fn a_providers_id_costs_more_than_its_rent_although_its_sender_carries_it() {
+    let (mut book, action) = (book(), Action::RegisterProvider { payee: key(RICH) });
+    let (ledger, before) = (book.ledger(), book.balance(&key(RICH)));
+    let signed = encode(&Transaction::sign(&KEYS[RICH], ledger, Height(99), 0, action));
+    book.carry(key(RICH), &meterline_settlement::check(ledger, &signed).unwrap()).unwrap().unwrap();
+    assert!(book.balance(&key(RICH)) < before);
+}
