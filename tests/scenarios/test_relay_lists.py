@@ -13,13 +13,16 @@ from proxies import Proxy
 from waits import within
 
 
-def behind_relays(fleet, count):
+def behind_relays(fleet, count, replicas=1):
     """Returns each relay's link to the hub, and a function that buys."""
-    fleet.launch(relays=count)
-    relays, config = [f"relay-{n}" for n in range(count)], fleet.folder / fleet.folders["hub0-0"] / "node.toml"
-    fleet.kill("hub0-0", how=signal.SIGTERM)
-    config.write_text(config.read_text().replace(fleet.hubs[0][0][0]["clients"], fleet.address(), 1))
-    fleet.start("hub0-0")
+    fleet.launch(relays=count, replicas=replicas)
+    relays = [f"relay-{n}" for n in range(count)]
+    for n, site in enumerate(fleet.hubs[0][0]):
+        config = fleet.folder / fleet.folders[f"hub0-{n}"] / "node.toml"
+        fleet.kill(f"hub0-{n}", how=signal.SIGTERM)
+        config.write_text(config.read_text().replace(site["clients"], fleet.address(), 1))
+        fleet.start(f"hub0-{n}")
+        until("the replica", lambda n=n: fleet.is_ready(f"hub0-{n}"))
     links, private = {}, fleet.hubs[0][0][0]["private"]
     for name in relays:
         links[name] = Proxy(address := fleet.address(), private)
@@ -55,9 +58,7 @@ def test_a_provider_whose_three_relays_are_dead_uses_a_fourth(fleet, fault):
     assert seconds_until(lambda: buy(4)) < 10
 
 
-def test_relays_that_were_replaced_and_still_run_do_not_hold_a_provider(fleet):
-    relays, buy = behind_relays(fleet, 3)
-    until("a sale", lambda: buy(1))
+def replace_all(fleet, relays):
     file = fleet.folder / "out/fleet.toml"
     lines = [f'{{address="{fleet.address()}"}}' for _ in tomllib.loads(file.read_text())["relays"]]
     file.write_text(re.sub(r'(?m)^"?relays"? = .*', f"relays = [{','.join(lines)}]", file.read_text()))
@@ -66,5 +67,22 @@ def test_relays_that_were_replaced_and_still_run_do_not_hold_a_provider(fleet):
         fleet.folders[f"{name}-new"] = f"more/{name}"
         fleet.start(f"{name}-new")
     until("the new relays", lambda: all(fleet.is_ready(f"{name}-new") for name in relays))
+
+
+def test_relays_that_were_replaced_and_still_run_do_not_hold_a_provider(fleet):
+    relays, buy = behind_relays(fleet, 3)
+    until("a sale", lambda: buy(1))
+    replace_all(fleet, relays)
     assert within(10, lambda: all(fleet.look(name, "/readyz") != (200, "serving") for name in relays))
     assert seconds_until(lambda: buy(2)) < 10
+
+
+def test_an_idle_relay_whose_link_is_silent_does_not_say_that_it_serves(fleet):
+    links, buy = behind_relays(fleet, 1)
+    until("a sale", lambda: buy(1))
+    links["relay-0"].mutes_after = 0
+    assert within(30, lambda: "reaches none" in fleet.look("relay-0", "/readyz")[1])
+    assert within(30, lambda: not fleet.is_ready("gate"))
+    links["relay-0"].mutes_after = None
+    until("both", lambda: fleet.is_ready("relay-0") and fleet.is_ready("gate"))
+    until("a sale", lambda: buy(2))

@@ -6,7 +6,7 @@
 //! While vouchers wait at the relay, it also asks whether they wait at the hub.
 
 use std::{
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -39,7 +39,10 @@ pub async fn follow(
     let mut is_overloaded = false;
     loop {
         rates.grow_to(directory.provider_count());
+        let decided = upstream.upgrade()?.decided();
         let copied = copy(&mut inquirer, &rates, from, is_overloaded).await;
+        let has_failed = matches!(copied, Err(Trouble::Silent | Trouble::Unreachable(_)));
+        note_silence(&*upstream.upgrade()?, has_failed, decided);
         if let Ok(next) = copied {
             from = next.unwrap_or_default();
             has_all_pages |= next.is_none() && directory.is_current();
@@ -61,6 +64,11 @@ pub async fn follow(
             is_overloaded &= upstream.upgrade()?.statuses().any(|status| status.is_backlogged);
         }
     }
+}
+
+fn note_silence(upstream: &Upstream, has_failed: bool, decided_before: u64) {
+    let is_silent = has_failed && upstream.is_connected() && upstream.decided() == decided_before;
+    upstream.is_silent.store(is_silent, Relaxed);
 }
 
 /// Copies one page of rates, and the rules if they have changed. Returns where the next page begins.

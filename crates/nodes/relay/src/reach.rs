@@ -37,7 +37,7 @@ pub async fn follow(relay: &Relay) -> Infallible {
     loop {
         sleep(CHECK_INTERVAL).await;
         let hubs = relay.hubs.read();
-        hubs.values().for_each(|upstream| upstream.absence.note(upstream.is_connected()));
+        hubs.values().for_each(|upstream| upstream.absence.note(upstream.hears_hub()));
         let unreachable = hubs.iter().filter(|(_, upstream)| upstream.is_unreachable());
         let now = BTreeSet::from_iter(unreachable.map(|(hub, _)| *hub));
         if now != before {

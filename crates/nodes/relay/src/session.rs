@@ -291,7 +291,9 @@ impl Session {
             loop {
                 let upstream = relay.hubs.read().get(&hello.hub).cloned();
                 match upstream {
-                    Some(upstream) if upstream.is_connected() => return upstream,
+                    Some(upstream) if upstream.is_connected() && !upstream.is_unreachable() => {
+                        return upstream;
+                    }
                     Some(_) => {}
                     None => relay.hub_is_missing.notify_one(),
                 }

@@ -1,6 +1,12 @@
 //! What all of a relay's threads know about one hub. Each has its own [links](crate::hub_links) to it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use meterline_client::{Inquirer, Route};
 use meterline_listener::Rates;
@@ -40,6 +46,9 @@ pub struct Upstream {
     pub rates: Arc<Rates>,
     pub keys: Arc<HubKeys>,
     pub absence: Absence,
+    /// Whether the hub has answered nothing during the last query for rates, although links are open.
+    /// An idle link sends nothing, and so never notices that.
+    pub is_silent: AtomicBool,
     /// A provider may have no way to the replicas, so a relay keeps these itself.
     pub marks: Mutex<Marks>,
     queue_seen_at: Mutex<Option<Instant>>,
@@ -91,8 +100,8 @@ impl Upstream {
         workers.spawn(first_thread % workers.count(), route.prefer_near_replicas());
         let (queries, asking) = Queries::start(Inquirer::new(route, relay.identity.clone()));
         workers.spawn(first_thread % workers.count(), asking);
-        let (keys, absence, marks, queue_seen_at) = Default::default();
-        Self { id, threads, queries, rates, keys, absence, marks, queue_seen_at }
+        let (keys, absence, is_silent, marks, queue_seen_at) = Default::default();
+        Self { id, threads, queries, rates, keys, absence, is_silent, marks, queue_seen_at }
     }
 
     pub async fn answer(&self, query: Query, is_covered: bool) -> Result<Finding, Denied> {
@@ -128,9 +137,19 @@ impl Upstream {
         self.statuses().any(|status| status.connected_links > 0)
     }
 
-    /// Whether it has no connection, and that is not merely a failover.
+    pub fn hears_hub(&self) -> bool {
+        self.is_connected() && !self.is_silent.load(Relaxed)
+    }
+
+    /// How many submissions the hub has decided.
+    pub fn decided(&self) -> u64 {
+        self.statuses().map(|it| it.counters.receipted + it.counters.refused).sum()
+    }
+
+    /// Whether it has no working connection, and that is not merely a failover.
     pub fn is_unreachable(&self) -> bool {
         let is_cut_off = || self.statuses().any(|status| status.is_cut_off);
-        !self.is_connected() && (is_cut_off() || self.absence.is_longer_than_a_failover())
+        (!self.is_connected() && is_cut_off())
+            || (!self.hears_hub() && self.absence.is_longer_than_a_failover())
     }
 }

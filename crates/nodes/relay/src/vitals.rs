@@ -43,9 +43,10 @@ pub(crate) fn read(relay: &Relay) -> Vitals {
     let mut hubs = Vec::new();
     for (&hub, upstream) in relay.hubs.read().iter() {
         let counters = || upstream.statuses().map(|status| status.counters);
+        let links = upstream.statuses().map(|status| status.connected_links).sum();
         hubs.push(HubVitals {
             hub,
-            connected_links: upstream.statuses().map(|status| status.connected_links).sum(),
+            connected_links: if upstream.hears_hub() { links } else { 0 },
             backlog: upstream.statuses().map(|status| status.backlog).sum(),
             receipted: counters().map(|it| it.receipted).sum(),
             refused: counters().map(|it| it.refused).sum(),
