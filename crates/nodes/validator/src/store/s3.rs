@@ -5,9 +5,11 @@ use std::{io, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 use object_store::{
-    ObjectStoreExt,
+    ClientOptions, ObjectStoreExt,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
-    client::ClientConfigKey,
+    client::{
+        ClientConfigKey, DnsFuture, DnsResolver, HttpClient, HttpConnector, ReqwestConnector,
+    },
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
@@ -17,6 +19,10 @@ use super::{MAX_OBJECT, Store};
 /// Opens `s3://bucket/prefix`, without touching it yet. The endpoint, region and credentials come
 /// from the usual `AWS_*` variables, so that no file holds a secret.
 pub fn s3(url: &str) -> io::Result<Arc<dyn Store>> {
+    open(AmazonS3Builder::from_env(), url)
+}
+
+fn open(settings: AmazonS3Builder, url: &str) -> io::Result<Arc<dyn Store>> {
     let Some(path) = url.strip_prefix("s3://") else {
         let rule = format!("the store {url} must be written as s3://bucket/prefix");
         return Err(io::Error::new(io::ErrorKind::InvalidInput, rule));
@@ -24,11 +30,27 @@ pub fn s3(url: &str) -> io::Result<Arc<dyn Store>> {
     let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
     // A pooled connection would die with the thread that opened it, while another thread used it.
     let pooled = AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost);
-    let client = AmazonS3Builder::from_env().with_bucket_name(bucket).with_config(pooled, "0");
+    let client = settings.with_bucket_name(bucket).with_config(pooled, "0");
     // Objects are deleted one at a time, and some compatible stores lack the call for many.
-    let client = client.with_disable_bulk_delete(true).build()?;
+    let client = client.with_disable_bulk_delete(true).with_http_connector(OwnLookups).build()?;
     let is_directory_bucket = ["--x-s3", "--xa-s3"].iter().any(|end| bucket.ends_with(end));
     Ok(Arc::new(Bucket { client, folder: prefix.into(), is_directory_bucket }))
+}
+
+#[derive(Debug)]
+struct OwnLookups;
+
+impl HttpConnector for OwnLookups {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        ReqwestConnector {}.connect(&options.clone().with_dns_resolver(Arc::new(Self)))
+    }
+}
+
+impl DnsResolver for OwnLookups {
+    fn resolve(&self, host: &str) -> DnsFuture {
+        let found = meterline_host::look_up(host.into());
+        Box::pin(async { Ok(found.await?.iter().map(|address| address.ip()).collect()) })
+    }
 }
 
 struct Bucket {
@@ -83,5 +105,35 @@ impl Store for Bucket {
             Err(object_store::Error::NotFound { .. }) => Ok(()),
             removed => Ok(removed?),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn looking_a_bucket_up_needs_no_thread_whose_lack_is_a_panic() {
+        // No thread of this runtime's own can be started.
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .thread_stack_size(1 << 60)
+            .build();
+        runtime.unwrap().block_on(async {
+            let server = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let url = format!("http://localhost:{}", server.local_addr().unwrap().port());
+            let settings = AmazonS3Builder::new()
+                .with_endpoint(&url)
+                .with_allow_http(true)
+                .with_access_key_id("test")
+                .with_secret_access_key("test");
+            // This overrides any proxy of the environment.
+            let store = open(settings.with_proxy_url(url), "s3://bucket").unwrap();
+            tokio::select! {
+                biased;
+                accepted = server.accept() => drop(accepted.unwrap()),
+                answer = store.get("object") => panic!("it never connected: {answer:?}"),
+            }
+        });
     }
 }

@@ -30,7 +30,7 @@ use rustls::{
 use tokio::net::{TcpListener, TcpStream};
 
 pub(crate) use self::stream::consume;
-pub use self::tcp::reserve;
+pub use self::{names::look_up, tcp::reserve};
 use self::{
     pin::{Pin, certificate, key_in, provider},
     stream::TlsStream,

@@ -21,6 +21,11 @@ const MAX_NAMES: usize = 4096;
 
 pub static NAMES: Names = Names::new(|name| Ok(name.to_socket_addrs()?.collect()));
 
+/// A host's addresses, with port 0. A library's own lookup panics if no thread can be started.
+pub async fn look_up(host: String) -> io::Result<Vec<SocketAddr>> {
+    NAMES.addresses(&format!("{host}:0")).await
+}
+
 pub struct Names {
     look_up: fn(&str) -> io::Result<Vec<SocketAddr>>,
     known: Mutex<BTreeMap<String, watch::Sender<Known>>>,
