@@ -187,8 +187,9 @@ async fn a_stream_without_running_counts_is_covered_ahead_and_charged_its_report
 
 #[tokio::test]
 async fn a_report_below_the_checkpoints_estimate_is_what_is_charged() {
-    let shop = shop(1).await;
-    let (gate, agent) = (shop.gate_for("openai", "", "a", ""), shop.agent(0));
+    let mut shop = shop(1).await;
+    let store = format!("store = '{}'", shop.database());
+    let (gate, agent) = (shop.gate_for("openai", "", "unused", &store), shop.agent(0));
     let most = 100_000 * UNIT_PRICE / 100;
     let mut terms = shop.model_terms(&gate).await;
     terms.amount.0.0 = most;
@@ -197,7 +198,18 @@ async fn a_report_below_the_checkpoints_estimate_is_what_is_charged() {
     let permits = reader.permits.take().unwrap();
     reader.read_to(300).await;
     // These tokens have two words each, so their estimate is above their price.
-    sleep(CHECKPOINT_TIME).await;
+    // In a call's row, its funds and its reserve of 0 come just before its checkpoint.
+    let funds = format!("{:016x}{:016x}", most.swap_bytes(), 0);
+    let mut checkpoint = || {
+        let rows = shop.sql("SELECT encode(body, 'hex') FROM call");
+        u64::from_str_radix(&rows.split_once(&funds).unwrap().1[..16], 16).unwrap().swap_bytes()
+    };
+    let checkpointed = async {
+        while checkpoint() <= 452 {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(EVER, checkpointed).await.unwrap();
     permits.add_permits(1);
     reader.read_to(301).await;
     assert_eq!(figures(reader.end().await), (301, 452, most - 452, "[DONE]".into()));

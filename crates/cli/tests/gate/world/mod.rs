@@ -127,6 +127,10 @@ impl Shop {
         self.database.get().unwrap().tell(&[method]);
     }
 
+    pub fn sql(&mut self, text: &str) -> String {
+        self.database.get_mut().unwrap().sql(text)
+    }
+
     pub fn has_folder(&self, name: &str) -> bool {
         self.folder().join(name).exists()
     }
