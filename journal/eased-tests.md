@@ -385,3 +385,4 @@ That left a narrower race. The commit that credits the lost payment also starts 
 | The cap, in the check of the promises | Every reading counted as `held` | Only those within a tenth of the cap count, so a run that never met it says `not exercised` |
 | Solana's `commands.sh` | A deployment could end during a slow look, before its kill | It is stopped during each look |
 | Any step of `./check` | It passed if it skipped a part | It fails in CI |
+| `a_report_below_the_checkpoints_estimate_is_what_is_charged` | It slept 3 s, and passed with no checkpoint | It waits until the call's row holds a checkpoint above the price. To read that row, it uses PostgreSQL |
