@@ -153,6 +153,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A call was charged if its answer was dropped for want of memory while its payer was paying in time](bug-new-answer-dropped-during-its-payment.md) | A call whose answer is dropped early keeps its place until its payer's time is over. A payer that has its own answers dropped and then pays gets no output, but its money is credit. |
 | [During a hub's failover, honest payers' large answers were dropped, and they were charged for them](bug-new-answers-dropped-in-a-failover.md) | The provider earns nothing for an answer that it drops before its payer could pay. |
 | [Stored answers had no bound in PostgreSQL, and could fill its disk](bug-new-answers-fill-the-database.md) | Beyond 1 GiB, answers are dropped before their ten minutes, as in a file. Each instance makes one more query a second, and an answer can wait up to 3 s while room is made. |
+| [`solana fund` took a program's own word for which ledger it holds](bug-new-any-program-can-claim-a-ledgers-id.md) | `solana fund` needs a mirror before it sends anything, and not only afterwards. |
 | [A payer that gave up on an API which hung partway through its answer was charged](bug-new-api-hangs-partway.md) | None. |
 | [On a starved machine, the test of a validator that spends another's time failed with a voucher that timed out](bug-new-attacker-starves-the-tests-client.md) | None. Only the test changed. |
 | [After an outage, a hub whose replicas all had narrow links needed far longer for its backlog than they could carry it in](bug-new-backlog-on-narrow-links.md) | The messages between replicas change; a leader with a narrow link hands over only to a follower whose link is about twice as wide; while its entries are slow, each follower spends up to a quarter of its link on tests. |
@@ -276,6 +277,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A client that gave up on a hung or unreachable tool was charged](bug-new-hung-tool-is-charged.md) | A stop can wait 25 s. With PostgreSQL, the end of a session costs a write, and gets 503 while the database is away. |
 | [A hung tool was charged if its session was ended at another gateway](bug-new-hung-tools-session-ended-elsewhere.md) | With PostgreSQL, an instance that has paid calls of tools reads one record each second, and writes it while any is silent. Beyond about 200 stops a second, cancellations between instances are dropped, and beyond 400, ends of sessions get 503. |
 | [Behind a relay, a gateway stayed ready at a hub that had no lease until one payment had failed](bug-new-idle-gateway-behind-a-relay.md) | After 10 s with no serving replica, a relay's idle providers look for another way to the hub, as they do when it is dead. |
+| [An idle relay whose link had fallen silent said that it served](bug-new-idle-relay-misses-a-silent-link.md) | None. |
 | [An incoming validator stayed unready if a freeze cancelled its replacement while it was behind](bug-new-incoming-validator-after-a-freeze.md) | None. |
 | [A hub's outage of over 4 s made a restarted wallet's first dear call fail as `over_ceiling`](bug-new-inquiry-in-a-failover.md) | None. |
 | [An interrupted `accept` took the payment, printed nothing, and refused the repeat](bug-new-interrupted-accept.md) | `accept` takes up to 3 s to obey a signal. With `--request` it reads all the attempts that its store remembers. |
@@ -335,6 +337,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A mirror that had lost its disk could not start from a node that prunes](bug-new-mirror-needs-all-history.md) | Such a mirror takes 12 s longer at each start, and keeps the program's accounts in memory. They must fit one answer of an RPC node. |
 | [A mirror stayed with an RPC node that lagged or was slow](bug-new-mirror-stays-with-a-poor-node.md) | A mirror with several nodes asks each for its slot every 0.4 s, not every 2 s. |
 | [A mirror never got past 300 empty sweeps at a node that limits its rate](bug-new-mirror-stuck-behind-unnumbered-transactions.md) | While its calls fail, a mirror remembers up to 2^20 transactions for each node. |
+| [A mirror waited for a confirmation that never became final](bug-new-mirror-waits-for-a-dead-fork.md) | None. |
 | [A mistyped key stranded a deployment on Solana](bug-new-mistyped-key-strands-a-deployment.md) | None. |
 | [The tests could read a garbled address of the model server](bug-new-model-servers-address-garbled.md) | None. |
 | [A further `move` exited with 0 although an earlier one had left a move's money on the key](bug-new-move-forgets-skipped-money.md) | A move of an account that has been moved before exits with 3 if it had by then paid out for several moves, even if all of that was deposited. If the hub is frozen or does not answer, each earlier request and a refund count as such a payout. The move still deposits what it should. |
@@ -417,6 +420,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A provider's redirect could take the proxy's API key to another origin](bug-new-redirect-takes-the-api-key.md) | A client whose key is not in `Authorization` must follow such a redirect by hand. |
 | [Redirects that credit paid for passed the ceiling on a call](bug-new-redirects-on-credit-pass-the-ceiling.md) | None. |
 | [A refund behind a reserved receipt was dropped](bug-new-refund-dropped-behind-a-reservation.md) | One more lookup for each round of refunds at a hub whose window has closed. |
+| [A refund whose key lacked only the rent locked the credit, and logged nothing](bug-new-refund-waits-silently-for-rent.md) | One more lookup for each waiting refund in each round. |
 | [`status --key` showed a refunded account as still having its money](bug-new-refunded-account-shown-as-available.md) | For an account at a frozen hub, `status` no longer shows what is spent. `statement` does. |
 | [An API worked without bound for answers that were refused for want of room](bug-new-refusal-for-room-is-unbounded.md) | Such a refusal pledges a tenth of its price. |
 | [After 4,096 refused calls, a funded payer's parallel calls expired](bug-new-refused-calls-lock-a-payer-out.md) | After 2,048 refused calls within ten minutes, a signer's unused ids expire sooner than before. Wallets then take a new id, at no charge. |
@@ -489,6 +493,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Providers stayed with one slow relay and shed vouchers, while every replica had room](bug-new-slow-relay-is-never-left.md) | A slow relay's busy providers connect straight to the replicas, for 20 to 40 s at a time. In an overload of the whole hub, they make a few handshakes there and stay where they are. |
 | [While each sync at a gateway took over a second, its answers could take longer than 10 s](bug-new-slow-syncs-at-a-gateway.md) | Ten more descriptors, and up to ten more threads once a sync has been slow |
 | [With a hub's public port closed to providers, `claim --wait` said that a sound hub was down](bug-new-sound-hub-called-down-behind-relays.md) | At a hub with relays, a provider's command takes up to 15 s longer to say that the hub is down. `overdue` moved from the library's `Client` to its `Provider`. |
+| [A split claim that ran out of fees reported only the refusal](bug-new-split-claim-hides-its-payout.md) | None. |
 | [A replica of the ledger that was behind rejected a sound transaction](bug-new-stale-rejection-by-a-follower.md) | A transaction that cannot pay its fee, or that expires too far ahead, is rejected one round trip to the leader later, and its connection waits meanwhile. |
 | [A payer that stalled its upload got the work and its money back](bug-new-stalled-upload-is-free.md) | An honest payer is charged if it is still uploading after `upstream_timeout_s`, or is a second behind 16 KiB/s when the API fails. |
 | [A watcher or a gateway that was started while the ledger was away for over 30 s exited, and did not wait for it](bug-new-start-without-the-ledger.md) | With a wrong address for the ledger they warn for ever, and do not exit. |
@@ -545,6 +550,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A validator that moved away and back did not count as faulty](bug-new-validator-moves-back.md) | a validator [counts as faulty after an orderly restart](bug-new-restarted-validator-counts-as-faulty.md) again, as in 0.2.0. |
 | [Validators that restarted behind a lagging mirror overlooked their own leaves](bug-new-validator-overlooks-its-own-leaves.md) | none. |
 | [`hub freeze` advised stopping validators that providers still need, and `status` left them out](bug-new-validators-of-a-paid-out-hub-hidden.md) | None. |
+| [A shortage of threads stopped or aborted validators and mirrors](bug-new-validators-without-threads.md) | A validator has one more thread. It tries a bucket's addresses in the name server's order, and no longer in a random one. |
 | [If one wallet's vouchers land out of order, a call that is close to its ceiling can pay for no answer](bug-new-vouchers-out-of-order-use-up-a-ceiling.md) | A call whose ceiling has no room for a wasted payment takes one more request for each payment. |
 | [A restored ledger served while its validators knew better](bug-new-waiting-hub-clears-the-ledger.md) | a rebooted ledger waits up to 1.5 s for a silent validator. |
 | [`forget-store` and `accept` took a long epoch for a hub that posts no roots](bug-new-waits-ignore-the-epoch.md) | They may wait for up to two epochs longer, and never for more than the lease. |
