@@ -77,6 +77,13 @@ def test_relays_that_were_replaced_and_still_run_do_not_hold_a_provider(fleet):
     assert seconds_until(lambda: buy(2)) < 10
 
 
+def test_a_provider_reads_the_list_of_relays_before_it_has_tried_every_closed_replica(fleet):
+    relays, buy = behind_relays(fleet, 4, replicas=5)
+    until("a sale", lambda: buy(1))
+    replace_all(fleet, relays)
+    assert seconds_until(lambda: buy(2)) < 10
+
+
 def test_an_idle_relay_whose_link_is_silent_does_not_say_that_it_serves(fleet):
     links, buy = behind_relays(fleet, 1)
     until("a sale", lambda: buy(1))

@@ -6,6 +6,7 @@ use std::{
 };
 
 use futures_util::future::BoxFuture;
+use meterline_protocol::PublicKey;
 use tokio::sync::Notify;
 
 use super::machine::Wishes;
@@ -16,6 +17,7 @@ type Errand = BoxFuture<'static, Connection>;
 pub struct Errands {
     pub search: Search,
     endpoint: usize,
+    key: PublicKey,
     escape: Option<Errand>,
     relief: Option<Errand>,
     relief_backoff: ReliefBackoff,
@@ -37,12 +39,22 @@ impl Errands {
         let homecoming: Errand = Box::pin(search.clone().improve(endpoint, key, pressed.clone()));
         let (escape, relief, successor) = (None, None, None);
         let (homecoming, relief_backoff) = (Some(homecoming), ReliefBackoff::default());
-        Self { search, endpoint, escape, relief, relief_backoff, homecoming, pressed, successor }
+        Self {
+            search,
+            endpoint,
+            key,
+            escape,
+            relief,
+            relief_backoff,
+            homecoming,
+            pressed,
+            successor,
+        }
     }
 
     /// Starts the searches that are wished for, and ends the others.
     pub fn follow(&mut self, wishes: Wishes) {
-        let Self { search, endpoint, escape, relief, relief_backoff, .. } = self;
+        let Self { search, endpoint, key, escape, relief, relief_backoff, .. } = self;
         if wishes.is_served {
             search.served();
         }
@@ -50,7 +62,8 @@ impl Errands {
             self.pressed.notify_one();
         }
         if wishes.escape != escape.is_some() {
-            *escape = wishes.escape.then(|| Box::pin(search.clone().escape(*endpoint)) as Errand);
+            *escape =
+                wishes.escape.then(|| Box::pin(search.clone().escape(*endpoint, *key)) as Errand);
         }
         if wishes.relief != relief.is_some() {
             let begin = || search.clone().relief(*endpoint, relief_backoff.clone());

@@ -145,7 +145,7 @@ impl Search {
         let other = self.clone();
         let elsewhere = async {
             other.route.handshakes_stall(endpoint, 2 * HANDSHAKE_TIMEOUT).await;
-            other.escape(endpoint).await
+            other.go_round(Some(endpoint)).await
         };
         let greeted = tokio::select! {
             biased;
@@ -184,10 +184,6 @@ impl Search {
 
     /// The client has left an endpoint that kept it waiting, for one that [`Self::escape`] found.
     pub fn escaped(&mut self) {
-        // Relays that welcome us and then keep us waiting may have been taken off the list.
-        if self.has_escaped && self.relays().next().is_some() {
-            self.route.refresh(Duration::ZERO);
-        }
         self.has_escaped = true;
     }
 
@@ -238,19 +234,45 @@ impl Search {
         trouble.is_lasting() && (is_majority || !trouble.is_mismatch())
     }
 
-    /// Finds another connection for a link that `from` keeps waiting. It tries the other endpoints in
-    /// turn, and then `from` itself, since it may be only one connection that is dead. A visit that is
-    /// slow may be on a dead path too, so the next one does not wait for it to end.
-    pub async fn escape(self, from: usize) -> Connection {
+    /// Finds another connection for a link that `from`, which holds `key`, keeps waiting.
+    pub async fn escape(mut self, from: usize, key: PublicKey) -> Connection {
+        if !self.route.is_relay(from) {
+            return self.go_round(Some(from)).await;
+        }
+        tokio::select! {
+            biased;
+            () = self.until_delisted(key) => {}
+            connection = self.go_round(Some(from)) => return connection,
+        }
+        // The old list's failures say nothing of the new one, so neither their order nor their backoff holds.
+        (self.has_escaped, self.failures) = (false, 0);
+        self.go_round(None).await
+    }
+
+    /// Looks the hub up once, as soon as that is allowed, and waits until its list lacks this relay.
+    async fn until_delisted(&self, key: PublicKey) {
+        let (route, since) = (&self.route, Instant::now());
+        while self.relays().any(|relay| route.key_of(relay) == Some(key))
+            || route.last_relays.lock().iter().any(|relay| relay.key == key)
+        {
+            sleep(ESCAPE_BACKOFF).await;
+            route.refresh(since.elapsed());
+        }
+    }
+
+    /// Tries the endpoints after `from` in turn, and then `from` itself, since it may be only one
+    /// connection that is dead. A visit that is slow may be on a dead path too, so the next one does
+    /// not wait for it to end.
+    async fn go_round(&self, from: Option<usize>) -> Connection {
         let mut visits = FuturesUnordered::new();
         let mut backoff = ESCAPE_BACKOFF;
-        if from == LAST_RELAY {
+        if from == Some(LAST_RELAY) {
             self.route.replace_last_relay();
         }
         loop {
             let mut candidates = self.candidates();
             let count = candidates.len();
-            let place = candidates.iter().position(|&candidate| candidate == from);
+            let place = candidates.iter().position(|&candidate| Some(candidate) == from);
             candidates.rotate_left(place.map_or(0, |place| place + 1));
             // A relay shows that it is stuck only once it is tried. After two, the rest are likely to be.
             // It makes no difference whether the one before `from` was stuck or silent.
