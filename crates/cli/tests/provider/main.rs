@@ -1,5 +1,6 @@
 //! A provider's keeper and watcher, against real processes.
 
+mod bare;
 mod cap;
 mod commands;
 mod copies;

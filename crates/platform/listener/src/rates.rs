@@ -371,6 +371,18 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "known bug: journal/bug-new-established-by-paying-oneself.md"]
+    fn a_patient_flood_earns_no_more_than_an_honest_provider_has() {
+        let (rates, attacker) = (rates_for(2), ProviderId(1));
+        for _ in 0..300 {
+            (0..10).for_each(|_| rates.count_served(PROVIDER));
+            (0..1000).for_each(|_| rates.count_served(attacker));
+            rates.end_period();
+        }
+        assert!(rates.per_second(attacker) <= rates.per_second(PROVIDER));
+    }
+
+    #[test]
     fn a_rule_overrides_the_earned_rate_until_it_is_removed() {
         let rates = rates_for(1);
         rates.raise(&RatesPage { rates: vec![(PROVIDER, 100)], ..RatesPage::default() });

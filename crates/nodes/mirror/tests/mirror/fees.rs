@@ -127,3 +127,15 @@ async fn a_mirror_says_what_rent_a_refund_would_cost() {
     ledger.execute(&key(1), pay(2, world.balance(&key(1)) - FEE)).await.unwrap();
     assert_eq!(rent().await, 200_000, "the owner's balance needs an account too");
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug: journal/bug-new-rival-uses-up-a-senders-credit.md"]
+async fn a_rival_carrier_cannot_use_up_a_senders_credit() {
+    let world = funded().await;
+    let nodes = [world.node()];
+    let (_mirror, ledger, sender) = (world.start(0, &nodes), world.client(&[0]), key(1));
+    nodes[0].faults.lock().outrun_by = Some(key(2));
+    within(60, join_all((0..64).map(|_| ledger.submit(&sender, pay(2, 1))))).await.unwrap();
+    nodes[0].faults.lock().outrun_by = None;
+    assert!(within(60, ledger.execute(&sender, pay(2, 1))).await.is_some());
+}

@@ -246,3 +246,14 @@ fn a_batch_is_authenticated_exactly_as_its_transactions_are_alone() {
         assert!(rejections.eq((0..9).map(|place| expected.filter(|_| place == 5))), "{expected:?}");
     }
 }
+
+#[test]
+#[ignore = "known bug: journal/bug-new-paid-floods.md"]
+fn one_sender_cannot_fill_the_queue() {
+    let mut chain = chain();
+    let fund = Action::Transfer { to: key(STRANGER), amount: chain.book().terms().fee };
+    chain.admit(checked(&chain, RICH, 2, fund)).unwrap();
+    chain.make_block(0);
+    fill(&mut chain, RICH, transfer());
+    assert_eq!(chain.admit(checked(&chain, STRANGER, 2, transfer())).err(), None);
+}

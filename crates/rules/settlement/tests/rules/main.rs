@@ -7,6 +7,7 @@ mod format;
 mod hubs;
 mod model;
 mod moves;
+mod open_bugs;
 mod privacy;
 mod repayments;
 mod roots;
