@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rustls::{
-    ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
+    CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
     client::{
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
         verify_server_cert_signed_by_trust_anchor, verify_server_name,
@@ -14,6 +14,11 @@ use rustls::{
 };
 use tokio_postgres::config::SslMode;
 use tokio_postgres_rustls::MakeRustlsConnect;
+use x509_cert::{
+    Certificate,
+    der::{Decode, oid::db::rfc4519::COMMON_NAME},
+    ext::pkix::{SubjectAltName, name::GeneralName},
+};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Mode {
@@ -107,6 +112,31 @@ fn unreadable(file: &str, why: impl std::fmt::Display) -> String {
     format!("cannot use {file}: {why}")
 }
 
+fn check_dates(certificate: &Certificate, now: UnixTime) -> Result<(), CertificateError> {
+    let dates = certificate.tbs_certificate.validity;
+    let [first, last] = [dates.not_before, dates.not_after].map(|it| it.to_unix_duration());
+    match now.as_secs() {
+        now if now < first.as_secs() => Err(CertificateError::NotValidYet),
+        now if now > last.as_secs() => Err(CertificateError::Expired),
+        _ => Ok(()),
+    }
+}
+
+/// As in libpq, the common name counts only if no alternative name is of the host's kind.
+fn has_common_name(certificate: &Certificate, host: &ServerName<'_>) -> bool {
+    let Ok(others) = certificate.tbs_certificate.get::<SubjectAltName>() else { return false };
+    let is_of_its_kind = |other: &GeneralName| match host {
+        ServerName::IpAddress(_) => matches!(other, GeneralName::IpAddress(_)),
+        _ => matches!(other, GeneralName::DnsName(_)),
+    };
+    let mut parts = certificate.tbs_certificate.subject.0.iter().flat_map(|it| it.0.iter());
+    let Some(name) = parts.find(|it| it.oid == COMMON_NAME) else { return false };
+    let is = |text: &str| name.value.value().eq_ignore_ascii_case(text.as_bytes());
+    let text = host.to_str();
+    !others.is_some_and(|(_, all)| all.0.iter().any(is_of_its_kind))
+        && (is(&text) || text.split_once('.').is_some_and(|(_, rest)| is(&format!("*.{rest}"))))
+}
+
 #[derive(Debug)]
 struct Verifier {
     /// `None` accepts any certificate.
@@ -124,15 +154,22 @@ impl ServerCertVerifier for Verifier {
         _ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
-        // PostgreSQL's manual makes a certificate that is its own root, which rustls would refuse.
-        if let Some(trusted) = self.trusted.as_ref().filter(|it| !it.contains(certificate)) {
-            let (parsed, all) = (ParsedCertificate::try_from(certificate)?, self.algorithms.all);
+        let Some(trusted) = &self.trusted else { return Ok(ServerCertVerified::assertion()) };
+        let (parsed, all) = (ParsedCertificate::try_from(certificate)?, self.algorithms.all);
+        let mut needs_name = self.checks_name;
+        // PostgreSQL's manual makes a certificate that is its own root, and has only a common name.
+        // rustls would refuse both.
+        if trusted.contains(certificate) {
+            let own = Certificate::from_der(certificate).or(Err(CertificateError::BadEncoding))?;
+            check_dates(&own, now)?;
+            needs_name &= !has_common_name(&own, name);
+        } else {
             let mut roots = RootCertStore::empty();
             roots.add_parsable_certificates(trusted.iter().cloned());
             verify_server_cert_signed_by_trust_anchor(&parsed, &roots, chain, now, all)?;
-            if self.checks_name {
-                verify_server_name(&parsed, name)?;
-            }
+        }
+        if needs_name {
+            verify_server_name(&parsed, name)?;
         }
         Ok(ServerCertVerified::assertion())
     }

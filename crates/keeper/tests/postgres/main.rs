@@ -264,6 +264,26 @@ async fn tls_checks_what_libpq_would() {
         assert!(!opens(&format!("sslmode=require&{other_file}")).await);
         assert_eq!(opens(&our_file).await, name == host);
     }
-    server.call(&["use_tls", &ours.pem(), &ours.key().serialize_pem()]);
-    assert!(opens(&our_file).await && !opens(&other_file).await);
+    let own_file = format!("sslrootcert={}/own", folder.path().display());
+    for (common_name, other_name, years, by_ca, in_full) in [
+        (&*host, None, (2000, 4000), true, true),
+        ("db", Some(&*host), (2000, 4000), true, true),
+        ("db", None, (2000, 4000), true, false),
+        (&*host, Some("192.0.2.1"), (2000, 4000), true, false),
+        (&*host, None, (2000, 2001), false, false),
+        (&*host, None, (3999, 4000), false, false),
+    ] {
+        let mut params =
+            CertificateParams::new(Vec::from_iter(other_name.map(Into::into))).unwrap();
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        params.distinguished_name.push(rcgen::DnType::CommonName, common_name);
+        params.not_before = rcgen::date_time_ymd(years.0, 1, 1);
+        params.not_after = rcgen::date_time_ymd(years.1, 1, 1);
+        let own = CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap();
+        std::fs::write(folder.path().join("own"), own.pem()).unwrap();
+        server.call(&["use_tls", &own.pem(), &own.key().serialize_pem()]);
+        let found = (opens(&format!("sslmode=verify-ca&{own_file}")).await, opens(&own_file).await);
+        assert_eq!(found, (by_ca, in_full), "{common_name} {other_name:?} {years:?}");
+        assert!(!opens(&other_file).await);
+    }
 }
