@@ -122,7 +122,7 @@ impl Hubs {
         Ok(())
     }
 
-    /// Blocks are read only if something has changed since it was `noted`, and none up to `unchanged_at`.
+    /// Blocks are read only if something has changed since it was `noted`. The balance had not by `unchanged_at`.
     async fn read_payouts(&self, noted: &Payouts, unchanged_at: Height) -> Result<Reading, Error> {
         let ledger = self.provider.client().ledger();
         let first = ledger.reach(Height(0)).await?;
@@ -133,11 +133,15 @@ impl Hubs {
             paid.extend((sum > Amount::ZERO).then_some((info.id, sum)));
         }
         let (height, balance) = self.balance_of(us.key).await?;
-        let mut reading =
-            Reading { heights: (first, height), key: us.key, balance, paid, movements: Vec::new() };
+        let (heights, (movements, lacks_blocks)) = ((first, height), Default::default());
+        let mut reading = Reading { heights, key: us.key, balance, paid, movements, lacks_blocks };
         if let Some(last) = noted.last().filter(|last| reading.is_news_after(last)) {
-            reading.movements =
-                self.movements(&us, last.heights.1.max(unchanged_at), height).await?;
+            // Somebody else's claim leaves the hot key's balance as it is.
+            let after = match reading.paid_since(last) {
+                Amount::ZERO => last.heights.1.max(unchanged_at),
+                _ => last.heights.1,
+            };
+            (reading.movements, reading.lacks_blocks) = self.movements(&us, after, height).await?;
         }
         Ok(reading)
     }
@@ -155,13 +159,13 @@ impl Hubs {
         Ok((height, balance))
     }
 
-    /// Ours in the blocks `(after, last]`, back to the oldest that the ledger keeps.
+    /// Ours in the blocks `(after, last]`, and whether the ledger has forgotten any of those.
     async fn movements(
         &self,
         us: &ProviderInfo,
         after: Height,
         mut last: Height,
-    ) -> Result<Vec<Movement>, Error> {
+    ) -> Result<(Vec<Movement>, bool), Error> {
         let client = self.provider.client();
         let (fee, mut movements) = (client.terms().await?.fee, Vec::new());
         while last > after {
@@ -172,9 +176,12 @@ impl Hubs {
                 let ours = |entry| Movement::of(entry, &block.header, us, fee);
                 movements.extend(block.entries.iter().filter_map(ours));
             }
-            last = if blocks[0].is_some() { Height(before) } else { after };
+            if blocks[0].is_none() {
+                return Ok((movements, true));
+            }
+            last = Height(before);
         }
-        Ok(movements)
+        Ok((movements, false))
     }
 
     /// What our presented receipts have been paid.

@@ -14,6 +14,29 @@ use crate::sales::Day;
 pub struct Payouts {
     last: Option<Reading>,
     pub days: BTreeMap<Day, OnLedger>,
+    /// The last day on which all was as in `last`, or an earlier one.
+    read_on: Day,
+    pub gaps: Vec<Gap>,
+}
+
+/// The record of release 0.2.0. It is left as it is, since that release may share the store.
+pub(crate) type EarlierPayouts = (Option<Reading>, BTreeMap<Day, OnLedger>);
+
+impl From<EarlierPayouts> for Payouts {
+    fn from((last, days): EarlierPayouts) -> Self {
+        let read_on = days.keys().next_back().copied().unwrap_or_default();
+        Self { last, days, read_on, gaps: Vec::new() }
+    }
+}
+
+/// What changed between two readings, and is in none of the blocks that could be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Gap {
+    pub first: Day,
+    pub last: Day,
+    pub sums: OnLedger,
+    /// Whether the fees may be higher, by a top-up in a forgotten block.
+    pub may_hide_fees: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,6 +56,8 @@ pub struct Reading {
     /// What led to it, as far as the ledger remembers.
     #[borsh(skip)]
     pub movements: Vec<Movement>,
+    #[borsh(skip)]
+    pub lacks_blocks: bool,
 }
 
 /// What one transaction did to a provider's money.
@@ -67,7 +92,7 @@ impl Movement {
 }
 
 impl Reading {
-    fn paid_since(&self, last: &Self) -> Amount {
+    pub fn paid_since(&self, last: &Self) -> Amount {
         let rise = |(hub, paid): (_, &Amount)| {
             paid.saturating_sub(last.paid.get(hub).copied().unwrap_or_default())
         };
@@ -87,32 +112,52 @@ impl Payouts {
         self.last.as_ref()
     }
 
-    /// What no movement explains counts on `day`.
-    pub fn note(&mut self, day: Day, now: &Reading) {
+    /// `now` was read on `today`. What none of its movements explains becomes a gap.
+    pub fn note(&mut self, today: Day, now: &Reading) {
+        if self.last.as_ref().is_some_and(|last| now.heights.0 < last.heights.1) {
+            return;
+        }
+        let first = std::mem::replace(&mut self.read_on, today).min(today);
         if let Some(last) = &self.last {
             if !now.is_news_after(last) {
                 return;
             }
             let since = now.movements.iter().filter(|it| it.height > last.heights.1);
-            let gained: Amount = since.clone().map(|it| it.to_hot_key).sum();
+            let had = last.balance.saturating_add(since.clone().map(|it| it.to_hot_key).sum());
+            let spent: Amount = since.clone().map(|it| it.from_hot_key).sum();
             let mut left = OnLedger { payouts: now.paid_since(last), fees: Amount::ZERO };
             if now.key == last.key {
-                left.fees = last.balance.saturating_add(gained).saturating_sub(now.balance);
+                left.fees = had.saturating_sub(now.balance);
             }
-            let parts = since.map(|it| (it.day, it.payout, it.from_hot_key));
-            for (day, payouts, fees) in parts.chain([(day, Amount::MAX, Amount::MAX)]) {
-                let part =
-                    OnLedger { payouts: payouts.min(left.payouts), fees: fees.min(left.fees) };
-                if part != OnLedger::default() {
-                    let sums = self.days.entry(day).or_default();
-                    (sums.payouts, sums.fees) =
-                        (sums.payouts + part.payouts, sums.fees + part.fees);
-                    (left.payouts, left.fees) =
-                        (left.payouts - part.payouts, left.fees - part.fees);
+            if now.lacks_blocks {
+                left.fees = left.fees.max(spent);
+            }
+            for it in since {
+                let (payouts, fees) = (it.payout.min(left.payouts), it.from_hot_key.min(left.fees));
+                if (payouts, fees) != Default::default() {
+                    let sums = self.days.entry(it.day).or_default();
+                    (sums.payouts, sums.fees) = (sums.payouts + payouts, sums.fees + fees);
+                    (left.payouts, left.fees) = (left.payouts - payouts, left.fees - fees);
                 }
             }
+            let has_rest = left != OnLedger::default();
+            let is_explained = !has_rest && had == now.balance.saturating_add(spent);
+            let may_hide_fees = now.lacks_blocks && !is_explained;
+            if has_rest || may_hide_fees {
+                self.add(Gap { first, last: today, sums: left, may_hide_fees });
+            }
         }
-        self.last = Some(Reading { movements: Vec::new(), ..now.clone() });
+        self.last = Some(Reading { movements: Vec::new(), lacks_blocks: false, ..now.clone() });
+    }
+
+    /// Those of the same days are merged, so each day adds at most two.
+    fn add(&mut self, mut gap: Gap) {
+        if let Some(same) = self.gaps.pop_if(|it| (it.first, it.last) == (gap.first, gap.last)) {
+            gap.sums.payouts += same.sums.payouts;
+            gap.sums.fees += same.sums.fees;
+            gap.may_hide_fees |= same.may_hide_fees;
+        }
+        self.gaps.push(gap);
     }
 }
 
@@ -128,6 +173,7 @@ mod tests {
             balance: Amount(balance),
             paid: [(HubId(0), Amount(paid))].into(),
             movements,
+            lacks_blocks: false,
         };
         let at =
             |height, day| Movement { height: Height(height), day: Day(day), ..Movement::default() };
@@ -144,15 +190,18 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "known bug: journal/bug-new-books-miss-forgotten-blocks.md"]
-    fn a_top_up_in_a_forgotten_block_hides_no_fee() {
+    fn what_lies_in_forgotten_blocks_gets_no_day_and_its_fees_are_unknown() {
         let mut payouts = Payouts::default();
-        for (height, balance) in [(1, 90), (999, 90 - 1 + 500)] {
-            let (heights, key) = ((Height(height), Height(height)), PublicKey([0; 32]));
-            let (balance, (paid, movements)) = (Amount(balance), Default::default());
-            payouts.note(Day(0), &Reading { heights, key, balance, paid, movements });
+        for (day, balance, paid) in [(1, 90, 0), (2, 90, 0), (5, 90 - 1 + 500, 20)] {
+            let (heights, key) = ((Height(day), Height(day)), PublicKey([0; 32]));
+            let (balance, paid) = (Amount(balance), [(HubId(0), Amount(paid))].into());
+            let (movements, lacks_blocks) = (Vec::new(), true);
+            let reading = Reading { heights, key, balance, paid, movements, lacks_blocks };
+            payouts.note(Day(day as u32), &reading);
         }
-        assert_eq!(payouts.days.get(&Day(0)).map(|it| it.fees), Some(Amount(1)));
+        let sums = OnLedger { payouts: Amount(20), fees: Amount::ZERO };
+        assert_eq!(payouts.gaps, [Gap { first: Day(2), last: Day(5), sums, may_hide_fees: true }]);
+        assert_eq!(payouts.days, [].into());
     }
 
     #[test]
@@ -177,9 +226,11 @@ mod tests {
                     balance: Amount(balance),
                     paid,
                     movements: Vec::new(),
+                    lacks_blocks: false,
                 },
             );
         }
-        assert_eq!(payouts.days[&Day(0)], OnLedger { payouts: Amount(25), fees: Amount(3) });
+        let sums = OnLedger { payouts: Amount(25), fees: Amount(3) };
+        assert_eq!(payouts.gaps, [Gap { first: Day(0), last: Day(0), sums, may_hide_fees: false }]);
     }
 }

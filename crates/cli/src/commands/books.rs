@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use meterline_client::Client;
 use meterline_keeper::{
     books::Books,
+    payouts::{Gap, OnLedger},
     sales::{Day, Item},
 };
 use meterline_protocol::{AccountId, Amount};
@@ -51,6 +52,7 @@ enum By {
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Group {
     Day(Day),
+    UnknownDay,
     Name(String),
     Payer(AccountId),
 }
@@ -94,6 +96,7 @@ impl Args {
             ("credit_at_end", before.credit() + total.credit()),
         ]);
         let (all_time, troubles) = reconcile(&books, ever);
+        let unknown = unknowns(&books, &days);
         let named = |(name, figures): &(String, Figures)| {
             let mut row = object(figures);
             row[heading] = json!(name);
@@ -102,6 +105,7 @@ impl Args {
         let json = json!({
             "rows": Vec::from_iter(rows.iter().map(named)), "period": object(&period),
             "all_time": object(&all_time), "reconciled": troubles.is_empty(), "troubles": troubles,
+            "unknown": unknown,
         });
         let headings = figures(&total).into_iter().map(|it| it.0);
         let mut text = String::new();
@@ -127,7 +131,7 @@ impl Args {
             text += &format!("\nThe period:\n{}\nAll time:\n{}", list(&period), list(&all_time));
             text += &format!("\nThe books {verdict} with the ledger.");
         }
-        troubles.iter().for_each(|trouble| eprintln!("{trouble}"));
+        unknown.iter().chain(&troubles).for_each(|line| eprintln!("{line}"));
         let report = Report::new(text, json);
         Ok(if troubles.is_empty() { report } else { report.failed() })
     }
@@ -158,6 +162,7 @@ impl Group {
     fn name(&self) -> String {
         match self {
             Self::Day(day) => date(*day),
+            Self::UnknownDay => "unknown".into(),
             Self::Name(name) => name.clone(),
             Self::Payer(account) => account.to_string(),
         }
@@ -165,6 +170,11 @@ impl Group {
 }
 
 impl Sums {
+    fn add(&mut self, on_ledger: OnLedger) {
+        self.payouts += wide(on_ledger.payouts);
+        self.fees += wide(on_ledger.fees);
+    }
+
     fn credit(&self) -> i128 {
         self.received - self.sales - self.refunds
     }
@@ -214,14 +224,48 @@ impl Period {
                 }
             }
         }
-        for (&day, it) in &books.payouts.days {
-            add(day, None, None, &|sums| {
-                sums.payouts += wide(it.payouts);
-                sums.fees += wide(it.fees);
-            });
+        let gaps = books.payouts.gaps.iter().filter(|it| it.sums != OnLedger::default());
+        let (dated, undated): (Vec<&Gap>, _) = gaps.partition(|it| it.first == it.last);
+        for (&day, it) in
+            books.payouts.days.iter().chain(dated.iter().map(|it| (&it.last, &it.sums)))
+        {
+            add(day, None, None, &|sums| sums.add(*it));
+        }
+        for gap in undated.into_iter().filter(|it| is_within(it, days)) {
+            this.total.add(gap.sums);
+            if matches!(by, By::Day) {
+                this.rows.entry(Group::UnknownDay).or_default().add(gap.sums);
+            }
         }
         this
     }
+}
+
+fn is_within(gap: &Gap, days: &RangeInclusive<Day>) -> bool {
+    days.contains(&gap.first) && days.contains(&gap.last)
+}
+
+/// What the period's figures may lack.
+fn unknowns(books: &Books, days: &RangeInclusive<Day>) -> Vec<String> {
+    let mut all = Vec::new();
+    let touches = |it: &&Gap| it.first <= *days.end() && *days.start() <= it.last;
+    for gap in books.payouts.gaps.iter().filter(touches) {
+        let when = format!("between {} and {}", date(gap.first), date(gap.last));
+        if !is_within(gap, days) && gap.sums != OnLedger::default() {
+            let OnLedger { payouts, fees } = gap.sums;
+            all.push(format!(
+                "payouts of {payouts} and fees of {fees} fell on unknown days {when}, and are not \
+                 counted in this period"
+            ));
+        }
+        if gap.may_hide_fees {
+            all.push(format!(
+                "the fees {when} are unknown, since the ledger had forgotten some blocks: add any \
+                 top-up of the hot key that was made while no instance ran"
+            ));
+        }
+    }
+    all
 }
 
 /// Sales, refunds, credit and other earnings must equal what the ledger has paid, owes or is yet to see.
@@ -299,6 +343,21 @@ mod tests {
     use meterline_protocol::HubId;
 
     use super::*;
+
+    #[test]
+    fn a_payout_of_an_unknown_day_counts_only_in_a_period_that_surely_has_it() {
+        let (trading, payouts, hubs) = Default::default();
+        let mut books = Books { trading, payouts, hubs };
+        let [first, last] = ["2028-01-31", "2028-02-01"].map(|it| day(it).unwrap());
+        let sums = OnLedger { payouts: Amount(20), fees: Amount(1) };
+        books.payouts.gaps.push(Gap { first, last, sums, may_hide_fees: false });
+        let [february, march] = ["2028-02", "2028-03"].map(|it| month(it).unwrap());
+        for (days, payouts, unknown) in [(first..=last, 20, 0), (february, 0, 1), (march, 0, 0)] {
+            let period = Period::new(&books, &days, By::Day);
+            assert_eq!((period.total.payouts, unknowns(&books, &days).len()), (payouts, unknown));
+            assert!(period.rows.keys().all(|it| *it == Group::UnknownDay));
+        }
+    }
 
     #[test]
     fn a_month_has_its_own_days_and_one_unit_too_few_is_noticed() {

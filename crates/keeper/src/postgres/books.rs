@@ -11,11 +11,12 @@ use super::{
 };
 use crate::{
     Error,
-    payouts::{Payouts, Reading},
+    payouts::{EarlierPayouts, Payouts, Reading},
     sales::{Day, Trading},
 };
 
-pub const PAYOUTS: &str = "payouts";
+pub const PAYOUTS: &str = "payouts and gaps";
+const EARLIER_PAYOUTS: &str = "payouts";
 
 impl Database {
     pub(crate) async fn provider_of(url: &Url) -> Result<ProviderId, Error> {
@@ -46,11 +47,19 @@ impl Database {
     }
 
     pub(crate) async fn payouts(&self) -> Result<Payouts, Error> {
-        self.shared.checked(self.shared.update_record(PAYOUTS, |it: &mut Payouts| it.clone())).await
+        let read = self.shared.update_record(PAYOUTS, |it: &mut Option<Payouts>| it.clone());
+        if let Some(payouts) = self.shared.checked(read).await? {
+            return Ok(payouts);
+        }
+        let read = self.shared.update_record(EARLIER_PAYOUTS, |it: &mut EarlierPayouts| it.clone());
+        Ok(self.shared.checked(read).await?.into())
     }
 
     pub(crate) async fn note_payouts(&self, day: Day, reading: Reading) -> Result<(), Error> {
-        let note = self.shared.update_record(PAYOUTS, |it: &mut Payouts| it.note(day, &reading));
+        let known = self.payouts().await?;
+        let note = self.shared.update_record(PAYOUTS, |it: &mut Option<Payouts>| {
+            it.get_or_insert_with(|| known.clone()).note(day, &reading);
+        });
         self.shared.checked(note).await
     }
 }

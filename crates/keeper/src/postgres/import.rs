@@ -111,7 +111,7 @@ async fn write_records(db: &Connection, contents: &Export) -> Result<()> {
         record(SOURCE, &contents.position),
         record(head::ANCESTORS, &contents.ancestors),
         record("predecessor", &contents.predecessor),
-        record(books::PAYOUTS, &contents.payouts),
+        record(books::PAYOUTS, &Some(&contents.payouts)),
         record("due since", &contents.due_since_ms),
     ];
     records.extend(contents.proofs.iter().map(|(hub, it)| record(&format!("proofs {hub}"), it)));

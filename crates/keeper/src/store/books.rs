@@ -14,17 +14,21 @@ use super::{
 use crate::{
     Error,
     exposure::sum,
-    payouts::{Payouts, Reading},
+    payouts::{EarlierPayouts, Payouts, Reading},
     sales::{Day, Trading},
 };
 
-impl Singleton for Payouts {
+impl Singleton for EarlierPayouts {
     const ID: u64 = 7;
+}
 
-    /// Only a store that has sold has this record.
-    fn load(db: &Connection) -> db::Result<Self> {
-        Self::load_or_default(db)
-    }
+impl Singleton for Option<Payouts> {
+    const ID: u64 = 10;
+}
+
+fn load_payouts(db: &Connection) -> db::Result<Payouts> {
+    let earlier = || EarlierPayouts::load_or_default(db).map(Into::into);
+    Option::<Payouts>::load_or_default(db)?.map_or_else(earlier, Ok)
 }
 
 impl Store {
@@ -53,17 +57,17 @@ impl Store {
     }
 
     pub(crate) async fn payouts(&self) -> Result<Payouts, Error> {
-        self.read(Payouts::load).await
+        self.read(load_payouts).await
     }
 
     /// Only the one process that sells calls this.
     pub(crate) async fn note_payouts(&self, day: Day, reading: Reading) -> Result<(), Error> {
         self.blocking(move |shared| {
             let db = shared.writer.lock();
-            let before = Payouts::load(&db)?;
+            let before = load_payouts(&db)?;
             let mut payouts = before.clone();
             payouts.note(day, &reading);
-            if payouts == before { Ok(()) } else { payouts.save(&db) }
+            if payouts == before { Ok(()) } else { Some(payouts).save(&db) }
         })
         .await
     }
