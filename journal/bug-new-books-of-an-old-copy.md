@@ -1,10 +1,17 @@
-# `books` can print an old copy's figures as current
+# `books` printed an old copy's figures as current
 
-State: open
-Symptom: `books` gives the old figures of a restored database that nothing has refused yet, or of a former primary that still has a standby.
+State: fixed
 Found by: an independent test of [the marks](marks.md)
+Cost: eight more bytes in a mark, and `books` waits up to 4 s for a silent hub
 
-Witnesses answer only the hot key, and `books` has none. It refuses a server with no standby, but with `ANY 1 (a, b)` the standby that was not promoted attaches again.
-To answer anyone would show when a provider sells. Letting `books` take the key has not been tried.
+It gave the figures of a restored database that nothing had refused yet, or of a former primary that still had a standby. Witnesses answered only the hot key, and `books` has none.
 
-Test, expected to fail: `test_the_books_of_an_old_copy_are_not_given_as_current`.
+| Option | Why not, or why |
+|---|---|
+| Answer anyone | That shows strangers when a provider sells. |
+| Let `books` take the key | The documented command would stay wrong, and a bookkeeper would hold the hot key. |
+| A random token in the store, which each mark repeats | Chosen. Whoever can read any copy may ask, and learns only what the store would tell. |
+
+The marks are still checked against the hot key that the ledger names. If no witness answers, or the copy is from before the token, `books` says that it does not know.
+
+Test: `test_the_books_of_an_old_copy_are_not_given_as_current`.

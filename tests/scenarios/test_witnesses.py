@@ -178,9 +178,14 @@ def test_a_mark_from_a_clock_that_was_ahead_does_not_condemn_its_store(fleet, sh
     assert shop.has_started(0), shop.log(0)
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-books-of-an-old-copy.md")
-def test_the_books_of_an_old_copy_are_not_given_as_current(fleet, shop, trigger):
-    fleet.launch()
+@pytest.mark.parametrize("relays", [0, 2])
+def test_the_books_of_an_old_copy_are_not_given_as_current(fleet, shop, trigger, relays):
+    fleet.launch(relays=relays)
     spend_credit_that_a_snapshot_has(shop)
-    said = fleet.run(f"books --json --receipts {(copy_of(shop) if trigger else shop.database).url()}")
-    assert said.code != 0 or int(json.loads(said.out)["all_time"]["sales"]) == 2 * PRICE
+    if trigger:
+        said = fleet.run(f"books --receipts {copy_of(shop).url()}")
+        assert said.code == 1 and "a sale that it lacks" in said.err and not said.out, said
+    books = fleet.json(line := f"books --receipts {shop.database.url()}")
+    assert (int(books["all_time"]["sales"]), books["unknown"]) == (2 * PRICE, [])
+    fleet.kill(*[name for name in fleet.folders if name.startswith(("hub", "relay"))])
+    assert "newest copy" in fleet.json(line)["unknown"][0]

@@ -63,10 +63,25 @@ impl Witness {
 
     /// Also returns the marks that it has, unchecked.
     pub async fn connect(&self) -> Result<(WitnessLink, Vec<SignedMark>), Trouble> {
-        let connection = self.route.greet(self.endpoint, &self.identity, SILENCE).await?;
+        self.open(&self.identity, Query::Marks { provider: self.provider }).await
+    }
+
+    /// Its marks, unchecked. With a store's token, this needs no key.
+    pub async fn read(&self, token: Option<u64>) -> Result<Vec<SignedMark>, Trouble> {
+        let Some(token) = token else { return Ok(self.connect().await?.1) };
+        let query = Query::MarksWith { provider: self.provider, token };
+        Ok(self.open(&Identity::anyone(), query).await?.1)
+    }
+
+    async fn open(
+        &self,
+        identity: &Identity,
+        query: Query,
+    ) -> Result<(WitnessLink, Vec<SignedMark>), Trouble> {
+        let connection = self.route.greet(self.endpoint, identity, SILENCE).await?;
         let (provider, due_since) = (self.provider, Instant::now());
         let mut link = WitnessLink { connection, provider, unanswered: 0, due_since };
-        link.ask(Query::Marks { provider }).await?;
+        link.ask(query).await?;
         let marks = link.answer().await?;
         Ok((link, marks))
     }

@@ -30,6 +30,8 @@ pub struct Books {
     pub trading: Trading,
     pub payouts: Payouts,
     pub hubs: BTreeMap<HubId, AtHub>,
+    /// Whether the store's witnesses could be asked. If not, it may be an old copy.
+    pub is_witnessed: bool,
 }
 
 /// Over all time.
@@ -53,7 +55,6 @@ impl Books {
         // All that is asked is public, so any key will do.
         let provider = Provider::new(client, id, keyfile::generate());
         let keeper = Keeper::inspect(provider, location).await?;
-        // Witnesses answer only the hot key.
         keeper.hubs.check_against_ledger(&keeper.provider().info().await?).await?;
         if let Storage::Postgres(database) = keeper.store() {
             database.check_standby().await?;
@@ -68,6 +69,7 @@ impl Books {
         let reading = hubs.read_payouts(&payouts, Height(0)).await?;
         let us = keeper.provider().info().await?;
         let infos = client.ledger().hubs().await?;
+        let is_witnessed = hubs.witnesses.check_by_token(store, us.key, &infos).await?;
         let presented = try_join_all(infos.iter().map(|info| hubs.presented(info))).await?;
         let roots = try_join_all(infos.iter().map(|info| hubs.earnings(info))).await?;
         let trading = store.trading().await?;
@@ -93,7 +95,7 @@ impl Books {
             };
             (info.id, at_hub)
         });
-        Ok(Self { hubs: at_hubs.collect(), trading, payouts })
+        Ok(Self { hubs: at_hubs.collect(), trading, payouts, is_witnessed })
     }
 }
 

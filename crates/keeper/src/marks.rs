@@ -13,15 +13,17 @@ use std::{
     time::Duration,
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::{
     StreamExt,
     future::{Either, join_all, select},
     stream::FuturesUnordered,
 };
 use meterline_client::{Provider, Trouble, Witness};
+use meterline_host::{Os, System};
 use meterline_orders::{Command, Reply, Verdict};
 use meterline_protocol::{
-    Amount, HubId,
+    Amount, HubId, PublicKey,
     hub::Goodbye,
     ledger::HubInfo,
     mark::{Mark, Marks, SignedMark},
@@ -33,7 +35,7 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
-use crate::{Error, Storage, hubs::Hubs};
+use crate::{Error, Storage, hubs::Hubs, storage::Memo};
 
 /// How many witnesses a process tells.
 const TELLERS: usize = 3;
@@ -102,13 +104,23 @@ pub struct Witnesses {
     /// The latest date of a call in any mark that was heard, and in those of other stores.
     latest_call_ms: AtomicU64,
     floor_ms: AtomicU64,
+    token: AtomicU64,
+}
+
+/// As [`Mark::token`].
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Token(Option<u64>);
+
+impl Memo for Token {
+    const NAME: &str = "token";
+    const ID: u64 = 11;
 }
 
 impl Witnesses {
     pub fn new(provider: &Provider, store: &Storage) -> Self {
-        let (hubs, heard, latest_call_ms, floor_ms) = Default::default();
+        let (hubs, heard, latest_call_ms, floor_ms, token) = Default::default();
         let (provider, store) = (provider.clone(), store.instance());
-        Self { provider, store, hubs, heard, latest_call_ms, floor_ms }
+        Self { provider, store, hubs, heard, latest_call_ms, floor_ms, token }
     }
 
     pub fn learn(&self, hub: &HubInfo) {
@@ -123,37 +135,75 @@ impl Witnesses {
         self.floor_ms.load(Relaxed)
     }
 
+    /// Reads the store's token, or draws it. It must have succeeded before the first sale.
+    pub async fn draw_token(&self, store: &Storage) -> Result<(), Error> {
+        if store.progress().is_some() && self.token.load(Relaxed) == 0 {
+            let new = Os.random();
+            let token = store.update(move |it: &mut Token| *it.0.get_or_insert(new)).await?;
+            self.token.store(token, Relaxed);
+        }
+        Ok(())
+    }
+
     /// Fails if any live hub shows the store to be an old copy, which need not know its hubs.
     pub async fn check(&self, store: &Storage) -> Result<(), Error> {
         self.provider.client().ledger().hubs().await?.iter().for_each(|hub| self.learn(hub));
-        store.check_marks(&self.ask().await).await
+        store.check_marks(&self.ask().await.unwrap_or_default()).await
     }
 
-    pub async fn ask(&self) -> Vec<Mark> {
+    /// As [`Self::check`], for a reader that has only the public half of the hot `key`. Returns whether
+    /// any witness could be asked, or there is none.
+    pub async fn check_by_token(
+        &self,
+        store: &Storage,
+        key: PublicKey,
+        hubs: &[HubInfo],
+    ) -> Result<bool, Error> {
+        let Some(token) = store.update(|it: &mut Token| it.0).await? else { return Ok(false) };
+        hubs.iter().for_each(|hub| self.learn(hub));
+        match self.ask_as(key, Some(token)).await {
+            Some(marks) => store.check_marks(&marks).await.map(|()| true),
+            None => Ok(self.hubs.lock().is_empty()),
+        }
+    }
+
+    /// It is `None` if no witness has answered.
+    pub async fn ask(&self) -> Option<Vec<Mark>> {
+        self.ask_as(self.provider.key().public(), None).await
+    }
+
+    async fn ask_as(&self, key: PublicKey, token: Option<u64>) -> Option<Vec<Mark>> {
         let hubs = Vec::from_iter(self.hubs.lock().values().map(|it| self.provider.witnesses(it)));
-        join_all(hubs.iter().map(|witnesses| self.ask_one_hub(witnesses))).await.concat()
+        let answers = join_all(hubs.iter().map(|it| self.ask_one_hub(it, key, token))).await;
+        answers.into_iter().flatten().reduce(|all, more| [all, more].concat())
     }
 
-    async fn ask_one_hub(&self, witnesses: &[Witness]) -> Vec<Mark> {
-        let mut answers = FuturesUnordered::from_iter(witnesses.iter().map(ask_with_fallback));
-        let (mut deadline, mut marks) = (Instant::now() + 2 * PATIENCE, Vec::new());
+    async fn ask_one_hub(
+        &self,
+        witnesses: &[Witness],
+        key: PublicKey,
+        token: Option<u64>,
+    ) -> Option<Vec<Mark>> {
+        let mut answers =
+            FuturesUnordered::from_iter(witnesses.iter().map(|it| ask_with_fallback(it, token)));
+        let (mut deadline, mut marks) = (Instant::now() + 2 * PATIENCE, None::<Vec<_>>);
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
             if let Some(answer) = answer {
-                marks.extend(self.believe(answer));
+                marks.get_or_insert_default().extend(self.believe(answer, key));
             }
-            if answers.len() == 1 && !marks.is_empty() {
+            if answers.len() == 1 && marks.as_ref().is_some_and(|it| !it.is_empty()) {
                 deadline = deadline.min(Instant::now() + STRAGGLERS);
             }
         }
         marks
     }
 
-    /// Keeps and returns the marks that are our own.
-    fn believe(&self, marks: Vec<SignedMark>) -> Vec<Mark> {
+    /// Keeps and returns the marks that the hot `key` has signed.
+    fn believe(&self, marks: Vec<SignedMark>, key: PublicKey) -> Vec<Mark> {
         let (us, ledger) = (self.provider.id(), self.provider.client().ledger().id());
         let is_ours = |signed: &SignedMark| {
             let is_known = self.heard.lock().of(us).contains(signed);
-            is_known || signed.is_signed_by(self.provider.key().public(), ledger)
+            is_known || signed.is_signed_by(key, ledger)
         };
         let keep = |signed: SignedMark| {
             self.heard.lock().keep(us, signed);
@@ -168,13 +218,13 @@ impl Witnesses {
 
     fn sign(&self, mark: Mark) -> SignedMark {
         let latest_call_ms = mark.latest_call_ms.max(self.latest_call_ms.load(Relaxed));
-        Mark { latest_call_ms, ..mark }
+        Mark { latest_call_ms, token: self.token.load(Relaxed), ..mark }
             .sign(&self.provider.key(), self.provider.client().ledger().id())
     }
 }
 
-async fn ask_with_fallback(witness: &Witness) -> Option<Vec<SignedMark>> {
-    let ask = async |it: &Witness| Some(timeout(PATIENCE, it.connect()).await.ok()?.ok()?.1);
+async fn ask_with_fallback(witness: &Witness, token: Option<u64>) -> Option<Vec<SignedMark>> {
+    let ask = async |it: &Witness| timeout(PATIENCE, it.read(token)).await.ok()?.ok();
     or_else(ask(witness), async { ask(witness.fallback.as_ref()?).await }).await
 }
 
@@ -313,7 +363,7 @@ impl Teller {
     }
 
     async fn hear(&self, marks: Vec<SignedMark>) {
-        let marks = self.witnesses.believe(marks);
+        let marks = self.witnesses.believe(marks, self.witnesses.provider.key().public());
         // A process that takes no payments may be presenting an old copy's receipts.
         let Some(hubs) = self.hubs.upgrade().filter(|it| !marks.is_empty() && it.was_named())
         else {

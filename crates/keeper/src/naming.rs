@@ -228,6 +228,7 @@ impl Hubs {
             let us = ProviderInfo { last_store: recorded, ..us };
             record_position(&self.provider, &self.store, &us).await?;
         }
+        self.witnesses.draw_token(&self.store).await?;
         self.note_named(asked);
         Ok(())
     }

@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::Either;
 use meterline_client::ExitProof;
 use meterline_orders::OpenRefund;
@@ -37,6 +38,13 @@ pub enum Storage {
 }
 
 type Result<T> = std::result::Result<T, Error>;
+
+/// A small record that is not about money. It starts out as the default, also after a migration.
+pub(crate) trait Memo: BorshSerialize + BorshDeserialize + Default + Send + Sync {
+    /// Its name in a database, and its number among a file's singletons.
+    const NAME: &str;
+    const ID: u64;
+}
 
 impl Storage {
     delegate::delegate! {
@@ -134,6 +142,17 @@ impl Storage {
             Self::File(store) => Ok(Either::Left(store)),
             Self::Postgres(database) => Ok(Either::Right(database)),
             Self::Memory(_) => Err(memory::unsupported()),
+        }
+    }
+
+    /// Changes a memo atomically. It writes only if something changed, and a file syncs it with the next sale.
+    pub(crate) async fn update<M: Memo, T: Send + 'static>(
+        &self,
+        change: impl Fn(&mut M) -> T + Send + 'static,
+    ) -> Result<T> {
+        match self.durable()? {
+            Either::Left(store) => store.update_memo(change).await,
+            Either::Right(database) => database.update_memo(M::NAME, change).await,
         }
     }
 

@@ -248,6 +248,9 @@ fn is_within(gap: &Gap, days: &RangeInclusive<Day>) -> bool {
 /// What the period's figures may lack.
 fn unknowns(books: &Books, days: &RangeInclusive<Day>) -> Vec<String> {
     let mut all = Vec::new();
+    if !books.is_witnessed {
+        all.push("it is unknown whether this is the store's newest copy: no hub could say".into());
+    }
     let touches = |it: &&Gap| it.first <= *days.end() && *days.start() <= it.last;
     for gap in books.payouts.gaps.iter().filter(touches) {
         let when = format!("between {} and {}", date(gap.first), date(gap.last));
@@ -347,7 +350,7 @@ mod tests {
     #[test]
     fn a_payout_of_an_unknown_day_counts_only_in_a_period_that_surely_has_it() {
         let (trading, payouts, hubs) = Default::default();
-        let mut books = Books { trading, payouts, hubs };
+        let mut books = Books { trading, payouts, hubs, is_witnessed: true };
         let [first, last] = ["2028-01-31", "2028-02-01"].map(|it| day(it).unwrap());
         let sums = OnLedger { payouts: Amount(20), fees: Amount(1) };
         books.payouts.gaps.push(Gap { first, last, sums, may_hide_fees: false });
@@ -378,8 +381,12 @@ mod tests {
             };
             let trading =
                 Trading { days: days.clone().into(), credit: Amount(credit), ..Trading::default() };
-            let books =
-                Books { trading, payouts: Default::default(), hubs: [(HubId(0), at_hub)].into() };
+            let books = Books {
+                trading,
+                payouts: Default::default(),
+                hubs: [(HubId(0), at_hub)].into(),
+                is_witnessed: true,
+            };
             let period = Period::new(&books, &month("2028-2").unwrap(), By::Day);
             assert_eq!((period.rows.len(), period.before.credit(), period.total.sales), (2, 7, 6));
             assert_eq!(reconcile(&books, period.ever).1.len(), troubles);

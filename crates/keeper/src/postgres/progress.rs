@@ -39,7 +39,8 @@ impl Target {
         let mut passed = passed.lock().await;
         if *passed != db.run {
             // It may be a former primary, so the next try may find the right one.
-            let refusal = self.refuse_if_lacking(db, &witnesses.ask().await).await?;
+            let refusal =
+                self.refuse_if_lacking(db, &witnesses.ask().await.unwrap_or_default()).await?;
             refusal.map(Fault::Unavailable).map_or(Ok(()), Err)?;
             passed.clone_from(&db.run);
         }
@@ -73,7 +74,7 @@ impl Shared {
         let Owner { name: store, generation, .. } = self.target.head.owner;
         let [writer, commit, at_ms] =
             [self.orders.id(), turn.confirmed(), turn.confirmed_ms()].map(i64::cast_unsigned);
-        let mark = Mark { store, generation, writer, commit, at_ms, latest_call_ms: 0 };
+        let mark = Mark { store, generation, writer, commit, at_ms, ..Mark::default() };
         self.progress.note(mark, business);
     }
 }

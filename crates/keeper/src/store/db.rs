@@ -109,7 +109,7 @@ impl From<rusqlite::Error> for Fault {
 
 /// A record of which the file has exactly one.
 pub trait Singleton: BorshSerialize + BorshDeserialize {
-    /// No two may share one. The modules `convert`, `books` and `position` have some too.
+    /// No two may share one. The modules `convert`, `books` and `position` have some too, as have memos.
     const ID: u64;
 
     fn load(db: &Connection) -> Result<Self> {

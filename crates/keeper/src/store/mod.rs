@@ -23,6 +23,7 @@ mod db;
 mod export;
 mod hubs;
 mod mark;
+mod memos;
 mod orders;
 mod output;
 mod pairs;

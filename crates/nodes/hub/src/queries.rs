@@ -15,7 +15,7 @@ const KEYS_A_PAGE: usize = 4096;
 
 fn may_ask(party: Party, query: Query) -> bool {
     match query {
-        Query::Status | Query::Traffic => true,
+        Query::Status | Query::Traffic | Query::MarksWith { .. } => true,
         Query::Balance { account } | Query::Releases { account } => party == Party::Payer(account),
         Query::Pair { account, provider } => {
             [Party::Payer(account), Party::Provider(provider), Party::Relay].contains(&party)
@@ -44,6 +44,9 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
         // Nobody asks a frozen hub, so its marks must go elsewhere.
         Query::KeepMark { .. } if hub.view.verified_head().frozen => Err(Denied::Frozen),
         Query::Marks { provider } => Ok(Finding::Marks(hub.marks.lock().of(provider))),
+        Query::MarksWith { provider, token } => {
+            Ok(Finding::Marks(hub.marks.lock().with(provider, token)))
+        }
         Query::KeepMark { provider, mark } => {
             Ok(Finding::Marks(Vec::from_iter(hub.marks.lock().keep(provider, mark))))
         }

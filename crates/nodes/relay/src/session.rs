@@ -407,6 +407,7 @@ impl Session {
         self.provider.map_or(Ok(()), |own| check_with_hub(own, &upstream, keys))?;
         let is_allowed = match query {
             Query::Status | Query::Traffic => self.proven.is_some(),
+            Query::MarksWith { .. } => true,
             // As at a hub, a delegation lets a connection submit, and not read.
             Query::Pair { provider, .. }
             | Query::Marks { provider }
@@ -416,6 +417,9 @@ impl Session {
         };
         if !is_allowed {
             self.outbox.reply(channel, &Reply::Found { id, result: Err(Denied::NotYours) });
+        } else if let Query::MarksWith { provider, token } = query {
+            let result = Ok(Finding::Marks(upstream.marks.lock().with(provider, token)));
+            self.outbox.reply(channel, &Reply::Found { id, result });
         } else if self.pending() >= MAX_PENDING {
             self.outbox.reply(channel, &Reply::Found { id, result: Err(Denied::Again) });
         } else {

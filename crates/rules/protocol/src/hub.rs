@@ -217,6 +217,8 @@ pub enum Query {
     Marks { provider: ProviderId },
     /// For its provider. Adds one to those. It is answered with its writer's higher mark, if any.
     KeepMark { provider: ProviderId, mark: SignedMark },
+    /// Public. Those of the marks that have this [token](crate::mark::Mark::token).
+    MarksWith { provider: ProviderId, token: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -24,6 +24,8 @@ pub struct Mark {
     pub latest_call_ms: u64,
     /// The store's clock at the commit.
     pub at_ms: u64,
+    /// A secret that every copy of the store has, and that lets its reader ask for this mark. Zero is none.
+    pub token: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -64,6 +66,11 @@ impl Marks {
         self.0.get(&provider).cloned().unwrap_or_default()
     }
 
+    /// Those of them that have this token.
+    pub fn with(&self, provider: ProviderId, token: u64) -> Vec<SignedMark> {
+        self.of(provider).into_iter().filter(|it| token != 0 && it.mark.token == token).collect()
+    }
+
     /// Returns the same writer's mark that is kept instead, if that is higher.
     pub fn keep(&mut self, provider: ProviderId, new: SignedMark) -> Option<SignedMark> {
         let marks = self.0.entry(provider).or_default();
@@ -101,5 +108,9 @@ mod tests {
         let kept = marks.of(us);
         assert!(kept.contains(&mark(0, 6)) && !kept.contains(&mark(1, 5)));
         assert_eq!((kept.len(), marks.of(ProviderId(4)).len()), (MAX_MARKS, 0));
+        let mut readable = mark(0, 7);
+        readable.mark.token = 8;
+        marks.keep(us, readable);
+        assert_eq!([0, 8, 9].map(|token| marks.with(us, token)), [vec![], vec![readable], vec![]]);
     }
 }
