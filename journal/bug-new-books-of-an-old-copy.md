@@ -2,7 +2,7 @@
 
 State: fixed
 Found by: an independent test of [the marks](marks.md)
-Cost: eight more bytes in a mark, and `books` waits up to 4 s for a silent hub
+Cost: eight more bytes in a mark, and `books` waits 2 s for a silent hub
 
 It gave the figures of a restored database that nothing had refused yet, or of a former primary that still had a standby. Witnesses answered only the hot key, and `books` has none.
 

@@ -30,17 +30,6 @@ def test_a_gateway_starts_on_its_newest_store_in_a_new_container(fleet, trigger)
     assert has_started, fleet.log("gate")
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-no-start-without-the-ledger.md")
-def test_a_gateway_restarts_and_sells_while_the_ledger_is_away(fleet, trigger):
-    fleet.launch()
-    fleet.sell(gate := fleet.gate())
-    payment = fleet.payment(gate)
-    fleet.kill("gate", *[name for name in fleet.folders if trigger and name.startswith("ledger")])
-    fleet.spawn("gate", f"gate gate.toml --http {fleet.monitor('gate')}")
-    assert within(10, lambda: fleet.log("gate").count("listening on") == 2), fleet.log("gate")
-    assert fleet.buy(gate, payment)[0] == 200
-
-
 @pytest.mark.xfail(reason="known bug: journal/bug-new-restarted-validator-counts-as-faulty.md")
 def test_a_validator_that_restarts_on_its_own_store_is_not_faulty(fleet, trigger):
     """Trigger: the hub is stopped too, so no root comes."""

@@ -1,6 +1,5 @@
 """Hubs and relays show a store to be old that neither its machine nor the ledger knows to be."""
 
-import json
 import shutil
 import signal
 import time

@@ -48,6 +48,7 @@ mod retention;
 pub mod sales;
 mod selling;
 mod standing;
+mod startup;
 pub mod statement;
 mod storage;
 pub mod store;
@@ -73,7 +74,8 @@ use tokio::{
 
 pub use crate::{
     exposure::MIN_DEFAULT_CAP, location::Location, memory::MemoryStore, migration::Migration,
-    outage::despite_outages, recovery::Undivided, requests::Request, storage::Storage,
+    outage::despite_outages, recovery::Undivided, requests::Request, startup::Startup,
+    storage::Storage,
 };
 use crate::{hubs::Hubs, postgres::Access, store::Store};
 
@@ -208,7 +210,7 @@ impl Keeper {
     /// the watcher and a statement.
     pub fn open(provider: Provider, file: &Path, policy: Policy) -> Result<Self, Error> {
         let store = Storage::File(open_store(&provider, file, policy)?);
-        let (hubs, tasks) = start(provider, store, policy);
+        let (hubs, tasks) = start(provider, store, policy, None);
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
     }
 
@@ -221,6 +223,28 @@ impl Keeper {
         location: impl Into<Location>,
         policy: Policy,
     ) -> Result<Self, Error> {
+        let us = provider.info().await?;
+        Self::resume_as(provider, us, &location.into(), policy, None).await
+    }
+
+    /// As [`Self::resume`], for a process that only takes bare vouchers, and so can do without the ledger.
+    pub async fn resume_in(
+        startup: &Startup,
+        provider: Provider,
+        location: &Location,
+        policy: Policy,
+    ) -> Result<Self, Error> {
+        let us = startup.info(&provider, location).await?;
+        Self::resume_as(provider, us, location, policy, Some(startup)).await
+    }
+
+    async fn resume_as(
+        provider: Provider,
+        us: ProviderInfo,
+        location: &Location,
+        policy: Policy,
+        startup: Option<&Startup>,
+    ) -> Result<Self, Error> {
         let ledger = provider.client().ledger().id();
         // Such a backup can only present, and must stay a backup.
         let open =
@@ -228,9 +252,8 @@ impl Keeper {
                 true => Store::open_to_read(file, ledger, provider.id()),
                 false => Store::open_any_copy(file, ledger, provider.id(), policy.sync),
             };
-        let store =
-            naming::open_known_store(&provider, &location.into(), Access::Write, open).await?;
-        let (hubs, tasks) = start(provider, store, policy);
+        let store = naming::open_known_store(&provider, us, location, Access::Write, open).await?;
+        let (hubs, tasks) = start(provider, store, policy, startup);
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
     }
 
@@ -240,8 +263,9 @@ impl Keeper {
         let open = |file: &Path, _: &ProviderInfo| {
             Store::open_to_read(file, provider.client().ledger().id(), provider.id())
         };
+        let us = provider.info().await?;
         let store =
-            naming::open_known_store(&provider, &location.into(), Access::Read, open).await?;
+            naming::open_known_store(&provider, us, &location.into(), Access::Read, open).await?;
         Ok(Self::reading(provider, store))
     }
 
@@ -253,20 +277,32 @@ impl Keeper {
 
     /// As [`Self::open`], for a process that sells by [orders](Self::orders). Only one at a time can
     /// do that from a file. The store is named on the ledger at once, and this waits for as long as
-    /// the ledger or the database is away.
+    /// the database is away. It waits for the ledger only if the store has not seen its name for an hour.
     pub async fn open_to_sell(
         provider: Provider,
         location: &Location,
         policy: Policy,
     ) -> Result<Self, Error> {
-        let store =
-            despite_outages(|| naming::open_named_store(&provider, location, policy)).await?;
+        Self::open_to_sell_in(&Startup::default(), provider, location, policy).await
+    }
+
+    /// As [`Self::open_to_sell`], as a later step of a start.
+    pub async fn open_to_sell_in(
+        startup: &Startup,
+        provider: Provider,
+        location: &Location,
+        policy: Policy,
+    ) -> Result<Self, Error> {
+        let open = || async {
+            let us = startup.info(&provider, location).await?;
+            naming::open_named_store(&provider, us, location, policy).await
+        };
+        let store = despite_outages(open).await?;
         if let Storage::File(store) = &store {
             store.start_selling().await?;
         }
-        let (hubs, mut tasks) = start(provider, store, policy);
+        let (hubs, mut tasks) = start(provider, store, policy, Some(startup));
         despite_outages(|| hubs.become_named()).await?;
-        despite_outages(|| hubs.find_those_in_use()).await?;
         despite_outages(|| hubs.find_earlier_bare_pairs()).await?;
         let noting = hubs.clone();
         tasks.spawn(async move { noting.keep_noting_payouts().await });
@@ -323,8 +359,16 @@ fn open_store(provider: &Provider, file: &Path, policy: Policy) -> Result<Store,
 
 /// Starts the tasks that every keeper needs. They end if the store fails, which the next payment
 /// and the watcher report.
-fn start(provider: Provider, store: Storage, policy: Policy) -> (Arc<Hubs>, JoinSet<()>) {
-    let hubs = Arc::new(Hubs::new(provider, store.clone(), policy.cap));
+fn start(
+    provider: Provider,
+    store: Storage,
+    policy: Policy,
+    startup: Option<&Startup>,
+) -> (Arc<Hubs>, JoinSet<()>) {
+    let mut hubs = Hubs::new(provider, store.clone(), policy.cap);
+    hubs.is_unconfirmed = startup.is_some_and(Startup::is_ledger_away).into();
+    hubs.startup = startup.cloned();
+    let hubs = Arc::new(hubs);
     hubs.start_telling_witnesses();
     let mut tasks = JoinSet::new();
     let following = hubs.clone().follow();

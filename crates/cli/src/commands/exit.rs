@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use meterline_client::{Client, Error, Exit, ledger};
-use meterline_keeper::{Keeper, Policy};
+use meterline_keeper::Keeper;
 use meterline_protocol::{AccountId, Amount, HubId, PublicKey, ledger::HubInfo};
 use serde_json::json;
 
@@ -55,7 +55,7 @@ impl Args {
             "this key is no provider, and owns no account at hub {hub}: name one with --account"
         );
         let keeper = match is_provider {
-            true => Some(self.files.open(client, Policy::default()).await?),
+            true => Some(self.files.open_to_exit(client).await?),
             false => None,
         };
         if client.hub(hub).await?.frozen.is_none() {

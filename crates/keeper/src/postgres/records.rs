@@ -8,12 +8,17 @@ use meterline_protocol::{AccountId, AccountIndex, Amount, HubId};
 use tokio_postgres::Row;
 
 use super::{
-    Database, Fault, Result, Shared,
+    Database, Fault, Result, Shared, Url,
     checksum::{check_sums, seal, unseal},
+    connection::Connection,
     hubs,
 };
-use crate::sales::{Day, Item, Sales, Totals};
+use crate::{
+    sales::{Day, Item, Sales, Totals},
+    storage::Memo,
+};
 
+const READ: &str = "SELECT body, version FROM record WHERE name = $1";
 /// With `$3` it adds rows that have no day: each hub's takings, and the sum of all credit.
 pub const SALES: &str = "
     SELECT day, hub, checksum, charged, calls, written_off, route, model, account FROM sale
@@ -32,8 +37,19 @@ impl Database {
         name: &str,
         change: impl Fn(&mut R) -> T,
     ) -> std::result::Result<T, crate::Error> {
-        self.shared.checked(self.shared.update_record(&format!("memo {name}"), change)).await
+        self.shared.checked(self.shared.update_record(&memo_name(name), change)).await
     }
+
+    /// Reads a memo of a store that is not open.
+    pub(crate) async fn peek<M: Memo>(url: &Url) -> Option<M> {
+        let (db, name) = (Connection::to_primary(url).await.ok()?, memo_name(M::NAME));
+        let rows = db.unless_lost(url, db.query(READ, &[&name])).await.ok()?;
+        unseal("record", name, rows.first()?.try_get(0).ok()?).ok()
+    }
+}
+
+fn memo_name(name: &str) -> String {
+    format!("memo {name}")
 }
 
 impl Shared {
@@ -45,8 +61,7 @@ impl Shared {
     ) -> Result<T> {
         let mut turn = self.records.turn().await?;
         loop {
-            let rows =
-                turn.query("SELECT body, version FROM record WHERE name = $1", &[&name]).await?;
+            let rows = turn.query(READ, &[&name]).await?;
             let (mut record, version): (R, i64) = match rows.first() {
                 Some(row) => (unseal("record", name, row.try_get(0)?)?, row.try_get(1)?),
                 None => Default::default(),
