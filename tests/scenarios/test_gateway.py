@@ -341,8 +341,9 @@ def test_a_call_feels_a_slow_disk_at_most_twelve_times_over_and_is_charged_once(
     assert fleet.spent() == fleet.received() == 2 * PRICE
 
 
-def test_a_gateway_whose_syncs_are_slow_answers_within_10_s(fleet, trigger):
-    """Trigger: each sync at the gateway takes 1.1 s, while a wallet makes two calls a second, of 0.2 s each."""
+@pytest.mark.parametrize("sync_ms", ["1100", "1500"])
+def test_a_gateway_whose_syncs_are_slow_answers_within_10_s(fleet, trigger, sync_ms):
+    """Trigger: each sync at the gateway takes that long, while a wallet makes two calls a second, of 0.2 s each."""
     fleet.launch()
     environment, delay_ms = slow_syncs(fleet)
     gate = fleet.gate(env=environment)
@@ -357,7 +358,7 @@ def test_a_gateway_whose_syncs_are_slow_answers_within_10_s(fleet, trigger):
 
         buy()
         if trigger:
-            delay_ms.write_text("1100")
+            delay_ms.write_text(sync_ms)
         calls = []
         for _ in range(20):
             calls.append(pool.submit(buy))

@@ -24,6 +24,18 @@ pub struct Request {
 #[derive(Debug, PartialEq, Eq)]
 pub struct Conflict;
 
+pub struct Caller {
+    pub saved: oneshot::Sender<Result<(), Conflict>>,
+    pub is_interim: bool,
+}
+
+/// Whether a reply only sends its request to the hub or the ledger, and so confirms nothing to a payer.
+pub fn is_interim(reply: &Reply) -> bool {
+    use Verdict::{AskDeposit, AskNewest, AskSigner, Fetch, Send};
+    reply.received == Amount::ZERO
+        && matches!(reply.verdict, Send(_) | Fetch(_) | AskNewest | AskSigner | AskDeposit)
+}
+
 /// The fields that a [`Batch`](super::batch::Batch) has too mean the same.
 #[derive(Default)]
 pub struct Output {
@@ -39,7 +51,7 @@ pub struct Output {
     /// Whether each call that has changed is now owed an answer.
     pub owed: Vec<(answers::Key, bool)>,
     /// Those that have their replies, and wait to hear that they hold.
-    pub callers: Vec<oneshot::Sender<Result<(), Conflict>>>,
+    pub callers: Vec<Caller>,
     pub replies: Vec<(oneshot::Sender<Reply>, Reply)>,
     pub has_changes: bool,
     /// Whether a payer waits for any of the commands.

@@ -18,7 +18,7 @@ use meterline_protocol::{Amount, HubId, ProviderId, PublicKey};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::output::{Conflict, Output, Request};
+use super::output::{Caller, Conflict, Output, Request, is_interim};
 use crate::exposure::Takings;
 
 const SHARDS: usize = 64;
@@ -142,7 +142,7 @@ impl Shards {
         if let Some((hub, _)) = request.command.hub() {
             shard.added.entry(hub).or_default().usage.add(added);
         }
-        shard.output.callers.push(caller);
+        shard.output.callers.push(Caller { saved: caller, is_interim: is_interim(&reply) });
         Some(Ran { reply, saved, is_first: shard.output.callers.len() == 1 })
     }
 
@@ -194,7 +194,8 @@ impl Shards {
         let mut callers = Vec::new();
         for mut shard in self.shards.iter().map(Mutex::lock) {
             shard.figures = None;
-            callers.extend(std::mem::take(&mut shard.output).callers);
+            callers
+                .extend(std::mem::take(&mut shard.output).callers.into_iter().map(|it| it.saved));
         }
         callers
     }

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 
 use super::{
     Shared,
@@ -26,6 +26,9 @@ pub const LANES: usize = 6;
 /// A commit that nobody waits for is synced within about this long.
 const SYNC_INTERVAL: Duration = Duration::from_millis(50);
 const SLOW_ROUND: Duration = Duration::from_millis(250);
+/// Until a slow round has ended, its length is unknown. The lanes then share 3 s, which is the longest
+/// round that lets a call end within 10 s.
+const FIRST_SPACING: Duration = Duration::from_millis(3000 / LANES as u64);
 
 /// A commit that has not been synced yet, and the callers that wait for that.
 pub struct Unsynced {
@@ -42,6 +45,8 @@ struct Syncer {
     /// The lane that holds this begins the next round.
     commits: Mutex<mpsc::Receiver<Unsynced>>,
     state: Mutex<State>,
+    /// Wakes the spare lanes, when rounds are slow or the store is closed.
+    news: Condvar,
     unused: Mutex<Vec<Lane>>,
 }
 
@@ -51,6 +56,7 @@ struct State {
     began: Option<Instant>,
     took: Duration,
     under_way: usize,
+    is_closed: bool,
 }
 
 /// Linux reports a failed write once on each descriptor that was open then, so each lane has its own.
@@ -70,13 +76,37 @@ pub fn start(shared: &Arc<Shared>, file: &Path, commits: mpsc::Receiver<Unsynced
         Ok(Lane { number, wal, mark: Mark::open(file)?, marked: marked.clone() })
     };
     let unused = Mutex::new((0..LANES).map(open).collect::<io::Result<_>>()?);
-    Arc::new(Syncer { commits: commits.into(), state: Mutex::default(), unused }).add_lane(shared)
+    Arc::new(Syncer {
+        commits: commits.into(),
+        state: Mutex::default(),
+        news: Condvar::new(),
+        unused,
+    })
+    .add_lane(shared)
 }
 
 impl Syncer {
     fn add_lane(self: &Arc<Self>, shared: &Arc<Shared>) -> Result<()> {
         let (Some(lane), syncer) = (self.unused.lock().pop(), self.clone()) else { return Ok(()) };
-        shared.spawn("store-sync", move |shared| syncer.run(shared, &lane))
+        shared.spawn("store-sync", move |shared| {
+            let ended = syncer.run(shared, &lane);
+            syncer.state.lock().is_closed = true;
+            syncer.news.notify_all();
+            ended
+        })
+    }
+
+    /// Waits until a spare lane is needed. Returns false if it never will be.
+    fn await_slowness(&self) -> bool {
+        let mut state = self.state.lock();
+        while !state.is_closed && state.took < SLOW_ROUND {
+            let newest = state.began.filter(|_| state.under_way > 0);
+            match FIRST_SPACING.checked_sub(newest.map_or(Duration::ZERO, |it| it.elapsed())) {
+                Some(left) => _ = self.news.wait_for(&mut state, left),
+                None => break,
+            }
+        }
+        !state.is_closed
     }
 
     fn run(self: &Arc<Self>, shared: &Arc<Shared>, lane: &Lane) -> Result<()> {
@@ -86,28 +116,33 @@ impl Syncer {
             let _ = requests.iter().try_for_each(|end| to_syncer.send(shared.witness.record(end)));
             Ok(())
         })?;
-        let mut turn = None;
-        loop {
-            let commits = turn.get_or_insert_with(|| self.commits.lock());
-            let Some(unsynced) = self.gather(commits) else { return Ok(()) };
+        let mut has_spare = false;
+        // The first lane to start takes every round while they are quick.
+        while lane.number == LANES - 1 || self.await_slowness() {
+            let turn = self.commits.lock();
+            let Some(mut unsynced) = self.gather(&turn) else { break };
             let began = Instant::now();
             shared.syncing_since.lock()[lane.number] = Some(began);
-            let (is_first, is_slow) = {
+            let is_first = {
                 let mut state = self.state.lock();
                 state.under_way += 1;
-                (state.began.replace(began).is_none(), state.took >= SLOW_ROUND)
+                state.began.replace(began).is_none()
             };
             // An earlier process may have had a sync fail, after which Linux goes on showing the lost
             // pages and never writes them. Every later commit in the log would be lost with them.
             if is_first {
                 db::rewrite_wal(&mut shared.writer.lock(), &lane.wal)?;
             }
-            if is_slow {
-                turn = None;
+            drop(turn);
+            if !std::mem::replace(&mut has_spare, true) {
                 self.add_lane(shared)?;
             }
             lane.wal.sync_data()?;
             lane.raise_mark(unsynced.commits)?;
+            // The log alone outlasts a power cut. The rest guards what is confirmed against damage.
+            if began.elapsed() >= SLOW_ROUND {
+                unsynced.replies.iter_mut().for_each(Done::send_interim);
+            }
             // The two may be on different disks, and neither waits for the other.
             let is_witness_due = shared.witness.is_behind(unsynced.log_end);
             if is_witness_due {
@@ -121,9 +156,13 @@ impl Syncer {
             shared.syncing_since.lock()[lane.number] = None;
             let mut state = self.state.lock();
             (state.took, state.under_way) = (began.elapsed(), state.under_way - 1);
+            if state.took >= SLOW_ROUND {
+                self.news.notify_all();
+            }
             drop(state);
             unsynced.replies.into_iter().for_each(Done::send);
         }
+        Ok(())
     }
 
     /// The commits of the next round. It is `None` once the store is closed.

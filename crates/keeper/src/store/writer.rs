@@ -21,7 +21,7 @@ use super::{
     batch::Batch,
     db::{self, Head, Result, Singleton, Table},
     hubs::takings_of,
-    output::{Conflict, Output, Request},
+    output::{Caller, Conflict, Output, Request, is_interim},
     retries,
     run::{Payment, Run},
     syncer::Unsynced,
@@ -106,7 +106,7 @@ pub struct Queue {
 pub enum Done {
     Deposits(Vec<(oneshot::Sender<Verdict>, Verdict)>),
     Commands(Vec<(oneshot::Sender<Reply>, Reply)>),
-    Saved(Vec<oneshot::Sender<std::result::Result<(), Conflict>>>),
+    Saved(Vec<Caller>),
     Sync(oneshot::Sender<()>),
 }
 
@@ -119,11 +119,24 @@ impl Done {
         }
     }
 
+    /// Sends only the [interim](is_interim) results.
+    pub fn send_interim(&mut self) {
+        match self {
+            Self::Commands(all) => {
+                Self::Commands(all.extract_if(.., |it| is_interim(&it.1)).collect()).send();
+            }
+            Self::Saved(all) => {
+                Self::Saved(all.extract_if(.., |it| it.is_interim).collect()).send()
+            }
+            Self::Deposits(_) | Self::Sync(_) => {}
+        }
+    }
+
     pub fn send(self) {
         match self {
             Self::Deposits(all) => all.into_iter().for_each(|(caller, it)| _ = caller.send(it)),
             Self::Commands(all) => all.into_iter().for_each(|(caller, it)| _ = caller.send(it)),
-            Self::Saved(all) => all.into_iter().for_each(|caller| _ = caller.send(Ok(()))),
+            Self::Saved(all) => all.into_iter().for_each(|caller| _ = caller.saved.send(Ok(()))),
             Self::Sync(caller) => _ = caller.send(()),
         }
     }
