@@ -12,6 +12,8 @@ Now `deploy/nginx.conf` asks the gateways in turn for `/.meterline-ready`, and g
 
 ## Every wait on a call's way
 
+[A later fix](bug-new-call-waits-at-an-instance-without-its-hub.md) has shortened those of 25 s.
+
 | Wait | At most | How often, for one fault |
 |---|---|---|
 | nginx's check of a silent instance | 1 s | It is then passed over for 2 to 3 s, by all requests |

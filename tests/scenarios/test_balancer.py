@@ -3,12 +3,13 @@
 import signal
 import socket
 import time
+from contextlib import suppress
 
 import pytest
 
 from fleet import PRICE, until
-from meterline import Wallet, paying_client
-from proxies import Delay, Proxy
+from meterline import PaymentError, Wallet, paying_client
+from proxies import Delay, MutesSome, Proxy
 from web import get
 
 
@@ -77,3 +78,53 @@ def test_a_connection_that_falls_silent_holds_no_call_for_10_s(fleet, shop, trig
         began = time.monotonic()
         assert http.get(f"{origin}/work").text == "work"
         assert time.monotonic() - began < 10
+
+
+def timed(call):
+    began = time.monotonic()
+    return call(), time.monotonic() - began
+
+
+def client_of(fleet, payer="payer", account="0/0"):
+    return paying_client(Wallet.from_key_file(fleet.folder / f"{payer}.key", account=account, budget=10**6))
+
+
+@pytest.mark.parametrize("lost", ["all answers", "the answers to vouchers"])
+def test_an_instance_that_has_lost_one_hub_keeps_no_call_for_10_s(fleet, shop, trigger, lost):
+    """Trigger: one of two instances hears nothing from hub 0. It stays ready, since it sells at hub 1."""
+    fleet.launch(hubs=2)
+    link, origin = fleet.proxy_hub(MutesSome), shop.nginx(2)
+    fleet.do("deposit 100000 --hub 1 --key other.key")
+    for n in range(2):
+        shop.start(n, f'origins = ["{origin}"]')
+    clients = client_of(fleet), client_of(fleet, "other", "1/0")
+    for http in clients:
+        assert [http.get(f"{origin}/work").text for _ in range(3)] == ["work"] * 3
+    link.mutes_after = 0 if lost == "all answers" else 3
+    link.muted = [fleet.processes[shop.names[0]]] * trigger
+    for _ in range(6):
+        answer, took = timed(lambda: clients[0].get(f"{origin}/work"))
+        assert answer.text == "work" and took < 10
+    assert shop.readiness(0)[0] == 200
+    assert shop.books() == (12 * PRICE, 12 * PRICE)
+
+
+def test_finished_work_does_not_keep_its_payer_at_an_instance_with_no_store(fleet, shop):
+    """The call's instance loses the store's link while the API works. The call is free or answered, and soon."""
+    fleet.launch()
+    origin, link = shop.nginx(2), Proxy(address := fleet.address(), shop.database.address)
+    settings = f'origins = ["{origin}"]'
+    shop.start(0, settings, shop.database.url().replace(shop.database.address, address)), shop.start(1, settings)
+    shop.kill(1, how=signal.SIGSTOP)
+    http, cut = client_of(fleet), []
+
+    def on_work():
+        link.mutes_after = 0
+        shop.kill(1, how=signal.SIGCONT)
+        cut.append(time.monotonic())
+
+    fleet.api.on_work, is_served = on_work, False
+    with suppress(PaymentError):
+        is_served = http.get(f"{origin}/work").text == "work"
+    assert time.monotonic() - cut[0] < 10
+    assert shop.books()[1] == PRICE * is_served

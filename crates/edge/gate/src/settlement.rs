@@ -32,6 +32,8 @@ pub struct OrderReport {
     pub receipt: Option<Receipt>,
     /// The value of `Server-Timing`, if the order was slow.
     pub timing: Option<HeaderValue>,
+    /// As [`meterline_payments::Outcome::is_handed_back`].
+    pub is_handed_back: bool,
 }
 
 impl OrderReport {
@@ -81,7 +83,10 @@ pub fn refusal(ledger: LedgerId, report: Option<&OrderReport>, failure: &Failure
         ..Settlement::default()
     };
     let mut extra = report.map(OrderReport::extra).unwrap_or_default();
-    extra.outage = matches!(failure, Failure::Refused(Refused::Store(_))).then(|| "store".into());
+    extra.outage = match failure {
+        Failure::Refused(Refused::Store(_)) => Some("store".into()),
+        _ => report.filter(|it| it.is_handed_back).map(|_| "hub".into()),
+    };
     let Some(report) = report else { return Settlement { extra, ..settlement } };
     if let Some(to) = extra.moved_to {
         settlement.error_message = Some(format!(

@@ -6,7 +6,7 @@ use meterline_keeper::Exposure;
 use meterline_metrics::Sheet;
 use meterline_orders::MAX_ATTEMPTS_PER_HUB;
 use meterline_payments::Health;
-use meterline_protocol::Amount;
+use meterline_protocol::{Amount, HubId};
 use prometheus_client::metrics::{counter::ConstCounter, gauge::ConstGauge};
 
 use crate::{
@@ -27,6 +27,15 @@ pub struct Vitals {
 }
 
 impl Vitals {
+    /// Whether another instance might take a payment at one of `hubs` that this one cannot.
+    pub(crate) fn shuns(&self, hubs: impl Fn(HubId) -> bool) -> bool {
+        let Instance { keeper, processor, .. } = &*self.instance;
+        let is_cut_off = |it: &Exposure| {
+            hubs(it.hub) && !it.is_frozen && keeper.provider().is_unreachable(it.hub)
+        };
+        processor.shunned_hubs().into_iter().any(&hubs) || keeper.exposure().iter().any(is_cut_off)
+    }
+
     /// Why no payment through this hub can be taken just now, if none can.
     fn obstacle(&self, exposure: &Exposure, health: &Health) -> Option<&'static str> {
         let Instance { keeper, closed_hubs, .. } = &*self.instance;

@@ -21,7 +21,7 @@ use tokio::{
 
 use crate::{
     Unavailable,
-    processor::{HUB_TIMEOUT, STORE_RETRY, Shared},
+    processor::{HAND_BACK_AFTER, HUB_TIMEOUT, STORE_RETRY, Shared},
 };
 
 /// A call that waits for its payer reads a shared store after a quarter of the time that it has
@@ -107,6 +107,8 @@ pub struct RunningCall {
     guard: CancelGuard,
     progress: Progress,
     is_closed: bool,
+    /// Whether its payer can fetch a stored answer from another instance.
+    may_hand_back: bool,
     news: Subscription,
 }
 
@@ -140,12 +142,12 @@ pub enum Finished {
 pub struct Unconfirmed(pub(crate) CancelGuard);
 
 impl RunningCall {
-    pub(crate) fn new(guard: CancelGuard, progress: Progress) -> Self {
+    pub(crate) fn new(guard: CancelGuard, progress: Progress, may_hand_back: bool) -> Self {
         let (shared, key) = (guard.shared.clone(), (guard.call, guard.signer));
         let (sender, verdicts) = watch::channel(None);
         shared.running.lock().insert(key, sender);
         let news = Subscription { shared, key, verdicts, polling: tokio::task::JoinSet::new() };
-        Self { guard, progress, is_closed: false, news }
+        Self { guard, progress, is_closed: false, may_hand_back, news }
     }
 
     /// Call it before any of the work is done. The call then never runs again.
@@ -229,7 +231,37 @@ impl RunningCall {
 
     /// Saves the charge and the answer in one commit. It outlasts a failover of the store. After an
     /// error the answer must not leave, and a retry of the order finds out what was saved.
+    ///
+    /// If this instance loses the store, and a retry can fetch the answer, it fails early. The commit
+    /// is then still tried for as long.
     pub async fn finish(self, work: Work, answer: Option<Bytes>) -> Result<Finished, Unavailable> {
+        if !self.may_hand_back || answer.is_none() {
+            return self.save(work, answer).await;
+        }
+        let (shared, released) = (self.guard.shared.clone(), self.guard.released.clone());
+        let lost = async move {
+            sleep(HAND_BACK_AFTER).await;
+            loop {
+                let has_left = released.as_ref().is_some_and(|it| it.checkpoint().is_some());
+                if let Some(why) = shared.health.lock().store_trouble.clone().filter(|_| !has_left)
+                {
+                    return why;
+                }
+                sleep(STORE_RETRY).await;
+            }
+        };
+        let mut saving = Box::pin(self.save(work, answer));
+        tokio::select! {
+            biased;
+            finished = &mut saving => finished,
+            why = lost => {
+                tokio::spawn(saving);
+                Err(why)
+            }
+        }
+    }
+
+    async fn save(self, work: Work, answer: Option<Bytes>) -> Result<Finished, Unavailable> {
         let mut guard = self.guard;
         let command = Command::Finish { call: guard.call, work, has_answer: answer.is_some() };
         let mut reply = guard.run(command.clone(), answer).await?;

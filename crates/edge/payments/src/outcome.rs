@@ -21,6 +21,8 @@ pub struct Outcome {
     pub receipt: Option<Receipt>,
     /// How long its commits took. The rest of its time went to the hub and the ledger.
     pub store_time: Duration,
+    /// Whether it was refused because this instance got no answer from the hub or the ledger. Another may.
+    pub is_handed_back: bool,
 }
 
 pub enum Accepted {

@@ -14,13 +14,17 @@ use meterline_protocol::{AccountId, Amount, HubId, PublicKey, ledger::SignedMove
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, watch},
-    time::sleep,
+    time::{Instant, sleep},
 };
 
 use crate::{Exposure, Store, Unavailable, deposits::Deposits, lookup::Lookup, moves::Moves};
 
 /// How long a hub is waited for. It outlasts a failover.
 pub const HUB_TIMEOUT: Duration = Duration::from_secs(25);
+/// How long a request waits for what this instance cannot reach, if another instance may reach it.
+pub const HAND_BACK_AFTER: Duration = Duration::from_secs(4);
+/// For this long afterwards, it asks for no more of that hub's payments. It outlasts any wallet's pause.
+const SHUNNING: Duration = Duration::from_secs(10);
 /// How long to wait before asking a store again that was unavailable.
 pub const STORE_RETRY: Duration = Duration::from_millis(250);
 /// While the store has fewer rows of calls than this, a settlement can be cancelled for a day.
@@ -48,6 +52,10 @@ pub struct Shared {
     /// Wakes each call that runs here when an order for it is taken here.
     pub running: Mutex<BTreeMap<(CallId, PublicKey), NewestVerdict>>,
     pub health: Mutex<Health>,
+    /// When a payment at each hub was last handed back.
+    handed_back: Mutex<BTreeMap<HubId, Instant>>,
+    /// The hubs whose limits are being read for requests that did not wait.
+    reading_limits: Mutex<BTreeSet<HubId>>,
     /// How many commands that nobody waits for are still to be saved.
     background: watch::Sender<usize>,
 }
@@ -92,6 +100,8 @@ impl Processor {
             waiting: Mutex::default(),
             running: Mutex::default(),
             health: Mutex::default(),
+            handed_back: Mutex::default(),
+            reading_limits: Mutex::default(),
             background: watch::Sender::new(0),
         }))
     }
@@ -106,6 +116,13 @@ impl Processor {
             (health.unspent, health.attempts) = (totals.unspent, totals.attempts);
         }
         health
+    }
+
+    /// The hubs whose payers had better try another instance first.
+    pub fn shunned_hubs(&self) -> Vec<HubId> {
+        let mut handed_back = self.0.handed_back.lock();
+        handed_back.retain(|_, at| at.elapsed() < SHUNNING);
+        handed_back.keys().copied().collect()
     }
 
     /// What an account whose pair is at `total` can still pay, if the ledger and a root say.
@@ -202,6 +219,21 @@ impl Shared {
             health.received += reply.received;
             health.written_off = health.written_off.saturating_add(reply.written_off);
         })
+    }
+
+    pub fn shun(&self, hub: HubId) {
+        self.handed_back.lock().insert(hub, Instant::now());
+    }
+
+    /// A first reading can take longer than any request waits.
+    pub fn read_limits_in_background(self: &Arc<Self>, hub: HubId) {
+        if self.reading_limits.lock().insert(hub) {
+            let shared = self.clone();
+            tokio::spawn(async move {
+                let _ = shared.exposure.limits(hub).await;
+                shared.reading_limits.lock().remove(&hub);
+            });
+        }
     }
 
     pub fn note_store(&self, trouble: Option<&Unavailable>) {

@@ -1,6 +1,6 @@
 //! One order's way: it is put to the rules, and put again with whatever they ask for.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::pending, sync::Arc, time::Duration};
 
 use meterline_client::Reason;
 use meterline_orders::{
@@ -10,14 +10,14 @@ use meterline_orders::{
 use meterline_protocol::{Amount, HubId, Receipt, Refusal};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
 use crate::{
     Accepted, HubLimits, Outcome, Processor, Refused, RunningCall, Unconfirmed,
     handles::CancelGuard,
     hubs::Sent,
-    processor::{HUB_TIMEOUT, Shared},
+    processor::{HAND_BACK_AFTER, HUB_TIMEOUT, Shared},
 };
 
 /// A request gets its answer before the 30 s after which x402's Python middleware gives up.
@@ -33,8 +33,7 @@ const MAX_BACKOFF: Duration = Duration::from_millis(250);
 struct Request {
     shared: Arc<Shared>,
     take: Take,
-    /// The hub is not waited for after this.
-    deadline: Instant,
+    began: Instant,
     backoff: Duration,
     /// The hub's count of voids, from before the last commit.
     voids: u64,
@@ -69,7 +68,7 @@ impl Processor {
         let request = Request {
             shared: self.0.clone(),
             take: Take { order, purpose, token, payment, findings, allowance, is_signer_known },
-            deadline: Instant::now() + HUB_TIMEOUT,
+            began: Instant::now(),
             backoff: Duration::from_millis(1),
             voids: 0,
             obstacle: None,
@@ -92,6 +91,7 @@ impl Processor {
             ended: vec![],
             store_time: Duration::ZERO,
             receipt: None,
+            is_handed_back: false,
         };
         tokio::spawn(request.run()).await.unwrap_or_else(stopped)
     }
@@ -108,7 +108,66 @@ impl Request {
         drop(self.guard(self.is_in_doubt));
         let (ended, receipt) = (std::mem::take(&mut self.ended), self.receipt.take());
         let Self { standing, now_ms, store_time, .. } = self;
-        Outcome { result, standing, now_ms, ended, receipt, store_time }
+        let is_handed_back =
+            matches!(result, Err(Refused::Busy | Refused::Pending(_))) && self.is_overdue();
+        // An instance that cannot see new roots is at the cap sooner than the others.
+        if is_handed_back || matches!(result, Err(Refused::AtCap)) {
+            self.shared.shun(self.hub());
+        }
+        Outcome { result, standing, now_ms, ended, receipt, store_time, is_handed_back }
+    }
+
+    /// When the order should go to another instance, if there can be one and its payer will ask again.
+    /// All its waits for the hub and the ledger share this one limit. A service does not ask again.
+    fn hand_back_at(&self) -> Option<Instant> {
+        (self.shared.store.is_shared() && self.take.order.seq > 0 && !self.is_settlement())
+            .then(|| self.began + self.store_time + HAND_BACK_AFTER)
+    }
+
+    fn is_overdue(&self) -> bool {
+        self.hand_back_at().is_some_and(|at| at <= Instant::now())
+    }
+
+    /// It is `None` if the order is overdue first.
+    async fn unless_overdue<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        match self.hand_back_at() {
+            Some(at) => timeout_at(at, work).await.ok(),
+            None => Some(work.await),
+        }
+    }
+
+    /// Resolves once the order is overdue and its hub is not answering. At one that is only busy, a
+    /// voucher keeps its place in the queue.
+    fn cut_off(&self) -> impl Future<Output = ()> + use<> {
+        let (at, shared, hub) = (self.hand_back_at(), self.shared.clone(), self.hub());
+        async move {
+            let Some(at) = at else { return pending().await };
+            sleep_until(at).await;
+            while shared.provider.is_answering(hub) {
+                sleep(MAX_BACKOFF).await;
+            }
+        }
+    }
+
+    async fn limits(&self) -> Result<Option<HubLimits>, Refused> {
+        match self.unless_overdue(self.shared.exposure.limits(self.hub())).await {
+            Some(limits) => Ok(limits?),
+            None => {
+                self.shared.read_limits_in_background(self.hub());
+                Err(self.undecided())
+            }
+        }
+    }
+
+    fn undecided(&self) -> Refused {
+        match self.has_sent {
+            true => Refused::Pending("an earlier payment is still undecided".into()),
+            false => Refused::Busy,
+        }
+    }
+
+    fn is_settlement(&self) -> bool {
+        matches!(self.take.purpose, Purpose::Settle { .. } | Purpose::Escrow { .. })
     }
 
     async fn decide(&mut self) -> Result<Accepted, Refused> {
@@ -124,7 +183,7 @@ impl Request {
         }
         loop {
             let hub = self.hub();
-            let limits = self.shared.exposure.limits(hub).await?.ok_or(Reason::UnknownHub(hub))?;
+            let limits = self.limits().await?.ok_or(Reason::UnknownHub(hub))?;
             if limits.is_frozen && matches!(self.take.payment, Payment::Unsent(_)) {
                 self.check_signer().await?;
                 self.note(Sent::Refused(Reason::Hub(Refusal::Frozen).into()));
@@ -151,7 +210,11 @@ impl Request {
                 }
                 Verdict::Fetch(attempts) => {
                     self.wait_in_line()?;
-                    self.take.findings = self.shared.fetch(&attempts).await;
+                    self.take.findings = tokio::select! {
+                        biased;
+                        findings = self.shared.fetch(&attempts) => findings,
+                        () = self.cut_off() => Vec::new(),
+                    };
                     let account = self.take.order.voucher.account;
                     self.shared.defer_presumptions(account, &mut self.take.findings).await;
                     if self.take.findings.is_empty() {
@@ -188,9 +251,7 @@ impl Request {
         findings.extend(self.highest_total.map(Finding::HighestTotal));
         let command = Command::Take(Take { findings, ..self.take.clone() }.into());
         // A copy of a settlement has the same token, and may be the one that its service acts on.
-        let is_settlement =
-            matches!(self.take.purpose, Purpose::Settle { .. } | Purpose::Escrow { .. });
-        self.is_in_doubt = !self.take.order.is_inquiry() && !is_settlement;
+        self.is_in_doubt = !self.take.order.is_inquiry() && !self.is_settlement();
         let began = Instant::now();
         let reply = self.shared.run(signer, command).await;
         self.store_time += began.elapsed();
@@ -219,8 +280,12 @@ impl Request {
             return self.note(Sent::Delayed(Refused::Busy));
         }
         self.has_sent = true;
-        let sent = shared.send(self.take.order.voucher, key, self.voids, &mut self.take.findings);
-        let sent = sent.await;
+        let cut_off = self.cut_off();
+        let sent = tokio::select! {
+            biased;
+            sent = shared.send(self.take.order.voucher, key, self.voids, &mut self.take.findings) => sent,
+            () = cut_off => Sent::Delayed(Refused::Pending("the hub is not answering".into())),
+        };
         self.note(sent);
     }
 
@@ -249,7 +314,8 @@ impl Request {
         let is_new = matches!(self.take.payment, Payment::Unsent(_));
         let is_proven = !is_new || self.check_signer().await?;
         loop {
-            match self.shared.newest(voucher.account, signer).await.transpose()? {
+            let newest = self.unless_overdue(Box::pin(self.shared.newest(voucher.account, signer)));
+            match newest.await.flatten().transpose()? {
                 Some(finding) => {
                     // A key that may be a stranger's must leave no rows of its own choosing.
                     if !is_proven && matches!(finding, Finding::NoReceipt) {
@@ -268,7 +334,7 @@ impl Request {
                     self.take_place()?;
                     self.shared.exposure.expect_news(self.hub()).await;
                     self.pause().await?;
-                    let limits = self.shared.exposure.limits(self.hub()).await?;
+                    let limits = self.limits().await?;
                     if limits.is_some_and(|it| it.is_frozen) {
                         return Ok(());
                     }
@@ -300,9 +366,11 @@ impl Request {
     async fn conclude(&mut self, verdict: Verdict) -> Result<Accepted, Refused> {
         match verdict {
             Verdict::Done => Ok(Accepted::Inquiry),
-            Verdict::Started(progress) => {
-                Ok(Accepted::Started(RunningCall::new(self.guard(true), progress)))
-            }
+            Verdict::Started(progress) => Ok(Accepted::Started(RunningCall::new(
+                self.guard(true),
+                progress,
+                self.hand_back_at().is_some(),
+            ))),
             Verdict::Settled { charge } => Ok(Accepted::Settled { charge }),
             Verdict::Running(progress) => Ok(Accepted::Running(progress)),
             Verdict::Due { funded, cost } => Ok(Accepted::Due { funded, cost }),
@@ -388,7 +456,8 @@ impl Request {
         };
         tokio::select! {
             biased;
-            made = timeout_at(self.deadline, self.shared.provider.connect(hub)) => made == Ok(Ok(())),
+            made = timeout_at(self.began + HUB_TIMEOUT, self.shared.provider.connect(hub)) => made == Ok(Ok(())),
+            () = self.cut_off() => false,
             () = in_vain => false,
         }
     }
@@ -422,9 +491,8 @@ impl Request {
     }
 
     async fn pause(&mut self) -> Result<(), Refused> {
-        if Instant::now() >= self.deadline || self.waits_in_vain().await {
-            let pending = || Refused::Pending("an earlier payment is still undecided".into());
-            return Err(if self.has_sent { pending() } else { Refused::Busy });
+        if self.began.elapsed() >= HUB_TIMEOUT || self.is_overdue() || self.waits_in_vain().await {
+            return Err(self.undecided());
         }
         sleep(self.backoff).await;
         self.backoff = (self.backoff * 2).min(MAX_BACKOFF);

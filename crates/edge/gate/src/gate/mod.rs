@@ -259,7 +259,7 @@ impl Gate {
             return busy("the gateway is stopping");
         }
         if head.uri.path() == readiness::PATH {
-            return self.answer_readiness();
+            return self.answer_readiness(&head.headers);
         }
         if refund::is_in_query(&head.uri) {
             return Box::pin(self.answer_refund(&head)).await;

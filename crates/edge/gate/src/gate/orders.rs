@@ -3,7 +3,11 @@
 use std::sync::Arc;
 
 use http_body_util::BodyExt;
-use hyper::{Method, StatusCode, Uri, http::request::Parts};
+use hyper::{
+    Method, StatusCode, Uri,
+    header::{CONNECTION, HeaderValue},
+    http::request::Parts,
+};
 use meterline_orders::{CallId, Closed, Ending, Item, Order, Purpose};
 use meterline_payments::{Accepted, Refused};
 use meterline_protocol::Amount;
@@ -268,6 +272,10 @@ fn with_header(
 ) -> Response {
     if let Some(timing) = report.and_then(|it| it.timing.clone()) {
         response.headers_mut().append("server-timing", timing);
+    }
+    if settlement.extra.outage.is_some() {
+        // A balancer of connections would bring each retry back here, whatever its health check says.
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
     response.headers_mut().insert(x402::RESPONSE, x402::to_header(settlement));
     headers::make_private(response.headers_mut());

@@ -1,11 +1,7 @@
 //! The response to an order that the store has acted on.
 
-use hyper::{
-    StatusCode,
-    header::{CONNECTION, HeaderValue},
-};
+use hyper::StatusCode;
 use meterline_orders::Standing;
-use meterline_payments::Refused;
 use meterline_protocol::Amount;
 
 use crate::{
@@ -52,10 +48,5 @@ impl From<Failure> for Served {
 }
 
 pub fn error_response(failure: &Failure) -> Response {
-    let mut response = http::error(failure.status(), failure.code(), &failure.to_string());
-    if matches!(failure, Failure::Refused(Refused::Store(_))) {
-        // A balancer of connections would bring each retry back here, whatever its health check says.
-        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-    }
-    response
+    http::error(failure.status(), failure.code(), &failure.to_string())
 }

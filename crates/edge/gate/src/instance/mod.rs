@@ -175,8 +175,15 @@ impl Instance {
         let asks_for_balance = order.asks_for_balance();
         let is_later_order = order.seq > 1 && !order.is_inquiry();
         let is_inquiry = order.is_inquiry();
-        let Outcome { mut result, mut standing, now_ms, mut ended, mut receipt, store_time } =
-            self.processor.take(order, purpose, token).await;
+        let Outcome {
+            mut result,
+            mut standing,
+            now_ms,
+            mut ended,
+            mut receipt,
+            store_time,
+            is_handed_back,
+        } = self.processor.take(order, purpose, token).await;
         self.metrics.latency.observe(began.elapsed().as_secs_f64());
         if is_inquiry
             && result.is_ok()
@@ -226,6 +233,7 @@ impl Instance {
             ended,
             receipt,
             timing,
+            is_handed_back,
         };
         (result.map_err(Failure::Refused), report)
     }
