@@ -223,8 +223,18 @@ impl Keeper {
         location: impl Into<Location>,
         policy: Policy,
     ) -> Result<Self, Error> {
-        let us = provider.info().await?;
-        Self::resume_as(provider, us, &location.into(), policy, None).await
+        let store =
+            open_any_copy(&provider, provider.info().await?, &location.into(), policy).await?;
+        let (hubs, tasks) = start(provider, store, policy, None);
+        Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
+    }
+
+    /// As [`Self::resume`], only for [`Self::exit`]. It writes nothing to a file that another process
+    /// sells from, and so cannot hold that up.
+    pub async fn resume_to_exit(provider: Provider, location: &Location) -> Result<Self, Error> {
+        let store =
+            open_any_copy(&provider, provider.info().await?, location, Policy::default()).await?;
+        Ok(Self::reading(provider, store))
     }
 
     /// As [`Self::resume`], for a process that only takes bare vouchers, and so can do without the ledger.
@@ -235,25 +245,8 @@ impl Keeper {
         policy: Policy,
     ) -> Result<Self, Error> {
         let us = startup.info(&provider, location).await?;
-        Self::resume_as(provider, us, location, policy, Some(startup)).await
-    }
-
-    async fn resume_as(
-        provider: Provider,
-        us: ProviderInfo,
-        location: &Location,
-        policy: Policy,
-        startup: Option<&Startup>,
-    ) -> Result<Self, Error> {
-        let ledger = provider.client().ledger().id();
-        // Such a backup can only present, and must stay a backup.
-        let open =
-            |file: &Path, us: &ProviderInfo| match Store::is_backup(file) && us.store.is_some() {
-                true => Store::open_to_read(file, ledger, provider.id()),
-                false => Store::open_any_copy(file, ledger, provider.id(), policy.sync),
-            };
-        let store = naming::open_known_store(&provider, us, location, Access::Write, open).await?;
-        let (hubs, tasks) = start(provider, store, policy, startup);
+        let store = open_any_copy(&provider, us, location, policy).await?;
+        let (hubs, tasks) = start(provider, store, policy, Some(startup));
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
     }
 
@@ -351,6 +344,21 @@ impl Keeper {
     fn client(&self) -> &Client {
         self.provider().client()
     }
+}
+
+async fn open_any_copy(
+    provider: &Provider,
+    us: ProviderInfo,
+    location: &Location,
+    policy: Policy,
+) -> Result<Storage, Error> {
+    let ledger = provider.client().ledger().id();
+    // Such a backup can only present, and must stay a backup.
+    let open = |file: &Path, us: &ProviderInfo| match Store::is_backup(file) && us.store.is_some() {
+        true => Store::open_to_read(file, ledger, provider.id()),
+        false => Store::open_any_copy(file, ledger, provider.id(), policy.sync),
+    };
+    naming::open_known_store(provider, us, location, Access::Write, open).await
 }
 
 fn open_store(provider: &Provider, file: &Path, policy: Policy) -> Result<Store, Error> {

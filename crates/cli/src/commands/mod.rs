@@ -69,7 +69,7 @@ impl ProviderFiles {
 
     async fn open_to_exit(&self, client: &Client) -> Result<Keeper> {
         let provider = Provider::resume(client, self.key.read()?).await?;
-        Ok(Keeper::resume(provider, self.store()?, Policy::default()).await?)
+        Ok(Keeper::resume_to_exit(provider, &self.store()?).await?)
     }
 
     /// Opens the store only to read it.

@@ -117,6 +117,9 @@ impl Store {
 
     /// Reads the proofs that were saved for presenting at `hub`.
     pub(crate) async fn exit_proofs(&self, hub: HubId) -> Result<Vec<ExitProof>, Error> {
+        if let Some(proofs) = self.shared.unsaved_proofs.lock().get(&hub) {
+            return Ok(proofs.clone());
+        }
         self.read(move |db| {
             if !db::has(db, Table::Proofs, hub.0.into())? {
                 return Ok(Vec::new());
@@ -137,6 +140,12 @@ impl Store {
         hub: HubId,
         proofs: Vec<ExitProof>,
     ) -> Result<(), Error> {
+        // That process saves its own, and would wait for ever if this one were paused in a write.
+        if self.has_other_seller() {
+            self.shared.unsaved_proofs.lock().insert(hub, proofs);
+            return Ok(());
+        }
+        self.shared.unsaved_proofs.lock().remove(&hub);
         self.blocking(move |shared| {
             db::put(&shared.writer.lock(), Table::Proofs, hub.0.into(), &proofs)
         })

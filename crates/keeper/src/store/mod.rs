@@ -50,6 +50,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use meterline_client::ExitProof;
 use meterline_host::{Os, System};
 use meterline_protocol::{HubId, LedgerId, ProviderId, Receipt, Voucher};
 use parking_lot::{Condvar, Mutex};
@@ -99,6 +100,7 @@ struct Shared {
     witness: Witness,
     synced_log_end: AtomicU64,
     progress: Progress,
+    unsaved_proofs: Mutex<BTreeMap<HubId, Vec<ExitProof>>>,
     /// Each process that has the store open holds a shared lock on the write-ahead log.
     presence: File,
     /// It is dropped before the writer, because only the last connection to close tidies the log.
@@ -177,6 +179,7 @@ impl Store {
             witness,
             synced_log_end: AtomicU64::default(),
             progress: Progress::default(),
+            unsaved_proofs: Mutex::default(),
             presence,
             reader: Reader::open(file)?.into(),
             writer: db.into(),
