@@ -100,8 +100,11 @@ def test_unused_credit_goes_back_when_its_payer_asks(fleet, trigger, cause):
     assert fleet.balance("payer") - before == credit - FEE, said
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-overtaken-receipt-is-never-given.md")
-def test_a_retry_gets_the_receipt_that_its_lost_reply_held(fleet, trigger):
+OVERTAKEN = pytest.mark.xfail(reason="known bug: journal/bug-new-overtaken-receipt-is-never-given.md")
+
+
+@pytest.mark.parametrize("process", ["the same", pytest.param("another", marks=OVERTAKEN)])
+def test_a_retry_gets_the_receipt_that_its_lost_reply_held(fleet, trigger, process):
     """Trigger: another call pays a higher total first."""
     fleet.launch()
     gate = Gateway(fleet).start(ROUTE % PRICE)
@@ -113,4 +116,6 @@ def test_a_retry_gets_the_receipt_that_its_lost_reply_held(fleet, trigger):
     require(lost := receipt())
     if trigger:
         fleet.sell(gate.url, signer.header(2 * PRICE))
+    if process == "another":
+        fleet.kill("gate"), gate.start(ROUTE % PRICE)
     assert within(5, lambda: receipt() == lost)

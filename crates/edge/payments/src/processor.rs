@@ -17,7 +17,10 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{Exposure, Store, Unavailable, deposits::Deposits, lookup::Lookup, moves::Moves};
+use crate::{
+    Exposure, Store, Unavailable, deposits::Deposits, lookup::Lookup, moves::Moves,
+    receipts::SentAttempts,
+};
 
 /// How long a hub is waited for. It outlasts a failover.
 pub const HUB_TIMEOUT: Duration = Duration::from_secs(25);
@@ -45,6 +48,7 @@ pub struct Shared {
     pub lookup: Lookup,
     pub deposits: Deposits,
     pub moves: Moves,
+    pub sent_attempts: SentAttempts,
     /// The attempts whose answers this instance is waiting for.
     pub in_flight: Mutex<BTreeSet<AttemptKey>>,
     /// The places of the requests that wait for each hub while it is not answering.
@@ -96,6 +100,7 @@ impl Processor {
             exposure,
             deposits: Deposits::default(),
             moves: Moves::default(),
+            sent_attempts: SentAttempts::default(),
             in_flight: Mutex::default(),
             waiting: Mutex::default(),
             running: Mutex::default(),

@@ -292,6 +292,9 @@ impl Request {
     fn note(&mut self, sent: Sent) {
         (self.take.payment, self.obstacle) = match sent {
             Sent::Paid(receipt) => {
+                self.shared
+                    .sent_attempts
+                    .note(&self.take.order.voucher, receipt.statement.attempt.0);
                 self.receipt = Some(*receipt);
                 (Payment::Reached, None)
             }

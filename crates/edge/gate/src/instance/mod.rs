@@ -200,9 +200,9 @@ impl Instance {
             self.verifier.remember(signer);
         } else if is_later_order
             && result.is_ok()
-            && standing.is_some_and(|it| it.newest == Some(voucher))
+            && let Some(newest) = standing.and_then(|it| it.newest)
         {
-            let earlier = Box::pin(self.processor.earlier_receipt(signer, voucher, call));
+            let earlier = Box::pin(self.processor.earlier_receipt(signer, voucher, call, newest));
             receipt = timeout_at(began + RECEIPT_TIMEOUT, earlier).await.ok().flatten();
         }
         let hub = voucher.account.hub;
