@@ -21,10 +21,8 @@ class Excuses:
         """Those that strike the gateway itself, its database or the whole hub, or the ledger when that is needed."""
         h = self.h
         own = [it for it in h.faults if {gateway, f"hub{hub}"} & set(it.excuses)]
-        # A process needs the ledger to start, and each `accept` is one.
-        needs = [(it.undone, it.at) for it in own if gateway in it.nodes] + [(0, math.inf)] * (gateway == "cli")
-        # A store needs it to find a hub for the first time.
-        provider = h.provider_of[gateway]
+        # A store needs the ledger to find a hub for the first time.
+        provider, needs = h.provider_of[gateway], []
         taken = [it for it in h.receipted if (it.pair[1], it.account[0]) == (provider, hub)]
         for new_at in h.run.at, *(it.began for name, it in h.wiped.items() if name == provider):
             needs.append((new_at, min((it.at for it in taken if it.began > new_at), default=math.inf)))
@@ -56,6 +54,9 @@ class Excuses:
         orders = self.h.by_call[call.call]
         # Before its first order, a call may have asked for the price.
         requests = [(call.began, orders[0].began if orders else call.at), *((it.began, it.at) for it in orders)]
+        if call.gateway == "cli" and any({"owed", "sum"} & set(it.said) for it in orders):
+            # The hub could not tell this `accept` its outcome, and a root needs the ledger.
+            yield from ((it.began, it.undone) for it in self.h.faults if is_ledger_away(it))
         for fault in self.lost_instances(call):
             if end := fault.silent_until:  # a load balancer cannot take a request back from a silent instance
                 held = [(call.began, call.at)] if fault.nodes[0] in workers else requests
