@@ -9,6 +9,7 @@
 
 use std::{path::Path, sync::atomic::Ordering::Relaxed};
 
+use futures_util::FutureExt;
 use meterline_client::{Provider, ledger};
 use meterline_protocol::{
     Amount,
@@ -155,7 +156,7 @@ impl Hubs {
             let _turn = self.naming.lock().await;
             match &self.startup {
                 _ if self.is_named() => Ok(()),
-                Some(startup) if !self.was_named() => self.start_up(startup).await,
+                Some(startup) if !self.was_named() => self.start_up(startup).boxed().await,
                 _ => self.ask_to_be_named().await,
             }
         })
