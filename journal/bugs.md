@@ -162,9 +162,12 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [An `epoch_ms` that is too long passes a rolling restart, and then stops the hub](bug-new-bad-epoch-passes-a-rolling-restart.md) | none |
 | [A bare `Provider` sold beside a gateway, which could give credit for the same payment](bug-new-bare-provider-beside-a-store.md) | A program that uses `Provider::accept` after its provider has used a store must first run `forget-store`. |
 | [The books said that nothing was missing, because other earnings made up for it](bug-new-books-hide-missing-money.md) | None |
+| [The books guessed at what lay in blocks that the ledger had forgotten](bug-new-books-miss-forgotten-blocks.md) | the books can have a row `unknown`. A payout makes an instance read all blocks since its last change, and not only the last ten seconds' |
+| [`books` printed an old copy's figures as current](bug-new-books-of-an-old-copy.md) | eight more bytes in a mark, and `books` waits 2 s for a silent hub |
 | [A wallet said that a payment was not taken, although an earlier try had left it pending](bug-new-busy-after-pending.md) | None. |
 | [A byte order mark hid the first customer in `api_key_file`](bug-new-byte-order-mark-hides-a-customer.md) | None. |
 | [After a step of the store's clock, a wallet paid twice for a call whose answer was lost](bug-new-call-in-doubt-takes-a-new-id.md) | A wallet whose clock is far off fails a call if its very first order is lost. |
+| [A call waited 25 s at an instance that had lost its hub or its store](bug-new-call-waits-at-an-instance-without-its-hub.md) | nginx's check carries the payment, which the gateway decodes. While no instance reaches a hub, that hub's requests are checked at every instance. A failover of over 4 s costs each call a retry, and a wallet gives up on a dead hub after one minute where it took two. None of that was measured |
 | [A gateway that waited for the ledger at its start held the calls that a load balancer gave it](bug-new-calls-queue-at-a-starting-gateway.md) | A client with no retries that calls a lone gateway during its start is now refused, where it waited. |
 | [nginx kept giving a call to an instance that had no store, while two others were selling](bug-new-calls-return-to-an-instance-that-cannot-sell.md) | nginx asks a gateway before each request, and opens a new connection for the request itself. Neither was measured. A gateway no longer passes on the path `/.meterline-ready`. |
 | [`cash-out` paid an address with no key, if that held SOL](bug-new-cash-out-to-an-address-with-no-key.md) | Paying a multisig's vault needs `--off-curve`. |
@@ -361,6 +364,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After an MCP call, the proxy's `--refund-on-stop` asked for no refund](bug-new-no-refund-on-stop-after-mcp.md) | None. |
 | [Under load, a charged answer was not kept for its retry](bug-new-no-room-to-keep-an-answer.md) | Beyond 256 MiB, copies are written to `/var/tmp`, and read back once. |
 | [After an outage, an instance sold nothing until a backup had ended](bug-new-no-sales-during-a-backup.md) | The database's user must keep the right to create a table in its schema. |
+| [A gateway could not start while the ledger was away](bug-new-no-start-without-the-ledger.md) | a write to the store every five minutes. While the ledger is away, only the marks stop a store that was forgotten, or a machine that was restored, within the last hour |
 | [After a lost reply, a wallet whose limit the call had reached exactly could not fetch the answer that it had paid for](bug-new-no-unit-left-to-fetch-an-answer.md) | None. The fetch used to take a step of 1, and now takes no money. |
 | [Behind a reverse proxy, Node took a broken stream from the proxy for a whole one](bug-new-node-misses-a-break-in-a-stream.md) | One more copy and a checksum for each such answer to Node. |
 | [Node took a broken answer for a whole one, if the gateway was stopping or had not read the whole upload](bug-new-node-takes-a-cut-answer-for-whole.md) | An answer of unknown length does not announce that its connection will close, so a client's next request on it may fail, uncharged. |
@@ -384,11 +388,13 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Overlapping withdrawals from a converted account each reported only their sum](bug-new-overlapping-withdrawals-report-their-sum.md) | A withdrawal reads its account twice more. |
 | [A call that had paid could be told that it was short, beside an overtaken one](bug-new-overtaken-order-takes-anothers-credit.md) | An order whose voucher was overtaken now asks its hub one more question even when it has credit. |
 | [If two wallets pay from one account at once, a call can reach its limits and pay for no answer](bug-new-overtaken-vouchers-use-up-a-ceiling.md) | A call with no room under its ceiling takes one more request for each payment. |
+| [A database's own certificate passed for any name, and for ever](bug-new-own-certificate-is-not-checked.md) | a URL whose host is not in that certificate now needs `sslmode=verify-ca`, and an expired certificate must be renewed |
 | [Commands passed over an owner's deposit in an abandoned move's account](bug-new-own-deposit-is-passed-over.md) | None. `accounts top-up` still leaves such an account out. |
 | [A payer that asked for padding got hidden reasoning nearly free](bug-new-padding-hides-reasoning.md) | At a server with neither running counts nor `reasoning_tokens`, which also puts several tokens in an event, a payer that leaves can be charged for unsent tokens. They are at most as many as the server writes in the time that it took to begin. |
 | [Paid prompts that the model server had not read were in no memory budget](bug-new-paid-prompts-unbounded.md) | While 256 MiB of large prompts are unread, another gets 503 and its payment is credit. |
 | [A typing mistake in gate.toml printed the database's password](bug-new-password-in-an-error.md) | An error names a wrong value's place, and no longer shows it. |
 | [One pause of the gateway lengthened all of a stream's later waits for money](bug-new-pause-lengthens-later-waits.md) | None. |
+| [A paused `exit` could stop a gateway's payments](bug-new-paused-exit-stops-a-gateway.md) | beside a gateway, an `exit` that is run again fetches its proofs again |
 | [A gateway that was paused dropped the answer of a payer that had paid at once, and kept its first payment](bug-new-paused-gateway-drops-answers.md) | While the store is stalled, unpaid calls keep their places for longer than `payment_timeout_s`. |
 | [`move` and `deposit` went to a hub that had paused new accounts](bug-new-paused-hub-chosen-for-an-account.md) | None known. |
 | [A command that was paused while it shared a gateway's store made that gateway exit](bug-new-paused-process-ends-the-gateway.md) | A gateway still takes no payment while a process that writes to its store is paused inside a commit. |
@@ -491,7 +497,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A site could steer a wallet to any account of its key](bug-new-site-steers-a-wallet.md) | A wallet whose key does not own its account follows a move only if it is given the owner's public key. A refusal of a moved account is up to 1 KB longer. |
 | [A slow disk at the holder of a count made its members refuse payments as over the cap](bug-new-slow-holder.md) | A member notices a holder that has stalled after 20 s, and not 3. A payment beyond its allowance waits that long. |
 | [Providers stayed with one slow relay and shed vouchers, while every replica had room](bug-new-slow-relay-is-never-left.md) | A slow relay's busy providers connect straight to the replicas, for 20 to 40 s at a time. In an overload of the whole hub, they make a few handshakes there and stay where they are. |
-| [While each sync at a gateway took over a second, its answers could take longer than 10 s](bug-new-slow-syncs-at-a-gateway.md) | Ten more descriptors, and up to ten more threads once a sync has been slow |
+| [While each sync at a gateway took over a second, its answers could take longer than 10 s](bug-new-slow-syncs-at-a-gateway.md) | Ten more descriptors, two more threads, and up to eight more once a sync has been slow |
 | [With a hub's public port closed to providers, `claim --wait` said that a sound hub was down](bug-new-sound-hub-called-down-behind-relays.md) | At a hub with relays, a provider's command takes up to 15 s longer to say that the hub is down. `overdue` moved from the library's `Client` to its `Provider`. |
 | [A split claim that ran out of fees reported only the refusal](bug-new-split-claim-hides-its-payout.md) | None. |
 | [A replica of the ledger that was behind rejected a sound transaction](bug-new-stale-rejection-by-a-follower.md) | A transaction that cannot pay its fee, or that expires too far ahead, is rejected one round trip to the leader later, and its connection waits meanwhile. |
