@@ -14,7 +14,7 @@ use meterline_protocol::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Endpoint, Port, Route};
+use super::{Endpoint, Port, Route, budget};
 use crate::{Identity, Trouble};
 
 /// How long a silent handshake is waited for before another endpoint is tried.
@@ -131,6 +131,7 @@ impl Route {
         if rebuffs.load(Relaxed) != rebuffs_before {
             return None;
         }
+        let permit = budget::VISITS.try_acquire(&*self.system)?;
         // If the link changes its mind the endpoint still has the work, so the turn is still taken.
         let (route, identity) = (self.clone(), identity.clone());
         let visit = tokio::spawn(async move {
@@ -138,7 +139,7 @@ impl Route {
             if let Err(Trouble::Silent | Trouble::Goodbye(Goodbye::Elsewhere)) = greeted {
                 route.endpoints[endpoint].rebuffs.fetch_add(1, Relaxed);
             }
-            drop(turn);
+            drop((turn, permit));
             greeted
         });
         visit.await.ok()?.ok()

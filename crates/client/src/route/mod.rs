@@ -4,6 +4,7 @@
 //! Endpoints are numbered with the replicas first, in the order of the hub's addresses. There are
 //! numbers for as many replicas as the ledger allows, since addresses can be added later.
 
+mod budget;
 mod channel;
 mod handshake;
 mod multiplex;

@@ -8,7 +8,11 @@ use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
 use futures_util::{FutureExt, future::BoxFuture};
 use tokio::{sync::oneshot, task::JoinSet, time::sleep};
 
-use super::{Connection, Route, handshake::HANDSHAKE_TIMEOUT};
+use super::{
+    Connection, Route,
+    budget::{self, Permit},
+    handshake::HANDSHAKE_TIMEOUT,
+};
 use crate::{Identity, Trouble};
 
 /// Once a handshake has been overdue for this long, its endpoint may be tried again.
@@ -25,6 +29,8 @@ pub struct Tries {
     endpoints: BTreeSet<usize>,
     /// Those handshakes. Their failures are no news.
     lingering: JoinSet<Greeted>,
+    /// One for each handshake but the first.
+    permits: Vec<Permit>,
 }
 
 /// A copy of a search looks for connections of its own.
@@ -39,13 +45,29 @@ impl Tries {
         self.endpoints.contains(&endpoint)
     }
 
-    /// Returns a signal that the handshake is overdue.
+    fn len(&self) -> usize {
+        self.newest.len() + self.lingering.len()
+    }
+
+    fn release_permits(&mut self) {
+        self.permits.truncate(self.len().saturating_sub(1));
+    }
+
+    /// Returns a signal that the handshake is overdue. If the process cannot spare a descriptor for
+    /// it, the earlier ones are given up.
     pub fn begin(
         &mut self,
         route: Arc<Route>,
         identity: Identity,
         endpoint: usize,
     ) -> oneshot::Receiver<()> {
+        self.release_permits();
+        if self.len() > 0 {
+            match budget::OVERDUE.try_acquire(&*route.system) {
+                Some(permit) => self.permits.push(permit),
+                None => *self = Self::default(),
+            }
+        }
         let ((say_overdue, overdue), (say_retry, retry)) = (oneshot::channel(), oneshot::channel());
         let overtime = async {
             let _ = say_overdue.send(());
@@ -71,6 +93,7 @@ impl Tries {
     /// Waits until any succeeds, or until some endpoint may be tried again.
     pub async fn next(&mut self) -> (usize, Greeted) {
         loop {
+            self.release_permits();
             tokio::select! {
                 biased;
                 Some(greeted) = self.lingering.join_next() => {
