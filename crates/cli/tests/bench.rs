@@ -88,6 +88,12 @@ fn real_watchers_check_roots_and_their_caps_hold_vouchers_back() {
 }
 
 #[test]
+fn a_large_provider_at_a_new_hub_does_not_wait_for_the_epochs_end() {
+    let report = settles_exactly("new-hub.toml");
+    assert!(report["wait_ms"]["max"].as_f64().unwrap() < 10_000.0, "{report}");
+}
+
+#[test]
 fn a_wrong_request_fails_and_says_why() {
     for (file, more, why) in [
         ("nowhere.toml", &[][..], "cannot read the workload nowhere.toml"),

@@ -16,6 +16,7 @@ mod corroboration;
 mod delta;
 mod directory;
 mod duties;
+mod exposure;
 mod hello;
 mod idle;
 mod intake;

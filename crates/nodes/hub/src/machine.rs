@@ -5,7 +5,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -18,7 +18,10 @@ use meterline_protocol::{ProviderId, feed::Event, hub::Answer};
 use meterline_replica::{ChunkReader, Completer, OnDemandLayer};
 use tokio::sync::{mpsc, watch};
 
-use crate::{delta, directory::Directory, rates::Load, restore::restore, sealer::Work, signatures};
+use crate::{
+    delta, directory::Directory, exposure::Exposures, rates::Load, restore::restore, sealer::Work,
+    signatures,
+};
 
 /// Replaying the log of an idle hub yields seals far faster than they are hashed, but empty ones.
 /// What the queue holds is never larger than the log that it came from.
@@ -35,6 +38,8 @@ pub struct View {
     pub load: Load,
     pub pairs: AtomicU64,
     pub receipts: AtomicU64,
+    /// The newest epoch in which a provider came near its default cap.
+    pub near_cap_in: AtomicU32,
 }
 
 impl View {
@@ -51,6 +56,7 @@ pub struct Machine {
     system: Arc<dyn System>,
     salt: u64,
     most_active_pairs: u32,
+    exposures: Exposures,
     view: Arc<View>,
     sealer: mpsc::Sender<Work>,
 }
@@ -65,10 +71,14 @@ impl Machine {
             load: Load::default(),
             pairs: AtomicU64::new(0),
             receipts: AtomicU64::new(0),
+            near_cap_in: AtomicU32::new(0),
         });
         let (sealer, seals) = mpsc::channel(SEALS_QUEUED);
         let most_active_pairs = system.threshold(MOST_ACTIVE_PAIRS) as u32;
-        (Self { escrow, system, salt, most_active_pairs, view: view.clone(), sealer }, view, seals)
+        let exposures = Exposures::default();
+        let machine =
+            Self { escrow, system, salt, most_active_pairs, exposures, view: view.clone(), sealer };
+        (machine, view, seals)
     }
 
     fn publish_counts(&self) {
@@ -84,16 +94,24 @@ impl Machine {
         self.view.head.send_replace(self.escrow.head().clone());
     }
 
-    /// Counts each voucher that raised a total towards its provider's rate.
-    fn count_served(&self, command: &Command, verdicts: &Verdicts) {
+    /// Counts each voucher that raised a total towards its provider's rate and exposure.
+    fn count_served(&mut self, command: &Command, verdicts: &Verdicts) {
         let (Command::Vouchers(vouchers) | Command::Format14Vouchers(vouchers)) = command else {
             return;
         };
+        let began_ms = self.escrow.head().epochs.seal.at_ms;
         for (place, (voucher, answer)) in vouchers.iter().zip(&verdicts.answers).enumerate() {
-            if let (Checked::Signed(payment), Answer::Receipted(_)) = (voucher, answer)
+            if let (Checked::Signed(payment), Answer::Receipted(step)) = (voucher, answer)
                 && verdicts.repeats.binary_search(&place).is_err()
             {
                 self.view.load.rates.count_served(payment.provider);
+                let rise = payment.total.saturating_sub(step.previous);
+                if self.exposures.add(payment.provider, rise, step.epoch, began_ms)
+                    && self.view.near_cap_in.load(Relaxed) != step.epoch.0
+                {
+                    self.view.near_cap_in.store(step.epoch.0, Relaxed);
+                    self.publish_head();
+                }
             }
         }
     }

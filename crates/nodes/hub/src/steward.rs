@@ -4,7 +4,7 @@
 //! machine and the ledger ignore repeats, so a change of leader needs no hand-over: the old one
 //! drops its duties wherever they stand, and the new one starts them afresh.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use meterline_escrow::{Command, Head, Terms};
 use meterline_ledger_client::{Error as LedgerError, Ledger};
@@ -13,9 +13,9 @@ use meterline_protocol::{
     ledger::{Action, HubInfo, wire::Goodbye},
 };
 use meterline_replica::Label;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Error, Hub};
+use crate::{Error, Hub, exposure::EarlySeals};
 
 /// The backoff after a proposal that failed.
 const PAUSE: Duration = Duration::from_millis(250);
@@ -224,10 +224,25 @@ fn check_epoch(hub: &Hub, lease_ms: u64) -> Result<(), Error> {
 }
 
 /// Ends each epoch when its time is up, even if nothing has changed. That renews the lease, and
-/// lets everyone tell a hub that is idle from one that is dead.
+/// lets everyone tell a hub that is idle from one that is dead. It ends one early if a provider
+/// may be about to wait for its root.
 async fn seal(hub: &Hub) -> Infallible {
+    let mut early = EarlySeals::new(Duration::from_millis(hub.config.epoch_ms), Instant::now());
     loop {
-        let epoch = until_seal_is_due(hub).await;
+        let needed = hub.when(|head| {
+            let is_needed = hub.view.near_cap_in.load(Relaxed) == head.epochs.open.0;
+            (is_needed && head.can_seal() && early.has_one(Instant::now()))
+                .then_some(head.epochs.open)
+        });
+        let (epoch, is_early) = tokio::select! {
+            biased;
+            epoch = until_seal_is_due(hub) => (epoch, false),
+            epoch = needed => (epoch, true),
+        };
+        if is_early {
+            tracing::info!(%epoch, "sealing early, since a provider may be near its cap");
+            early.spend(Instant::now());
+        }
         hub.when(|head| head.can_seal().then_some(())).await;
         propose(hub, Command::Seal { epoch, at_ms: hub.host.system.unix_ms() }).await;
     }
@@ -296,10 +311,7 @@ async fn complain(trouble: impl std::fmt::Display) {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    };
+    use std::sync::{Arc, atomic::AtomicU64};
 
     use futures_util::FutureExt;
     use meterline_host::{Job, Os, Priority, System};
