@@ -292,6 +292,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A call under way when the proxy was killed was charged again at its retry](bug-new-killed-proxy-pays-again.md) | Format 3 of the proxy's folder. Each request with a key is hashed, and each answer waits for one write to the log, with no sync. |
 | [A short lack of descriptors aborts all of a hub's replicas](bug-new-lack-of-descriptors-aborts-a-hub.md) | none |
 | [A large answer on a narrow link cost a live instance its calls](bug-new-large-answer-ends-a-lease.md) | One more connection, from the first time that a commit with an answer takes over a second. |
+| [With no fault, a large provider at a new hub waited over 10 s at its default cap](bug-new-large-provider-waits-at-its-first-cap.md) | While a large provider's takings are new, or for a minute or two after its hub's leader has restarted, the hub seals more often, and pays each root's fee. The deciding thread updates one more row for each receipt. |
 | [The watcher's last claim at a frozen hub, and a claim that was split, spent the kept fees](bug-new-last-claim-spends-the-kept-fees.md) | A frozen hub is not retired while its last claim waits for fees. |
 | [A voucher that landed after its wallet had taken it for lost used up another call's ceiling](bug-new-late-voucher-uses-up-a-ceiling.md) | In one of 40,000 random histories a hostile site got more than before, within the sum of the calls' ceilings. |
 | [A leader whose link was too narrow for the load kept the lead, and vouchers waited up to 25 s](bug-new-leader-behind-a-narrow-link.md) | The entries that are on their way at the handover are sent again. |
@@ -491,6 +492,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A second without answers let a flooding payer's backlog grow for ten more](bug-new-silence-excuses-a-flood.md) | A payer that is already being turned away goes on being so through a failover that its relay hides. |
 | [A silent connection to a sound database held calls for 15 s](bug-new-silent-connection-holds-a-call.md) | On a link that needs over a second for a statement or its rows, the statement may be sent twice. |
 | [While one hub was silent, every `accept` at the others took 4 s](bug-new-silent-hub-delays-every-accept.md) | A replica is asked for marks whenever its relay takes over 250 ms. A silent hub still costs each start 2.25 s. |
+| [A silent hub used up the descriptors of a process with many links](bug-new-silent-hub-uses-up-descriptors.md) | In a process that has spent its budget, a link gives up a handshake after a second, and so loses its place at a hub that is slow to shake hands. |
 | [One silent name server stopped roots, failovers and new connections](bug-new-silent-name-server.md) | While lookups are slow, a connection to a name waits 0.1 s, and may first go to the name's old address. |
 | [A paid tool that sent no progress could not be cancelled](bug-new-silent-tool-cannot-be-cancelled.md) | A stop within 5 s of a tool's start or last message is charged even if that tool hangs, as in 0.2.0. A tool that is silent for 30 s and ignores its stop can have its effect for a tenth of its price in pledges. |
 | [On a slow machine, the simulation took sound seeds for endless loops](bug-new-simulation-timed-in-real-time.md) | None. |
