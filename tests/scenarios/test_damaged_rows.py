@@ -2,8 +2,9 @@
 
 import pytest
 
-from fleet import PRICE, SHORT_WINDOW, within
+from fleet import FEE, PRICE, SHORT_WINDOW, within
 from meterline import new_call_id
+from test_refunds_once import CALLS, CREDIT, REFUNDS
 from test_shared_store import status_of
 
 FLIP = "body = set_bit(body, 20, 1 - get_bit(body, 20))"
@@ -30,7 +31,7 @@ def test_a_signer_with_a_damaged_row_pays_nothing_and_keeps_its_credit(fleet, sh
     retries = [shop.signer(gate).header(4 * PRICE, call=call, seq=9) for gate in gates]
     for n in 0, 1:
         assert fleet.buy(gates[n], retries[n])[0] == 503
-        assert f"`{table}`" in shop.log(n) and "repair-store" in shop.log(n), shop.log(n)
+        assert within(30, lambda: "repair-store" in shop.log(n)) and f"`{table}`" in shop.log(n), shop.log(n)  # noqa: B023
         assert within(30, lambda: shop.readiness(n)[0] == 200)  # noqa: B023
     assert shop.do("repair-store").endswith(f"with {2 * PRICE} of credit.")
     assert shop.do("repair-store") == "No row is damaged."
@@ -81,3 +82,52 @@ def test_idle_credit_that_an_earlier_release_did_not_date_is_refunded(fleet, sho
     before = fleet.balance("payer")
     shop.start(0, 'refund_key_file = "other.key"\nrefund_after_s = 1')
     assert within(60, lambda: fleet.balance("payer") > before)
+
+
+def refund(fleet, gate):
+    return fleet.json(f"refund --to {gate} --key payer.key --account 0/0")["refunded"]
+
+
+def test_a_repair_turns_no_credit_of_a_backup_into_cash(fleet, shop):
+    fleet.launch()
+    shop.sell(gate := shop.start(0, REFUNDS), CALLS)
+    shop.database.dump()
+    shop.stop(0)
+    shop.database.restore()
+    shop.do("forget-store")
+    shop.start(0, REFUNDS)
+    shop.database.sql(f"UPDATE meterline.signer SET {FLIP}")
+    said = shop.do("repair-store")
+    assert (refund(fleet, gate), shop.credit(gate)) == (0, CREDIT)
+    assert "refunds --release" in said
+
+
+def test_a_repaired_signers_credit_goes_back_unasked_although_it_had_a_refund_before(fleet, shop):
+    fleet.launch()
+    shop.sell(gate := shop.start(0, REFUNDS), CALLS)
+    assert refund(fleet, gate) == CREDIT
+    fleet.sell(gate, shop.signer(gate).header(2 * CALLS * PRICE))
+    shop.stop(0)
+    before = fleet.balance("payer")
+    shop.database.sql(f"UPDATE meterline.signer SET {FLIP}")
+    shop.do("repair-store")
+    shop.start(0, f"{REFUNDS}\nrefund_after_s = 1")
+    assert within(60, lambda: fleet.balance("payer") - before) == CREDIT - FEE
+
+
+def test_a_repair_of_several_rows_gives_each_hub_and_each_kind_its_own(fleet, shop):
+    fleet.launch(hubs=2)
+    fleet.do("deposit 1000000 --hub 1 --key other.key")
+    shop.sell(gate := shop.start(0, REFUNDS), CALLS)
+    fleet.sell(gate, fleet.payment(gate, 3 * PRICE, payer="other"))
+    assert refund(fleet, gate) == CREDIT
+    shop.stop(0)
+    sound = fleet.json(shop.line("sales"))
+    received, sale = "received SET amount = amount # 4", "sale SET charged = charged # 4 WHERE hub = 0"
+    for changes in [received], [f"{sale} AND route = 'refund'"], [received, f"{sale} AND route = '/work'"]:
+        for change in changes:
+            shop.database.sql(f"UPDATE meterline.{change}")
+        assert "unknown" not in shop.do("repair-store")
+        assert fleet.json(shop.line("sales")) == sound
+    shop.database.sql(f"UPDATE meterline.{sale}")
+    assert shop.do("repair-store").count("its true amount is unknown") == 2

@@ -16,7 +16,7 @@ pub use meterline_orders::{MIN_REFUND, OpenRefund, Transfer};
 use meterline_payments::Unavailable;
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, HubId, PublicKey, SecretKey,
-    ledger::{Action, BLOCK_INTERVAL, Rejection, Repaid, Repayment, TransactionId},
+    ledger::{Action, BLOCK_INTERVAL, HubInfo, Rejection, Repaid, Repayment, TransactionId},
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -162,6 +162,17 @@ impl Keeper {
         self.hubs.ask_to_be_named().await?;
         let Some(rows) = read().await? else { return Ok(None) };
         let ancestors = self.store().ancestors().await?;
+        // What an account has paid since its last refund shows which credit that cannot have been.
+        for Repaid { account, .. } in self.repaid(signer, self.origin(&ancestors)).await? {
+            if !rows.pairs.contains_key(&account)
+                && let Some(Ok(newest)) = self.hubs.lookup.newest(account, signer).await
+            {
+                let (findings, allowance) = (vec![newest], Default::default());
+                self.orders()
+                    .run(signer, Command::Learn { account, findings, allowance }, None)
+                    .await?;
+            }
+        }
         self.catch_up(signer, &rows.refunds.unwrap_or_default(), &ancestors).await?;
         let rows = read().await?.unwrap_or_default();
         if self.catch_up(signer, &rows.refunds.unwrap_or_default(), &ancestors).await? {
@@ -302,9 +313,9 @@ impl Keeper {
 
     /// It leaves out the pairs of hubs that cannot be asked, and says why.
     async fn read_secured(&self, page: &Page) -> (BTreeMap<AccountId, Secured>, Result) {
-        let mut by_hub = BTreeMap::<_, Vec<_>>::new();
-        for (account, _) in page.iter().flat_map(|(_, refund)| totals(refund)) {
-            by_hub.entry(account.hub).or_default().push(account.index);
+        let mut by_hub = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (account, total) in page.iter().flat_map(|(_, refund)| totals(refund)) {
+            by_hub.entry(account.hub).or_default().insert(account.index, total);
         }
         let reads = by_hub.into_iter().map(|(hub, accounts)| async move {
             let read = timeout(PROOF_TIMEOUT, self.read_secured_at(hub, accounts)).await;
@@ -320,12 +331,10 @@ impl Keeper {
     async fn read_secured_at(
         &self,
         hub: HubId,
-        mut accounts: Vec<AccountIndex>,
+        accounts: BTreeMap<AccountIndex, Amount>,
     ) -> Result<Vec<(AccountId, Secured)>> {
-        accounts.sort_unstable();
-        accounts.dedup();
         let info = &self.client().hub(hub).await?;
-        let (_, leaves) = self.hubs.read_leaves(info, &accounts).await?;
+        let leaves = self.read_rooted(info, accounts).await?;
         // A reserved receipt is still to be paid. This is read first, since settling makes it a presented one.
         let reserved = &match info.window_closed {
             true => BTreeMap::from_iter(
@@ -343,6 +352,28 @@ impl Keeper {
             Ok((account, Secured { total, is_final }))
         });
         join_all(pairs).await.into_iter().collect()
+    }
+
+    /// The pairs' leaves. A hub that has paid out may have no validator left, and then each of these
+    /// `totals` counts as short by all that the hub left unpaid.
+    async fn read_rooted(
+        &self,
+        info: &HubInfo,
+        mut totals: BTreeMap<AccountIndex, Amount>,
+    ) -> Result<BTreeMap<AccountIndex, Amount>> {
+        let accounts = Vec::from_iter(totals.keys().copied());
+        let leaves = self.hubs.read_leaves(info, &accounts);
+        if !info.has_paid_out() {
+            return Ok(leaves.await?.1);
+        }
+        let unpaid = self.hubs.unpaid_by_sums(info, self.hubs.earnings(info).await?.earned).await?;
+        if unpaid > Amount::ZERO
+            && let Ok(Ok((_, leaves))) = timeout(PROOF_TIMEOUT / 2, leaves).await
+        {
+            return Ok(leaves);
+        }
+        totals.values_mut().for_each(|total| *total = total.saturating_sub(unpaid));
+        Ok(totals)
     }
 
     /// Takes on one page's transfers that are not being sent, and moves `after` on to the next page.

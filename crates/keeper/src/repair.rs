@@ -20,6 +20,9 @@ impl Keeper {
         };
         let (us, owner) =
             (provider.info().await?, (provider.client().ledger().id(), provider.id()));
-        Database::open(&url, owner, (us.store, us.last_store), Access::Read).await?.repair().await
+        Database::open(&url, owner, (us.store, us.last_store), Access::Read)
+            .await?
+            .repair(provider)
+            .await
     }
 }

@@ -156,14 +156,20 @@ impl Hubs {
     /// loss in it. So the open receipts are compared pair by pair as well.
     pub async fn unpaid(&self, info: &HubInfo, earned: Amount) -> Result<Amount, Error> {
         let Self { provider, store, .. } = self;
-        let HubView { takings, record, .. } = store.view(info.id).await?.unwrap_or_default();
-        let presented = provider.client().ledger().recovered(info.id, provider.id()).await?;
+        let by_sums = self.unpaid_by_sums(info, earned).await?;
         let (mut receipts, proofs) =
             (store.receipts(info.id).await?, store.exit_proofs(info.id).await?);
         receipts.extend(self.left_out(info).await?);
-        let by_pair = provider.unpaid(info, &receipts, &proofs).await?;
+        Ok(provider.unpaid(info, &receipts, &proofs).await?.max(by_sums))
+    }
+
+    /// As [`Self::unpaid`], with no validator's help.
+    pub async fn unpaid_by_sums(&self, info: &HubInfo, earned: Amount) -> Result<Amount, Error> {
+        let Self { provider, store, .. } = self;
+        let HubView { takings, record, .. } = store.view(info.id).await?.unwrap_or_default();
+        let presented = provider.client().ledger().recovered(info.id, provider.id()).await?;
         let root = Earnings { epoch: info.newest_epoch(), earned };
-        Ok(by_pair.max(record.lost).max(record.count.unpaid(root, presented, &takings)))
+        Ok(record.lost.max(record.count.unpaid(root, presented, &takings)))
     }
 }
 

@@ -17,6 +17,7 @@ mod lookup;
 mod moves;
 mod outcome;
 mod processor;
+mod recall;
 mod receipts;
 mod store;
 mod sweep;

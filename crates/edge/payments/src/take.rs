@@ -181,6 +181,9 @@ impl Request {
         {
             Box::pin(self.refuse_if_unknown()).await?;
         }
+        if self.take.order.asks_for_refund() {
+            Box::pin(self.shared.recall_accounts(&self.take.order)).await?;
+        }
         loop {
             let hub = self.hub();
             let limits = self.limits().await?.ok_or(Reason::UnknownHub(hub))?;
@@ -350,12 +353,8 @@ impl Request {
         if !self.check_signer().await? {
             return Err(Refused::Busy);
         }
-        let (Shared { provider, exposure, .. }, account) =
-            (&*self.shared, self.take.order.voucher.account);
-        let presented = provider.client().ledger().presented(account, provider.id()).await;
-        let presented = presented.map_err(|_| Refused::Busy)?.unwrap_or_default();
-        let rooted = exposure.frozen_total(account).await.map_err(|_| Refused::Busy)?;
-        self.take.findings.push(Finding::Secured(rooted.max(presented)));
+        let secured = self.shared.secured(self.take.order.voucher.account).await;
+        self.take.findings.push(secured.ok_or(Refused::Busy)?);
         Ok(())
     }
 

@@ -83,7 +83,14 @@ impl Transaction<'_> {
             let common = self.rows.free_credit().saturating_sub(paid_since);
             let of_free = forked.min(common).min(self.share_of(account));
             let Balance { unspent, held, due, pledged, .. } = self.rows.balance;
-            let restored = if ancestors.is_empty() { Amount::ZERO } else { pledged };
+            let restored = match ancestors.split_last() {
+                None => Amount::ZERO,
+                // The stores in between have added credit, which no earlier refund can have been of.
+                Some((_, earlier)) if earlier.contains(&store) => {
+                    pledged.min(unspent.saturating_sub(paid_since))
+                }
+                Some(_) => pledged,
+            };
             let of_pledged =
                 (news - of_free).min(restored).min((unspent - held - of_free).saturating_sub(due));
             self.rows.balance.pledged -= of_pledged;

@@ -259,6 +259,16 @@ fn a_backup_that_is_restored_twice_has_its_credit_released_once() {
 }
 
 #[test]
+fn what_an_earlier_ancestor_refunded_comes_out_of_no_credit_that_was_paid_since() {
+    for (total, left) in [(200_000, 0), (250_000, 50_000), (400_000, 200_000)] {
+        let mut store = paid(200_000, 0);
+        restore(&mut store, total);
+        store.run(catch_up(&[(ACCOUNT, 200_000)], 200_000, vec![1, 2]));
+        assert_eq!(store.credit(), left);
+    }
+}
+
+#[test]
 fn what_the_original_refunded_comes_out_of_the_backups_credit_alone() {
     let mut store = paid(200_000, 0);
     restore(&mut store, 500_000);

@@ -3,11 +3,15 @@
 //! A damaged row of a signer or a call stops only that signer, who is *set aside* until this has run.
 //! Any other stops every instance. A row is rebuilt from what the others say, or else dropped.
 
+mod accounts;
+mod sales;
+
 use std::{collections::BTreeSet, time::Duration};
 
+use meterline_client::Provider;
 use meterline_host::{Os, System};
-use meterline_orders::{Balance, Call, CallId, Item, Rows, State};
-use meterline_protocol::{AccountId, AccountIndex, Amount, Epoch, HubId, PublicKey};
+use meterline_orders::{Balance, Call, CallId, Rows, State};
+use meterline_protocol::{Amount, Epoch, HubId, PublicKey};
 use tokio::time::Instant;
 use tokio_postgres::Row;
 
@@ -16,16 +20,9 @@ use super::{
     checksum::{decode, encode, is_sealed, of_sums, unseal},
     connection::Connection,
     head, hubs,
-    records::{SALES, read_sales},
     signer::{self, Signer},
-    writes::{ReceivedWrite, SaleWrite},
 };
-use crate::{
-    Error,
-    exposure::Takings,
-    sales::{Day, Totals},
-    store::HubView,
-};
+use crate::{Error, exposure::Takings, store::HubView};
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -50,36 +47,42 @@ impl Shared {
 
 impl Database {
     /// Returns a sentence for each repair. It is one transaction, and instances may be selling.
-    pub(crate) async fn repair(&self) -> Result<Vec<String>, Error> {
-        let repair = async {
-            let mut repair = Repair { db: self.shared.target.connect().await?, done: Vec::new() };
-            head::begin_alone(&repair.db).await?;
-            let is_any_sale_damaged = !repair.damaged_sales().await?.is_empty();
-            repair.signers(!is_any_sale_damaged).await?;
-            repair.sales().await?;
-            repair.receipts().await?;
-            let sql = "UPDATE store SET refusal = NULL WHERE starts_with(refusal, $1)";
-            repair.db.query(sql, &[&head::DAMAGED]).await?;
-            repair.memory_of_payments().await?;
-            repair.counts().await?;
-            repair.db.script("COMMIT").await.map(|()| repair.done)
-        };
-        Box::pin(repair).await.map_err(|fault| {
+    pub(crate) async fn repair(&self, provider: &Provider) -> Result<Vec<String>, Error> {
+        let explain = |fault| {
             match fault {
                 super::Fault::Damaged(why) => super::Fault::Refused(head::beyond_repair(&why)),
                 other => other,
             }
             .explain(self.url())
-        })
+        };
+        let db = self.shared.target.connect().await.map_err(explain)?;
+        let mut repair = Repair { db, done: Vec::new(), unlisted: accounts::Unlisted::new() };
+        let unlisted = repair.unlisted_accounts().await.map_err(explain)?;
+        repair.unlisted = accounts::look_up(provider, unlisted).await?;
+        Box::pin(repair.run()).await.map_err(explain)
     }
 }
 
 struct Repair {
     db: Connection,
     done: Vec<String>,
+    unlisted: accounts::Unlisted,
 }
 
 impl Repair {
+    async fn run(mut self) -> Result<Vec<String>> {
+        head::begin_alone(&self.db).await?;
+        let is_any_sale_damaged = !self.damaged_sales().await?.is_empty();
+        self.signers(!is_any_sale_damaged).await?;
+        self.sales().await?;
+        self.receipts().await?;
+        let sql = "UPDATE store SET refusal = NULL WHERE starts_with(refusal, $1)";
+        self.db.query(sql, &[&head::DAMAGED]).await?;
+        self.memory_of_payments().await?;
+        self.counts().await?;
+        self.db.script("COMMIT").await.map(|()| self.done)
+    }
+
     /// Goes through a table of any size, and returns the rows that are not sound.
     async fn find(&self, select: &str, is_sound: impl Fn(&Row) -> bool) -> Result<Vec<Row>> {
         self.db.script(&format!("DECLARE scan NO SCROLL CURSOR FOR {select}")).await?;
@@ -144,11 +147,15 @@ impl Repair {
                 let unspent = row.try_get::<_, i64>(1)?.try_into().map_or(Amount::ZERO, Amount);
                 let mut rows = Rows::with_credit(unspent);
                 rows.restore(now_ms);
-                if do_books_agree {
-                    (rows.balance.pledged, rows.balance.changed_s) =
-                        (Amount::ZERO, (now_ms / 1000) as u32);
-                } else {
+                self.recall(key, &mut rows).await?;
+                rows.balance.changed_s = (now_ms / 1000) as u32;
+                if !do_books_agree {
                     said += " The books do not confirm that, so it buys work and is not refunded.";
+                } else if !db.query(head::READ_ANCESTORS, &[]).await?.is_empty() {
+                    said += " How much of that a backup brought back is unknown, so it buys work, and \
+                             is refunded only after `meterline refunds --release`.";
+                } else {
+                    rows.balance.pledged = Amount::ZERO;
                 }
                 if row.try_get(2)? {
                     said += " A payment or a refund was under way, whose outcome is unknown.";
@@ -178,48 +185,6 @@ impl Repair {
         let version = Os.random().cast_signed() | 1 << 62;
         db.query("UPDATE signer SET version = $2 WHERE key = $1", &[&bytes, &version]).await?;
         self.done.push(format!("Signer {key} is served again, with {unspent} of credit.{said}"));
-        Ok(())
-    }
-
-    async fn damaged_sales(&self) -> Result<Vec<Row>> {
-        let rows = self.db.query(SALES, &[&i64::MIN, &i64::MAX, &false]).await?;
-        Ok(rows.into_iter().filter(|row| read_sales(vec![row.clone()]).is_err()).collect())
-    }
-
-    /// The books show what the damaged rows came to together.
-    async fn sales(&mut self) -> Result<()> {
-        let (db, rows) = (&self.db, self.damaged_sales().await?);
-        let Some(first) = rows.first() else { return Ok(()) };
-        for row in &rows {
-            let (day, hub): (i32, i32) = (row.try_get(0)?, row.try_get(1)?);
-            if let Some(account) = row.try_get::<_, Option<i64>>(8)? {
-                let (route, model): (&str, &str) = (row.try_get(6)?, row.try_get(7)?);
-                let sql = "DELETE FROM sale WHERE (day, hub, account, route, model) = ($1, $2, $3, $4, $5)";
-                db.query(sql, &[&day, &hub, &account, &route, &model]).await?;
-            } else {
-                db.query("DELETE FROM received WHERE (day, hub) = ($1, $2)", &[&day, &hub]).await?;
-            }
-        }
-        let day = Day(first.try_get::<_, i32>(0)?.cast_unsigned());
-        let (hub, rest) = (HubId(first.try_get::<_, i32>(1)? as u16), self.imbalance().await?);
-        let booked = if let Some(index) = first.try_get::<_, Option<i64>>(8)? {
-            let account = AccountId { hub, index: AccountIndex(index as u32) };
-            let totals = Totals { charged: rest, calls: 0, written_off: 0 };
-            let sql = "
-                INSERT INTO sale AS s SELECT day, route, model, hub, account, calls, charged, written_off, checksum
-                FROM unnest($1::sale_write[]) ON CONFLICT ON CONSTRAINT sale_pkey DO UPDATE
-                SET charged = s.charged + excluded.charged, checksum = s.checksum + excluded.checksum";
-            let sale = SaleWrite::new(0, day, &Item::new("unknown", None), account, totals);
-            db.query(sql, &[&vec![sale]]).await?;
-            format!("a sale of {rest} on the route `unknown`")
-        } else {
-            let sql = "INSERT INTO received SELECT day, hub, amount, checksum FROM unnest($1::received_write[])";
-            let amount = Amount(rest.min(0).unsigned_abs());
-            db.query(sql, &[&vec![ReceivedWrite::new(0, day, hub, amount)]]).await?;
-            format!("{amount} received at hub {hub}")
-        };
-        self.done
-            .push(format!("In place of {} damaged, the books have one row: {booked}.", rows.len()));
         Ok(())
     }
 

@@ -1,0 +1,53 @@
+//! Credit that was converted, restored or repaired has no pairs' rows, and a refund needs those of
+//! the accounts that paid it. An order brings back only its own.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use meterline_orders::{Command, Finding, Order, Verdict};
+use meterline_protocol::{AccountId, Amount, PublicKey};
+use tokio::time::timeout;
+
+use crate::{Unavailable, processor::Shared};
+
+/// One order recalls this many accounts, beginning at the newest hub.
+const MAX_ACCOUNTS: usize = 16;
+/// A hub that has ended may have no validator left, which must not hold up the rest of a refund.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+impl Shared {
+    /// Before a new order for a refund, learns the totals of its owner's other accounts with that signer.
+    pub async fn recall_accounts(&self, order: &Order) -> Result<(), Unavailable> {
+        let (signer, own) = (order.signer, order.voucher.account);
+        let reply = self.run(signer, Command::Read { call: order.call }).await?;
+        if reply.verdict != Verdict::NotStarted || reply.standing.credit == Amount::ZERO {
+            return Ok(());
+        }
+        let recall = async {
+            let ledger = self.provider.client().ledger();
+            let owner = ledger.account(own).await.ok()??.owner;
+            let accounts = ledger.accounts_of(owner).await.ok()?.into_iter().rev();
+            let others = accounts.filter(|it| it.signer == signer && it.id != own);
+            Some(join_all(others.take(MAX_ACCOUNTS).map(|it| self.recall(signer, it.id))).await)
+        };
+        let _ = timeout(PATIENCE, recall).await;
+        Ok(())
+    }
+
+    async fn recall(&self, signer: PublicKey, account: AccountId) -> Option<()> {
+        let limits = self.exposure.limits(account.hub).await.ok()??;
+        let finding = match limits.is_frozen {
+            true => self.secured(account).await?,
+            false => self.newest(account, signer).await?.ok()?,
+        };
+        let (findings, allowance) = (vec![finding], limits.allowance);
+        self.run(signer, Command::Learn { account, findings, allowance }).await.ok().map(drop)
+    }
+
+    /// What the ledger has of a pair at a frozen hub.
+    pub async fn secured(&self, account: AccountId) -> Option<Finding> {
+        let presented = self.provider.client().ledger().presented(account, self.provider.id());
+        let presented = presented.await.ok()?.unwrap_or_default();
+        Some(Finding::Secured(self.exposure.frozen_total(account).await.ok()?.max(presented)))
+    }
+}

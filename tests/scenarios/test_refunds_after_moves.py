@@ -1,0 +1,73 @@
+"""A payer that has left a hub still gets its credit back."""
+
+import signal
+
+from fleet import FEE, PRICE, SHORT_WINDOW, VALIDATORS
+from test_refunds_once import CREDIT, REFUNDS
+from test_stores import back_up, restore
+
+
+def go_on_from_a_backup(fleet):
+    fleet.kill("gate", how=signal.SIGTERM)
+    (fleet.folder / "copy.receipts").unlink(missing_ok=True)
+    back_up(fleet, "gate")
+    restore(fleet, "gate")
+    fleet.do("forget-store --key shop.key")
+    fleet.gate(settings=REFUNDS)
+
+
+def release(fleet):
+    fleet.kill("gate", how=signal.SIGTERM)
+    fleet.do(f"refunds --key shop.key --receipts {fleet.store()} --release {fleet.keys['payer']}")
+    fleet.gate(settings=REFUNDS)
+
+
+def refunded(fleet, gate):
+    before = fleet.balance("payer")
+    fleet.run(f"refund --to {gate} --key payer.key --wait-s 60")
+    return fleet.balance("payer") - before + FEE
+
+
+def test_restored_credit_is_refunded_although_its_payer_has_moved(fleet):
+    fleet.launch(hubs=2)
+    fleet.sell(gate := fleet.gate(), fleet.payment(gate, CREDIT + PRICE))
+    go_on_from_a_backup(fleet)
+    release(fleet)
+    fleet.do("move --to 1 --key payer.key")
+    assert refunded(fleet, gate) == CREDIT
+
+
+def test_a_second_restore_takes_nothing_for_a_refund_from_before_the_first(fleet):
+    fleet.launch()
+    gate = fleet.gate(settings=REFUNDS)
+    back_up(fleet, "gate")
+    fleet.sell(gate, fleet.payment(gate, CREDIT + PRICE))
+    assert refunded(fleet, gate) == CREDIT
+    fleet.kill("gate")
+    restore(fleet, "gate")
+    fleet.do("forget-store --key shop.key")
+    fleet.sell(fleet.gate(), fleet.payment(gate, CREDIT + PRICE))
+    go_on_from_a_backup(fleet)
+    release(fleet)
+    assert refunded(fleet, gate) == CREDIT
+
+
+def test_a_refund_needs_no_validator_of_a_hub_that_has_paid_out(fleet):
+    write_file = fleet.write_file
+
+    def give_hub_1_its_own_validators():
+        fleet.validators += [{**fleet.site("hubs", "proofs"), "set": 1} for _ in VALIDATORS]
+        write_file()
+        with open(fleet.folder / "fleet.toml", "a") as file:
+            file.write("validator_set = 1\n")
+
+    fleet.write_file = give_hub_1_its_own_validators
+    fleet.launch(SHORT_WINDOW, hubs=2)
+    fleet.sell(gate := fleet.gate(settings=REFUNDS), fleet.payment(gate, CREDIT + PRICE))
+    fleet.do(f"hub close --successor 1 {fleet.as_owner()}")
+    fleet.do("move --to 1 --key payer.key")
+    fleet.do(f"hub drain {fleet.as_owner()}")
+    fleet.reach(fleet.freeze() + 1)
+    fleet.do(f"hub wind-up {fleet.as_owner()}")
+    fleet.kill("hub0-0", *VALIDATORS)
+    assert refunded(fleet, gate) == CREDIT
