@@ -441,6 +441,9 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A process hangs while it makes a removed record again, if the machine has many abandoned ones](bug-new-removed-record-deadlocks.md) | none |
 | [If a member's backup takes a new name and then joins its old holder, a lost answer can get no credit](bug-new-renamed-backup-counts-twice.md) | Several instances need PostgreSQL, and none sells while it is down. |
 | [A restarted leader never repaired the damaged checkpoint that its only peer needed](bug-new-repair-after-a-restart.md) | None. |
+| [`repair-store` put all damaged rows of the books under one hub and one kind](bug-new-repair-falsifies-the-books.md) | None. |
+| [After `repair-store`, a signer's credit was not refunded](bug-new-repair-forgets-refunds.md) | If a signer's row is damaged, the repair asks the ledger and a hub about each account that is in no sound row. |
+| [`repair-store` turned a backup's spent credit into cash](bug-new-repair-frees-a-backups-credit.md) | In a store that was ever restored, a repaired signer's credit needs `refunds --release`. |
 | [A wallet reported a `due` as refused although it was charged, if a proxy had repeated it](bug-new-repeated-due-called-refused.md) | A `due` that is a replay of another call's voucher is reported as unknown too. |
 | [A `move` that was run again after a top-up moved only the top-up, and reported success](bug-new-repeated-move-after-a-top-up.md) | `Redeposit` has one more field, and the ledger's record of an account shows `moved` (protocol version 6, format 12). A move that overlaps a withdrawal, or follows an interrupted move, needs an answer from the hub. Without one it leaves the money on the key, and exits with 3. |
 | [A repeated `move` exited with 0 and left an earlier move's money on the key, if the old hub was frozen or unreachable](bug-new-repeated-move-without-the-hub.md) | If the old hub is frozen or unreachable, a move exits with 3 after an ordinary earlier withdrawal too, although it has deposited all that it should. It may first wait 15 s for the hub. |
@@ -461,9 +464,11 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A restarted gateway said that it was ready, and then took no payment while the ledger was away](bug-new-restarted-gateway-needs-the-ledger.md) | A gateway lists the hubs once before it listens. |
 | [A program that restarted could not fetch the answer that it had paid for](bug-new-restarted-wallet-pays-again.md) | None. The program must name its call. |
 | [A restored database sold work for credit that was already spent, and ran a used order again](bug-new-restored-credit-is-spent-again.md) | That of [the marks](marks.md). After a restore or a lost store, an order that is dated before the old store's latest is refused as expired, and a wallet sends it again. `books` refuses a database whose synchronous standby is away. |
+| [Converted or restored credit was not refunded once its payer had moved](bug-new-restored-credit-of-a-moved-payer.md) | A new request for a refund costs a read of the store and two lookups. It waits up to 3 s for the hubs of the owner's other accounts. |
 | [Credit from a restored backup bought no work while its payer's hub was down](bug-new-restored-credit-waits-for-its-hub.md) | None. Such a call waits 4 s for the hub first. |
 | [A database that was restored by the documented steps refunded twice, and served a used header](bug-new-restored-database-refunds-twice.md) | After `forget-store`, a sound database whose server has restarted needs `adopt-store`, or it counts as a backup. |
 | [After a gateway's restart, a tool's result could be fetched for nothing](bug-new-resumed-result-is-free.md) | A paid call's `id` at the server has about 170 characters. |
+| [After a hub's retirement, its former payers never got a refund](bug-new-retired-hub-stops-refunds.md) | If such a hub left a sum unpaid and has no validator, each of its payers keeps that much as credit. |
 | [A payer that retried a tool's call could then fetch its result unpaid](bug-new-retry-frees-a-resumed-result.md) | Each event of a resumed stream is held until it is whole, and a response waits for the store. The row of a call that was cut off uncharged is kept for a day. |
 | [After a lost reply, a wallet signed a whole `due` again, and could pass its ceiling with the answer paid for](bug-new-retry-signs-the-due-again.md) | One more request if the lost payment turns out not to have been made. |
 | [A change to the voids came with no new version, so an upgraded replica replayed its log differently](bug-new-rule-changed-without-a-version.md) | The folders' format becomes 10, the version between replicas 14, and the protocol's 5. |
@@ -473,6 +478,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A running replica did not notice that one of its files was gone, so its next restart lost data](bug-new-scrub-misses-a-missing-file.md) | None. |
 | [A second `declare-lost` undoes the first](bug-new-second-declaration-undoes-the-first.md) | none |
 | [One unpaid request could end a gateway](bug-new-second-parse-ends-the-gateway.md) | None. |
+| [A second restore took away credit that was never refunded](bug-new-second-restore-takes-honest-credit.md) | If a payer has paid and spent more between two restores, as much of its refunded credit can stay pledged, and buy work. |
 | [An API's answer, and five typing mistakes, could still show a secret](bug-new-secrets-in-answers-and-messages.md) | With a key in `upstream`'s query, each answer is scanned, and the API is asked not to compress. |
 | [While the ledger was away, a payer was served as another account](bug-new-served-as-another-account.md) | While the ledger is away, an account that has never paid this provider cannot spend its key's credit unless it pays something. It gets `meterline_busy`. |
 | [A call that failed behind a facilitator stayed charged](bug-new-service-fails-after-its-settlement.md) | A second request to the facilitator and a second commit for each call. Its answer waits for them, and is withheld uncharged after a minute. |
