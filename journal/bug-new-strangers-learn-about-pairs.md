@@ -15,4 +15,4 @@ Found by: a reading of the documents
 
 So the sums that let anyone check a hub and get everybody out are what leaks. A stranger gets no proof of a pair that its provider has not reserved, and where several payers share providers, one root's sums do not say who paid whom. Two roots between which only one pair paid do name it.
 
-Tests: `the_sums_name_an_only_customer_and_not_who_of_several_paid_whom`, and, expected to fail, `a_root_does_not_confirm_a_guess_at_a_providers_only_customer`.
+Tests: `a_reservation_shows_strangers_no_other_pairs_proof`, `the_sums_name_an_only_customer_and_not_who_of_several_paid_whom`, and, expected to fail, `a_root_does_not_confirm_a_guess_at_a_providers_only_customer`.

@@ -59,7 +59,7 @@ The change of the planted `cut-off-relay-keeps-its-providers` was checked by a d
 | The independent check: order | It trusts a relay's `resent` flag | The old form knew no relays, and a direct connection is judged as it was. It excused a client's own second copies too, and the flag extends that to a relay's. None of 1,770 such answers in nine records needed it. The last review agrees: the flag excuses one of the two rules, and fails the check if a hub sets it |
 | The independent check: `CannotPayFee` | It judged by the connection's block | **Restored.** It judges by the newest block that any connection had shown. It had hidden [a bug](bug-new-stale-rejection-by-a-follower.md). The last review found it stricter than at `73de72d` |
 | The independent check: a damaged checkpoint | It waits for the file | The old test was wrong. It opened a file that a young group does not have yet, and so broke off before it had judged anything. The last review agrees: the wait is bounded, and comes before the fault |
-| The independent check and the attacks on the listener | They got cores of their own. The independent check and the attacks outside `callers::` have since got the whole machine, where at `73de72d` they had six sixteenths of it, beside the simulations | **Still eased,** and the last review agrees. On three cores the independent check still missed the 10 s, while its own recorder was kept waiting for 82 s. Its stories passed there one at a time, with the same seed. That points to the host, but does not clear the nodes. To be as strict, they must pass beside the other suites again, or a control must show that the recorder alone misses the limit there. A later review found no change and no control |
+| The independent check and the attacks on the listener | They got cores of their own. The independent check and the attacks outside `callers::` have since got the whole machine, where at `73de72d` they had six sixteenths of it, beside the simulations | **Still eased,** and the last review agrees. On three cores the independent check still missed the 10 s, while its own recorder was kept waiting for 82 s. Its stories passed there one at a time, with the same seed. That points to the host, but does not clear the nodes. One later run passed on four cores, while builds kept the machine's load near 150. To be as strict, they must pass beside the other suites again, or a control must show that the recorder alone misses the limit there. A later review found no change and no control |
 | The watcher's test of retirement, a gateway's count of connections, the validator's harness | They wait where they looked at once | The old tests were wrong, as the search of the project's records found: each race was the test's own. The last review read only the wait for a killed validator's ports, and agrees with that one |
 | The check of the promises: line `G2` | It excused the price of any call that a gateway's end broke off | **Restored** for a gateway that is stopped, and for a stream that the API had not finished. [The open bug](bug-new-last-bytes-in-doubt.md) needs the rest |
 | The check of the promises: a validator's 90 s to be ready | While a hub is dead, they begin with its freeze, if that is all that the validator waits for | The old check was wrong, since the freeze can take longer. A tester made the change, and a developer checked it |
@@ -272,7 +272,7 @@ The verdicts come from reading, and the Rust tests were not run. Whatever is mar
 
 | Test | What changed | The verdict |
 |---|---|---|
-| The attacks of payers that stop paying | Unpaid work may be ten times the payment, and not nine. A withheld answer is charged nothing | [The design](orders.md) chose that. Each demands that the funds are used up for further such calls |
+| The attacks of payers that stop paying | Unpaid work may be ten times the payment, and not nine. A withheld answer is charged nothing | [The design](orders.md) chose that. Each demands that the funds are used up for further such calls. The strict form fails in five cases of nine, and is kept as `test_unpaid_work_is_at_most_nine_times_the_payment`, expected to fail |
 | A member that guards its receipts, or proves a short root, while its holder is away | Another instance must do so for dead ones | As strict for instances. While the database is down, nobody presents receipts |
 | `a_payment_whose_gate_died_before_the_hub_answered_becomes_credit` | The payment may be voided | No attempt is sent again under a newer stamp. Earnings must equal work and credit either way, and the attacks on lost answers demand credit for one that the hub took |
 | The meter's test of silence | Silence counts only after the server's first event | [A changed rule](other-servers.md#silence). The old figures hold after that event, and for a payer that leaves before it |

@@ -161,3 +161,18 @@ fn after_a_gap_in_the_feeds_roots_no_id_passes_for_another_epochs() {
     let ids = [6, 7, 8].map(|epoch| validator.root_id(Epoch(epoch)));
     assert_eq!(ids, [None, Some(id(7)), Some(id(8))]);
 }
+
+#[test]
+fn a_reservation_shows_strangers_no_other_pairs_proof() {
+    let mut scene = Scene::new();
+    scene.block(vec![Event::Reserved { account: AccountIndex(1), provider: ProviderId(1) }]);
+    let denial = |provider, accounts: &[u32]| {
+        let accounts = accounts.iter().copied().map(AccountIndex).collect();
+        let query = Query::Pairs { provider: ProviderId(provider), accounts };
+        scene.validator.answer(None, Epoch(1), &query).err()
+    };
+    assert_eq!(denial(1, &[1]), None);
+    for (provider, accounts) in [(1, &[0][..]), (1, &[1, 0]), (1, &[]), (0, &[1])] {
+        assert_eq!(denial(provider, accounts), Some(Denied::WrongKey));
+    }
+}
