@@ -23,7 +23,7 @@ Two primaries both refunded if their leaps overlapped. And an idle old primary's
 The other copy may have refunded a payment that this one never saw. So the count also has the payer's totals as that copy knew them, and credit from later payments is never debited. As much of it as is in doubt is pledged.
 A refund still records the plain position, so that older copies do not sell the credit. At first a refund of idle credit did not, lest an idle copy outdate the one in use, and a base backup then sold that credit. Now it does too, but first asks the hubs whether another copy has sold since.
 
-The ledger has no record of what release 0.2.0 refunded, until the same signer's next refund names it. Until then, only the store's position and its marks stop a copy from before that.
+What release 0.2.0 refunded is [counted after the upgrade](bug-new-earlier-refunds-are-not-counted.md).
 
 The first version saved the new transaction as it is. In a rolling upgrade, an instance of 0.2.0 would have taken that row for damage, and stopped the whole database. It is now saved in a form which that release reads and leaves alone.
 

@@ -6,6 +6,8 @@
 //! A copy of the store from before a transfer would pay the same credit again. So each transfer names
 //! all that its signer has had back, and the ledger, which counts that too, refuses one that is behind.
 
+mod earlier;
+
 use std::{collections::BTreeMap, convert::Infallible, pin::pin, time::Duration};
 
 use futures_util::{StreamExt, future::join_all, stream};
@@ -134,7 +136,8 @@ impl Keeper {
             progress.sending.remove(&transfer.transaction.id());
             progress.obstacle = sent.err().or(progress.obstacle.take());
         };
-        rounds.flatten().for_each_concurrent(MAX_SENDING, send).await;
+        let refunding = rounds.flatten().for_each_concurrent(MAX_SENDING, send);
+        tokio::join!(refunding, self.count_earlier_refunds(policy));
         unreachable!("the rounds never end")
     }
 

@@ -12,12 +12,13 @@ use meterline_client::{
 };
 use meterline_host::keyfile;
 use meterline_keeper::{Keeper, Location, Policy, refunds::RefundPolicy};
+use meterline_orders::{Command, RefundStep};
 use meterline_protocol::{Amount, ledger::*};
 
 use crate::{
     faulty::Faults,
     selling::{open_attempt, sweep},
-    shop::{Shop, until},
+    shop::{Shop, account, until},
 };
 
 const CREDIT: u64 = 150_000;
@@ -135,4 +136,31 @@ async fn credit_stays_spendable_while_the_refund_key_lacks_only_the_rent() {
         () = payer => {}
         never = keeper.keep_refunding(&policy) => match never {},
     }
+}
+
+#[tokio::test]
+async fn a_refund_that_the_earlier_release_made_enters_the_ledgers_count() {
+    let (shop, policy) = start().await;
+    let (keeper, ledger) = (open(&shop, shop.provider()).await, shop.fleet.ledger());
+    let (signer, amount, fee) = (shop.payers[0].public(), Amount(CREDIT), Terms::default().fee);
+    fund(&shop, &policy, fee.0).await;
+    leave_credit(&shop, &keeper, 0).await;
+    let step = async |step| keeper.orders().run(signer, Command::Refund(step), None).await.unwrap();
+    step(RefundStep::RequestIfIdle { since_s: u32::MAX }).await;
+    let plain = Action::Transfer { to: signer, amount: amount - fee };
+    let plain = ledger.sign(&shop.key, plain).await.unwrap();
+    let (version, transaction) =
+        (keeper.open_refunds().await.unwrap()[0].1.row.version, plain.clone().into());
+    step(RefundStep::Begin { version, account: account(0), amount, transaction }).await;
+    ledger.send(&plain).await.unwrap();
+    step(RefundStep::End { transaction: plain.id(), is_paid: true }).await;
+
+    let before = ledger.balance(signer).await;
+    let counts = async || ledger.repaid(keeper.provider().id(), signer).await.unwrap();
+    tokio::select! {
+        () = until("the count", async || !counts().await.is_empty()) => {}
+        never = keeper.keep_refunding(&policy) => match never {},
+    }
+    assert_eq!(Vec::from_iter(counts().await.iter().map(|it| it.total)), [amount]);
+    assert_eq!(ledger.balance(signer).await, before);
 }

@@ -5,7 +5,7 @@
 
 use meterline_protocol::{
     Amount, PublicKey,
-    ledger::{AccountInfo, Failure, MAX_REPAID, Outcome, Repaid, Repayment},
+    ledger::{AccountInfo, Effect, Failure, MAX_REPAID, Outcome, Repaid, Repayment},
 };
 
 use super::Book;
@@ -40,12 +40,17 @@ impl Book {
         if !is_current || before < counted {
             return Err(Failure::AlreadyRepaid);
         }
-        let total = [amount, self.head.terms.fee].into_iter().try_fold(before, Amount::checked_add);
+        // With no amount, it only counts what went back by plain transfers.
+        let is_transfer = amount > Amount::ZERO;
+        let fee = if is_transfer { self.head.terms.fee } else { Amount::ZERO };
+        let total = [amount, fee].into_iter().try_fold(before, Amount::checked_add);
         let total = total.filter(|_| counts.len() < MAX_REPAID).ok_or(Failure::Overflow)?;
-        let effect = self.transfer(sender, owner, amount)?;
+        if is_transfer {
+            self.transfer(sender, owner, amount)?;
+        }
         counts.push(Repaid { origin, account, total, store: position.store, totals });
         self.repaid.insert((provider, signer), counts);
         self.providers[&provider].last_store = record.last_store.max(Some(position));
-        Ok(effect)
+        Ok(Effect::Transferred { to: owner, amount })
     }
 }

@@ -1,0 +1,92 @@
+//! Has the ledger count the refunds that release 0.2.0 made by plain transfers, so that no older copy
+//! of the store repeats them. A repeat of this changes nothing, so it needs no record but of its end.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use meterline_orders::Rows;
+use meterline_protocol::{
+    Amount, PublicKey,
+    ledger::{Action, Rejection, Repaid, Repayment, StorePosition},
+};
+use tokio::time::sleep;
+
+use super::{Obstacle, RefundPolicy, Result, WARNING_INTERVAL};
+use crate::{Keeper, exposure::sum, storage::Memo};
+
+const SIGNERS_AT_ONCE: usize = 32;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct AreCounted(bool);
+
+impl Memo for AreCounted {
+    const NAME: &str = "refunds are counted";
+    const ID: u64 = 20;
+}
+
+impl Keeper {
+    pub(super) async fn count_earlier_refunds(&self, policy: &RefundPolicy) {
+        // Each try reads every signer's row.
+        for pause in (0..).map(|tries: u32| WARNING_INTERVAL * (1 << tries.min(6))) {
+            match self.try_to_count(policy).await {
+                Ok(()) => return,
+                Err(why) => {
+                    tracing::warn!(%why, "the ledger does not count all earlier refunds yet")
+                }
+            }
+            sleep(pause).await;
+        }
+    }
+
+    async fn try_to_count(&self, policy: &RefundPolicy) -> Result {
+        if self.store().update(|it: &mut AreCounted| it.0).await? {
+            return Ok(());
+        }
+        let signers = self.store().accounts().await?.signers;
+        let refunded = Vec::from_iter(signers.into_iter().filter(|it| it.1.refunds.is_some()));
+        let unfinished = refunded.iter().find(|it| has_plain_transfer(&it.1)).map(|it| it.0);
+        let count = |(signer, rows)| self.count_refunds_of(signer, rows, policy);
+        stream::iter(refunded).map(Ok).try_for_each_concurrent(SIGNERS_AT_ONCE, count).await?;
+        if let Some(signer) = unfinished {
+            return Err(Obstacle::Undecided(signer));
+        }
+        Ok(self.store().update(|it: &mut AreCounted| it.0 = true).await?)
+    }
+
+    async fn count_refunds_of(
+        &self,
+        signer: PublicKey,
+        rows: Rows,
+        policy: &RefundPolicy,
+    ) -> Result {
+        let (ledger, provider) = (self.client().ledger(), self.provider().id());
+        let (row, origin) =
+            (rows.refunds.unwrap_or_default(), self.origin(&self.store().ancestors().await?));
+        let totals = sum(rows.pairs.values().map(|it| it.newest));
+        for account in Vec::from_iter(rows.pairs.keys().copied()) {
+            let (counts, before) = (self.repaid(signer, origin).await?, row.paid_for(account));
+            if counts.iter().find(|it| it.account == account).map_or(Amount::ZERO, |it| it.total)
+                >= before
+            {
+                continue;
+            }
+            // No payer waits for this, so it waits for a mirror's next free account.
+            if ledger.repay_rent(provider, account).await? > Amount::ZERO {
+                return Err(Obstacle::Ledger(Rejection::QueueFull.into()));
+            }
+            self.hubs.become_named().await?;
+            // This may be a copy that nobody uses, so it must outdate no other.
+            let position =
+                StorePosition { store: self.store().instance(), generation: 0, records: 0 };
+            let (amount, seen) = (Amount::ZERO, Repaid::sum(&counts, origin));
+            let repayment =
+                Repayment { provider, position, origin, account, amount, before, seen, totals };
+            ledger.execute(&policy.key, self.provider().repay(repayment)).await?;
+        }
+        Ok(())
+    }
+}
+
+fn has_plain_transfer(rows: &Rows) -> bool {
+    let transfer = rows.refunds.as_ref().and_then(|it| it.transfer.as_ref());
+    transfer.is_some_and(|it| matches!(it.transaction.body.action, Action::Transfer { .. }))
+}
