@@ -1,14 +1,14 @@
 # A budget starts again with a new wallet
 
 State: open
-Symptom: An SDK's budget, or a Rust `Payer`'s, is renewed by each restart. So is a proxy's on a restored machine, if another wallet on its account has paid since. Only the deposit bounds what is spent.
+Symptom: A budget starts again with its records: at each restart of a Rust `Payer` or of an SDK's wallet with no `budget_file`, and with a new or restored file or a new folder. So does a proxy's on a restored machine, if another wallet on its account has paid since. Only the deposit bounds what is spent.
 Found by: a review of the documents' limits
 
 [The proxy now has a witness](bug-new-proxy-budget-is-renewed-with-its-machine.md). It sees only the pair's newest voucher, which another wallet can replace.
 
 For an SDK no witness would help. A program that crashes in a loop and one that its owner runs twice make the same calls, with the same key and options. The second is promised a budget for each run, as the examples assume.
-To count the pair's total would refuse that run, and every wallet on a shared account. So a lasting budget needs a name from its owner, which is what the proxy's folder is.
+To count the pair's total would refuse that run, and every wallet on a shared account. So a lasting budget needs a name from its owner, which is the proxy's folder or [a file](bug-new-sdk-budget-is-renewed.md). A new name is how an owner grants a new budget, so it cannot also mean the old one.
 
 A restarted `Payer` also forgets the vouchers that its hub has not seen. It goes on from the hub's total, so old and new vouchers overlap, and the pair pays the higher of the two and not their sum.
 
-Tests: `test_a_budget_outlasts_a_restart_of_its_wallet` is expected to fail. `test_restarts_spend_no_more_than_the_deposit` holds the bound.
+Tests: `test_a_budget_outlasts_the_loss_of_its_records` is expected to fail. `test_restarts_spend_no_more_than_the_deposit` holds the bound.

@@ -1,18 +1,20 @@
-# A call inside a hung instance waits for the whole fault
+# A call inside a hung instance waited for the whole fault
 
-State: open
-Symptom: A call that reaches a hung instance waits until that one goes on or a timeout ends the request, although another instance could serve it.
+State: fixed
 Found by: a search of the project's own records
+Cost: At gateways that share a store, a silent request causes a probe every 2 s, and Python's blocking transport uses a thread for each order. The TypeScript SDK needs Node 20.3.
 
-A load balancer cannot take a request back, and a wallet cannot tell silence from slow work. `tests/promises/excuses.py` leaves that time out of the 10 s.
+A load balancer cannot take a request back, and a wallet cannot tell silence from slow work.
 
-We tried a transport that sends the same order again on a new connection after 5 s of silence, and takes the first answer. With it the test below passed, after a wait of 5.0 s. It is not in the wallets, for these reasons:
+| Option | Outcome |
+|---|---|
+| Repeat every request after 5 s | It passed the first test. But most calls to a model would be sent twice, and a call that had begun still waited. |
+| Drop a silent request, and retry | If its work has just begun, that is a hang-up, and a sound stream is lost. |
+| Repeat a request whose call has not begun | A slow hub would get several copies of each payment. |
+| The same, but only while an instance misses its lease | Chosen. |
 
-- It helps only a call that the hung instance has not begun. Behind `deploy/nginx.conf`, which checks the instance before each request, there are few of those. A call that has begun must not run again.
-- Every call of over 5 s, such as most to a model, would be sent twice.
-- A `POST` to a route that has become free would run twice with no fault, unless the gateway learnt to refuse copies there.
-- Python's blocking transport would need a thread for each call.
+So wallets [probe](../docs/x402.md#silent-requests). A copy has the same `seq`, so the store acts on one of the two. A call that had begun must not run again. It ends uncharged with its instance's lease, after about 8 s.
 
-A whole fix would also ask about a call that has begun, with no body, until its instance's lease ends and the call is closed uncharged. That has not been built.
+[Two kinds of request](bug-new-unpaid-request-is-not-repeated.md) still wait.
 
-Test, expected to fail: `test_a_call_that_reaches_a_hung_instance_is_served_by_another_within_10_s`.
+The tests are `test_a_call_that_reaches_a_hung_instance_is_served_by_another_within_10_s` and, for every wallet, `test_a_call_that_reaches_a_hung_instance_is_served_within_10_s_or_ends_uncharged`.

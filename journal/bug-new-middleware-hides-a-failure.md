@@ -1,10 +1,13 @@
-# A streamed body that fails behind FastAPI's middleware is charged
+# A handler that failed in a way that its middleware missed was charged
 
-State: open
-Symptom: Behind the x402 middleware for FastAPI, a `StreamingResponse` that fails is **charged,** and its payer gets status 200 with what came before the failure.
-Found by: an independent test of [an earlier fix](bug-new-service-fails-after-its-settlement.md)
+State: fixed
+Found by: independent tests of [an earlier fix](bug-new-service-fails-after-its-settlement.md)
+Cost: The plug-ins rely on details of Starlette and of the middleware for Express, which the tests pin.
 
-The official middleware sees such a body end as if it were whole, and settles as after a success. The exception is raised only once the answer has left. No hook of a scheme or a facilitator client is told of it, so our plug-in cannot tell the two apart.
-A fix needs a middleware of our own around the service. The gateway does notice such a break.
+The official middlewares took three failures for work:
 
-Test, expected to fail: `test_a_call_whose_body_fails_behind_a_facilitator_is_not_charged`.
+- **FastAPI: a `StreamingResponse` raises.** Starlette ends its body as if it were whole, and no hook is told. A middleware of our own would have needed a change to each service. The plug-in instead reads the error from Starlette's frame, cancels the charge, and has the part withheld.
+- **Express: `writeHead(503)`.** The middleware holds that call back, and sees the status 200. The plug-in now sets `statusCode` with it.
+- **Express: a `pipeline` fails.** Nothing ends the response. The plug-in now ends it as a 500, unless the payer had hung up first.
+
+The tests are `test_a_call_whose_body_fails_behind_a_facilitator_is_not_charged` and `test_a_failure_that_express_keeps_from_its_middleware_is_not_charged`.

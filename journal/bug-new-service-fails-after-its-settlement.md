@@ -20,7 +20,7 @@ A confirmation that comes late charges the call again, as far as the payer's cre
 An independent test broke the first version in three ways, each of which gave work away.
 
 - A payer padded a field, which reports leave out, so that no confirmation named its call. The plug-ins now settle only what a report can name.
-- A payer held back its upload until it could disown the call. A handler that is still running at half its time is now confirmed then. So a death after that stays charged.
+- A payer held back its upload until it could disown the call. A handler that is still running now [renews its time](bug-new-service-dies-late.md).
 - A payer cancelled an MCP tool, which then threw. A tool's error is now charged, as at a gateway.
 
 The first version also let an answer go after a second with no confirmation. It now leaves only once its whole price is confirmed.

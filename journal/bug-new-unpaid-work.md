@@ -6,7 +6,7 @@ Found by: a search of the project's own records
 
 Two parts are fixed:
 
-- A stream's checkpoint waited for 80 tokens, however long those took. One is now also saved each second, at the cost of that write. `test_a_gateways_death_gives_away_only_its_last_moments_tokens` holds that bound, and `test_a_stream_stops_100_tokens_ahead_of_its_store_so_that_a_kill_loses_no_more` the other.
+- A stream's checkpoint waited for 80 tokens, however long those took. One is now also saved each second, at the cost of that write. `test_no_released_token_waits_much_over_a_second_for_its_checkpoint` and `test_a_gateways_death_gives_away_only_its_last_moments_tokens` hold that bound, and `test_a_stream_stops_100_tokens_ahead_of_its_store_so_that_a_kill_loses_no_more` the other.
 - An API that sent no length worked unpaid for every request. After three such answers a route now takes one request a minute from that signer. To close it for all would let one payer shut the others out. The test is `test_an_api_whose_answers_cannot_be_sold_is_not_asked_on_and_on`.
 
 The rest can only be moved to honest payers:

@@ -167,9 +167,11 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A wallet said that a payment was not taken, although an earlier try had left it pending](bug-new-busy-after-pending.md) | None. |
 | [A byte order mark hid the first customer in `api_key_file`](bug-new-byte-order-mark-hides-a-customer.md) | None. |
 | [After a step of the store's clock, a wallet paid twice for a call whose answer was lost](bug-new-call-in-doubt-takes-a-new-id.md) | A wallet whose clock is far off fails a call if its very first order is lost. |
+| [A call inside a hung instance waited for the whole fault](bug-new-call-inside-a-hung-instance.md) | At gateways that share a store, a silent request causes a probe every 2 s, and Python's blocking transport uses a thread for each order. The TypeScript SDK needs Node 20.3. |
 | [A call waited 25 s at an instance that had lost its hub or its store](bug-new-call-waits-at-an-instance-without-its-hub.md) | nginx's check carries the payment, which the gateway decodes. While no instance reaches a hub, that hub's requests are checked at every instance. A failover of over 4 s costs each call a retry, and a wallet gives up on a dead hub after one minute where it took two. None of that was measured |
 | [A gateway that waited for the ledger at its start held the calls that a load balancer gave it](bug-new-calls-queue-at-a-starting-gateway.md) | A client with no retries that calls a lone gateway during its start is now refused, where it waited. |
 | [nginx kept giving a call to an instance that had no store, while two others were selling](bug-new-calls-return-to-an-instance-that-cannot-sell.md) | nginx asks a gateway before each request, and opens a new connection for the request itself. Neither was measured. A gateway no longer passes on the path `/.meterline-ready`. |
+| [A caller that gave up was held by its wallet](bug-new-cancelled-stream-waits-for-its-payment.md) | `on_payment` can be told of a payment after such a call has returned. |
 | [`cash-out` paid an address with no key, if that held SOL](bug-new-cash-out-to-an-address-with-no-key.md) | Paying a multisig's vault needs `--off-curve`. |
 | [Old copies that caught up on other machines are taken for old on their first machines](bug-new-caught-up-disks-taken-for-old.md) | A majority that moves back at once still needs `member adopt`, as after any such move. |
 | [After a top-up, parallel calls of a wallet that had lived on credit failed as over its ceiling](bug-new-ceiling-after-a-top-up.md) | None. |
@@ -302,9 +304,11 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After one stream that its payer left, a lost answer cost its whole price](bug-new-left-stream-pledges-everything.md) | None. |
 | [Streams that were aborted or left unread used up a wallet's budget](bug-new-left-streams-use-up-the-budget.md) | A call beside an unread stream asks before it pays, which is one more request. |
 | [URLs that psql takes were refused](bug-new-libpq-url-is-refused.md) | None |
+| [An idle MCP client held a stopping gateway for all of `drain_s`](bug-new-listening-stream-holds-a-stop.md) | None. |
 | [A follower could purge the log that a peer needed, if that peer had only just fallen silent](bug-new-log-purged-for-a-follower-just-gone.md) | A purge waits for the peers' next reports. |
 | [A log line that could not be written aborted a node, and one that blocked hung it](bug-new-log-that-cannot-be-written.md) | One more thread in each process. A process that is killed can lose its last lines of the log. |
 | [A call that had taken nine minutes did not fetch its stored answer](bug-new-long-call-leaves-its-stored-answer.md) | None. |
+| [A dropped connection could cost a paid answer that its payer kept asking for](bug-new-long-call-lost-to-a-dropped-connection.md) | A read of the store each minute, for a call whose connection is lost. |
 | [A long error of a `free_errors` tool was charged](bug-new-long-free-error-is-charged.md) | Each byte of a tool's answer is scanned, and a first message of up to 32 MiB is read before the head leaves. |
 | [An unfinished handshake held more memory than the documents said](bug-new-long-hello.md) | A node closes a caller that sends more than 8 KiB in its TLS handshake. |
 | [While one of three instances had no store, some calls took over 10 s](bug-new-long-pauses-after-one-instances-outage.md) | When the whole store goes down, each call sends two or three more requests in its first seconds. |
@@ -336,6 +340,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A member's loss was reported as nothing once the hub had paid out](bug-new-members-loss-hidden-after-the-payout.md) | Those commands need a validator while a store has open receipts at a hub that has paid out. |
 | [A request's body could buy one route's work at another's price](bug-new-method-in-a-body.md) | Where another method of a path is dearer, bodies are scanned. With `upstream_drains_bodies`, a request waits up to a second for its body, and some no longer share connections. |
 | [Behind a middleware, both wallets said `refused` of a voucher that was charged](bug-new-middleware-error-taken-for-a-refusal.md) | A failure with a code that the binding does not have is tried five times before the call fails. |
+| [A handler that failed in a way that its middleware missed was charged](bug-new-middleware-hides-a-failure.md) | The plug-ins rely on details of Starlette and of the middleware for Express, which the tests pin. |
 | [A payer paid for an answer that a migration had dropped](bug-new-migration-drops-a-due-answer.md) | A migration also copies up to 1 GiB of answers. |
 | [A mirror believed any one of its RPC nodes](bug-new-mirror-believes-one-node.md) | With three nodes or more, each is asked about every instruction and every round, and a mirror stops serving unless half of them agree. |
 | [A mirror dated a block by when it replayed it](bug-new-mirror-dates-blocks-by-their-replay.md) | None. |
@@ -353,6 +358,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [`move` did not finish if the hub's public port was out of reach and its epochs were long](bug-new-move-with-a-closed-port.md) | A repeated move that gets no answer from the hub fetches one more proof, and may read the hub's feed since the account opened, for up to 15 s. |
 | [A wallet could not follow a finished move while the old hub was down](bug-new-moved-wallet-waits-for-its-old-hub.md) | While a hub cannot be reached, a gateway asks the ledger about each of its paying accounts every 2 s. So it does for any order that gets `meterline_busy` for want of a hub. |
 | [A provider could replay an account's move for ever](bug-new-moves-signature-never-expires.md) | A wallet whose settings still name the old account after 30 days no longer follows it. |
+| [A call with an `Idempotency-Key` could be made twice, or never again](bug-new-named-call-is-made-twice.md) | A key that is over ten minutes old costs up to seven more requests. At the proxy, two requests with one key take turns, and a busy one holds up to a million calls. |
 | [A mistaken `count_address` on the named store wiped its count](bug-new-named-store-joins-a-count.md) | A member looks the provider up on the ledger when it starts. |
 | [A leader whose link falls to 50 or 100 Mbit/s keeps the lead, although the load needs more](bug-new-narrow-leader-at-a-high-rate.md) | The messages between replicas change. |
 | [A leader with a narrow link waited 5 s in vain before it gave way, so commands could wait over 10 s](bug-new-narrow-leader-drains-in-vain.md) | If every link is too narrow for the load, the first successor sends the entries again; a burst through such links took 28 to 37 s in a test, and 14 to 31 s before. |
@@ -360,6 +366,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [One lost reply ended a stream that was within its ceiling, and it was charged in full](bug-new-need-paid-twice.md) | A call's payments are decided one at a time. |
 | [A stream of new connections could keep all waiting ones from their turns, so one validator stopped a hub's roots](bug-new-new-connections-overtake-the-woken.md) | A class may spend up to twice its credit in one round, and repays that in the next. The effect on speed has not been measured. |
 | [A new count forgot a stopped member's open receipts, and `exit` said that nothing was unpaid](bug-new-new-count-forgets-a-members-receipts.md) | The store's format changed. If that member's store is lost, the holder's `exit`, `claim` and `statement` go on reporting the loss at that hub. |
+| [A change of the hot key made a cut-off tool's result free](bug-new-new-hot-key-frees-results.md) | The payer of such a call gets an error, and must call again. |
 | [An instance that started during an outage of PostgreSQL closed the other instances' calls](bug-new-new-instance-closes-live-calls.md) | If every instance is replaced at once, the dead ones' calls stay open for the first six seconds of the new ones. |
 | [A new hot key changed the verdicts of `accept --request`](bug-new-new-key-forgets-requests.md) | One more sync for each run with `--request`. |
 | [A newest log file that was emptied or overwritten passed for an unused one, and its receipts were lost](bug-new-newest-log-file-destroyed.md) | One more small write and sync for each log file; a group of one waits for that sync, at its start and once in each 64 MiB of log; the folder's format is now 11, and the replicas' version 15. |
@@ -369,6 +376,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A gateway could not start while the ledger was away](bug-new-no-start-without-the-ledger.md) | a write to the store every five minutes. While the ledger is away, only the marks stop a store that was forgotten, or a machine that was restored, within the last hour |
 | [After a lost reply, a wallet whose limit the call had reached exactly could not fetch the answer that it had paid for](bug-new-no-unit-left-to-fetch-an-answer.md) | None. The fetch used to take a step of 1, and now takes no money. |
 | [Behind a reverse proxy, Node took a broken stream from the proxy for a whole one](bug-new-node-misses-a-break-in-a-stream.md) | One more copy and a checksum for each such answer to Node. |
+| [Node could miss a kill of the proxy during a stream](bug-new-node-misses-the-proxys-death.md) | Such an answer states a false length. A reverse proxy that sends `Connection: close` must pass it on unbuffered, as nginx does when it is told to. |
 | [Node took a broken answer for a whole one, if the gateway was stopping or had not read the whole upload](bug-new-node-takes-a-cut-answer-for-whole.md) | An answer of unknown length does not announce that its connection will close, so a client's next request on it may fail, uncharged. |
 | [After a reboot, a gateway that was started on an old copy of its folder served from old books](bug-new-old-copy-after-a-reboot.md) | One more write after each of the store's syncs, and two small files in `/var/tmp` for each store. Those of deleted folders are removed only to make room, beyond 1,024 files. |
 | [`exit` refused a member's files once its backup had sold, and their receipts were lost](bug-new-old-copy-cannot-exit.md) | None. |
@@ -477,11 +485,13 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After `forget-store`, `exit` said that nothing was unpaid while another store had a receipt](bug-new-sales-that-a-new-count-never-hears-of.md) | A holder stops selling after an hour without the ledger, and a member after an hour without its holder. If a hub's frozen root is older than three hours after a change of store, `exit` exits with 1 there, and so do `claim` and `statement` during its window. A lost member's allowance counts as not reported at such a hub for good. The store's format changed. |
 | [Three scenarios could kill `accept` before it had sent its voucher](bug-new-scenario-kills-accept-too-early.md) | None. |
 | [A running replica did not notice that one of its files was gone, so its next restart lost data](bug-new-scrub-misses-a-missing-file.md) | None. |
+| [No SDK's budget could outlast a restart](bug-new-sdk-budget-is-renewed.md) | With `budget_file`, a sync and about 30 bytes for each payment. |
 | [A second `declare-lost` undoes the first](bug-new-second-declaration-undoes-the-first.md) | none |
 | [One unpaid request could end a gateway](bug-new-second-parse-ends-the-gateway.md) | None. |
 | [A second restore took away credit that was never refunded](bug-new-second-restore-takes-honest-credit.md) | If a payer has paid and spent more between two restores, as much of its refunded credit can stay pledged, and buy work. |
 | [An API's answer, and five typing mistakes, could still show a secret](bug-new-secrets-in-answers-and-messages.md) | With a key in `upstream`'s query, each answer is scanned, and the API is asked not to compress. |
 | [While the ledger was away, a payer was served as another account](bug-new-served-as-another-account.md) | While the ledger is away, an account that has never paid this provider cannot spend its key's credit unless it pays something. It gets `meterline_busy`. |
+| [A call stayed charged if its service died after half of its time](bug-new-service-dies-late.md) | A handler that runs for long causes a report after each quarter of its `maxTimeoutSeconds`. |
 | [A call that failed behind a facilitator stayed charged](bug-new-service-fails-after-its-settlement.md) | A second request to the facilitator and a second commit for each call. Its answer waits for them, and is withheld uncharged after a minute. |
 | [A `gate.toml` in Windows-1252 lost a route's price](bug-new-settings-in-another-encoding.md) | none. |
 | [The watcher spent the whole hot key on settling, and then could not present at another hub](bug-new-settling-empties-the-hot-key.md) | With 50 fees or fewer on the hot key, reserved receipts wait until it is given more, or until their payers take their refunds. |
@@ -507,6 +517,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A slow disk at the holder of a count made its members refuse payments as over the cap](bug-new-slow-holder.md) | A member notices a holder that has stalled after 20 s, and not 3. A payment beyond its allowance waits that long. |
 | [Providers stayed with one slow relay and shed vouchers, while every replica had room](bug-new-slow-relay-is-never-left.md) | A slow relay's busy providers connect straight to the replicas, for 20 to 40 s at a time. In an overload of the whole hub, they make a few handshakes there and stay where they are. |
 | [While each sync at a gateway took over a second, its answers could take longer than 10 s](bug-new-slow-syncs-at-a-gateway.md) | Ten more descriptors, two more threads, and up to eight more once a sync has been slow |
+| [Sixteen small uploads of unknown length stalled the proxy](bug-new-small-uploads-stall-the-proxy.md) | None. |
 | [With a hub's public port closed to providers, `claim --wait` said that a sound hub was down](bug-new-sound-hub-called-down-behind-relays.md) | At a hub with relays, a provider's command takes up to 15 s longer to say that the hub is down. `overdue` moved from the library's `Client` to its `Provider`. |
 | [A split claim that ran out of fees reported only the refusal](bug-new-split-claim-hides-its-payout.md) | None. |
 | [A replica of the ledger that was behind rejected a sound transaction](bug-new-stale-rejection-by-a-follower.md) | A transaction that cannot pay its fee, or that expires too far ahead, is rejected one round trip to the leader later, and its connection waits meanwhile. |
@@ -573,6 +584,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [By default a wallet paid on any ledger that a site named](bug-new-wallet-pays-on-any-ledger.md) | `origins="any"` needs a `network`, and one wallet no longer pays on two ledgers. |
 | [A wallet did not follow a move that carried no money](bug-new-wallet-stays-after-an-empty-move.md) | None known. |
 | [The three wallets read some replies differently, and copied the gateway's deadlines](bug-new-wallets-disagree.md) | About 20 more bytes in the head of each answer. |
+| [Many wallets on one account made only a few calls a second](bug-new-wallets-take-slow-turns.md) | A call near the front of the queue asks up to 50 times a second. |
 | [After `replace-key`, a running watcher went on claiming, and lost its receipts at a freeze](bug-new-watcher-after-replace-key.md) | A watcher makes one more lookup on the ledger every 10 s. A gateway whose key is replaced stops. |
 | [After a repair, a machine took old disks for new ones, and new disks for old ones](bug-new-watermark-after-a-repair.md) | Each repair syncs the folder once more, and leaves an empty file, `generation-N`. The records in `/dev/shm` and `/var/tmp` are 8 bytes longer. The older ones are still read, so no version was raised. |
 | [A fleet could be founded with an account that anyone could sign for](bug-new-weak-keys-in-a-genesis.md) | Founding takes about one check of a signature for each key of an account. |

@@ -9,6 +9,7 @@ import pytest
 from meterline import new_call_id
 from processes import reserve_port, until
 from receipts import decode, encode
+from waits import within
 from world import HERE, PRICE
 
 SERVICES = {
@@ -45,10 +46,11 @@ def test_a_payer_takes_back_the_call_that_its_service_died_in_and_no_other(world
     with ThreadPoolExecutor() as threads:
         threads.submit(buy, slow, 0, f"tag={tag}&together=2")
         until(lambda: world.work(tag)["calls"], "the work")
-        until(lambda: disown(slow) == (1, PRICE), "the confirmation of work that is still running")
+        # This is twice the time that the service has named.
+        assert not within(8, lambda: disown(slow)[1] != PRICE)
         world.http.get(f"{world.upstream}/release?tag={tag}")
     with pytest.raises(httpx.TransportError):
-        buy(lost, 0, "dies=1")
+        buy(lost, 0, "dies=5")
     until(lambda: disown(served, slow, lost) == (3, PRICE), "the credit of one call")
 
 
@@ -58,3 +60,16 @@ def test_a_payment_that_no_confirmation_could_name_buys_nothing(world, account, 
     payment = world.payment(account, origin, world.terms(url), total=PRICE)
     payment["payload"]["order"]["limit"] = f"{PRICE:0400}"
     assert (world.get(url, encode(payment)).status_code, world.work(tag)["calls"]) == (402, 0)
+
+
+def test_a_failure_that_express_keeps_from_its_middleware_is_not_charged(world, account):
+    url = f"{(origin := world.servers['express'][0])}/work"
+
+    def buy(how):
+        return world.get(f"{url}?fails={how}", encode(world.payment(account, origin, world.terms(url), total=PRICE)))
+
+    assert buy("head").status_code == 503
+    until(lambda: world.credit(account, url) == PRICE, "the credit")
+    with pytest.raises(httpx.TransportError):
+        buy("pipeline")
+    until(lambda: world.credit(account, url) == PRICE, "the credit")

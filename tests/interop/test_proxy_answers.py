@@ -72,7 +72,6 @@ def test_node_learns_of_a_break_in_a_stream_that_is_not_a_models(proxy, site):
         assert (done.returncode, done.stdout.strip()) == expected
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-node-misses-the-proxys-death.md")
 def test_node_learns_of_a_kill_of_the_proxy_during_a_stream(proxy, site):
     def answer(request, _):
         request.protocol_version = "HTTP/1.1"
@@ -244,3 +243,14 @@ def test_a_folder_keeps_to_the_first_ledger_that_took_a_payment(proxy, site):
     proxy.kill()
     proxy.start()
     assert (code(proxy.get("/paid")), totals) == ((402, "unsupported_terms"), ["0", "5"])
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-budget-is-renewed-with-its-records.md")
+def test_a_budget_outlasts_the_loss_of_its_records(proxy, site):
+    sell(site, lambda request, _: request.reply(b"work", payment_response=PAID))
+    proxy.api_keys.write_text(f"{API_KEY} budget=5")
+    proxy.start()
+    assert proxy.get("/paid").text == "work"
+    proxy.kill()
+    proxy.start(state=proxy.state.with_suffix(".elsewhere"))
+    assert proxy.get("/paid").status_code == 402

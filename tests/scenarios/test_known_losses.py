@@ -56,13 +56,12 @@ def test_a_call_that_fails_behind_a_facilitator_is_not_charged(fleet, trigger):
     buy_from_service(fleet, trigger, Response(status_code=500 if trigger else 200))
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-middleware-hides-a-failure.md")
 def test_a_call_whose_body_fails_behind_a_facilitator_is_not_charged(fleet, trigger):
     """Trigger: the body's generator raises."""
-    buy_from_service(fleet, trigger, StreamingResponse(map(bytes.fromhex, ["no" if trigger else "00"])))
+    buy_from_service(fleet, trigger, StreamingResponse(map(bytes.fromhex, ["no" if trigger else "00"])), 402 * trigger)
 
 
-def buy_from_service(fleet, trigger, response):
+def buy_from_service(fleet, trigger, response, status=0):
     fleet.launch()
     facilitator = Facilitator(fleet)
     terms = facilitator.terms
@@ -81,7 +80,7 @@ def buy_from_service(fleet, trigger, response):
     with TestClient(app, base_url=ORIGIN, raise_server_exceptions=False) as client:
         [offer] = decode_header(client.get("/work").headers["payment-required"])["accepts"]
         answer = client.get("/work", headers={"payment-signature": Signer(fleet, offer, ORIGIN).header(PRICE)})
-        require(answer.status_code == response.status_code, answer.text)
+        require(answer.status_code == (status or response.status_code), answer.text)
         assert within(5, lambda: facilitator.books() == (PRICE, 0 if trigger else PRICE)), facilitator.books()
 
 

@@ -82,7 +82,6 @@ def test_a_running_calls_payment_is_not_turned_away_at_the_bound(fleet, trigger)
         assert undecided > 2048 or not trigger, "it needed no spare place"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-call-inside-a-hung-instance.md")
 def test_a_call_that_reaches_a_hung_instance_is_served_by_another_within_10_s(fleet, shop, trigger):
     """Trigger: the instance that gets the first order is paused. All other requests reach its sibling."""
     ports = [8403]

@@ -297,14 +297,28 @@ def test_a_response_that_can_no_longer_be_charged_is_withheld_from_a_resumed_str
     fleet.launch()
     gate = Gateway(fleet, Tools).start(SETTINGS % [])
     gate.api.sessions, signer = {}, gate.signer("/mcp", call("a"))
-    for how, credit in ("retries", PRICE), ("spends the credit", 0):
-        name, session = new_call_id(), {"mcp-session-id": f"events id progress hang {credit}"}
+    for how, credit in ("retries", PRICE), ("has another seal", PRICE), ("spends the credit", 0):
+        name, session = new_call_id(), {"mcp-session-id": f"events id progress hang {len(how)}"}
         with gate.send("/mcp", signer.header(PRICE, call=name, seq=1), call("a"), session):
             fleet.kill("gate")
         alias = gate.start(SETTINGS % []).api.alias
         if how == "retries":
             assert gate.send("/mcp", signer.header(PRICE, call=name, seq=2), call("a"), session).status == 410
+        elif how == "has another seal":
+            alias = alias[:-16] + "0" * 16
         else:
             assert gate.send("/mcp", signer.header(PRICE), call("a"), {"mcp-session-id": "result"}).status == 200
         resumed = json.loads(rest_of(gate.send("/mcp", headers={"last-event-id": alias})).removeprefix("data:"))
         assert ("result" in resumed, resumed["id"], gate.standing(signer)["credit"]) == (False, 1, str(credit)), how
+
+
+def test_a_client_that_only_listens_does_not_hold_up_a_stop(fleet):
+    class Idle(Api):
+        def do_GET(self):
+            self.begin_events()
+            self.rfile.read(1)
+
+    fleet.launch()
+    with Gateway(fleet, Idle).start("drain_s = 90\n" + SETTINGS % []).send("/mcp"):
+        fleet.processes["gate"].terminate()
+        assert fleet.processes["gate"].wait(45) == 0

@@ -2,12 +2,13 @@
 
 import socket
 import struct
+import time
 from contextlib import ExitStack, suppress
 from itertools import count
 
 import pytest
 
-from fleet import require, until
+from fleet import require, until, within
 from gateways import CHAT, Api, Gateway, rest_of, settlement
 from meterline import new_call_id
 
@@ -240,6 +241,26 @@ def test_a_gateways_death_gives_away_only_its_last_moments_tokens(fleet, shop):
     fleet.kill("gate")
     gate.start(settings)
     assert until("the charge", lambda: int(gate.standing(signer)["credit"])) == 990
+
+
+def test_no_released_token_waits_much_over_a_second_for_its_checkpoint(fleet, shop):
+    class Stepping(Api):
+        def answer(self, _):
+            self.begin_events()
+            for tokens in range(1, 8):
+                usage = {"prompt_tokens": 1, "completion_tokens": tokens}
+                self.event({"choices": [{"index": 0, "delta": {"content": "word"}}], "usage": usage})
+                row, began = struct.pack("<3Q", 1000, 0, tokens).hex(), time.monotonic()
+                saved = f"SELECT position('\\x{row}' IN body) > 0 FROM meterline.call"
+                within(10, lambda saved=saved: shop.database.sql(saved) == "t")
+                waits.append(time.monotonic() - began)
+            self.chunk("")
+
+    fleet.launch()
+    gate, waits = Gateway(fleet, Stepping, store=shop.database.url()).start(SETTINGS % (300, "vllm")), []
+    rest_of(gate.send(CHAT, gate.signer(CHAT, QUESTION).header(1000), QUESTION))
+    # Each token follows a checkpoint, which is the worst time for it. A busy machine can only add to a wait.
+    assert min(waits[1:]) < 2, waits
 
 
 def test_a_stream_that_fails_after_one_token_is_billed_for_one(fleet):

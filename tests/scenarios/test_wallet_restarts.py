@@ -3,30 +3,44 @@
 import subprocess
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from fleet import PRICE
 from gateways import Gateway
-from meterline import Wallet, paying_client
+from meterline import PaymentError, Wallet, paying_client
 
 ROUTE = 'route = [{ path = "/work", per_request = %d }]'
 
 
-def run(fleet, gate, budget, **headers):
+def run(fleet, gate, budget, file=None, **headers):
     """One call, from a new wallet."""
-    with paying_client(Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=budget)) as client:
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=budget, budget_file=file)
+    with paying_client(wallet) as client:
         return client.get(f"{gate.url}/work", headers=headers)
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-budget-is-renewed-with-its-records.md")
-def test_a_budget_outlasts_a_restart_of_its_wallet(fleet, trigger):
-    """Trigger: the program runs twice."""
+def test_a_budget_outlasts_a_restart_of_its_wallet(fleet):
+    fleet.launch()
+    gate, file = Gateway(fleet).start(ROUTE % PRICE), fleet.folder / "budget"
+    node = ["node", "--input-type=module", "--eval", NODE, fleet.folder / "payer.key", f"{gate.url}/work", "", file]
+    for status in 200, 200, 402:
+        assert run(fleet, gate, 1000, file).status_code == status
+        assert int(subprocess.check_output(node, timeout=60)) == status
+        with file.open("a") as torn_by_a_crash:
+            torn_by_a_crash.write("\nmline:00")
+    assert fleet.spent() == 1000
+
+
+def test_wallets_that_race_for_one_budget_file_do_not_pass_it(fleet):
     fleet.launch()
     gate = Gateway(fleet).start(ROUTE % PRICE)
-    for _ in range(1 + trigger):
-        run(fleet, gate, PRICE)
-    assert fleet.spent() == PRICE
+    with ThreadPoolExecutor(12) as threads:
+        list(threads.map(lambda _: run(fleet, gate, 1000, fleet.folder / "budget"), range(12)))
+    assert 0 < fleet.spent() <= 1000
+    with pytest.raises(PaymentError, match="a line that no wallet wrote"):
+        run(fleet, gate, 1000, fleet.folder / "payer.key")
 
 
 def test_restarts_spend_no_more_than_the_deposit(fleet):
@@ -38,8 +52,8 @@ def test_restarts_spend_no_more_than_the_deposit(fleet):
 
 NODE = """
 import { payingFetch, Wallet } from "meterline";
-const [key, url, name] = process.argv.slice(1);
-const paying = payingFetch(Wallet.fromKeyFile(key, { account: "0/0", budget: 1000 }));
+const [key, url, name, budgetFile] = process.argv.slice(1);
+const paying = payingFetch(Wallet.fromKeyFile(key, { account: "0/0", budget: 1000, budgetFile }));
 console.log((await paying(url, { headers: { "idempotency-key": name } })).status);
 """
 

@@ -17,6 +17,7 @@ TERMS = {
     "payTo": "0",
 }
 PAID, FREE = {"success": True, "amount": "5"}, {"success": True, "amount": "0"}
+FAILED = {**FREE}
 AT_AN_OLD_PRICE = {"success": True, "extra": {"bill": {"charged": "9"}}}
 CLOSED, EXPIRED = ({"success": False, "errorReason": f"meterline_{it}"} for it in ("closed", "expired"))
 
@@ -26,7 +27,8 @@ CLOSED, EXPIRED = ({"success": False, "errorReason": f"meterline_{it}"} for it i
     [
         ([PAID, PAID], [0, 0]),
         ([AT_AN_OLD_PRICE], [0]),
-        ([FREE, PAID], [0, 1]),
+        ([FAILED, PAID], [0, 1]),
+        ([FREE, FREE], [0, 0]),
         ([CLOSED, PAID, PAID], [0, 1, 1]),
         ([EXPIRED, PAID], [0, 1]),
     ],
@@ -38,10 +40,11 @@ def test_a_name_keeps_its_id_until_that_has_failed(replies, ids):
         if not (payment := request.headers.get("payment-signature")):
             return httpx2.Response(402, headers={"payment-required": encode_header({"accepts": [TERMS]})})
         calls.append(decode_header(payment)["payload"]["order"]["call"])
-        return httpx2.Response(200, headers={"payment-response": encode_header(replies[len(calls) - 1])})
+        reply = replies[len(calls) - 1]
+        return httpx2.Response(503 if reply is FAILED else 200, headers={"payment-response": encode_header(reply)})
 
     transport = PayingTransport(Wallet(Signer(bytes(32), "0/0"), budget=5), httpx2.MockTransport(answer))
     with httpx2.Client(transport=transport) as client:
-        for _ in range(sum(it["success"] for it in replies)):
-            assert client.get("http://localhost", headers={"idempotency-key": name}).is_success
+        for reply in filter(lambda it: it["success"], replies):
+            assert client.get("http://localhost", headers={"idempotency-key": name}).is_success == (reply is not FAILED)
     assert list(map(calls.index, calls)) == ids

@@ -3,14 +3,22 @@
 import { createHash } from "node:crypto";
 
 const UUID_7 = /^"?(([0-9a-f]{8})-([0-9a-f]{4})-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12})"?$/;
-/** A key may come from a clock that is this far ahead. No server still knows a call whose key is a day old. */
-const [AHEAD_MS, OLDEST_MS] = [60_000, 86_400_000];
+/** A key may come from a clock that is this far ahead. */
+const AHEAD_MS = 60_000;
+/** A server starts no id that is ten minutes old, so a name has a later one for each such span. */
+const SPAN_MS = 300_000;
+/** No server is taken to have the answer to an id that is this old. */
+const OLDEST_MS = 2_400_000;
 const SEQS_PER_MS = 16;
+/** The most stored failures that one call passes over. */
+export const MAX_FAILURES = 64;
 
+/** One of a name's ids. Every wallet tries them in the same order, so it meets a used one before it starts one. */
 export class CallName {
   private constructor(
     readonly unixMs: number,
     readonly digest: string,
+    readonly failures = 0,
   ) {}
 
   /** An id begins with its time, so only a key that has one will do. */
@@ -19,12 +27,21 @@ export class CallName {
     if (!key) return;
     const madeMs = parseInt(`${high}${low}`, 16);
     const [age, hash] = [Date.now() - madeMs, createHash("sha256").update(`${key} ${method} ${url}\n`).update(body)];
-    return -AHEAD_MS < age && age < OLDEST_MS ? new CallName(madeMs, hash.digest("hex")) : undefined;
+    const spans = Math.floor(Math.max(0, age - OLDEST_MS) / SPAN_MS);
+    return age > -AHEAD_MS ? new CallName(madeMs + spans * SPAN_MS, hash.digest("hex")) : undefined;
   }
 
-  /** A call that has failed for good must not keep the same request from being made again. */
-  id(failures: number): string {
-    const hash = createHash("sha256").update(`${this.digest} ${failures}`);
+  afterFailure(): CallName {
+    return new CallName(this.unixMs, this.digest, this.failures + 1);
+  }
+
+  afterExpiry(nowMs: number): CallName | undefined {
+    const later = new CallName(this.unixMs + SPAN_MS, this.digest);
+    return later.unixMs < Math.min(nowMs, Date.now() + OLDEST_MS) ? later : undefined;
+  }
+
+  id(): string {
+    const hash = createHash("sha256").update(`${this.digest} ${this.failures}`);
     return this.unixMs.toString(16).padStart(12, "0") + hash.digest("hex").slice(0, 20);
   }
 

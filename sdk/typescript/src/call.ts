@@ -54,6 +54,7 @@ export class Call {
   readonly #body: Uint8Array;
   readonly #name?: CallName;
   #quote?: Quote;
+  #isStored = false;
   /** It is undefined until the route has named a price for this request. */
   #payer?: Payer;
 
@@ -127,7 +128,7 @@ export class Call {
   /** Whether the call may be from before the wallet knew the present prices. */
   #mayHaveRunBefore(): boolean {
     const [{ purchase, mayBeRecorded }, readAtMs = Infinity] = [this.#payer!, this.#offers.get(this.#route)?.readAtMs];
-    return !mayBeRecorded && purchase.name !== undefined && purchase.name.unixMs <= readAtMs;
+    return purchase.name !== undefined && (this.#isStored || (!mayBeRecorded && purchase.name.unixMs <= readAtMs));
   }
 
   noteNeed(): void {
@@ -184,6 +185,7 @@ export class Call {
     }
     if (settlement.error) throw settlement.error;
 
+    this.#isStored = reply.isStored;
     const isEventStream = reply.headers.get("content-type")?.startsWith("text/event-stream");
     if (this.#quote && isEventStream && !settlement.bill) {
       this.isMeteredStream = true;

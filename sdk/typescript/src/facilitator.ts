@@ -22,8 +22,10 @@ const RETRY_MS = 500;
 const CONFIRM_WAIT_MS = 60_000;
 /** How long an error waits for its cancellation, which then goes on without it. */
 const REPORT_WAIT_MS = 1000;
-/** The most time that a facilitator gives a handler. */
+/** A handler that has run for this long is confirmed. */
 const MAX_WORK_S = 86_400;
+/** A handler's time is renewed four times within it, or within this. */
+const MAX_RENEWAL_S = 300;
 /** These refuse every copy of a request. After any other refusal, a copy that a proxy made may yet be charged. */
 const FINAL = /^(invalid_.*|meterline_(no_binding|bad_binding|bad_signature|wrong_origin|inquiry|cancelled))$/;
 /** The facilitator's store is down. */
@@ -62,7 +64,7 @@ export class Facilitator implements FacilitatorClient {
     if (!isOurs(requirements)) return this.#client.settle(payload, requirements);
     const [work, { cancel, paymentFlow }] = [this.#working.get(payload), fields(requirements.extra)];
     if (work && (cancel !== undefined || paymentFlow === "escrow")) {
-      clearTimeout(work.timer);
+      clearInterval(work.timer);
       return this.#end(payload, work.keyed, work.answer, Boolean(cancel));
     }
     if (this.#waiting.length >= MAX_WAITING) {
@@ -71,21 +73,27 @@ export class Facilitator implements FacilitatorClient {
         return { success: false, errorReason: BUSY, transaction: "", network: requirements.network };
     }
     const keyed = withExtra(requirements, { settlementKey: randomBytes(16).toString("hex") });
-    const early = reportOf(payload, withExtra(keyed, { confirm: true }));
+    const confirmation = reportOf(payload, withExtra(keyed, { confirm: true }));
     // Only what a report can name is settled, or its work could never be confirmed.
-    const answer = await this.#send({ ...payload, payload: { ...payload.payload, ...early[0].payload } }, keyed);
+    const answer = await this.#send({ ...payload, payload: { ...payload.payload, ...confirmation[0].payload } }, keyed);
     if (answer.success) {
-      // A payer can make a handler slow. So one that is still running at half its time is confirmed then.
-      const confirm = () => void this.#send(...early).catch(() => {});
-      const waitMs = 500 * Math.min(keyed.maxTimeoutSeconds, MAX_WORK_S);
-      this.#working.set(payload, {
-        keyed,
-        answer,
-        timer: paymentFlow === "escrow" ? setTimeout(confirm, waitMs).unref() : undefined,
-      });
+      const timer = paymentFlow === "escrow" ? this.#renew(new WeakRef(payload), ...confirmation) : undefined;
+      this.#working.set(payload, { keyed, answer, timer });
     }
     if (answer.success || !fields(payload.payload)[IN_REASON]) return answer;
     return { ...answer, errorReason: `${answer.errorReason} ${encodeHeader({ ...answer })}` };
+  }
+
+  /** A payer can make a handler slow, so its time is renewed. If its middleware forgets it, it is confirmed. */
+  #renew(held: WeakRef<object>, payload: PaymentPayload, keyed: PaymentRequirements): NodeJS.Timeout {
+    const deadline = performance.now() + 1000 * MAX_WORK_S;
+    const renew = () => {
+      const running = held.deref() !== undefined && performance.now() < deadline;
+      if (!running) clearInterval(timer);
+      this.#send(...reportOf(payload, withExtra(keyed, { running }))).catch(() => {});
+    };
+    const timer = setInterval(renew, 250 * Math.min(keyed.maxTimeoutSeconds || MAX_WORK_S, MAX_RENEWAL_S));
+    return timer.unref();
   }
 
   /** Returns what the payer is told. The price stands until its cancellation is certain. */
@@ -116,7 +124,7 @@ export class Facilitator implements FacilitatorClient {
       answer = await this.#client.settle(payload, keyed);
       return answer;
     } finally {
-      if (!answer || !isFinal(answer, keyed)) {
+      if (!keyed.extra.running && !(answer && isFinal(answer, keyed))) {
         this.#waiting.push(reportOf(payload, keyed));
         if (this.#waiting.length === 1) void this.#reportAll();
       }

@@ -180,7 +180,7 @@ function meteredResponse(
     signal?.removeEventListener("abort", close);
     call.close();
     await source.cancel().catch(() => {});
-    await payment;
+    if (!signal?.aborted) await payment;
   }
 
   async function* eventsOrError(): AsyncGenerator<string> {

@@ -11,7 +11,7 @@ interface Exchange {
   endedWithConnection?: boolean;
 }
 
-/** Those that await their heads, by PAYMENT-SIGNATURE. No two orders have the same. */
+/** Those that have yet to be sent, by PAYMENT-SIGNATURE. Only an order's copies have the same, and they come later. */
 const byPayment = new Map<string, Exchange>();
 const byRequest = new WeakMap<object, Exchange>();
 const byResponse = new WeakMap<Response, Exchange>();
@@ -36,7 +36,7 @@ export async function watchEnd(payment: string, send: () => Promise<Response>): 
     byResponse.set(response, exchange);
     return response;
   } finally {
-    byPayment.delete(payment);
+    if (byPayment.get(payment) === exchange) byPayment.delete(payment);
   }
 }
 

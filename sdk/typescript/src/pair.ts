@@ -1,5 +1,6 @@
 // What a wallet knows of its dealings with one provider. This is "Choosing the total" in docs/x402.md.
 
+import type { CallName } from "./call-name.js";
 import { max, min, type Report } from "./messages.js";
 import type { Signer } from "./voucher.js";
 
@@ -46,12 +47,12 @@ export class Site {
   path = "/";
   /** The calls that we have given up, until it says that they have ended. */
   readonly unanswered = new Set<string>();
-  /** How many of each named call's ids have failed. */
-  readonly failures = new Map<string, number>();
+  /** By digest, where a named call goes on after its failures. */
+  readonly names = new Map<string, CallName>();
 
-  noteFailure(name: string, failures: number): void {
-    if (this.failures.size >= MAX_UNANSWERED) this.failures.clear();
-    this.failures.set(name, failures + 1);
+  noteFailure(name: CallName): void {
+    if (this.names.size >= MAX_UNANSWERED) this.names.clear();
+    this.names.set(name.digest, name.afterFailure());
   }
 
   /** A full list keeps its oldest, since the first calls to fail in an outage are those at stake. */
@@ -84,6 +85,13 @@ export class Spending {
   add(rise: bigint): void {
     this.#advance();
     this.total += rise;
+  }
+
+  /** The rest of the change is from other wallets or earlier runs, and does not count as recent. */
+  setTotal(total: bigint, rise: bigint): void {
+    this.add(rise);
+    const others = total - this.total;
+    [this.total, this.#atStart, this.#before] = [total, this.#atStart + others, this.#before + others];
   }
 
   /** The part from this minute and the last, which may be in no root yet. */

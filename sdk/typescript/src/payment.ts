@@ -3,6 +3,7 @@
 // It does no I/O. Each flow is a generator that yields a `Send` for every HTTP request, and is resumed with the
 // `Reply`. It yields a number to pause for that many milliseconds.
 
+import { MAX_FAILURES } from "./call-name.js";
 import { QUERY } from "./inquiry.js";
 import { RECEIPT_FOLLOWS, ReceiptFinder } from "./mcp.js";
 import {
@@ -33,6 +34,8 @@ const PROXY_ERRORS = new Set([502, 503, 504, 520, 521, 522, 523, 524, 525, 526, 
 const RETRY_FOR_MS = 540_000;
 /** The first pause of a call that asks whether it is its turn. */
 const POLL_MS = 10;
+/** It pauses no longer than this for each call that is ahead of it. */
+const POLL_PER_PLACE_MS = 20;
 /** Its longest pause, which is half of the time for which a server keeps its place. */
 const MAX_POLL_MS = 1000;
 /** How long it leaves the calls ahead of it to their own wallets. */
@@ -48,6 +51,8 @@ export interface Send {
   readonly method?: string;
   /** The value of PAYMENT-SIGNATURE. */
   readonly payment?: string;
+  /** Whether it repeats a request that is still under way. */
+  readonly isCopy?: boolean;
 }
 
 /** The network error that came in place of a response. */
@@ -76,6 +81,15 @@ export class Reply {
 
   static failed(failure: Failure): Reply {
     return new Reply(0, new Headers(), "", failure);
+  }
+
+  /** Whether an earlier request did the work. */
+  get isStored(): boolean {
+    return this.headers.has("meterline-stored");
+  }
+
+  get isFreeFailure(): boolean {
+    return this.status >= 400 && !this.code && this.settlement?.amount === 0n;
   }
 
   get namesTerms(): boolean {
@@ -187,8 +201,7 @@ export class Payer {
     while (performance.now() < Math.min(latest, runningAt + TIME_TO_PAY_MS)) {
       const reply = yield { payment: this.#header(this.purchase.sign().payload) };
       if (reply.settlement && !reply.code) return;
-      const isUndecided = SEND_AGAIN.has(reply.code) || reply.code === "meterline_running" || isLost({}, reply);
-      if (reply.failure?.isTimeout || !isUndecided) break;
+      if (reply.failure?.isTimeout || !(reply.code === "meterline_running" || isUndecided({}, reply))) break;
       yield BACKOFF_MS + pollPause(since);
       // A gateway can take a minute to notice the break, and then charges for the answer that it stores.
       if (reply.code === "meterline_running") [runningAt, latest] = [performance.now(), since + timeToRun(reply)];
@@ -210,8 +223,15 @@ export class Payer {
     let runningSince: number | undefined;
     let [tries, shorts, outages, deadline, isCancelling] = [0, 0, 0, 0, false];
     for (;;) {
+      const isNew = !this.hasBegun && !this.isInDoubt;
       const reply = yield* this.#sendOrder(send);
-      const { code, settlement } = reply;
+      const [{ code, settlement }, { name }] = [reply, this.purchase];
+      if (code === "meterline_closed" || reply.isFreeFailure) this.purchase.noteFailure();
+      if (isNew && reply.isStored && reply.isFreeFailure && name && name.failures < MAX_FAILURES) {
+        this.hasBegun = false;
+        this.purchase.renewId(name);
+        continue;
+      }
       outages = settlement?.isOutage ? outages + 1 : 0;
       if (this.isClosed || this.hasNextNeed || (settlement && !code)) return reply;
       const destination = settlement && this.purchase.destination(settlement);
@@ -226,7 +246,10 @@ export class Payer {
         code === "meterline_running" &&
         performance.now() < (runningSince ??= performance.now()) + timeToRun(reply)
       ) {
+        [tries, deadline] = [0, 0];
         yield BACKOFF_MS + pollPause(since);
+      } else if (code === "meterline_expired" && name && isNew) {
+        this.purchase.replaceExpiredId();
       } else if (this.#canRepeat(send, reply) || (isCancelling && mayBeCancelled(reply))) {
         // A service that has lost a `success` cancels it, and the call can then be settled again.
         isCancelling ||= code === "settlement_pending";
@@ -328,7 +351,10 @@ export class Payer {
     const mayPay = !forOthers || (!extra && purchase.mayGuess(forOthers)) || paysForOthers;
     const isOurTurn = !ahead || (mayPay && !obstacleTo(need));
     if (isOurTurn) await this.approve(extra);
-    if (!(isOurTurn && purchase.cover(need, extra))) yield pollPause(since);
+    if (isOurTurn && purchase.cover(need, extra)) return;
+    // The whole queue waits for its first call, so those near the front ask often.
+    const places = Number(max(1n, ahead / max(1n, purchase.limit)));
+    yield Math.min(pollPause(since), ahead ? POLL_PER_PLACE_MS * places : MAX_POLL_MS);
   }
 
   #canRepeat(send: Send, reply: Reply): boolean {
@@ -337,7 +363,7 @@ export class Payer {
       return !this.hasBegun && !this.isInDoubt;
     }
     if (reply.failure && !send.method) return this.isInDoubt && !reply.failure.isTimeout;
-    return isLost(send, reply) || SEND_AGAIN.has(reply.code);
+    return isUndecided(send, reply);
   }
 
   #giveUp(send: Send, reply: Reply): Reply {
@@ -399,4 +425,8 @@ function timeToRun(reply: Reply): number {
 
 function mayBeCancelled(reply: Reply): boolean {
   return reply.code === "meterline_closed" && reply.settlement?.bill?.charged !== "0";
+}
+
+export function isUndecided(send: Send, reply: Reply): boolean {
+  return SEND_AGAIN.has(reply.code) || isLost(send, reply);
 }

@@ -1,7 +1,8 @@
 // The wallet's rules: which total a call signs, whether it may, and when it waits for the wallet's other calls.
 //
-// This is "Choosing the total" in docs/x402.md, and sdk/wallet-cases.txt has examples. It does no I/O.
+// This is "Choosing the total" in docs/x402.md, and sdk/wallet-cases.txt has examples. Its only I/O is the budget file.
 
+import type { BudgetFile } from "./budget-file.js";
 import type { CallName } from "./call-name.js";
 import { BALANCE_SEQ } from "./inquiry.js";
 import {
@@ -44,6 +45,17 @@ export interface Limits {
   readonly streams: Set<Purchase>;
   /** By network and id. */
   readonly providers: Map<string, Provider>;
+  readonly budgetFile?: BudgetFile;
+}
+
+export function updateBudgetFile(limits: Limits, pair = "", rise = 0n): void {
+  if (!limits.budgetFile) return;
+  limits.budgetFile.update(pair, rise);
+  limits.spent = 0n;
+  for (const [key, total] of limits.budgetFile.totals) {
+    getOrAdd(limits.providers, key, Provider).spending.setTotal(total, key === pair ? rise : 0n);
+    limits.spent += total;
+  }
 }
 
 /** A pair, and its calls that have not ended. */
@@ -82,7 +94,6 @@ export class Purchase {
   terms: Terms;
   id = "";
   name?: CallName;
-  #failures = 0;
   /** The highest cost that the call can have. */
   most: bigint;
   /** The most that its orders let it be charged. */
@@ -170,10 +181,20 @@ export class Purchase {
     [this.#site.method, this.#site.path] = [method, path];
   }
 
+  replaceExpiredId(): void {
+    this.renewId(this.name?.afterExpiry(Date.now() + this.#site.skewMs));
+  }
+
+  /** A named call that has failed for good must not keep the same request from being made again. */
+  noteFailure(): void {
+    if (this.name) this.#site.noteFailure(this.name);
+  }
+
   renewId(name?: CallName): void {
-    [this.name, this.#failures] = [name, (name && this.#site.failures.get(name.digest)) ?? 0];
-    this.id = name?.id(this.#failures) ?? newCallId(Date.now() + this.#site.skewMs);
-    this.#seq = Math.max(this.#seq, name?.seq() ?? 0);
+    const known = name && this.#site.names.get(name.digest);
+    this.name = known && known.unixMs >= name.unixMs ? known : name;
+    this.id = this.name?.id() ?? newCallId(Date.now() + this.#site.skewMs);
+    this.#seq = Math.max(this.#seq, this.name?.seq() ?? 0);
     this.#site.unanswered.delete(this.id);
   }
 
@@ -274,11 +295,8 @@ export class Purchase {
   }
 
   /** Takes in the reply to an order. It adopts a higher total only under the wallet's own signature. */
-  hear(order: Order, { report, bill, error, nowMs, amount }: Settlement): void {
+  hear(order: Order, { report, bill, error, nowMs }: Settlement): void {
     if (nowMs) this.#site.skewMs = nowMs - Date.now();
-    if (this.name && (error?.code === "meterline_closed" || amount === 0n)) {
-      this.#site.noteFailure(this.name.digest, this.#failures);
-    }
     if (!report) return;
     const [pair, standing, { ledger, provider }] = [this.#pair, this.#standing, this.terms];
     const { total, signature } = report;
@@ -442,14 +460,23 @@ export class Purchase {
   }
 
   #count(rise: bigint): void {
+    const [limits, { spending }] = [this.#limits, this.#provider];
+    if (limits.budgetFile && rise) {
+      updateBudgetFile(limits, this.terms.pair, rise);
+      if (limits.spent > limits.budget || spending.total > limits.perProvider) {
+        throw new PaymentError("budget_spent", "another wallet with the same budget file has just spent the rest");
+      }
+    } else {
+      spending.add(rise);
+      limits.spent += rise;
+    }
     this.#pair.allowed += rise;
     this.#pair.room -= rise;
-    this.#provider.spending.add(rise);
     this.#pair.untold += rise;
-    this.#limits.spent += rise;
   }
 
   #overBudget(rise: bigint): PaymentError | undefined {
+    if (rise > 0n) updateBudgetFile(this.#limits);
     for (const [name, limit, spent] of [
       ["total budget", this.#limits.budget, this.#limits.spent],
       [`budget for provider ${this.terms.provider}`, this.#limits.perProvider, this.#provider.spending.total],

@@ -6,6 +6,7 @@ import { MAX_KEPT_BYTES } from "./answer.js";
 import { watchEnd } from "./framing.js";
 import { fields, PaymentError } from "./messages.js";
 import { type Flow, Reply, type Send } from "./payment.js";
+import { watchSilence } from "./silence.js";
 
 export type Fetch = typeof fetch;
 
@@ -16,6 +17,9 @@ export const PAYMENT_TIMEOUT_MS = 30_000;
 const ABOUT_THE_BODY = /^(content-|transfer-encoding|expect)/;
 /** Node's codes for a failure to connect. */
 const UNSENT = new Set<unknown>(["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN", "UND_ERR_CONNECT_TIMEOUT"]);
+
+/** Node holds joined signals weakly, so these are kept for as long as their body is. */
+const signalsOf = new WeakMap<object, unknown>();
 
 export class Sender {
   constructor(
@@ -47,14 +51,22 @@ export class Sender {
   }
 
   async #exchange(send: Send): Promise<[Response, Reply]> {
-    const [inner, options] = [this.inner, this.#optionsFor(send)];
+    const [inner, { signal, body }] = [this.inner, this.options()];
     // A payment must be sent again before the gateway drops its answer. That answer's body may take any time.
     const silence = new AbortController();
     const timer = send.method && setTimeout(() => silence.abort(new Error("no reply came")), PAYMENT_TIMEOUT_MS);
-    if (timer) options.signal = follow(silence, options.signal);
+
+    const fetchHead = async (it: Send, left?: AbortSignal) => {
+      const signals = [signal, timer ? silence.signal : undefined, left].filter((one) => one != null);
+      const options = { ...this.#optionsFor(it), signal: signals.length > 1 ? AbortSignal.any(signals) : signals[0] };
+      const request = () => inner(it.path ? this.url.origin + it.path : this.url.href, options);
+      const response = await (it.payment ? watchEnd(it.payment, request) : request());
+      signalsOf.set(response.body ?? response, [options.signal, ...signals]);
+      return response;
+    };
+
     try {
-      const request = () => inner(send.path ? this.url.origin + send.path : this.url.href, options);
-      const response = await (send.payment ? watchEnd(send.payment, request) : request());
+      const response = await watchSilence(send, this.url, body instanceof Uint8Array ? body.length : 0, fetchHead);
       clearTimeout(timer);
       const { status, headers } = response;
       const reply = new Reply(status, headers);
@@ -66,19 +78,21 @@ export class Sender {
       return [response, reply];
     } catch (error) {
       const isUnsent = UNSENT.has(fields(fields(error).cause).code);
-      return [Response.error(), Reply.failed({ error, isUnsent, isTimeout: options.signal?.aborted })];
+      const isTimeout = signal?.aborted || silence.signal.aborted;
+      return [Response.error(), Reply.failed({ error: signal?.aborted ? signal.reason : error, isUnsent, isTimeout })];
     } finally {
       clearTimeout(timer);
     }
   }
 
-  #optionsFor({ method, payment }: Send): RequestInit {
+  #optionsFor({ method, payment, isCopy }: Send): RequestInit {
     const options = method ? { ...this.options(), method, body: undefined } : this.options();
     const headers = new Headers(
       [...new Headers(options.headers)].filter(([name]) => !(method && ABOUT_THE_BODY.test(name))),
     );
     if (!payment) return { ...options, headers };
     headers.set("payment-signature", payment);
+    if (isCopy) headers.set("meterline-copy", "1");
     // After `Connection: close`, Node takes an answer that breaks off for a whole one.
     headers.delete("connection");
     // The order names this origin, so a redirect could only hand the voucher to a stranger.
@@ -95,13 +109,6 @@ export function refuseToPay(response: Response): void {
 
 export function discard(response: Response): void {
   response.body?.cancel().catch(() => {});
-}
-
-/** A controller's signal, which is also aborted with `signal`. */
-function follow(controller: AbortController, signal?: AbortSignal | null): AbortSignal {
-  if (signal?.aborted) return signal;
-  signal?.addEventListener("abort", () => controller.abort(signal.reason), { once: true });
-  return controller.signal;
 }
 
 async function read(response: Response, maxBytes: number): Promise<string> {

@@ -1,9 +1,10 @@
-// An agent's key, limits and callbacks. It keeps nothing on disk.
+// An agent's key, limits and callbacks.
 
+import { BudgetFile } from "./budget-file.js";
 import { type Balance, readBalance, type Refund, requestRefund } from "./inquiry.js";
 import { isNetwork, NETWORK_PREFIX, PaymentError, type Terms } from "./messages.js";
 import { Site } from "./pair.js";
-import { type Limits, type Provider, Purchase } from "./purchase.js";
+import { type Limits, type Provider, Purchase, updateBudgetFile } from "./purchase.js";
 import { Signer } from "./voucher.js";
 
 /** 1.00 of the currency. */
@@ -27,6 +28,8 @@ export interface Payment {
 export interface WalletOptions {
   /** The most that the wallet will sign away in all. */
   budget: bigint | number;
+  /** Where `budget` and `perProvider` are counted, so that they outlast a restart. Wallets may share one file. */
+  budgetFile?: string;
   /** The most that it will sign away to any one provider. */
   perProvider?: bigint | number;
   /** The most that it will sign away for any one call. The default is 1,000,000. */
@@ -59,6 +62,7 @@ export class Wallet implements Limits {
   paidOn?: string;
   readonly streams = new Set<Purchase>();
   readonly providers = new Map<string, Provider>();
+  readonly budgetFile?: BudgetFile;
   readonly origins?: ReadonlySet<string>;
   readonly network?: string;
   readonly exclusive: boolean;
@@ -70,7 +74,19 @@ export class Wallet implements Limits {
   readonly #blocked = new Map<string, string>();
 
   constructor(signer: Signer, options: WalletOptions) {
-    const { budget, perProvider, perCall, origins, network, owner, exclusive, approve, onPayment, ...others } = options;
+    const {
+      budget,
+      budgetFile,
+      perProvider,
+      perCall,
+      origins,
+      network,
+      owner,
+      exclusive,
+      approve,
+      onPayment,
+      ...others
+    } = options;
     const [unknown] = Object.keys(others);
     if (unknown) throw new TypeError(`a wallet has no option "${unknown}"`);
     this.budget = limit("budget", budget);
@@ -89,6 +105,8 @@ export class Wallet implements Limits {
     this.approve = approve;
     this.onPayment = onPayment;
     this.#signer = owner == null ? signer : signer.ownedBy(owner);
+    this.budgetFile = budgetFile == null ? undefined : new BudgetFile(budgetFile);
+    updateBudgetFile(this);
   }
 
   static fromKeyFile(path: string, { account, ...options }: WalletOptions & { account: string }): Wallet {

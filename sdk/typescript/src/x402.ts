@@ -9,6 +9,7 @@ import type {
   SupportedKind,
 } from "@x402/core/types";
 
+import { exposeFailures } from "./express.js";
 import { CANCELS, withExtra } from "./facilitator.js";
 import { payFor } from "./fetch.js";
 import { ASSET, DECIMALS, decodeHeader, fields, NETWORK_PREFIX, parseTerms, PaymentError, SCHEME } from "./messages.js";
@@ -79,6 +80,11 @@ export class ServerScheme implements SchemeNetworkServer {
   readonly scheme = SCHEME;
   readonly defaultAssetTransferMethod = "default";
   readonly paymentFlows = { default: { supported: ["escrow", "upfront"], default: "escrow" } } as const;
+  readonly schemeHooks = {
+    async onBeforeSettle({ phase, transportContext }: { phase?: string; transportContext?: unknown }) {
+      if (phase === "before-handler") exposeFailures(transportContext);
+    },
+  };
 
   /** The handler has failed, so its price is to be the payer's credit. But a payer can make an MCP tool fail at will. */
   async settleOnCancel({

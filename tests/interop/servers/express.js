@@ -1,6 +1,9 @@
 // The stock Express middleware in front of the upstream's /work. Arguments: facilitator, upstream, port, and
 // perhaps the seconds that its work may take.
 
+import { createReadStream } from "node:fs";
+import { pipeline } from "node:stream";
+
 import { HTTPFacilitatorClient } from "@x402/core/server";
 import { paymentMiddleware, x402ResourceServer } from "@x402/express";
 import express from "express";
@@ -18,7 +21,9 @@ const routes = {
 const app = express();
 app.use(paymentMiddleware(routes, new x402ResourceServer(facilitator).register(ANY_LEDGER, new ServerScheme())));
 app.get("/work", async (request, response) => {
-  if (request.query.dies) process.kill(process.pid, "SIGKILL");
+  if (request.query.dies) return setTimeout(() => process.kill(process.pid, "SIGKILL"), 1000 * request.query.dies);
+  if (request.query.fails === "head") return response.writeHead(503).end();
+  if (request.query.fails === "pipeline") return pipeline(createReadStream("/no such file"), response, () => {});
   const work = await fetch(upstream + request.url);
   response.status(work.status).send(await work.text());
 });

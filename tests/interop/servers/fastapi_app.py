@@ -1,6 +1,7 @@
 """The stock FastAPI middleware in front of the upstream's /work. Arguments: facilitator, upstream, port, and
 perhaps the seconds that its work may take."""
 
+import asyncio
 import signal
 import socket
 import sys
@@ -30,6 +31,7 @@ app.add_middleware(PaymentMiddlewareASGI, routes={"GET /work": RouteConfig(accep
 @app.get("/work")
 async def work(request: Request) -> Response:
     if "dies" in request.query_params:
+        await asyncio.sleep(int(request.query_params["dies"]))
         signal.raise_signal(signal.SIGKILL)
     done = await upstream.get(f"/work?{request.url.query}")
     return Response(done.content, done.status_code)

@@ -50,6 +50,8 @@ struct Call {
     is_cancellation: bool,
     /// It has done that work.
     is_confirmation: bool,
+    /// With a confirmation: the work goes on, so it asks only for more time.
+    is_running: bool,
 }
 
 impl Call {
@@ -74,6 +76,7 @@ impl Call {
             settlement_key: Option<String>,
             cancel: bool,
             confirm: bool,
+            running: bool,
         }
         let parse = || {
             let Body { payment_payload, payment_requirements } = serde_json::from_slice(body)?;
@@ -90,6 +93,7 @@ impl Call {
             key,
             is_cancellation: extra.cancel,
             is_confirmation: extra.confirm,
+            is_running: extra.running,
         })
     }
 }
@@ -233,7 +237,12 @@ impl Facilitator {
 
     async fn confirm(&self, call: Call) -> Settlement {
         let confirmed = async {
+            let work_ms = call.work_ms().filter(|_| call.is_running);
             let (order, _) = self.instance.verifier.read(call.payment).await?;
+            if let Some(work_ms) = work_ms {
+                let extended = self.instance.processor.extend(&order, work_ms).await;
+                return extended.map_err(|why| Failure::Refused(why.into()));
+            }
             match self.instance.processor.confirm(&order).await {
                 Ok(charge) if charge < call.requirements.amount.0 => Err(Failure::Closed(charge)),
                 Ok(_) => Ok(()),

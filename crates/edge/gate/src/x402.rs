@@ -26,6 +26,13 @@ pub const RESPONSE: HeaderName = HeaderName::from_static("payment-response");
 /// The query of a request that pays for a call under way is this, and then the call's id.
 pub const CALL_QUERY: &str = "meterline-call=";
 
+/// The query that asks what has become of a silent request is this, its order's key, a dot and its call's id.
+pub const PROBE_QUERY: &str = "meterline-probe=";
+/// The answer to that.
+pub const PROBE: HeaderName = HeaderName::from_static("meterline-probe");
+/// It marks a request that repeats one which is still under way.
+pub const COPY: HeaderName = HeaderName::from_static("meterline-copy");
+
 /// The whole query of a request for a refund.
 pub const REFUND_QUERY: &str = "meterline-refund";
 

@@ -229,6 +229,11 @@ impl RunningCall {
         Ok(matches!(reply.verdict, Verdict::Running(_)))
     }
 
+    /// It rises with each retry of the call, at any instance.
+    pub async fn newest_seq(&self) -> Result<u32, Unavailable> {
+        Ok(self.guard.shared.run(self.signer(), Command::Read { call: self.id() }).await?.seq)
+    }
+
     /// Saves the charge and the answer in one commit. It outlasts a failover of the store. After an
     /// error the answer must not leave, and a retry of the order finds out what was saved.
     ///

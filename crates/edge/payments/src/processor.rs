@@ -173,6 +173,11 @@ impl Processor {
         })
     }
 
+    /// Gives the service that settled `order` this much more time, from now, to confirm its work.
+    pub async fn extend(&self, order: &Order, work_ms: u64) -> Result<(), Unavailable> {
+        self.0.run(order.signer, Command::Extend { call: order.call, work_ms }).await.map(drop)
+    }
+
     /// Makes credit of what was settled for `order` under `key`. If that settlement has yet to
     /// arrive, it will charge nothing.
     pub async fn cancel(&self, order: &Order, key: Token) -> Result<(), Unavailable> {

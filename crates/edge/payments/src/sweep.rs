@@ -23,6 +23,11 @@ impl Processor {
     /// are credit from the first request.
     pub async fn recover(&self) -> Result<(), Unavailable> {
         let survey = self.0.survey().await?;
+        if self.0.store.is_shared() {
+            // Any command takes the lease, without which the others could not see this instance hang.
+            let read = self.0.run(PublicKey([0; 32]), Command::Read { call: CallId([0; 16]) });
+            let _ = tokio::time::timeout(5 * INTERVAL, read).await;
+        }
         self.0.sweep_calls(survey.calls).await
     }
 

@@ -27,6 +27,9 @@ use crate::{
 /// The most that is held of one answer, and of all.
 const MAX_HELD_BYTES: usize = 64 << 20;
 pub const HELD_BYTES: usize = 1 << 30;
+/// A length that no answer reaches, so that even a kill of this process shows as a break. Node ends a
+/// whole answer at the zeros that follow its gzip, and then hangs up.
+const ENDLESS: u64 = 1 << 50;
 const FORWARDING_HEADERS: [&str; 4] = ["forwarded", "via", "x-forwarded-for", "x-forwarded-proto"];
 
 /// What a request shows of how its answer will be read.
@@ -35,6 +38,8 @@ pub struct Client {
     needs_length: bool,
     /// Whether it is from Node's `fetch`, and takes gzip. A reverse proxy need not show itself.
     needs_gzip: bool,
+    /// Whether its connection ends with this answer.
+    closes: bool,
 }
 
 impl Client {
@@ -48,6 +53,7 @@ impl Client {
         Self {
             needs_length: is_node && (is_forwarded || lists(CONNECTION, "close")),
             needs_gzip: is_node && lists(ACCEPT_ENCODING, "gzip"),
+            closes: lists(CONNECTION, "close"),
         }
     }
 
@@ -70,10 +76,16 @@ impl Client {
             && !head.contains_key(CONTENT_ENCODING)
         {
             head.insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
+            if self.closes {
+                head.insert(CONTENT_LENGTH, ENDLESS.into());
+                // nginx would otherwise keep the last bytes until that length is reached.
+                head.insert("x-accel-buffering", HeaderValue::from_static("no"));
+            }
             body = body_of(Gzipped {
+                is_endless: self.closes,
                 body,
                 encoder: Some(GzEncoder::new(Vec::new(), Compression::none())),
-                is_broken: false,
+                awaits_hang_up: false,
             });
         }
         Ok(body)
@@ -84,13 +96,14 @@ impl Client {
 struct Gzipped {
     body: Body,
     encoder: Option<GzEncoder<Vec<u8>>>,
-    is_broken: bool,
+    is_endless: bool,
+    awaits_hang_up: bool,
 }
 
 impl Source for Gzipped {
     async fn next(&mut self) -> Result<Option<Bytes>, BodyError> {
         const INVALID_BLOCK: &[u8] = &[0xff];
-        if self.is_broken {
+        if self.awaits_hang_up {
             // Node 20 never reports the damage if the body ends first, so the client is left to hang up.
             tokio::time::sleep(ANSWER_TIMEOUT).await;
             return Err("the answer broke off".into());
@@ -99,8 +112,12 @@ impl Source for Gzipped {
         let chunk = match self.body.frame().await {
             Some(Ok(frame)) => frame.into_data().unwrap_or_default(),
             Some(Err(_)) => {
-                (self.body, self.is_broken) = (full(""), true);
+                (self.body, self.awaits_hang_up) = (full(""), true);
                 return Ok(Some(INVALID_BLOCK.into()));
+            }
+            None if self.is_endless => {
+                (self.body, self.awaits_hang_up) = (full(""), true);
+                return Ok(Some([encoder.finish()?, vec![0; 8]].concat().into()));
             }
             None => return Ok(Some(encoder.finish()?.into())),
         };

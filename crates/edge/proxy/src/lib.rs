@@ -17,6 +17,7 @@ mod redirects;
 mod refund;
 mod retries;
 mod server;
+mod silence;
 mod state;
 mod upstream;
 

@@ -1,6 +1,6 @@
 //! Takes clients' requests, and makes a call of each.
 
-use std::{net::SocketAddr, path::Path, sync::Arc};
+use std::{net::SocketAddr, path::Path, pin::pin, sync::Arc};
 
 use anyhow::Result;
 use hyper::{StatusCode, Version, body::Body as _, header::CONTENT_LENGTH};
@@ -11,7 +11,10 @@ use meterline_gate::{
 use meterline_http::{BodyError, Connection, Request, Response};
 use meterline_protocol::{AccountId, SecretKey};
 use meterline_wallet::{Books, Call, Delivery, Options, PaymentError, Wallet};
-use tokio::{net::TcpListener, sync::Semaphore};
+use tokio::{
+    net::TcpListener,
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
+};
 
 use crate::{
     ApiKeys,
@@ -107,13 +110,10 @@ impl Handler {
         };
         let protection = head.extensions.get().map(Connection::protect);
         let most = body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_BODY_BYTES.into());
-        let memory = self.body_bytes.clone().acquire_many_owned(most as u32).await;
-        let mut memory = memory.expect("it is never closed");
-        let body = match meterline_http::read(body, most as usize, |_| {}).await {
-            Ok(body) => body,
+        let (body, memory) = match self.read_body(body, most as usize).await {
+            Ok(read) => read,
             Err(why) => return error(StatusCode::PAYLOAD_TOO_LARGE, "bad_body", &why),
         };
-        drop(memory.split(most as usize - body.len()));
         if let Some(response) = self.log_failure() {
             return response;
         }
@@ -140,6 +140,44 @@ impl Handler {
                 self.log_failure().unwrap_or_else(|| refusal(&failure, &sent))
             }
         }
+    }
+
+    /// A body of unknown length takes the memory for the `most` that may come only once it is large.
+    async fn read_body(
+        &self,
+        body: meterline_http::RequestBody,
+        most: usize,
+    ) -> Result<(bytes::Bytes, OwnedSemaphorePermit), String> {
+        let reserve = async |bytes: usize| {
+            self.body_bytes
+                .clone()
+                .acquire_many_owned(bytes as u32)
+                .await
+                .expect("it is never closed")
+        };
+        let is_large = Notify::new();
+        if body.size_hint().exact().is_some() {
+            is_large.notify_one();
+        }
+        let note_size = |size| {
+            if size > meterline_http::BUFFER {
+                is_large.notify_one();
+            }
+        };
+        let mut reading = pin!(meterline_http::read(body, most, note_size));
+        tokio::select! {
+            biased;
+            () = is_large.notified() => {}
+            body = &mut reading => {
+                let body = body?;
+                let memory = reserve(body.len().saturating_sub(meterline_http::BUFFER)).await;
+                return Ok((body, memory));
+            }
+        }
+        let mut memory = reserve(most).await;
+        let body = reading.await?;
+        drop(memory.split(most - body.len()));
+        Ok((body, memory))
     }
 
     async fn pass_on(

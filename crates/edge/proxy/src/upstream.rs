@@ -93,26 +93,41 @@ pub struct Forwarder {
 }
 
 impl Forwarder {
-    fn request(&self, target: Target) -> Result<hyper::Request<Body>, hyper::http::Error> {
-        let Parts { method, uri, headers, .. } = &self.head;
-        let (request, mut headers) = (hyper::Request::builder(), headers.clone());
-        let follow_up = match target {
-            Target::Call => None,
-            Target::Pay(call) => Some((Method::POST, format!("{CALL_QUERY}{call}"))),
-            Target::Decline(call) => Some((Method::DELETE, format!("{CALL_QUERY}{call}"))),
-            Target::Inquire => Some((Method::POST, REFUND_QUERY.into())),
-        };
-        let mut request = if let Some((method, query)) = follow_up {
-            remove_if(&mut headers, |name| name.starts_with("content-"));
-            headers.insert(header::CONTENT_LENGTH, 0.into());
-            request.method(method).uri(format!("{}?{query}", uri.path())).body(full(""))?
-        } else {
-            let path = uri.path_and_query().map_or("/", |it| it.as_str());
-            request.method(method).uri(path).body(full(self.body.clone()))?
-        };
-        *request.headers_mut() = headers;
-        Ok(request)
+    pub(crate) fn request(&self, target: Target) -> Result<hyper::Request<Body>, Lost> {
+        match target {
+            Target::Call => {
+                let Parts { method, uri, headers, .. } = &self.head;
+                let path = uri.path_and_query().map_or("/", |it| it.as_str());
+                build(method.clone(), path, headers.clone(), self.body.clone())
+            }
+            Target::Pay(call) => self.follow_up(Method::POST, &format!("{CALL_QUERY}{call}")),
+            Target::Decline(call) => self.follow_up(Method::DELETE, &format!("{CALL_QUERY}{call}")),
+            Target::Inquire => self.follow_up(Method::POST, REFUND_QUERY),
+        }
     }
+
+    pub(crate) fn follow_up(
+        &self,
+        method: Method,
+        query: &str,
+    ) -> Result<hyper::Request<Body>, Lost> {
+        let mut headers = self.head.headers.clone();
+        remove_if(&mut headers, |name| name.starts_with("content-"));
+        headers.insert(header::CONTENT_LENGTH, 0.into());
+        build(method, &format!("{}?{query}", self.head.uri.path()), headers, Bytes::new())
+    }
+}
+
+fn build(
+    method: Method,
+    target: &str,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<hyper::Request<Body>, Lost> {
+    let request = hyper::Request::builder().method(method).uri(target).body(full(body));
+    let mut request = request.map_err(|error| Lost::Unsent(error.to_string()))?;
+    *request.headers_mut() = headers;
+    Ok(request)
 }
 
 impl Transport for Forwarder {
@@ -123,13 +138,15 @@ impl Transport for Forwarder {
         target: Target,
         payment: Option<HeaderValue>,
     ) -> Result<Response<Answer>, Lost> {
-        let mut request = self.request(target).map_err(|error| Lost::Unsent(error.to_string()))?;
-        if let Some(payment) = payment {
-            self.log.sync().await.map_err(Lost::Unsent)?;
-            request.headers_mut().insert(x402::SIGNATURE, payment);
-        }
         let patience = if target == Target::Call { ANSWER_TIMEOUT } else { PAYMENT_TIMEOUT };
-        timeout(patience, self.upstream.exchange(request)).await.unwrap_or(Err(Lost::TimedOut))
+        let response = match payment {
+            Some(payment) => {
+                self.log.sync().await.map_err(Lost::Unsent)?;
+                timeout(patience, self.send_watched(target, payment)).await
+            }
+            None => timeout(patience, self.upstream.exchange(self.request(target)?)).await,
+        };
+        response.unwrap_or(Err(Lost::TimedOut))
     }
 
     async fn pause(&self, duration: Duration) {

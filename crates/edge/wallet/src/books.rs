@@ -190,7 +190,7 @@ impl Books {
                 }
             }
             Entry::Sent { call, sent } => self.sent.put(*call, sent),
-            Entry::Gone { call } => _ = self.sent.0.remove(call),
+            Entry::Gone { call } => self.sent.remove(*call),
             Entry::FalseBill { call, origin, fault } => {
                 self.false_bills.entry(origin.clone()).or_insert_with(|| (*call, fault.clone()));
             }

@@ -17,7 +17,7 @@ use crate::{
     Content, Entry, Fingerprint, Need, PaymentError, Response, Spender, Target, Transport, Wallet,
     messages::{Offer, Terms},
     names_terms,
-    payment::{MAX_TRIES, Payer},
+    payment::{MAX_TRIES, POLL, Payer, RETRY_FOR},
     transport::Reply,
     units,
 };
@@ -192,6 +192,7 @@ impl<T: Transport> Call<T> {
         if let Some(error) = settlement.error {
             return Err(error);
         }
+        payer.purchase().has_succeeded = response.status().as_u16() < 400;
         let kind = response.headers().get(CONTENT_TYPE);
         let has_events = kind.is_some_and(|it| it.as_bytes().starts_with(b"text/event-stream"));
         let is_arriving = matches!(response.body(), Content::Arriving(_));
@@ -262,8 +263,7 @@ impl<T: Transport> Call<T> {
         if !is_same_pair {
             self.request.fingerprint.take_if(|_| priced.as_ref().is_some_and(|it| it.streams));
             let used = self.payer.take().map_or(0, |payer| payer.purchase().used());
-            self.payer =
-                Some(Payer::open(self.wallet.clone(), &self.request, terms.clone(), used)?);
+            self.payer = Some(self.open(&terms, used).await?);
         }
         let price = units(terms.price);
         let most = priced.as_ref().map_or(price, |it| units(it.quote.most.0));
@@ -280,6 +280,21 @@ impl<T: Transport> Call<T> {
         } else {
             self.payer().set_limit(&self.transport, price).await
         }
+    }
+
+    /// A retry can overtake its client's hang-up, and then waits for the earlier try to end.
+    async fn open(&self, terms: &Terms, used: crate::Units) -> Result<Payer, PaymentError> {
+        let deadline = self.wallet.environment.now() + RETRY_FOR;
+        while self.wallet.environment.now() < deadline {
+            match Payer::open(self.wallet.clone(), &self.request, terms.clone(), used)? {
+                Some(payer) => return Ok(payer),
+                None => self.transport.pause(POLL).await,
+            }
+        }
+        Err(PaymentError::new(
+            "meterline_running",
+            "a request with the same key is still under way",
+        ))
     }
 
     fn read_offer(&self, response: &Response<T::Body>) -> Result<Price, PaymentError> {

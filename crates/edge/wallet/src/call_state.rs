@@ -48,6 +48,8 @@ pub struct CallState {
     pub is_free: bool,
     /// Whether the server has said that it will never answer the call.
     pub is_gone: bool,
+    /// Whether its answer has a status below 400.
+    pub has_succeeded: bool,
     /// Whether an earlier request began the call.
     pub is_resumed: bool,
     /// What that request held, for as long as no order of this one can have started the call.

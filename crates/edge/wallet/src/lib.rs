@@ -29,7 +29,7 @@ pub use messages::{Need, PaymentError};
 pub use refund::{RefundRequest, RefundState};
 pub use sent_calls::{Fingerprint, SentCall, SentCalls};
 pub use stream::{StreamReader, Taken};
-pub use transport::{Content, Lost, Response, Target, Transport, names_terms};
+pub use transport::{Content, Lost, Response, Target, Transport, decides, names_terms};
 pub use wallet::{DEFAULT_CEILING, Environment, Options, Payment, Status, Wallet};
 
 /// The rules subtract amounts and add up what strangers say, so they count in a type that holds any

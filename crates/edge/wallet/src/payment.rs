@@ -29,9 +29,11 @@ const OUTAGE_PAUSE: Duration = Duration::from_millis(40);
 const TIME_TO_PAY: Duration = Duration::from_secs(60);
 /// How long a call whose connection broke waits for work that the server says is still running, beyond
 /// the time that the server names.
-const RETRY_FOR: Duration = Duration::from_secs(540);
+pub const RETRY_FOR: Duration = Duration::from_secs(540);
 /// The first pause of a call that asks whether it is its turn.
-const POLL: Duration = Duration::from_millis(10);
+pub const POLL: Duration = Duration::from_millis(10);
+/// It pauses no longer than this for each call that is ahead of it.
+const POLL_PER_PLACE: Duration = Duration::from_millis(20);
 /// Its longest pause, which is half of the time for which a server keeps its place.
 const MAX_POLL: Duration = Duration::from_secs(1);
 /// How long it leaves the calls ahead of it to their own wallets.
@@ -78,16 +80,22 @@ impl Drop for Payer {
 }
 
 impl Payer {
-    /// `used` is how much of the ceiling the call has used at another provider.
+    /// `used` is how much of the ceiling the call has used at another provider. It gives `None` while
+    /// an earlier try of the same request is still open.
     pub fn open(
         wallet: Arc<Wallet>,
         request: &Request,
         terms: Terms,
         used: Units,
-    ) -> Result<Self, PaymentError> {
+    ) -> Result<Option<Self>, PaymentError> {
         wallet.check_origin(&request.origin)?;
-        let number = Purchase::open(&wallet, request, terms, used)?.number;
-        Ok(Self { wallet, number, origin: request.origin.to_string(), breaks: Mutex::default() })
+        let number = Purchase::open(&wallet, request, terms, used)?.map(|it| it.number);
+        Ok(number.map(|number| Self {
+            wallet,
+            number,
+            origin: request.origin.to_string(),
+            breaks: Mutex::default(),
+        }))
     }
 
     /// Takes the wallet's lock.
@@ -222,7 +230,14 @@ impl Payer {
             if let (Some(error), Some(report @ Report { need: Some(need), .. })) = (error, report) {
                 match self.make_up(error, report, *need, since, shorts)? {
                     Remedy::Send => {}
-                    Remedy::Pause => via.pause(self.poll_pause(since)).await,
+                    Remedy::Pause => {
+                        // The whole queue waits for its first call, so those near the front ask often.
+                        let places =
+                            (report.ahead / self.purchase().limit.max(1)).clamp(1, 1000) as u32;
+                        let most =
+                            if report.ahead > 0 { POLL_PER_PLACE * places } else { MAX_POLL };
+                        via.pause(self.poll_pause(since).min(most)).await;
+                    }
                     Remedy::Wait(obstacle) => {
                         let waited =
                             self.wait_until(via, since, false, |it| Ok(it.may_have_funds()));
@@ -235,6 +250,7 @@ impl Payer {
             } else if code == Some("meterline_running")
                 && self.now() < *running_since.get_or_insert(self.now()) + time_to_run(&reply)
             {
+                (tries, deadline) = (0, None);
                 via.pause(BACKOFF + self.poll_pause(since)).await;
             } else if self.can_repeat(target, &reply) || (is_cancelling && reply.may_be_cancelled())
             {

@@ -49,6 +49,16 @@ pub fn names_terms<B>(response: &hyper::Response<B>) -> bool {
         && response.headers().contains_key(x402::REQUIRED)
 }
 
+/// Gives the response back, and says whether it decides anything about its order.
+pub fn decides<B>(
+    response: Result<Response<B>, Lost>,
+    target: Target,
+) -> (Result<Response<B>, Lost>, bool) {
+    let reply = Reply::new(response);
+    let is_decided = !reply.is_undecided(target);
+    (reply.response, is_decided)
+}
+
 /// The network error that came in place of a response.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Lost {

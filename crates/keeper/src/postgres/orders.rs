@@ -13,6 +13,7 @@ use super::{
     Database, Result, Shared,
     batch::{Outcome, Work},
     checksum::{decode, encode, unseal},
+    lease::{LEASE, RENEWAL_INTERVAL},
     signer::Signer,
 };
 use crate::Error;
@@ -93,6 +94,13 @@ impl meterline_payments::Store for Database {
 }
 
 impl Database {
+    /// Whether an instance has missed a renewal of its lease, and has not stopped in good order.
+    pub async fn has_silent_instance(&self) -> Result<bool, Error> {
+        let sql = "SELECT FROM lease WHERE until_ms < now_ms() + $1 LIMIT 1";
+        let left_ms = (LEASE - 2 * RENEWAL_INTERVAL).as_millis() as i64;
+        Ok(!self.shared.checked(self.shared.records.query(sql, &[&left_ms])).await?.is_empty())
+    }
+
     pub(crate) async fn open_refunds(
         &self,
         after: Option<PublicKey>,

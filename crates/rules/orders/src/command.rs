@@ -48,6 +48,11 @@ pub enum Command {
         call: CallId,
         charge: Amount,
     },
+    /// A settlement's service is still at work, and has `work_ms` more for it.
+    Extend {
+        call: CallId,
+        work_ms: u64,
+    },
     /// The store saves the answer in this commit, if there is one.
     Finish {
         call: CallId,
@@ -218,6 +223,7 @@ impl Command {
             Self::Learn { .. } | Self::Refund(_) => SmallVec::new(),
             Self::Read { call }
             | Self::Checkpoint { call, .. }
+            | Self::Extend { call, .. }
             | Self::Finish { call, .. }
             | Self::Confirm { call }
             | Self::BreakOff { call, .. }

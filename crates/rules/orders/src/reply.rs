@@ -7,6 +7,8 @@ use crate::{Attempt, AttemptKey, CallId, Change, Closed, Item, Progress, RefundS
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reply {
+    /// For [`Command::Read`](crate::Command::Read): the highest `seq` of the call that was acted on.
+    pub seq: u32,
     pub verdict: Verdict,
     /// For the order's account, or else for that of the call.
     pub standing: Standing,

@@ -12,9 +12,22 @@ from .call import Call
 from .mcp_transport import McpTransport
 from .messages import Need, PaymentError, Terms
 from .payment import AnswerTimeout, Flow, Reply, Send
+from .silence import Exchanged, watch_async
 from .stream import StreamReader, error_event
-from .transport import LIMITS, MAX_OFFER_BYTES, SLOW_PAYMENT, TIMEOUT, TransportBase, is_kept, payment_wait_s
+from .transport import (
+    LIMITS,
+    MAX_OFFER_BYTES,
+    SLOW_PAYMENT,
+    TIMEOUT,
+    TransportBase,
+    is_compressed_on_the_way,
+    is_kept,
+    payment_wait_s,
+)
 from .wallet import Wallet
+
+#: A payment goes on after its caller has given up, so that `on_payment` is told of it.
+_PAYMENTS: set[asyncio.Task[None]] = set()
 
 
 def async_paying_client(wallet: Wallet) -> httpx2.AsyncClient:
@@ -58,7 +71,7 @@ class AsyncPayingTransport(TransportBase, httpx2.AsyncBaseTransport):
         if call.is_metered_stream:
             response = self._with_body(response, self._stream(call, request, response))
         elif call.is_paid_answer:
-            response.stream = self._answer(call, request, response)
+            response = self._with_answer(response, self._answer(call, request, response))
         return response
 
     async def run(self, flow: Flow[Any], request: httpx2.Request) -> httpx2.Response:
@@ -70,7 +83,7 @@ class AsyncPayingTransport(TransportBase, httpx2.AsyncBaseTransport):
                 while True:
                     await response.aclose()
                     if isinstance(step, Send):
-                        response, reply = await self._exchange(self._build(request, step))
+                        response, reply = await self._exchange(request, step)
                     else:
                         await asyncio.sleep(step)
                     step = flow.send(reply)
@@ -83,10 +96,17 @@ class AsyncPayingTransport(TransportBase, httpx2.AsyncBaseTransport):
                 await response.aclose()
                 raise
 
-    async def _exchange(self, request: httpx2.Request) -> tuple[httpx2.Response, Reply]:
+    async def _exchange(self, request: httpx2.Request, send: Send) -> Exchanged:
+        async def fetch_head(send: Send) -> Exchanged:
+            try:
+                response = await self._inner.handle_async_request(self._build(request, send))
+            except self.httpx.TransportError as error:
+                return httpx2.Response(502), self._failure(error)
+            return response, Reply(response.status_code, response.headers)
+
+        silence = self._silence(request, send)
+        response, reply = await (watch_async(silence, fetch_head) if silence.is_watched else fetch_head(send))
         try:
-            response = await self._inner.handle_async_request(request)
-            reply = Reply(response.status_code, response.headers)
             if is_kept(response):
                 response = self._reread(response, b"".join([chunk async for chunk in response.aiter_raw()]))
             if not reply.names_terms:
@@ -119,6 +139,7 @@ class AsyncAnswer(httpx2.AsyncByteStream):
         self._request = request
         self._response = response
         self._body = response.stream
+        self._decodes = is_compressed_on_the_way(response)
 
     async def __aiter__(self) -> AsyncIterator[bytes]:
         try:
@@ -133,7 +154,7 @@ class AsyncAnswer(httpx2.AsyncByteStream):
 
     async def _rest(self, progress: AnswerProgress) -> AsyncIterator[bytes]:
         try:
-            async for chunk in self._body:
+            async for chunk in self._response.aiter_bytes() if self._decodes else self._body:
                 yield progress.new_part(chunk)
                 if progress.differs:
                     return
@@ -192,7 +213,11 @@ class AsyncStream(httpx2.AsyncByteStream):
                     if not await self._finish_payment():
                         raise PaymentError("bad_response", SLOW_PAYMENT)
                     self._payment = asyncio.create_task(self._pay(event))
+                    _PAYMENTS.add(self._payment)
+                    self._payment.add_done_callback(_PAYMENTS.discard)
         except self._transport.httpx.RequestError as error:
+            if isinstance(error, self._transport.httpx.TimeoutException):
+                self._payment = None
             self._reader.finish(repr(error))
         self._reader.finish()
 
@@ -217,4 +242,5 @@ class AsyncStream(httpx2.AsyncByteStream):
     async def aclose(self) -> None:
         self._call.close()
         await self._response.aclose()
-        await self._finish_payment()
+        if not ((task := asyncio.current_task()) and task.cancelling()):
+            await self._finish_payment()

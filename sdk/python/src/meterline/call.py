@@ -46,6 +46,7 @@ class Call:
         self.declined: PaymentError | None = None
         self._declined_limits: list[int] = []
         self._is_handed_over = False
+        self._is_stored = False
         self._wallet = wallet
         self._offers = offers
         self._route = route
@@ -126,7 +127,8 @@ class Call:
         """Whether the call may be from before the wallet knew the present prices."""
         assert self._payer
         name, offer = self._payer.purchase.name, self._offers.get(self._route)
-        return bool(name and not self._payer.may_be_recorded and (not offer or name.unix_ms <= offer.read_at_ms))
+        is_older = name and not self._payer.may_be_recorded and (not offer or name.unix_ms <= offer.read_at_ms)
+        return bool(is_older or (name and self._is_stored))
 
     def note_need(self) -> None:
         assert self._payer
@@ -182,6 +184,7 @@ class Call:
         if settlement.error:
             raise settlement.error
 
+        self._is_stored = reply.is_stored
         is_event_stream = reply.headers.get("content-type", "").startswith("text/event-stream")
         if self._quote and is_event_stream and not settlement.bill:
             self.is_metered_stream = True

@@ -2,21 +2,30 @@
 
 import hashlib
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Self
 
 from .voucher import unix_ms
 
 _UUID_7 = re.compile("([0-9a-f]{8})-([0-9a-f]{4})-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}")
-#: A key may come from a clock that is this far ahead. No server still knows a call whose key is a day old.
-_AHEAD_MS, _OLDEST_MS = 60_000, 86_400_000
+#: A key may come from a clock that is this far ahead.
+_AHEAD_MS = 60_000
+#: A server starts no id that is ten minutes old, so a name has a later one for each such span.
+_SPAN_MS = 300_000
+#: No server is taken to have the answer to an id that is this old.
+_OLDEST_MS = 2_400_000
 _SEQS_PER_MS = 16
+#: The most stored failures that one call passes over.
+MAX_FAILURES = 64
 
 
 @dataclass(frozen=True)
 class CallName:
+    """One of a name's ids. Every wallet tries them in the same order, so it meets a used one before it starts one."""
+
     unix_ms: int
     digest: str
+    failures: int = 0
 
     @classmethod
     def parse(cls, idempotency_key: str, method: str, url: str, body: bytes) -> Self | None:
@@ -25,11 +34,19 @@ class CallName:
             return None
         made_ms = int(key[1] + key[2], 16)
         digest = hashlib.sha256(f"{key[0]} {method} {url}\n".encode() + body).hexdigest()
-        return cls(made_ms, digest) if -_AHEAD_MS < unix_ms() - made_ms < _OLDEST_MS else None
+        age_ms = unix_ms() - made_ms
+        spans = max(0, age_ms - _OLDEST_MS) // _SPAN_MS
+        return cls(made_ms + spans * _SPAN_MS, digest) if age_ms > -_AHEAD_MS else None
 
-    def id(self, failures: int) -> str:
-        """A call that has failed for good must not keep the same request from being made again."""
-        return f"{self.unix_ms:012x}{hashlib.sha256(f'{self.digest} {failures}'.encode()).hexdigest():.20}"
+    def id(self) -> str:
+        return f"{self.unix_ms:012x}{hashlib.sha256(f'{self.digest} {self.failures}'.encode()).hexdigest():.20}"
+
+    def after_failure(self) -> Self:
+        return replace(self, failures=self.failures + 1)
+
+    def after_expiry(self, now_ms: int) -> Self | None:
+        later = replace(self, unix_ms=self.unix_ms + _SPAN_MS, failures=0)
+        return later if later.unix_ms < min(now_ms, unix_ms() + _OLDEST_MS) else None
 
     def seq(self) -> int:
         """It is above any that an earlier try has used."""

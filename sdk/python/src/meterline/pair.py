@@ -5,6 +5,7 @@ import time
 from dataclasses import dataclass, field, replace
 from itertools import islice
 
+from .call_name import CallName
 from .messages import Report
 from .voucher import Signer
 
@@ -56,13 +57,13 @@ class Site:
     path: str = "/"
     #: The calls that we have given up, until it says that they have ended. This is an ordered set.
     unanswered: dict[str, None] = field(default_factory=dict)
-    #: How many of each named call's ids have failed.
-    failures: dict[str, int] = field(default_factory=dict)
+    #: By digest, where a named call goes on after its failures.
+    names: dict[str, CallName] = field(default_factory=dict)
 
-    def note_failure(self, name: str, failures: int) -> None:
-        if len(self.failures) >= MAX_UNANSWERED:
-            self.failures.clear()
-        self.failures[name] = failures + 1
+    def note_failure(self, name: CallName) -> None:
+        if len(self.names) >= MAX_UNANSWERED:
+            self.names.clear()
+        self.names[name.digest] = name.after_failure()
 
     def copy(self) -> "Site":
         return replace(self, unanswered=self.unanswered.copy())
@@ -93,6 +94,12 @@ class Spending:
     def add(self, rise: int) -> None:
         self._advance()
         self.total += rise
+
+    def set_total(self, total: int, rise: int) -> None:
+        """The rest of the change is from other wallets or earlier runs, and does not count as recent."""
+        self.add(rise)
+        others = total - self.total
+        self.total, self._at_start, self._before = total, self._at_start + others, self._before + others
 
     def recent(self) -> int:
         """The part from this minute and the last, which may be in no root yet."""

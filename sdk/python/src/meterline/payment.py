@@ -10,6 +10,7 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import TypeVar
 
+from .call_name import MAX_FAILURES
 from .inquiry import QUERY
 from .mcp import RECEIPT_FOLLOWS, ReceiptFinder
 from .messages import Json, PaymentError, Report, Settlement, decode_header, encode_header
@@ -31,6 +32,8 @@ PROXY_ERRORS = (502, 503, 504, *range(520, 528))
 RETRY_FOR_S = 540
 #: The first pause of a call that asks whether it is its turn.
 POLL_S = 0.01
+#: It pauses no longer than this for each call that is ahead of it.
+POLL_PER_PLACE_S = 0.02
 #: Its longest pause, which is half of the time for which a server keeps its place.
 MAX_POLL_S = 1.0
 #: How long it leaves the calls ahead of it to their own wallets.
@@ -49,6 +52,8 @@ class Send:
     method: str | None = None
     #: The value of PAYMENT-SIGNATURE.
     payment: str | None = None
+    #: Whether it repeats a request that is still under way.
+    is_copy: bool = False
 
 
 @dataclass(frozen=True)
@@ -75,6 +80,15 @@ class Reply:
     @property
     def code(self) -> str | None:
         return self.settlement.error.code if self.settlement and self.settlement.error else None
+
+    @property
+    def is_stored(self) -> bool:
+        """Whether an earlier request did the work."""
+        return "meterline-stored" in self.headers
+
+    @property
+    def is_free_failure(self) -> bool:
+        return self.status >= 400 and self.settlement is not None and not self.code and self.settlement.amount == 0
 
 
 Result = TypeVar("Result")
@@ -185,8 +199,7 @@ class Payer:
             reply = yield Send(payment=self._header(self.purchase.sign().payload))
             if reply.settlement and not reply.code:
                 return
-            is_undecided = reply.code in (*SEND_AGAIN, "meterline_running") or _is_lost(Send(), reply)
-            if reply.is_timeout or not is_undecided:
+            if reply.is_timeout or not (reply.code == "meterline_running" or is_undecided(Send(), reply)):
                 break
             yield BACKOFF_S + _poll_pause(since)
             # A gateway can take a minute to notice the break, and then charges for the answer that it stores.
@@ -205,8 +218,15 @@ class Payer:
         since, tries, shorts = time.monotonic(), 0, 0
         lost_at, running_since, is_cancelling, outages = 0.0, 0.0, False, 0
         while True:
+            is_new = not (self.has_begun or self.is_in_doubt)
             reply = yield from self._send_order(send)
-            code, settlement = reply.code, reply.settlement
+            code, settlement, name = reply.code, reply.settlement, self.purchase.name
+            if code == "meterline_closed" or reply.is_free_failure:
+                self.purchase.note_failure()
+            if is_new and reply.is_stored and reply.is_free_failure and name and name.failures < MAX_FAILURES:
+                self.has_begun = False
+                self.purchase.renew_id(name)
+                continue
             outages = outages + 1 if settlement and settlement.is_outage else 0
             running_since = running_since or (time.monotonic() if code == "meterline_running" else 0)
             if self.is_closed or self.has_next_need or (settlement and not code):
@@ -222,7 +242,10 @@ class Payer:
             elif code == "meterline_running" and time.monotonic() < running_since + _time_to_run_s(reply):
                 if time.monotonic() > running_since + self._timeout_s:
                     raise AnswerTimeout(f"the call is still running after {self._timeout_s} s, and may be charged")
+                tries, lost_at = 0, 0.0
                 yield BACKOFF_S + _poll_pause(since)
+            elif code == "meterline_expired" and name and is_new:
+                self.purchase.replace_expired_id()
             elif self._can_repeat(send, reply) or (is_cancelling and _may_be_cancelled(reply)):
                 # A service that has lost a `success` cancels it, and the call can then be settled again.
                 is_cancelling |= code == "settlement_pending"
@@ -322,7 +345,9 @@ class Payer:
         if is_our_turn:
             self.approve(extra)
         if not (is_our_turn and purchase.cover(report.need, extra)):
-            yield _poll_pause(since)
+            # The whole queue waits for its first call, so those near the front ask often.
+            places = max(1, report.ahead // max(1, purchase.limit))
+            yield min(_poll_pause(since), POLL_PER_PLACE_S * places if report.ahead else MAX_POLL_S)
 
     def _can_repeat(self, send: Send, reply: Reply) -> bool:
         if reply.code == "meterline_expired" or (reply.code == "meterline_closed" and self.purchase.name):
@@ -330,7 +355,7 @@ class Payer:
             return not (self.has_begun or self.is_in_doubt)
         if reply.error and not send.method:
             return self.is_in_doubt and not reply.is_timeout
-        return _is_lost(send, reply) or reply.code in SEND_AGAIN
+        return is_undecided(send, reply)
 
     def _give_up(self, send: Send, reply: Reply) -> Reply:
         if reply.error and send.method:
@@ -379,6 +404,10 @@ def _time_to_run_s(reply: Reply) -> int:
 def _may_be_cancelled(reply: Reply) -> bool:
     is_free = reply.settlement and reply.settlement.bill.get("charged") == "0"
     return reply.code == "meterline_closed" and not is_free
+
+
+def is_undecided(send: Send, reply: Reply) -> bool:
+    return _is_lost(send, reply) or reply.code in SEND_AGAIN
 
 
 def _is_lost(send: Send, reply: Reply) -> bool:

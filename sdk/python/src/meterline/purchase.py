@@ -1,6 +1,6 @@
 """The wallet's rules: which total a call signs, whether it may, and when it waits for the wallet's other calls.
 
-This is "Choosing the total" in docs/x402.md, and sdk/wallet-cases.txt has examples. It does no I/O.
+This is "Choosing the total" in docs/x402.md, and sdk/wallet-cases.txt has examples. Its only I/O is the budget file.
 """
 
 import math
@@ -10,6 +10,7 @@ from bisect import insort
 from dataclasses import dataclass, field
 from typing import Literal
 
+from .budget_file import BudgetFile
 from .call_name import CallName
 from .inquiry import BALANCE_SEQ
 from .messages import Json, PaymentError, Report, Settlement, Terms
@@ -45,6 +46,14 @@ class Limits:
     #: By network and id.
     providers: dict[tuple[str, int], "Provider"] = field(default_factory=dict, repr=False)
     lock: threading.RLock = field(default_factory=threading.RLock, repr=False)
+    budget_file: BudgetFile | None = None
+
+    def update_budget_file(self, pair: tuple[str, int] | None = None, rise: int = 0) -> None:
+        if file := self.budget_file:
+            file.update(pair, rise)
+            self.spent = file.totals.total()
+            for key, total in file.totals.items():
+                self.providers.setdefault(key, Provider()).spending.set_total(total, rise if key == pair else 0)
 
 
 @dataclass
@@ -156,10 +165,20 @@ class Purchase:
 
     def renew_id(self, name: CallName | None = None) -> None:
         with self._limits.lock:
-            self.name, self._failures = name, self._site.failures.get(name.digest, 0) if name else 0
-            self.id = name.id(self._failures) if name else new_call_id(unix_ms() + self._site.skew_ms)
+            known = self._site.names.get(name.digest) if name else None
+            self.name = name = known if name and known and known.unix_ms >= name.unix_ms else name
+            self.id = name.id() if name else new_call_id(unix_ms() + self._site.skew_ms)
             self._seq = max(self._seq, name.seq() if name else 0)
             self._site.unanswered.pop(self.id, None)
+
+    def replace_expired_id(self) -> None:
+        self.renew_id(self.name.after_expiry(unix_ms() + self._site.skew_ms) if self.name else None)
+
+    def note_failure(self) -> None:
+        """A named call that has failed for good must not keep the same request from being made again."""
+        with self._limits.lock:
+            if self.name:
+                self._site.note_failure(self.name)
 
     @property
     def used(self) -> int:
@@ -256,9 +275,6 @@ class Purchase:
         """Takes in the reply to an order. It adopts a higher total only under the wallet's own signature."""
         if settlement.now_ms:
             self._site.skew_ms = settlement.now_ms - unix_ms()
-        is_closed = settlement.error and settlement.error.code == "meterline_closed"
-        if self.name and (is_closed or settlement.amount == 0):
-            self._site.note_failure(self.name.digest, self._failures)
         if not (report := settlement.report):
             return
         with self._limits.lock:
@@ -415,13 +431,21 @@ class Purchase:
         return time.monotonic() - self.unread_since > UNREAD_S
 
     def _count(self, rise: int) -> None:
+        limits, spending = self._limits, self._provider.spending
+        if limits.budget_file and rise:
+            limits.update_budget_file(self.terms.pair, rise)
+            if limits.spent > limits.budget or spending.total > limits.per_provider:
+                raise PaymentError("budget_spent", "another wallet with the same budget file has just spent the rest")
+        else:
+            spending.add(rise)
+            limits.spent += rise
         self._pair.allowed += rise
         self._pair.room -= rise
-        self._provider.spending.add(rise)
         self._pair.untold += rise
-        self._limits.spent += rise
 
     def _over_budget(self, rise: int) -> PaymentError | None:
+        if rise > 0:
+            self._limits.update_budget_file()
         for name, limit, spent in (
             ("total budget", self._limits.budget, self._limits.spent),
             (f"budget for provider {self.terms.provider}", self._limits.per_provider, self._provider.spending.total),

@@ -20,6 +20,7 @@ from .mcp import rpc_error, rpc_item, rpc_request
 from .messages import Need, PaymentError, Terms, whole
 from .offers import OfferCache
 from .payment import TIME_TO_PAY_S, AnswerTimeout, Flow, Reply, Send
+from .silence import Exchanged, Silence, watch
 from .stream import StreamReader, error_event
 from .wallet import Wallet
 
@@ -102,7 +103,12 @@ class TransportBase:
         # The payment goes on a copy, so a client that follows a redirect cannot carry it elsewhere.
         if send.payment:
             built.headers["payment-signature"] = send.payment
+        if send.is_copy:
+            built.headers["meterline-copy"] = "1"
         return built
+
+    def _silence(self, request: httpx2.Request, send: Send) -> Silence:
+        return Silence(send, request, self.httpx.ReadError("the request has reached an instance that hangs"))
 
     def _refusal(self, request: httpx2.Request, error: PaymentError) -> Any:
         message = rpc_request(request.content)
@@ -133,6 +139,12 @@ class TransportBase:
         headers = without(response.headers, b"content-encoding", b"content-length")
         return self.httpx.Response(response.status_code, headers=headers, stream=body, extensions=response.extensions)
 
+    def _with_answer(self, response: httpx2.Response, body: Any) -> Any:
+        if is_compressed_on_the_way(response):
+            return self._with_body(response, body)
+        response.stream = body
+        return response
+
 
 class PayingTransport(TransportBase, httpx2.BaseTransport):
     """Pays from `wallet` for what `inner` fetches."""
@@ -157,7 +169,7 @@ class PayingTransport(TransportBase, httpx2.BaseTransport):
         if call.is_metered_stream:
             response = self._with_body(response, _Stream(self, call, request, response))
         elif call.is_paid_answer:
-            response.stream = _Answer(self, call, request, response)
+            response = self._with_answer(response, _Answer(self, call, request, response))
         return response
 
     def run(self, flow: Flow[Any], request: httpx2.Request) -> httpx2.Response:
@@ -169,7 +181,7 @@ class PayingTransport(TransportBase, httpx2.BaseTransport):
                 while True:
                     response.close()
                     if isinstance(step, Send):
-                        response, reply = self._exchange(self._build(request, step))
+                        response, reply = self._exchange(request, step)
                     else:
                         time.sleep(step)
                     step = flow.send(reply)
@@ -182,10 +194,17 @@ class PayingTransport(TransportBase, httpx2.BaseTransport):
                 response.close()
                 raise
 
-    def _exchange(self, request: httpx2.Request) -> tuple[httpx2.Response, Reply]:
+    def _exchange(self, request: httpx2.Request, send: Send) -> Exchanged:
+        def fetch_head(send: Send) -> Exchanged:
+            try:
+                response = self._inner.handle_request(self._build(request, send))
+            except self.httpx.TransportError as error:
+                return httpx2.Response(502), self._failure(error)
+            return response, Reply(response.status_code, response.headers)
+
+        silence = self._silence(request, send)
+        response, reply = watch(silence, fetch_head) if silence.is_watched else fetch_head(send)
         try:
-            response = self._inner.handle_request(request)
-            reply = Reply(response.status_code, response.headers)
             if is_kept(response):
                 response = self._reread(response, b"".join(response.iter_raw()))
             if not reply.names_terms:
@@ -212,6 +231,7 @@ class _Answer(httpx2.SyncByteStream):
         self._request = request
         self._response = response
         self._body = response.stream
+        self._decodes = is_compressed_on_the_way(response)
 
     def __iter__(self) -> Iterator[bytes]:
         try:
@@ -222,7 +242,7 @@ class _Answer(httpx2.SyncByteStream):
 
     def _rest(self, progress: AnswerProgress) -> Iterator[bytes]:
         try:
-            for chunk in self._body:
+            for chunk in self._response.iter_bytes() if self._decodes else self._body:
                 yield progress.new_part(chunk)
                 if progress.differs:
                     return
@@ -283,6 +303,8 @@ class _Stream(httpx2.SyncByteStream):
                     self._payment = threading.Thread(target=self._pay, args=[event], name="meterline", daemon=True)
                     self._payment.start()
         except httpx2.RequestError as error:
+            if isinstance(error, httpx2.TimeoutException):
+                self._payment = None
             self._reader.finish(repr(error))
         self._reader.finish()
 
@@ -312,6 +334,11 @@ def without(headers: httpx2.Headers, *names: bytes) -> list[tuple[bytes, bytes]]
 
 def payment_wait_s(call: Call) -> float:
     return PAYMENT_WAIT_S if call.is_closed else 2 * PAYMENT_WAIT_S
+
+
+def is_compressed_on_the_way(response: httpx2.Response) -> bool:
+    """A load balancer compresses each copy in other blocks, so such copies are compared once they are decoded."""
+    return response.headers.get("content-encoding") in ("gzip", "deflate") and "content-length" not in response.headers
 
 
 def is_kept(response: httpx2.Response) -> bool:

@@ -1,4 +1,4 @@
-"""An agent's key, limits and callbacks. It keeps nothing on disk."""
+"""An agent's key, limits and callbacks."""
 
 import asyncio
 import logging
@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 
 import httpx2
 
+from .budget_file import BudgetFile
 from .inquiry import TIMEOUT_S, Balance, Refund, read_balance, request_refund
 from .messages import NETWORK_PREFIX, PaymentError, Terms, is_network
 from .pair import Site
@@ -44,6 +45,8 @@ class WalletOptions(TypedDict):
 
     #: The most that the wallet will sign away in all.
     budget: int
+    #: Where `budget` and `per_provider` are counted, so that they outlast a restart. Wallets may share one file.
+    budget_file: NotRequired[str | os.PathLike[str] | None]
     #: The most that it will sign away to any one provider.
     per_provider: NotRequired[int | None]
     #: The most that it will sign away for any one call. The default is 1,000,000.
@@ -91,6 +94,9 @@ class Wallet(Limits):
         self.dropped: list[Callable[[], None]] = []
         #: The origins that have sent a false bill, and what was wrong with it.
         self._blocked: dict[str, str] = {}
+        if (path := options.get("budget_file")) is not None:
+            self.budget_file = BudgetFile(path)
+            self.update_budget_file()
 
     @classmethod
     def from_key_file(cls, path: str | os.PathLike[str], *, account: str, **options: Unpack[WalletOptions]) -> Self:

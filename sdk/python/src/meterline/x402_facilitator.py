@@ -9,9 +9,10 @@ import re
 import secrets
 import threading
 import time
+import traceback
 import weakref
 from collections import deque
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from contextlib import suppress
 from typing import Any, TypeVar
 
@@ -30,8 +31,10 @@ RETRY_S = 0.5
 CONFIRM_WAIT_S = 60
 #: How long an error waits for its cancellation, which then goes on without it.
 REPORT_WAIT_S = 1.0
-#: The most time that a facilitator gives a handler.
+#: A handler that has run for this long is confirmed.
 MAX_WORK_S = 86_400
+#: A handler's time is renewed four times within it, or within this.
+MAX_RENEWAL_S = 300
 #: These refuse every copy of a request. After any other refusal, a copy that a proxy made may yet be charged.
 _FINAL = re.compile("invalid_.*|meterline_(no_binding|bad_binding|bad_signature|wrong_origin|inquiry|cancelled)")
 #: The facilitator's store is down.
@@ -106,19 +109,34 @@ def _marked(supported: SupportedResponse) -> SupportedResponse:
     return supported.model_copy(update={"kinds": kinds})
 
 
+def _renewals(held: Callable[[], object], payload: PaymentPayload, keyed: PaymentRequirements) -> Iterator[_Request]:
+    """A payer can make a handler slow, so its time is renewed. If its middleware forgets it, it is confirmed."""
+    deadline = time.monotonic() + MAX_WORK_S
+    while held() is not None and time.monotonic() < deadline:
+        yield _report(payload, _with_extra(keyed, confirm=True, running=True))
+    yield _report(payload, _with_extra(keyed, confirm=True))
+
+
+def _has_body_failed() -> bool:
+    """Starlette ends the body of a handler that raises as if it were whole, and only its own frame has the error."""
+    for frame, _ in traceback.walk_stack(None):
+        if frame.f_code.co_qualname == "BaseHTTPMiddleware.__call__":
+            return frame.f_locals.get("app_exc") is not None
+    return False
+
+
 class _Work:
     """The settlements whose handlers are running. A middleware names one by the same payload object each time."""
 
-    def __init__(self, send_after: Callable[[float, _Request], _Stop]) -> None:
-        self._send_after = send_after
+    def __init__(self, start: Callable[[float, Iterator[_Request]], _Stop]) -> None:
+        self._start = start
         self._settled: dict[int, tuple[PaymentRequirements, SettleResponse, _Stop | None]] = {}
 
     def begin(self, payload: PaymentPayload, keyed: PaymentRequirements, answer: SettleResponse) -> SettleResponse:
-        """A payer can make a handler slow. So one that is still running at half its time is confirmed then."""
         if answer.success:
-            early = _report(payload, _with_extra(keyed, confirm=True))
-            wait_s = min(keyed.max_timeout_seconds, MAX_WORK_S) / 2
-            self._settled[id(payload)] = keyed, answer, self._send_after(wait_s, early) if _is_escrow(keyed) else None
+            pause_s = min(keyed.max_timeout_seconds or MAX_WORK_S, MAX_RENEWAL_S) / 4
+            reports = _renewals(weakref.ref(payload), _report(payload, keyed)[0], keyed)
+            self._settled[id(payload)] = keyed, answer, self._start(pause_s, reports) if _is_escrow(keyed) else None
             weakref.finalize(payload, self._settled.pop, id(payload), None)
         return answer
 
@@ -157,7 +175,7 @@ class _Reports:
     def note(self, payload: PaymentPayload, keyed: PaymentRequirements, answer: SettleResponse | None) -> bool:
         """Takes in how a settlement ended. Returns whether the caller must start a sender."""
         with self._lock:
-            if answer and _is_final(answer, keyed):
+            if keyed.extra.get("running") or (answer and _is_final(answer, keyed)):
                 return False
             self._waiting.append(_report(payload, keyed))
             return len(self._waiting) == 1
@@ -183,7 +201,7 @@ class Facilitator:
     def __init__(self, client: FacilitatorClient) -> None:
         self._client = client
         self._reports = _Reports()
-        self._work = _Work(self._send_after)
+        self._work = _Work(self._renew)
         self._tasks: set[asyncio.Task[Any]] = set()
 
     def get_supported(self) -> SupportedResponse:
@@ -195,6 +213,8 @@ class Facilitator:
     async def settle(self, payload: PaymentPayload, requirements: PaymentRequirements) -> SettleResponse:
         if not _is_ours(requirements.network):
             return await self._client.settle(payload, requirements)
+        if _has_body_failed() and not requirements.extra.get("cancel"):
+            return _answer(await self.settle(payload, _with_extra(requirements, cancel=True)), None)
         if ended := self._work.end(payload, requirements):
             if ended[0][1].extra.get("confirm"):
                 return _answer(ended[1], await self._confirm(*ended[0]))
@@ -210,8 +230,14 @@ class Facilitator:
         task.add_done_callback(self._tasks.discard)
         return task
 
-    def _send_after(self, seconds: float, report: _Request) -> _Stop:
-        return asyncio.get_running_loop().call_later(seconds, lambda: self._start(self._try(report))).cancel
+    def _renew(self, pause_s: float, reports: Iterator[_Request]) -> _Stop:
+        async def renew() -> None:
+            await asyncio.sleep(pause_s)
+            for report in reports:
+                self._start(self._try(report))
+                await asyncio.sleep(pause_s)
+
+        return self._start(renew()).cancel
 
     async def _confirm(self, payload: PaymentPayload, keyed: PaymentRequirements) -> SettleResponse | None:
         deadline = time.monotonic() + CONFIRM_WAIT_S
@@ -254,7 +280,7 @@ class FacilitatorSync:
     def __init__(self, client: FacilitatorClientSync) -> None:
         self._client = client
         self._reports = _Reports()
-        self._work = _Work(self._send_after)
+        self._work = _Work(self._renew)
 
     def get_supported(self) -> SupportedResponse:
         return _marked(self._client.get_supported())
@@ -274,11 +300,14 @@ class FacilitatorSync:
         keyed = _with_extra(requirements, settlementKey=secrets.token_hex(16))
         return self._work.begin(payload, keyed, self._send(_reportable(payload), keyed))
 
-    def _send_after(self, seconds: float, report: _Request) -> _Stop:
-        timer = threading.Timer(seconds, self._try, [report])
-        timer.daemon = True
-        timer.start()
-        return timer.cancel
+    def _renew(self, pause_s: float, reports: Iterator[_Request]) -> _Stop:
+        def renew() -> None:
+            while not has_ended.wait(pause_s) and (report := next(reports, None)):
+                self._try(report)
+
+        has_ended = threading.Event()
+        threading.Thread(target=renew, daemon=True).start()
+        return has_ended.set
 
     def _confirm(self, payload: PaymentPayload, keyed: PaymentRequirements) -> SettleResponse | None:
         deadline = time.monotonic() + CONFIRM_WAIT_S

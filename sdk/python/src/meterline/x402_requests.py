@@ -37,11 +37,15 @@ class _SigningAdapter(HTTPAdapter):
             request.method, request.url, headers=_as_bytes(request.headers), content=request.body
         )
         converted.extensions[SIGNED_BEFORE] = signed_before
+        timeout = options.get("timeout")
+        if isinstance(read_s := timeout[-1] if isinstance(timeout, tuple) else timeout, int | float):
+            converted.extensions["timeout"] = {"read": read_s}
         try:
             paid = PayingTransport(self.wallet, network, self.offers).pay_for(converted, approved)
         except httpx2.TransportError as error:
             is_own = isinstance(error.__cause__, requests.RequestException)
-            raise (is_own and error.__cause__) or requests.ConnectionError(str(error)) from None
+            ours = requests.ReadTimeout if isinstance(error, httpx2.ReadTimeout) else requests.ConnectionError
+            raise (is_own and error.__cause__) or ours(str(error)) from None
         raw = urllib3.HTTPResponse(headers=_as_text(paid.headers), status=paid.status_code)
         # This is where `requests` looks for cookies.
         raw._original_response = network.original_response
@@ -116,6 +120,8 @@ class _Body(httpx2.SyncByteStream):
     def __iter__(self) -> Iterator[bytes]:
         try:
             yield from self._response.raw.stream(decode_content=False)
+        except urllib3.exceptions.ReadTimeoutError as error:
+            raise httpx2.ReadTimeout(str(error)) from error
         except urllib3.exceptions.HTTPError as error:
             raise httpx2.ReadError(str(error)) from error
 

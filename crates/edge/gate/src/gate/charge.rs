@@ -44,6 +44,8 @@ impl Caller {
 pub struct FundedCall {
     pub running: RunningCall,
     pub payer: AccountId,
+    /// That of the order which started it.
+    pub seq: u32,
     /// The path as its payer wrote it.
     pub path: String,
 }

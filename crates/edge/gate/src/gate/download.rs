@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout};
 
 use super::{
     answer_copy::AnswerCopy,
+    charge::FundedCall,
     lines::{Answer, is_orderly_close},
     pieces::{self, Piece},
     spool::Spool,
@@ -35,7 +36,7 @@ const MAX_STALL: Duration = Duration::from_millis(100);
 const BYTES_PER_SECOND: u32 = 1 << 20;
 /// For how long an answer that keeps coming is read on after a hang-up, to learn its length.
 const READ_TO_MEASURE: Duration = Duration::from_secs(10);
-/// The same for one that can be kept. Wallets try to fetch it for this long.
+/// The same for one that can be kept, while no retry comes. Wallets try to fetch it for this long.
 const READ_TO_KEEP: Duration = Duration::from_secs(60);
 
 pub struct Download {
@@ -180,9 +181,10 @@ impl Download {
         payer: &pieces::Sender,
         price: Amount,
         patience: Duration,
+        call: Option<&FundedCall>,
     ) -> Ending {
         if self.pass_on(payer).await.is_err() {
-            self.read_on(patience).await;
+            self.read_on(patience, call).await;
         }
         let has_broken_upload = self.upload.end.get() == Some(&End::Broken);
         let cause = match (self.tool.take(), self.stop().expect("it has been read to a stop")) {
@@ -282,8 +284,8 @@ impl Download {
     }
 
     /// Hanging up neither undoes work nor pays for an API's failure. So what the API does next decides.
-    async fn read_on(&mut self, patience: Duration) {
-        let began = Instant::now();
+    async fn read_on(&mut self, patience: Duration, call: Option<&FundedCall>) {
+        let (mut began, mut seq) = (Instant::now(), call.map_or(0, |it| it.seq));
         while self.stop().is_none() {
             let before = self.progress();
             let reading = async {
@@ -300,8 +302,16 @@ impl Download {
             };
             if is_silent {
                 self.stopped = Some(Stop::TimedOut);
-            } else if began.elapsed() >= most {
-                self.stopped.get_or_insert(Stop::HungUp);
+            } else if began.elapsed() >= most && self.stop().is_none() {
+                // A payer that has asked again has only lost its connection.
+                if let Some(call) = call.filter(|_| self.copy.is_some())
+                    && let Ok(newest) = call.running.newest_seq().await
+                    && newest > seq
+                {
+                    (began, seq) = (Instant::now(), newest);
+                } else {
+                    self.stopped = Some(Stop::HungUp);
+                }
             }
         }
     }

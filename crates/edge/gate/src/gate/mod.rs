@@ -24,6 +24,7 @@ mod orders;
 mod paid_answer;
 mod pieces;
 mod priced_request;
+mod probe;
 mod readiness;
 mod refund;
 mod reload;
@@ -64,6 +65,7 @@ use self::{
     fairness::{MIN_PAYMENT_TIMEOUT, Places},
     memory::MemoryBudget,
     method_guard::DearerMethods,
+    probe::Probes,
     resumed_results::TicketKey,
     routes::{Price, Route},
     spool::SpoolBudget,
@@ -138,6 +140,7 @@ pub struct Gate {
     turns: Turns,
     unsold: Unsold,
     tools: ToolList,
+    probes: Probes,
     tickets: TicketKey,
     tool_notes: ToolNotes,
     /// The sessions whose ends are held back.
@@ -198,6 +201,7 @@ impl Gate {
             tools: ToolList::default(),
             tool_notes: ToolNotes::default(),
             ending_sessions: Mutex::default(),
+            probes: Probes::new(),
             copy_room: CopyRoom::new(),
             last_due: Mutex::default(),
             metrics,
@@ -255,6 +259,9 @@ impl Gate {
         if let Some(call) = orders::call_in_query(&head.uri) {
             return self.follow_up(&head, call).await;
         }
+        if let Some(call) = probe::in_query(&head.uri) {
+            return Box::pin(self.answer_probe(call)).await;
+        }
         if self.instance.is_stopping() && !self.continues_a_tool_call(&head) {
             return busy("the gateway is stopping");
         }
@@ -276,6 +283,9 @@ impl Gate {
         let is_free = current.is_some_and(|(_, route)| matches!(route.price, Price::Free(_)));
         let customer = catalogs.current.customers.find(&head.headers).filter(|_| !is_free);
         let must_pay = !is_free && customer.is_none();
+        if !must_pay && head.headers.contains_key(crate::x402::COPY) {
+            return probe::refuse_copy();
+        }
         let arriving = must_pay.then(|| self.arriving_calls.clone());
         let mut payment = self.read_payment(&head).await;
         drop(arriving);

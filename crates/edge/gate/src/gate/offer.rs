@@ -112,6 +112,9 @@ impl Offer<'_> {
             "resource": {"url": format!("{scheme}://{host}{}", head.uri.path())},
             "accepts": [self.requirements(instance)],
         });
+        if instance.keeper.orders().is_shared() {
+            body["accepts"][0]["extra"]["takesProbes"] = true.into();
+        }
         let header = x402::to_header(&body);
         for (name, value) in more.as_object().into_iter().flatten() {
             body[name] = value.clone();

@@ -127,7 +127,11 @@ impl Gate {
     ) -> Response {
         let failure = match taken {
             Ok(Taken::Started(_)) => unreachable!("a retry starts no call"),
-            Ok(Taken::Done(served)) => return self.respond(*served, self.paid(report, head)),
+            Ok(Taken::Done(served)) => {
+                let mut response = self.respond(*served, self.paid(report, head));
+                response.headers_mut().insert("meterline-stored", 1.into());
+                return response;
+            }
             Ok(Taken::Running(_)) => Failure::Running,
             Ok(Taken::Closed(closed)) => Failure::Closed(closed.charge),
             Err(failure) => failure,
@@ -206,7 +210,7 @@ impl Gate {
         purpose: Purpose,
     ) -> (Result<Taken, Failure>, OrderReport) {
         let id = if let Purpose::TopUp(call) = purpose { call } else { order.call };
-        let (signer, payer) = (order.signer, order.voucher.account);
+        let (signer, payer, seq) = (order.signer, order.voucher.account, order.seq);
         let (gate, path) = (self.clone(), head.uri.path().to_owned());
         let take = async move {
             let instance = &gate.instance;
@@ -215,7 +219,7 @@ impl Gate {
                 instance.take(order, purpose, instance.processor.new_token()).await;
             let taken = match accepted {
                 Ok(Accepted::Started(running)) => {
-                    Ok(Taken::Started(FundedCall { running, payer, path }.into()))
+                    Ok(Taken::Started(FundedCall { running, payer, seq, path }.into()))
                 }
                 Ok(Accepted::Running(progress)) => Ok(Taken::Running(progress.funded)),
                 Ok(Accepted::Due { funded, cost }) => {

@@ -227,7 +227,7 @@ impl PricedRequest {
                 let ((payer, body), patience) =
                     (pieces::channel(download.length()), gate.upstream.patience);
                 drop(gate.instance.detach(async move {
-                    download.send_all_but_the_end(&payer, cost, patience).await;
+                    download.send_all_but_the_end(&payer, cost, patience, None).await;
                     if download.is_whole() {
                         download.send_the_end(payer).await;
                     }
@@ -258,7 +258,9 @@ impl PricedRequest {
         mut download: Download,
         payer: pieces::Sender,
     ) {
-        let ending = download.send_all_but_the_end(&payer, cost, self.gate.upstream.patience).await;
+        let ending = download
+            .send_all_but_the_end(&payer, cost, self.gate.upstream.patience, Some(&self.funds))
+            .await;
         if ending.cause == Cause::Failed && download.is_resumable {
             // A call that is dropped costs nothing, but can still be charged if its response is fetched.
             return;

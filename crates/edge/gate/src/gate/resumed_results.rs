@@ -4,7 +4,7 @@
 //! response. So the call's alias holds a ticket, by which any instance finds the call again. A server
 //! may write the id after the result, so each event is held until it is whole.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -32,6 +32,10 @@ use crate::{
 
 /// This outlasts a failover of the store.
 const MAX_TRIES: usize = 30;
+/// A response has one, but its tool may repeat others.
+const MAX_TICKETS: usize = 8;
+/// How often a silent stream looks whether the gateway is stopping.
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A tool may repeat what its caller wrote, so nobody must be able to make a ticket for another's call.
 pub struct TicketKey(Vec<u8>);
@@ -62,8 +66,9 @@ impl TicketKey {
         [&bytes[..], &Sha256::digest([&self.0[..], &bytes].concat())[..8]].concat()
     }
 
-    fn open(&self, sealed: &[u8]) -> Option<Ticket> {
-        Ticket::deserialize(&mut &*sealed).ok().filter(|it| self.seal(*it) == sealed)
+    /// Also says whether it has this key's seal. One from before a change of the hot key has not.
+    fn open(&self, sealed: &[u8]) -> Option<(Ticket, bool)> {
+        Ticket::deserialize(&mut &*sealed).ok().map(|it| (it, self.seal(it) == sealed))
     }
 }
 
@@ -96,6 +101,7 @@ impl Gate {
     async fn charge_resumed(
         &self,
         Ticket { signer, call, price, .. }: Ticket,
+        is_sealed: bool,
     ) -> Result<bool, BodyError> {
         let _place = self.open_requests.take(signer).ok_or("too many requests are under way")?;
         let run = async |command: Command| {
@@ -109,8 +115,8 @@ impl Gate {
         };
         let is_free = |verdict: &Verdict| matches!(verdict, Verdict::Closed { closed, .. } if closed.charge == Amount::ZERO);
         let known = run(Command::Read { call }).await?;
-        if is_free(&known.verdict) && known.standing.credit < price {
-            return Ok(false);
+        if !is_sealed || (is_free(&known.verdict) && known.standing.credit < price) {
+            return Ok(!is_free(&known.verdict));
         }
         Ok(!is_free(&run(Command::Checkpoint { call, charge: price }).await?.verdict))
     }
@@ -134,6 +140,13 @@ impl SessionStream {
                     biased;
                     () = memory.evicted() => return Err("there is no memory for an event".into()),
                     frame = answer.frame() => frame,
+                    // A client listens for ever, and opens its stream again at another instance.
+                    () = sleep(LOOK_INTERVAL), if event.is_empty() => {
+                        if gate.instance.is_stopping() && !gate.tools.has_any_within(gate.upstream.patience) {
+                            return Ok(None);
+                        }
+                        continue;
+                    }
                 };
                 let Some(frame) = frame else { return Ok(None) };
                 *unread = frame?.into_data().unwrap_or_default();
@@ -149,14 +162,21 @@ impl SessionStream {
         }
         let mut tickets = BTreeMap::new();
         let event = IdRestorer::default().restore_and_report(&{ event }, true, |id, sealed| {
-            tickets.extend(gate.tickets.open(sealed).map(|it| (it.call, (it, id.to_vec()))));
+            tickets
+                .extend(gate.tickets.open(sealed).map(|it| (sealed.to_vec(), (it, id.to_vec()))));
         });
         let Some(said) = reader.response else { return Ok(Some(event)) };
         let is_first = std::mem::replace(reader, AnswerReader::new(true)).interim == 0;
-        for (ticket, id) in tickets.into_values() {
+        if tickets.values().any(|((_, is_sealed), _)| *is_sealed) {
+            tickets.retain(|_, ((_, is_sealed), _)| *is_sealed);
+        }
+        if tickets.len() > MAX_TICKETS {
+            return Err("a response names too many calls".into());
+        }
+        for ((ticket, is_sealed), id) in tickets.into_values() {
             let is_free =
                 said == Said::Refusal || (said == Said::ToolError && ticket.has_free_errors);
-            if !(is_free && is_first || gate.charge_resumed(ticket).await?) {
+            if !(is_free && is_first || gate.charge_resumed(ticket, is_sealed).await?) {
                 let why = "the call was cut off and not charged, so its response is withheld";
                 let error = RpcError::new(serde_json::from_slice(&id)?, "meterline_closed", why);
                 return Ok(Some(format!("data: {}\n\n", error.to_json()).into()));

@@ -65,6 +65,9 @@ impl Gate {
             let body = std::mem::take(&mut message.body);
             if message.price == Amount::ZERO {
                 return Err(match &message.cancelled {
+                    _ if head.headers.contains_key(crate::x402::COPY) => {
+                        super::probe::refuse_copy()
+                    }
                     Some(id) => self.cancel_call(head.clone(), path, id, body).await,
                     None => {
                         passed_on(self.send_message(head.clone(), path, body.into(), None).await)

@@ -233,7 +233,7 @@ impl Upstream {
             // Without this, hyper leaves out the body of a GET.
             headers.insert(header::TRANSFER_ENCODING, HeaderValue::from_static("chunked"));
         }
-        for name in [header::EXPECT, x402::SIGNATURE, PAYER, CUSTOMER] {
+        for name in [header::EXPECT, x402::SIGNATURE, x402::COPY, PAYER, CUSTOMER] {
             headers.remove(name);
         }
         headers.extend(self.headers.clone());

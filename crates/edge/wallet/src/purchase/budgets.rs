@@ -91,7 +91,22 @@ impl Purchase<'_> {
         self.note_awaiting_spender(false);
         self.holds().all -= limit;
         let released = amount(limit - charge);
-        self.record(Entry::Ended { call: self.number, spender, day: self.day, released, is_known });
+        let (call, is_free_answer) =
+            (self.number, charge == 0 && self.has_succeeded && !self.is_free);
+        let sent = self
+            .shared
+            .books
+            .sent
+            .0
+            .get(&call)
+            .filter(|it| is_free_answer && it.fingerprint.is_some());
+        // The books forget a call that cost nothing, so that a failure is made again.
+        let kept =
+            sent.map(|it| crate::SentCall { held: amount(0), has_ended: true, ..it.clone() });
+        self.record(Entry::Ended { call, spender, day: self.day, released, is_known });
+        if let Some(sent) = kept {
+            self.record(Entry::Sent { call, sent: sent.into() });
+        }
     }
 
     pub(super) fn ceiling(&self) -> Units {

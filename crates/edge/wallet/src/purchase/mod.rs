@@ -62,12 +62,17 @@ impl<'a> Purchase<'a> {
         request: &Request,
         terms: Terms,
         used_elsewhere: Units,
-    ) -> Result<Self, PaymentError> {
+    ) -> Result<Option<Self>, PaymentError> {
         let (unix_ms, provider) = (wallet.environment.unix_ms(), terms.provider);
         let (spender, route) = (request.spender.name.clone(), format!("{:.200}", request.route()));
         let (origin, mut shared) = (request.origin.to_string(), wallet.shared.lock());
         let site = shared.place_of_site(terms.payee(), &origin)?;
         let earlier = shared.earlier_call(request, terms.payee());
+        if request.fingerprint.is_some()
+            && shared.calls.values().any(|it| it.fingerprint == request.fingerprint)
+        {
+            return Ok(None);
+        }
         let account = shared.sites[site].account.unwrap_or(wallet.account);
         let pair = shared.place_of_pair(terms.pair(account))?;
         let spent_at_start = shared.spending.entry(terms.payee()).or_default().total;
@@ -88,6 +93,7 @@ impl<'a> Purchase<'a> {
             spenders_charge: None,
             is_free: false,
             is_gone: false,
+            has_succeeded: false,
             is_resumed: false,
             earlier_hold: None,
             fingerprint: request.fingerprint,
@@ -122,7 +128,7 @@ impl<'a> Purchase<'a> {
             this.record(Entry::Opened { call, unix_ms, spender, provider, request: route });
             this.renew_id();
         }
-        Ok(this)
+        Ok(Some(this))
     }
 
     pub fn lock(wallet: &'a Wallet, number: u64) -> Self {

@@ -14,13 +14,8 @@ const SEQS_PER_RESUMPTION: u32 = 1 << 20;
 impl Shared {
     /// The oldest call of which this request is a retry.
     pub(super) fn earlier_call(&self, request: &Request, payee: Payee) -> Option<(u64, SentCall)> {
-        let fingerprint = request.fingerprint?;
-        let (call, sent) = self.books.sent.0.iter().find(|(call, it)| {
-            (it.fingerprint, it.payee) == (Some(fingerprint), payee)
-                && it.resumptions < u8::MAX
-                && !self.calls.contains_key(call)
-        })?;
-        Some((*call, sent.clone()))
+        let (call, sent) = self.books.sent.named(request.fingerprint?)?;
+        (sent.payee == payee && sent.resumptions < u8::MAX).then(|| (call, sent.clone()))
     }
 }
 

@@ -74,6 +74,16 @@ impl Transaction<'_> {
             && (self.context.now_ms + 1..at_ms + DOUBT_MS).contains(&until_ms)
     }
 
+    pub(super) fn extend(&mut self, id: CallId, work_ms: u64) {
+        let mut state = self.state(id);
+        if let State::Closed { closed, delivery: Delivery::Failed, until_ms, .. } = &mut state
+            && closed.ending == Ending::Settled
+        {
+            *until_ms = self.context.now_ms.saturating_add(work_ms);
+            self.set_state(id, state);
+        }
+    }
+
     pub(super) fn interrupt(&mut self, id: CallId) {
         if let State::Running { job, .. } = self.state(id) {
             self.release_funds(&job);

@@ -67,7 +67,12 @@ impl Rows {
         // No later call has to make up for the due calls' funds that this one has used.
         let balance = &mut transaction.rows.balance;
         balance.due = balance.due.min(balance.unspent - balance.held);
+        let last = match command {
+            Command::Read { call } => transaction.rows.calls.get(call).and_then(|it| it.last),
+            _ => None,
+        };
         let reply = Reply {
+            seq: last.map_or(0, |it| it.0),
             verdict,
             standing: transaction.standing(provider, command),
             now_ms: transaction.time_for_new_calls(),
@@ -94,6 +99,7 @@ impl Transaction<'_> {
                 return self.outcome(call, None);
             }
             Command::Learn { account, ref findings, .. } => self.learn(account, findings),
+            Command::Extend { call, work_ms } => self.extend(call, work_ms),
             Command::Confirm { call } => self.confirm(call),
             Command::BreakOff { call, released } => self.break_off(call, released),
             Command::TakeBack { call } => self.take_back(call),

@@ -1,0 +1,99 @@
+"""A call with an `Idempotency-Key` is made once, and one that has failed is made again."""
+
+import subprocess
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import httpx2
+import pytest
+
+from fleet import require, until, within
+from gateways import CHAT, Api, Gateway
+from meterline import Wallet, paying_client
+from test_silent_requests import start_proxy
+from test_wallet_restarts import NODE, run
+
+ROUTE = 'route = [{ path = "/work", most = 250, cost_header = "x-cost" }]'
+MODEL = 'server = "vllm"\nmodel = [{ name = "m", input = 0, output = "$%d / 1M" }]'
+
+
+class Scripted(Api):
+    def do_GET(self):
+        self.server.seen.append(self.path)
+        self.server.may_answer.wait(120)
+        status, cost = self.server.script.pop(0) if self.server.script else (200, 250)
+        self.send("work", status, x_cost=cost)
+
+
+def name(minutes_old=0):
+    return str(uuid.UUID(f"{time.time_ns() // 10**6 - 60_000 * minutes_old:012x}70008000{0:012x}"))
+
+
+def begin(fleet, *script):
+    fleet.launch()
+    gate = Gateway(fleet, Scripted).start(ROUTE)
+    gate.api.script = list(script)
+    return gate
+
+
+def python(fleet, gate, key):
+    return run(fleet, gate, 1000, **{"idempotency-key": key}).status_code
+
+
+def node(fleet, gate, key):
+    command = ["node", "--input-type=module", "--eval", NODE, fleet.folder / "payer.key", f"{gate.url}/work", key]
+    return int(subprocess.check_output(command, timeout=60))
+
+
+@pytest.mark.parametrize("minutes_old", [11, 3 * 24 * 60])
+def test_a_key_that_was_made_long_before_its_first_try_names_one_call(fleet, minutes_old):
+    gate, key = begin(fleet), name(minutes_old)
+    assert ([it(fleet, gate, key) for it in (python, node, python)], len(gate.api.seen)) == ([200] * 3, 1)
+
+
+def test_a_new_run_makes_a_failed_call_again_and_finds_the_one_that_succeeded(fleet):
+    gate, key = begin(fleet, (503, 0), (503, 0), (200, 0)), name()
+    assert [it(fleet, gate, key) for it in (python, node, python, node)] == [503, 503, 200, 200]
+    assert len(gate.api.seen) == 3
+
+
+def test_another_wallets_answer_at_a_higher_price_is_no_false_bill(fleet):
+    fleet.launch()
+    gate, question = Gateway(fleet).start(MODEL % 1), {"model": "m", "messages": [{"role": "user", "content": "a"}]}
+    wallets = [Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5) for _ in range(2)]
+    early, late = map(paying_client, wallets)
+    require(early.post(gate.url + CHAT, json=question).is_success)
+    gate.reload(MODEL % 2)
+    headers = {"idempotency-key": name()}
+    assert [it.post(gate.url + CHAT, json=question, headers=headers).status_code for it in (late, early)] == [200, 200]
+
+
+def test_the_proxy_runs_a_named_call_once_although_it_is_free_and_its_retry_comes_early(fleet):
+    gate = begin(fleet, (200, 0))
+    gate.api.may_answer.clear()
+    with start_proxy(fleet, gate.url) as client, ThreadPoolExecutor() as threads:
+        client.headers["idempotency-key"] = "job"
+        tries = [threads.submit(client.get, "/work") for _ in range(2)]
+        until("the work", lambda: gate.api.seen)
+        within(2, lambda: len(gate.api.seen) > 1)
+        gate.api.may_answer.set()
+        assert [it.result().text for it in tries] + [client.get("/work").text] == ["work"] * 3
+    assert len(gate.api.seen) == 1
+
+
+def test_small_uploads_of_unknown_length_hold_up_nobody_at_the_proxy(fleet):
+    fleet.launch()
+    gate, begun = Gateway(fleet).start('route = [{ path = "/work", per_request = 1 }]'), []
+
+    def upload():
+        yield b"{"
+        begun.append(True)
+        within(15, lambda: gate.api.seen)
+        yield b"}"
+
+    with start_proxy(fleet, gate.url) as client, ThreadPoolExecutor(17) as threads:
+        uploads = [threads.submit(client.post, "/work", content=upload()) for _ in range(17)]
+        until("the uploads", lambda: len(begun) == 17)
+        assert client.post("/work", json={}, timeout=httpx2.Timeout(10)).is_success
+        assert all(it.result().is_success for it in uploads)

@@ -1,0 +1,58 @@
+"""Open bugs by which a wallet's call fails or waits, uncharged."""
+
+import httpx2
+import pytest
+
+from fleet import within
+from gateways import CHAT, Gateway
+from meterline import PayingTransport, Wallet, paying_client
+from test_tool_charges import SETTINGS, Tools, call
+
+
+def wallet_of(fleet):
+    return Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**7)
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-unpaid-request-is-not-repeated.md")
+def test_the_request_that_learns_a_price_outlasts_a_lost_instance(fleet, trigger):
+    """Trigger: the load balancer loses the first request."""
+    errors = [httpx2.Response(502)] * trigger
+
+    class Balancer(httpx2.HTTPTransport):
+        def handle_request(self, request):
+            return errors.pop() if errors else super().handle_request(request)
+
+    fleet.launch()
+    gate = Gateway(fleet).start('route = [{ path = "/work", per_request = 250 }]')
+    with httpx2.Client(transport=PayingTransport(wallet_of(fleet), Balancer()), timeout=90) as client:
+        assert client.get(f"{gate.url}/work").is_success
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-streams-queue-by-their-highest-cost.md")
+def test_a_short_stream_starts_beside_another_whose_limit_is_high(fleet, trigger):
+    """Trigger: the two limits together are above the deposit."""
+    fleet.launch()
+    model = f'{{ name = "m", input = 0, output = "$100 / 1M", max_output = {6000 if trigger else 600} }}'
+    gate = Gateway(fleet).start(f'server = "vllm"\nmodel = [{model}]')
+    gate.api.may_answer.clear()
+    asked = {"json": {"model": "m", "stream": True, "messages": [{"role": "user", "content": "a"}]}, "timeout": 5}
+    with paying_client(wallet_of(fleet)).stream("POST", gate.url + CHAT, **asked):
+        with paying_client(wallet_of(fleet)).stream("POST", gate.url + CHAT, **asked) as second:
+            assert second.is_success
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-closed-tool-stream-is-ambiguous.md")
+def test_a_tool_stops_soon_after_its_client_has_closed_its_stream(fleet, trigger):
+    """Trigger: the call goes through a gateway."""
+
+    class Watched(Tools):
+        def do_POST(self):
+            super().do_POST()
+            ended.append(True)
+
+    fleet.launch()
+    gate, ended = Gateway(fleet, Watched).start(SETTINGS.replace("= 5", "= 300") % []), []
+    gate.api.sessions, url = {}, f"{gate.url if trigger else f'http://{fleet.host}:8000'}/mcp"
+    with paying_client(wallet_of(fleet)).stream("POST", url, json=call("a"), headers={"mcp-session-id": "events work"}):
+        pass
+    assert within(10, lambda: ended)
