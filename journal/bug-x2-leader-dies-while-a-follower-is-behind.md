@@ -1,7 +1,7 @@
 # If the leader dies while a follower is far behind, the hub waits until that follower has caught up
 
 State: open
-Symptom: If the leader of three replicas dies while another is far behind, payments wait until that one has caught up, which can take over 10 s.
+Symptom: If the leader of three replicas dies while another has just returned, or is too slow even for checkpoints, payments wait until that one has caught up, which can take over 10 s.
 Found by: fault workloads under load
 
 **How it shows.** A follower was paused for 60 s at 520,000 vouchers a second and 50 million pairs, and the leader was killed as it woke. There was no receipt for 22 s. No answer was wrong.
@@ -32,6 +32,9 @@ Letting the follower acknowledge new entries ahead of the older ones would make 
 
 The leader could admit commands only as fast as a live follower applies them. That was not built either: one slow replica would then set the pace of the whole hub, which breaks the 10 s with a single fault, and a follower that was paused would be no less behind.
 
-**What is left to try.** [Smaller deltas, applied faster](catching-up.md#what-is-left). That shortens the outage, and does not bound it. The tests below make no checkpoint, so layers do not help them.
+**What is left to try.** [Smaller deltas, applied faster](catching-up.md#what-is-left). That shortens the outage, and does not bound it.
 
-**The tests.** `a_failover_does_not_wait_for_a_follower_that_is_far_behind` is a small form of it, in which a narrow link stands for a large state. In `a_failover_does_not_wait_for_a_follower_to_apply_its_backlog`, the follower is slow to apply.
+A slow follower is now [sent layers by its own speed](bug-new-slow-follower-falls-behind.md). That needs a second to measure it, and a checkpoint that a majority has confirmed. A leader that dies sooner leaves none.
+
+**The tests.** `a_failover_does_not_wait_for_a_follower_that_is_far_behind` has a narrow link. It took 3 s in 38 runs of 40, down from over 20. In the other two no checkpoint took effect, we think because the leader had died before it confirmed its last entry. Under load that is the usual case.
+In `a_failover_does_not_wait_for_a_follower_to_apply_its_backlog`, the follower gets half a minute's work within about a second, and the leader then dies.

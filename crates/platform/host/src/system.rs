@@ -32,6 +32,10 @@ pub trait System: Send + Sync {
     fn cores(&self) -> usize;
     /// How long a virtual machine's host has kept its average core waiting, so far, if that is known.
     fn stolen(&self) -> Option<Duration>;
+    /// How long the calling thread has been ready to run and not running, so far, if that is known.
+    fn waited_for_a_core(&self) -> Option<Duration> {
+        None
+    }
     /// How many files and sockets this process may have open.
     fn descriptors(&self) -> usize;
     /// Milliseconds since 1970. It may jump, and differs between machines.
@@ -82,6 +86,11 @@ impl System for Os {
 
     fn stolen(&self) -> Option<Duration> {
         crate::cores::stolen().map(|(time, cores)| time / cores)
+    }
+
+    fn waited_for_a_core(&self) -> Option<Duration> {
+        let times = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+        times.split_whitespace().nth(1)?.parse().ok().map(Duration::from_nanos)
     }
 
     fn descriptors(&self) -> usize {

@@ -22,7 +22,7 @@
 //! - `confirm`, `audit`: an answer waits until a majority has the same results, and a replica whose
 //!   results differ stops (R8).
 //! - `leadership`, `timeouts`: a leader that makes no progress is replaced.
-//! - `policy`, `monitor`, `trim`: when to serve, checkpoint and purge.
+//! - `policy`, `monitor`, `trim`, `laggards`: when to serve, checkpoint and purge.
 
 mod adoption;
 mod apply;
@@ -40,6 +40,7 @@ mod fuzz;
 mod identity;
 mod incarnation;
 mod label;
+mod laggards;
 mod lanes;
 mod leadership;
 mod log;

@@ -18,6 +18,7 @@ use tokio::{
 
 use crate::{
     Config, Corroboration, Duty, Error, ReplicaId, Status, corroboration,
+    laggards::{self, SpeedMeter},
     lanes::Lanes,
     leadership::{
         cpu_steal::CpuStealMonitor,
@@ -25,6 +26,7 @@ use crate::{
         election,
         health::{Health, Observation, SelfCheck, Stall, misses_a_replica},
         latency::{LatencyCheck, LatencyMeter},
+        starvation::{self, Starvation},
         succession::{self, Handover, Succession},
     },
     moves,
@@ -114,7 +116,7 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>, liveness: watch::Send
             applied: node.progress.applied(),
             ..Status::default()
         };
-        monitor.cpu_steal.measure(Instant::now(), || node.host.system.stolen());
+        monitor.measure_cpu(&node);
         if let Some(raft) = node.raft.get() {
             monitor.look(&node, raft, &lanes, &mut status);
             trim(&node, raft).await;
@@ -135,6 +137,9 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>, liveness: watch::Send
 struct Monitor {
     self_check: SelfCheck,
     cpu_steal: CpuStealMonitor,
+    starvation: Starvation,
+    applying: SpeedMeter,
+    receiving: SpeedMeter,
     own_latency: LatencyMeter,
     latency: LatencyCheck,
     detours: detour::Planner,
@@ -170,6 +175,14 @@ struct View {
 }
 
 impl Monitor {
+    fn measure_cpu(&mut self, node: &Node) {
+        let (now, system) = (Instant::now(), &node.host.system);
+        self.cpu_steal.measure(now, || system.stolen());
+        let read_counter = || starvation::time_lost(system.stolen(), system.waited_for_a_core());
+        self.starvation.measure(now, read_counter);
+        *node.lost_cpu_percent.lock() = self.starvation.worst_percent();
+    }
+
     fn look<O>(&mut self, node: &Arc<Node>, raft: &Raft, lanes: &Lanes<O>, status: &mut Status) {
         let metrics = raft.metrics().borrow_watched().clone();
         if let Err(fatal) = metrics.running_state {
@@ -237,10 +250,22 @@ impl Monitor {
         let is_replaying = is_in_touch && (is_fit || is_catching_up);
         let voters = view.reports.iter().filter(|(id, _)| node.members.is_voter(*id));
         let peers = Vec::from_iter(voters.map(|(_, report)| report.serving));
+        let serving = peers.iter().chain([&status.serving]).filter(|serves| **serves).count();
+        status.spare_replicas = serving.saturating_sub(node.members.majority());
         status.starting = self.start.look(view.now, node.members.majority(), is_replaying, &peers);
 
         self.hand_over_if_outdone(node, raft, &view, &health);
         *node.health.lock() = health;
+    }
+
+    fn measure_speed(&mut self, node: &Node, view: &View, is_behind: bool) {
+        let applying = self.applying.look(view.now, is_behind, node.progress.applied_bytes());
+        // Under a new leader that needs it for its first commit, it may apply nothing of what it gets.
+        let lacks_entries = next_index(node.log.last()) <= view.committed;
+        let received = node.entry_bytes.load(Ordering::Relaxed);
+        let receiving = self.receiving.look(view.now, lacks_entries, received);
+        *node.tolerable_lag_bytes.lock() =
+            applying.or(receiving).zip(node.log.sync_time()).map(laggards::tolerable_bytes);
     }
 
     fn check_health(&mut self, node: &Node, view: &View, applied: u64, commands: Work) -> Health {
@@ -262,6 +287,7 @@ impl Monitor {
             sync_time: node.log.sync_time().unwrap_or(Duration::MAX),
             read_stall: node.reader_probed_at.lock().map_or(Duration::ZERO, |at| at.elapsed()),
         };
+        self.measure_speed(node, view, !seen.apply_lag.is_zero());
         let misses_one = misses_a_replica(node.config.id, &node.report(), &view.reports);
         let missed_for = self.missing_link.look(view.now, misses_one.then_some(()));
         let owner = node.owner_reports.lock();
@@ -271,6 +297,7 @@ impl Monitor {
             self.own_latency.look(view.now, timeouts, node.log.leader(), commands, seen.apply_lag);
         let is_late = view.is_leader && node.is_group_late();
         health.conditions.push((Duty::SEND, self.latency.look(view.now, is_late)));
+        health.conditions.push((Duty::RUN, self.starvation.condition(view.now, view.is_leader)));
         health.conditions.push((Duty::CPU, self.cpu_steal.condition(view.now, view.is_leader)));
         // Replicas notice a start or a death at different times, up to a link's timeout apart.
         health.conditions.push((Duty::REACH, Condition::able_if(missed_for < timeouts.link() * 2)));
@@ -320,7 +347,11 @@ impl Monitor {
         let purged = node.log.with_index(|log| log.purged());
         succession::discount_stragglers(&mut followers, purged);
         if health.is_failing(Duty::SEND) {
-            succession::discount_narrow_links(&mut followers);
+            succession::discount_unless(&mut followers, Duty::SEND, |it| it.has_wider_link);
+        }
+        if health.is_failing(Duty::RUN) {
+            let is_better = |it: &Report| self.starvation.is_outdone_by(it.lost_cpu_percent);
+            succession::discount_unless(&mut followers, Duty::RUN, is_better);
         }
         if health.is_failing(Duty::COMMIT) || health.is_failing(Duty::SEND) {
             let (id, majority) = (node.config.id, node.members.majority());

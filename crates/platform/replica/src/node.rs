@@ -91,6 +91,8 @@ pub struct Node {
     /// How many bytes of entries have arrived from leaders.
     pub entry_bytes: AtomicU64,
     pub has_wider_link: AtomicBool,
+    pub lost_cpu_percent: Mutex<Option<u8>>,
+    pub tolerable_lag_bytes: Mutex<Option<u64>>,
     /// The last leader that has said it is handing over, and when it said so.
     pub resignation: Mutex<Option<(Ballot, Instant)>>,
     /// The highest loss mark that this replica has stored (see `quarantine`).
@@ -145,6 +147,8 @@ impl Node {
             loss_mark: self.loss_mark.load(Ordering::Relaxed),
             store_ms: self.store_time().map(|time| time.as_millis().try_into().unwrap_or(u32::MAX)),
             has_wider_link: self.has_wider_link.load(Ordering::Relaxed),
+            lost_cpu_percent: *self.lost_cpu_percent.lock(),
+            tolerable_lag_bytes: *self.tolerable_lag_bytes.lock(),
         }
     }
 
@@ -368,6 +372,8 @@ async fn assemble<M: Machine>(
         latency: Mutex::default(),
         entry_bytes: AtomicU64::new(0),
         has_wider_link: AtomicBool::new(false),
+        lost_cpu_percent: Mutex::default(),
+        tolerable_lag_bytes: Mutex::default(),
         resignation: Mutex::default(),
         loss_mark: quarantine::stored_loss_mark(&host.disk.list()?).into(),
         health: Mutex::default(),

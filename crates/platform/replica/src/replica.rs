@@ -38,6 +38,8 @@ pub struct Status {
     pub has_unrecorded_move: bool,
     /// Replaying its log after a start of the whole group. Clients have nowhere better to wait.
     pub starting: bool,
+    /// How many voters serve beyond a majority, as far as this replica hears.
+    pub spare_replicas: usize,
     /// Those whose silence keeps this replica behind the restart barrier.
     pub waiting_for: Vec<ReplicaId>,
     /// Whose word it needs, if all have answered and that was not enough.

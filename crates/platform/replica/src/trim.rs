@@ -10,6 +10,7 @@ use openraft::{LogIdOptionExt, async_runtime::watch::WatchReceiver};
 use crate::{
     ReplicaId,
     checkpoint::Checkpoint,
+    laggards,
     net::Report,
     node::Node,
     policy::{self, Need},
@@ -36,7 +37,9 @@ pub async fn trim(node: &Node, raft: &Raft) {
     // Raft does not adopt a checkpoint whose entries it has, so the scrub would never read that one.
     let is_unadopted =
         node.progress.shortcut().is_some_and(|it| (covered..=applied).contains(&it.header.index()));
-    let is_due = is_checkpoint_due(node, grown) || node.progress.wants_checkpoint.load(Relaxed);
+    let is_due = is_checkpoint_due(node, grown)
+        || node.progress.wants_checkpoint.load(Relaxed)
+        || laggards::wants_checkpoint(node, covered);
     if applied > 0 && (is_due || would_repair || is_unadopted) {
         // Ignored while one is under way.
         let _ = raft.trigger().snapshot().await;
@@ -73,10 +76,14 @@ pub fn synced_by_followers(node: &Node, raft: &Raft) -> BTreeMap<ReplicaId, u64>
 
 /// What it would cost to send our checkpoint to the peer with this report, in bytes.
 pub fn transfer_cost(node: &Node, checkpoint: &Checkpoint, report: Option<&Report>) -> u64 {
+    bytes_to_send(node, checkpoint, report) + node.host.system.threshold(TRANSFER_OVERHEAD) as u64
+}
+
+/// The size of the layers that such a peer lacks.
+pub fn bytes_to_send(node: &Node, checkpoint: &Checkpoint, report: Option<&Report>) -> u64 {
     let theirs = report.map(|report| report.checkpointed);
     let shared = theirs.filter(|index| node.progress.digest_at(*index).is_some());
-    let overhead = node.host.system.threshold(TRANSFER_OVERHEAD) as u64;
-    checkpoint.bytes_after(shared.unwrap_or(0)) + overhead
+    checkpoint.bytes_after(shared.unwrap_or(0))
 }
 
 /// The first index to keep.
@@ -85,7 +92,17 @@ fn wanted_by_peers(node: &Node, raft: &Raft, checkpoint: &Checkpoint) -> u64 {
     for (id, need) in &mut followers {
         *need = node.peers.checkpoint_sent(*id).unwrap_or(0).max(*need);
     }
-    let reports = node.reports();
+    let (reports, covered) = (node.reports(), next_index(checkpoint.header.last));
+    let is_too_slow = |it: &Report| laggards::gains_by(node, it, next_index(it.last), checkpoint);
+    if reports.iter().any(|(_, report)| is_too_slow(report)) {
+        let others = reports.iter().filter(|(_, report)| !is_too_slow(report));
+        let need = |(id, it): &(_, Report)| followers.get(id).map_or(0, |at| it.applied.min(*at));
+        let log_for_others = others.map(need).fold(covered, u64::min);
+        let slowest = reports.iter().filter(|(_, it)| is_too_slow(it)).map(|(_, it)| it.last).min();
+        if log_for_others > next_index(slowest.flatten()) {
+            return log_for_others;
+        }
+    }
     let catching_up = reports
         .iter()
         .filter(|(id, report)| !report.serving && node.peers.checkpoint_sent(*id).is_some())
@@ -107,7 +124,6 @@ fn wanted_by_peers(node: &Node, raft: &Raft, checkpoint: &Checkpoint) -> u64 {
     // A peer that we have never heard from might have to be sent the whole state.
     let knows_all = peers.len() == node.members.others().count();
     let margin = if knows_all { floor } else { state_bytes } / 8;
-    let covered = next_index(checkpoint.header.last);
     node.log.with_index(|log| {
         let usual = policy::keep_from(log, covered, margin, needs.into_iter());
         usual.min(policy::keep_for_catching_up(log, covered, catching_up.into_iter()))

@@ -6,7 +6,7 @@ use std::{
     ops::Range,
     sync::{
         Arc, Weak,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -63,6 +63,7 @@ pub struct Begun {
 #[derive(Default)]
 pub struct Progress {
     applied: watch::Sender<u64>,
+    applied_bytes: AtomicU64,
     digests: Mutex<Digests>,
     /// The newest checkpoint that has been received, until another has replaced it on disk.
     shortcut: Mutex<Weak<Checkpoint>>,
@@ -74,6 +75,11 @@ impl Progress {
     /// The index of the last entry applied.
     pub fn applied(&self) -> u64 {
         *self.applied.borrow()
+    }
+
+    /// The size of all the batches that have been applied since this start.
+    pub fn applied_bytes(&self) -> u64 {
+        self.applied_bytes.load(Relaxed)
     }
 
     pub fn subscribe(&self) -> watch::Receiver<u64> {
@@ -278,6 +284,7 @@ impl<M: Machine> Worker<M> {
                 for (head, batch) in entries {
                     assert_eq!(left.next(), Some(head.position.index));
                     self.apply(head.position.index, batch)?;
+                    self.progress.applied_bytes.fetch_add(head.batch_bytes() as u64, Relaxed);
                     self.progress.advance(head.position.index, self.machine.digest());
                 }
                 self.take_a_turn(bytes);

@@ -15,7 +15,7 @@ const ABLE_BELOW_PERCENT: u8 = 5;
 const FAILING_ABOVE_PERCENT: u8 = 10;
 /// A host steals more from a busier machine, so steal time can follow the lead from one replica to the
 /// next. A replica that has failed as the leader therefore does not offer itself for this long.
-const RETRY: Duration = Duration::from_secs(600);
+pub(super) const RETRY: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct CpuStealMonitor {

@@ -10,7 +10,7 @@ use super::cpu_steal;
 /// One thing that a leader must be able to do. See [`crate::Replica::report`].
 ///
 /// Duties are ordered by importance, the most important first. The three without which no command
-/// is answered come first, then the owner's, and last the four without which a leader is
+/// is answered come first, then the owner's, and last the five without which a leader is
 /// only slow, or leaves a follower out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Duty {
@@ -33,12 +33,14 @@ impl Duty {
     pub(crate) const SYNC: Self = Self::built_in(11, "sync");
     /// Taking commands in, and sending them on, as fast as they come.
     pub(crate) const SEND: Self = Self::built_in(12, "send");
+    /// Getting a core when it needs one, whoever else wants it.
+    pub(crate) const RUN: Self = Self::built_in(13, "run");
     /// Getting CPU time from a virtual machine's host. A single window of steal time moves nothing.
     pub(crate) const CPU: Self =
-        Self { grace: cpu_steal::WINDOW.saturating_mul(2), ..Self::built_in(13, "cpu") };
+        Self { grace: cpu_steal::WINDOW.saturating_mul(2), ..Self::built_in(14, "cpu") };
     /// Being linked to every replica that a peer is linked to. A follower that is not linked
     /// to the leader needs a detour.
-    pub(crate) const REACH: Self = Self::built_in(14, "reach");
+    pub(crate) const REACH: Self = Self::built_in(15, "reach");
 
     /// Defines a duty of the replica's owner. `rank` is below 8, differs between duties, and is
     /// lower for a duty that matters more. All replicas of a group must use the same ranks.

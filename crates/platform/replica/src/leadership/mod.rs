@@ -11,7 +11,7 @@
 //! nothing.
 //!
 //! - `duty`: what a duty is, and the reports in which the replica's owner adds its own.
-//! - `health`, `cpu_steal`, `latency`: how a replica checks itself.
+//! - `health`, `cpu_steal`, `starvation`, `latency`: how a replica checks itself.
 //! - `succession`: the rule.
 //! - `election`: the timers that replace a silent leader, and how a leader falls silent.
 //! - `candidates`: the order in which followers then stand.
@@ -22,4 +22,5 @@ pub mod duty;
 pub mod election;
 pub mod health;
 pub mod latency;
+pub mod starvation;
 pub mod succession;

@@ -80,14 +80,18 @@ impl Succession {
 /// of them fails, and the outage that follows costs far more than the steal time did.
 pub fn discount_stragglers(followers: &mut [(ReplicaId, Report)], purged: Option<Position>) {
     for (_, report) in followers.iter_mut().filter(|(_, report)| report.last < purged) {
-        report.able = report.able.without(Duty::CPU);
+        report.able = report.able.without(Duty::CPU).without(Duty::RUN);
     }
 }
 
-/// A follower is better at sending only if it has shown that its link is wider than the leader's.
-pub fn discount_narrow_links(followers: &mut [(ReplicaId, Report)]) {
-    for (_, report) in followers.iter_mut().filter(|(_, report)| !report.has_wider_link) {
-        report.able = report.able.without(Duty::SEND);
+/// At some duties a follower is better only if it has shown that, as by a link that is wider than the leader's.
+pub fn discount_unless(
+    followers: &mut [(ReplicaId, Report)],
+    duty: Duty,
+    is_better: impl Fn(&Report) -> bool,
+) {
+    for (_, report) in followers.iter_mut().filter(|(_, report)| !is_better(report)) {
+        report.able = report.able.without(duty);
     }
 }
 

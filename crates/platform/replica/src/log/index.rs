@@ -139,6 +139,12 @@ impl Index {
         slots.next().map_or(0, |first| slots.next_back().unwrap_or(first).end() - first.start)
     }
 
+    pub fn batch_bytes(&self, range: Range<u64>) -> u64 {
+        let mut indexes = self.slots(range.clone()).map(|slot| slot.head.position.index);
+        let count = indexes.next().map_or(0, |it| 1 + indexes.next_back().unwrap_or(it) - it);
+        self.weight(range) - count * ENTRY_WEIGHT
+    }
+
     /// The lowest index held from which the entries below `end` weigh at most `weight`.
     pub fn reach_back(&self, end: u64, weight: u64) -> u64 {
         let (mut low, mut high) = (self.first().map_or(end, |head| head.position.index), end);

@@ -172,6 +172,10 @@ pub struct Report {
     pub store_ms: Option<u32>,
     /// It has lately sent much faster than its leader does (see `burst`).
     pub has_wider_link: bool,
+    /// See `starvation`.
+    pub lost_cpu_percent: Option<u8>,
+    /// If it has lately been behind: how much of the log is no reason to send it layers (see `laggards`).
+    pub tolerable_lag_bytes: Option<u64>,
 }
 
 impl Report {

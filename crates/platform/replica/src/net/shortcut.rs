@@ -12,6 +12,7 @@ use super::{Network, Report, transfer};
 use crate::{
     ReplicaId,
     checkpoint::Checkpoint,
+    laggards,
     node::Node,
     raft::{Raft, next_index},
     trim,
@@ -30,8 +31,9 @@ pub async fn run(node: Arc<Node>, raft: Raft, peer: ReplicaId) {
             && let this = Some((report.boot, checkpoint.header.last))
             && this != delivered
             && is_sent_the_log(&node, &raft, peer)
-            && log_to_apply(&node, &report, &checkpoint)
+            && (log_to_apply(&node, &report, &checkpoint)
                 > trim::transfer_cost(&node, &checkpoint, Some(&report))
+                || laggards::gains_by(&node, &report, report.applied + 1, &checkpoint))
         {
             let network = Network::of(&node);
             tokio::select! {

@@ -129,7 +129,7 @@ impl Group {
         Self::created(size).await.started().await
     }
 
-    /// For a test in which no lane may break: no replica will ever be sent a checkpoint.
+    /// For a test in which no lane may break: only a replica that lags for seconds is sent a checkpoint.
     pub async fn keeping_its_log(size: u8) -> Self {
         let mut group = Self::created(size).await;
         group.nodes.iter_mut().for_each(|n| n.config.tuning.checkpoint_floor_bytes = 1 << 40);

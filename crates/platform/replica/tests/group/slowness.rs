@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     failover::busy_group,
-    harness::{A_WHILE, Group, PROMISED, soon, until},
+    harness::{A_WHILE, Group, PROMISED, Writer, soon, until},
     machine::command,
 };
 
@@ -219,4 +219,47 @@ async fn a_failover_does_not_wait_for_a_follower_that_is_far_behind() {
     group.until_status(behind, "a leader", |status| status.leader.is_some()).await;
     group.kill([leader]).await;
     timeout(PROMISED, group.write(level, 2, 1..2)).await.expect("a commit in time");
+}
+
+#[tokio::test]
+async fn a_failover_does_not_wait_long_for_a_follower_that_was_too_slow_for_the_load() {
+    let mut group = Group::keeping_its_log(3).await;
+    let leader = group.leader().await;
+    let (slow, level) = ((leader + 1) % 3, (leader + 2) % 3);
+    // It would need 32 s for the commands of 8 s.
+    group.nodes[slow].apply_ms.store(80, Relaxed);
+    let propose = async |count: u32| {
+        sleep(Duration::from_millis(20) * count).await;
+        let command = large_command(count).repeat(2).into();
+        assert_eq!(group.replica(level).propose(command).await, Ok(count));
+    };
+    join_all((0..400).map(propose)).await;
+    sleep(A_WHILE * 2).await;
+    group.kill([leader]).await;
+    timeout(PROMISED, group.write(level, 2, 0..1)).await.expect("an answer in time");
+}
+
+#[tokio::test]
+async fn a_follower_that_is_behind_is_not_counted_as_spare() {
+    let group = Group::keeping_its_log(3).await;
+    let (leader, slow) = (group.leader().await, group.follower().await);
+    let (release, released) = std::sync::mpsc::channel::<()>();
+    group.until_status(leader, "a spare", |status| status.spare_replicas == 1).await;
+    let lose_it = async {
+        let writer = Writer::start(group.replica(leader).lane(), 1);
+        group.until_status(leader, "no spare", |status| status.spare_replicas == 0).await;
+        drop(release);
+        writer.finish().await;
+    };
+    let _ = tokio::join!(group.replica(slow).peek(move |_| released.recv().is_ok()), lose_it);
+    group.until_status(leader, "a spare again", |status| status.spare_replicas == 1).await;
+}
+
+#[tokio::test]
+async fn a_leader_that_loses_half_of_its_cpu_time_hands_over_within_ten_seconds() {
+    let (group, leader, writer) = busy_group(3).await;
+    group.nodes[leader].faults.starved.store(true, Relaxed);
+    let handover = group.until_status(leader, "a handover", |status| !status.leading);
+    timeout(PROMISED, handover).await.expect("a handover in time");
+    group.expect(&[writer.finish().await]).await;
 }
