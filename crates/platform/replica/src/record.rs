@@ -77,11 +77,22 @@ pub fn read_at(
     length: u64,
     salt: u64,
 ) -> io::Result<Bytes> {
+    Ok(read_whole_at(file, name, offset, length, salt)?.slice(PREFIX_BYTES..))
+}
+
+/// The same, with its length and checksum.
+pub fn read_whole_at(
+    file: &dyn File,
+    name: &str,
+    offset: u64,
+    length: u64,
+    salt: u64,
+) -> io::Result<Bytes> {
     let mut bytes = vec![0; length as usize];
     file.read_at(&mut bytes, offset).map_err(|error| unreadable(name, &error))?;
-    let bytes = Bytes::from(bytes);
     let body = self::body(&bytes, salt).ok_or_else(|| breaks_off(name, offset))?;
-    Ok(bytes.slice_ref(body))
+    bytes.truncate(PREFIX_BYTES + body.len());
+    Ok(bytes.into())
 }
 
 fn breaks_off(name: &str, offset: u64) -> io::Error {

@@ -5,8 +5,9 @@
 
 use std::{
     io,
+    ops::Range,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -17,7 +18,11 @@ use meterline_host::{Disk, File};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::{Listed, manifest::Written};
+use super::{
+    Listed,
+    manifest::Written,
+    parity::{BLOCK_BYTES, Parity, Stripe},
+};
 use crate::{error::invalid, record, threads::Helper};
 
 pub const LAYER_PREFIX: &str = "checkpoint-";
@@ -48,6 +53,9 @@ pub struct Layer {
     stage: Mutex<Stage>,
     is_damaged: AtomicBool,
     is_kept: AtomicBool,
+    parity: Mutex<Parity>,
+    /// Finding them takes a pass over the file, so that is done only once.
+    errors: OnceLock<Stripe>,
     folder: Folder,
 }
 
@@ -104,6 +112,8 @@ impl Layer {
             stage: stage.into(),
             is_damaged: false.into(),
             is_kept: false.into(),
+            parity: Mutex::default(),
+            errors: OnceLock::new(),
             folder: folder.clone(),
         })
     }
@@ -141,6 +151,7 @@ impl Layer {
         buffer.clear();
         record::put(buffer, self.salt(offset), &(), chunk);
         self.file.write_at(buffer, offset)?;
+        self.parity.lock().cover(offset, buffer);
         self.bytes.fetch_add(buffer.len() as u64, Relaxed);
         Ok(buffer.len() as u64)
     }
@@ -159,7 +170,8 @@ impl Layer {
 
     /// The chunk in the record at `offset`.
     pub fn read(&self, offset: u64, length: u64) -> io::Result<Bytes> {
-        let chunk = record::read_at(&*self.file, &self.name(), offset, length, self.salt(offset));
+        let whole =
+            record::read_whole_at(&*self.file, &self.name(), offset, length, self.salt(offset));
         let end = offset + length;
         if end == self.bytes() {
             self.file.uncache(end);
@@ -167,13 +179,44 @@ impl Layer {
             // Other threads may still be reading the chunks just before this one.
             self.file.uncache(end - UNCACHE_BYTES);
         }
-        self.note_damage(chunk)
+        let whole = self.note_damage(whole)?;
+        self.parity.lock().cover(offset, &whole);
+        Ok(whole.slice(record::PREFIX_BYTES..))
     }
 
     /// The chunk at `offset`, and the offset of the next.
     pub fn chunk_at(&self, offset: u64) -> io::Result<(Bytes, u64)> {
         let length = self.length_at(offset)?;
         Ok((self.read(offset, length)?, offset + length))
+    }
+
+    /// As [`Self::chunk_at`], after that has failed. The file stays as it is.
+    pub fn mended_chunk_at(&self, offset: u64) -> Option<(Bytes, u64)> {
+        let mut parity = self.parity.lock().of_whole(self.bytes())?;
+        let end = offset + self.parity.lock().length_at(offset)? as u64;
+        let errors = self.errors.get_or_init(|| {
+            self.salvage(0..self.bytes()).for_each(|(at, block)| parity.fold(at, &block));
+            parity
+        });
+        let skipped = offset % BLOCK_BYTES as u64;
+        let blocks = self.salvage(offset - skipped..end).flat_map(|(_, block)| block);
+        let found = Vec::from_iter(blocks.skip(skipped as usize).take((end - offset) as usize));
+        let is_sound = |it: &[u8]| {
+            record::length(it) == Some(it.len()) && record::body(it, self.salt(offset)).is_some()
+        };
+        let whole = Bytes::from(errors.mend(offset, &found, is_sound)?);
+        Some((whole.slice(record::PREFIX_BYTES..), end))
+    }
+
+    /// The blocks that begin in `range`, with zeros for those that cannot be read.
+    fn salvage(&self, range: Range<u64>) -> impl Iterator<Item = (u64, Vec<u8>)> {
+        range.step_by(BLOCK_BYTES).map(|at| {
+            let mut block = vec![0; BLOCK_BYTES.min((self.bytes() - at) as usize)];
+            if self.file.read_at(&mut block, at).is_err() {
+                block.fill(0);
+            }
+            (at, block)
+        })
     }
 
     /// Call this before a manifest that lists the layer is renamed into place.

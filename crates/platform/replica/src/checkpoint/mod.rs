@@ -10,6 +10,7 @@ mod appender;
 mod layer;
 mod manifest;
 mod on_demand;
+mod parity;
 mod receive;
 mod store;
 

@@ -14,14 +14,16 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use tokio::time::{Instant, timeout};
 
 use super::{Link, Network, Purpose, message::WireVote, within};
 use crate::{
     ReplicaId, Tuning,
     apply::Progress,
-    checkpoint::{Checkpoint, Digests, Manifest, Receiving},
+    checkpoint::{Checkpoint, Digests, Layer, Manifest, Receiving},
     error::invalid,
+    log::DiskThreads,
     node::Node,
     raft::{Ballot, Raft, Vote, next_index},
     threads::stopping,
@@ -88,9 +90,7 @@ pub async fn send(
             let id = layer.listed().id;
             let Some(mut offset) = held.get(&id).copied() else { continue };
             while offset < layer.bytes() {
-                // If the layer is damaged, the monitor has a new checkpoint made for the next attempt.
-                let layer = layer.clone();
-                let (chunk, next) = disk.reader.run(async move { layer.chunk_at(offset) }).await?;
+                let (chunk, next) = read_chunk(disk, layer, offset).await?;
                 let bytes = chunk.len();
                 writer.send(&Sent::Chunk { layer: id }, &[chunk]).await?;
                 peers.rest(peer, bytes).await;
@@ -109,6 +109,21 @@ pub async fn send(
         }
     };
     Ok(tokio::try_join!(biased; write, read)?.1)
+}
+
+/// If damage cannot be mended, the monitor has a new checkpoint made for the next attempt.
+async fn read_chunk(
+    disk: &DiskThreads,
+    layer: &Arc<Layer>,
+    offset: u64,
+) -> io::Result<(Bytes, u64)> {
+    let (read, mended) = (layer.clone(), layer.clone());
+    match disk.reader.run(async move { read.chunk_at(offset) }).await {
+        Err(error) => {
+            disk.chores.run(async move { mended.mended_chunk_at(offset).ok_or(error) }).await
+        }
+        sound => sound,
+    }
 }
 
 /// Digests are rolling, so a majority has confirmed all of ours that lead to the checkpoint. None do

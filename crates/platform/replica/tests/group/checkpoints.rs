@@ -190,9 +190,23 @@ async fn a_restarted_leader_repairs_the_checkpoint_that_its_only_peer_needs() {
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-repair-waits-for-a-majority.md"]
 async fn a_leader_with_unconfirmed_results_repairs_the_checkpoint_that_its_only_peer_needs() {
-    let (mut group, written) = with_one_far_behind(Group::serving(3).await).await;
+    harm_a_leader_with_unconfirmed_results(Group::serving(3).await, rot_layers).await;
+}
+
+#[tokio::test]
+#[ignore = "known bug: journal/bug-new-repair-waits-for-a-majority.md"]
+async fn a_leader_with_unconfirmed_results_goes_on_although_its_layers_are_wiped() {
+    let group = Group::serving(3).await;
+    group.write(1, BULKY_WRITER, 0..1).await;
+    harm_a_leader_with_unconfirmed_results(group, |group, id| {
+        layers(group, id).iter().for_each(|layer| fs::write(layer, []).unwrap());
+    })
+    .await;
+}
+
+async fn harm_a_leader_with_unconfirmed_results(group: Group, harm: fn(&Group, usize)) {
+    let (mut group, written) = with_one_far_behind(group).await;
     group.start([1, 2]).await;
     group.expect(&[(1, written)]).await;
     // Replica 2 stores one more command, and stops before it has applied it.
@@ -200,7 +214,7 @@ async fn a_leader_with_unconfirmed_results_repairs_the_checkpoint_that_its_only_
     group.write_unanswered(1, 1, written..written + 1).await;
     group.nodes[2].faults.toggle_network();
     group.kill([2]).await;
-    rot_layers(&group, 1);
+    harm(&group, 1);
     group.start([0]).await;
     let answer = timeout(PROMISED, group.replica(1).propose(command(2, 0))).await;
     assert_eq!(answer, Ok(Ok(0)));
