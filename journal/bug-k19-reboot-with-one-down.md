@@ -1,7 +1,7 @@
 # With one of three replicas down, a crash of a second machine stops the hub until the first is back
 
 State: open
-Symptom: With one of three replicas down, a crash or a power cut of a second machine stops the hub until the first is back or is declared lost. A group of five rides this out.
+Symptom: With one of three replicas down, a crash or a power cut of a second machine stops the hub until the first is back or is declared lost. A group of five rides this out, but after a power cut on all, four wait for the fifth.
 Found by: a search of the project's own records
 Cost: a replica that is stopped while its group has none to spare resumes only with the peers that were up then. If one of those fails meanwhile, it waits at the barrier, where it used to go on with a peer that had returned.
 
@@ -14,6 +14,14 @@ In the second, a named peer's former machine returned, had missed the renewal, a
 
 Only a group of three leaves the record, since the model of five was too large to finish. Leaving the record at every stop was rejected, since each ordinary restart would then depend on one particular peer. A peer counts as down after 2 s, so that stopping a whole group leaves none.
 
-**Why a crash stays.** It leaves no record, unless each commit also waits for a sync of `/var/tmp`. A snapshot of the running machine would then hold a valid record, which a renewal at the next start comes too late to spoil. One restored machine could lose receipts, where today it loses none.
+**Why a crash stays.** We tried, in the model, to keep that record durable while a peer is down. It fails in five steps (`RecordWhileRunning`), and the reason covers any record. Say C is down, and A and B go on:
+
+1. A is cut off, and B crashes and reboots.
+2. A is cut off, and a snapshot of B's machine is taken. C returns, B and C give receipts, C dies, and B is restored.
+
+A and B then hold the same bytes in both histories, and the second has only one lost disk, which A2 allows. To serve in the first is to lose receipts in the second.
+The only way out is to forbid the second: B could promise not to work with C until A has released it. But then a sound majority stops whenever a cut moves from C to A, or A dies before C is back. That trades one stop for a likelier one.
+
+Four of five are alike. A receipt may rest on the missing replica and two others, and A2 allows those two to have been restored. `member declare-lost` is the operator's word that they were not.
 
 **The tests.** `with_one_of_three_down_a_second_is_rebooted_in_order_without_waiting_for_it` and `a_snapshot_of_a_machine_that_was_shut_down_resumes_with_neither_peer` pass. `with_one_of_three_down_a_second_is_rebooted_without_waiting_for_it` shows the crash.

@@ -29,6 +29,8 @@ enum Bug {
     RenewalAnywhere,
     /// Its copy on the disk is honoured by a named peer's later processes too.
     RenewalAtAnyBoot,
+    /// A replica keeps that copy while it runs, so that it can resume after a crash too.
+    RecordWhileRunning,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -76,6 +78,10 @@ enum Action {
     Reboot(usize, u8),
     /// The same, but its machine stays on.
     Restart(usize, u8),
+    /// A snapshot is taken while it runs with only these peers.
+    SnapshotRunning(usize, u8),
+    /// It then commits with the other peers. It erases its record first, but not the snapshot's.
+    GoOnWithOthers,
     RestoreSnapshot,
     /// It gives up its record, or loses it with the power.
     BeginIncarnation(usize),
@@ -162,6 +168,14 @@ impl Fencing {
         state.delayed.take_if(|(_, to, _)| *to == id);
     }
 
+    fn go_on_with_others(&self, state: &mut State) -> Option<()> {
+        let (id, record) = state.snapshot?;
+        let replica = &mut state.replicas[id];
+        let is_same_run = replica.phase == Phase::Open && replica.memory.own == record.own;
+        replica.newest = u64::MAX;
+        (is_same_run && self.bug == Some(Bug::RecordWhileRunning)).then_some(())
+    }
+
     fn begin_incarnation(&self, state: &mut State, id: usize) -> Option<()> {
         state.moves_left = state.moves_left.checked_sub(1)?;
         state.replicas[id].memory = Incarnations::new((self.moves - state.moves_left).into());
@@ -224,7 +238,7 @@ impl Model for Fencing {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        actions.extend([Action::DeliverCopy, Action::RestoreSnapshot]);
+        actions.extend([Action::DeliverCopy, Action::GoOnWithOthers, Action::RestoreSnapshot]);
         for (id, replica) in state.replicas.iter().enumerate() {
             // The replicas start out alike, so the n-th move need only consider the first n.
             if id <= usize::from(self.moves - state.moves_left) {
@@ -245,6 +259,10 @@ impl Model for Fencing {
                         .filter(is_bare)
                         .flat_map(|up| [Action::Reboot(id, up), Action::Restart(id, up)]),
                 );
+                if self.bug == Some(Bug::RecordWhileRunning) {
+                    let bare = (0..1 << self.size).filter(is_bare);
+                    actions.extend(bare.map(|up| Action::SnapshotRunning(id, up)));
+                }
             }
             let may_introduce =
                 replica.phase != Phase::Resuming || replica.memory.renewal.is_some();
@@ -285,6 +303,11 @@ impl Model for Fencing {
                 self.start_from_snapshot(&mut state)?;
             }
             Action::Restart(id, up) => self.stop(&mut state, id, up),
+            Action::SnapshotRunning(id, up) => {
+                self.stop(&mut state, id, up);
+                state.replicas[id] = before.replicas[id].clone();
+            }
+            Action::GoOnWithOthers => self.go_on_with_others(&mut state)?,
             Action::RestoreSnapshot => {
                 state.replicas[before.snapshot?.0].has_moved = true;
                 self.start_from_snapshot(&mut state)?;
@@ -363,6 +386,7 @@ fn the_checker_finds_that_each_part_of_the_fence_is_needed() {
         (Bug::PeersAreNotChecked, FIVE),
         (Bug::RenewalAnywhere, THREE_REBOOTED),
         (Bug::RenewalAtAnyBoot, THREE_REBOOTED),
+        (Bug::RecordWhileRunning, Fencing { moves: 0, kills: false, ..THREE_REBOOTED }),
     ];
     for (bug, scope) in cases {
         let found = counterexample(Fencing { bug: Some(bug), ..scope });
