@@ -75,7 +75,6 @@ async fn a_backlog_that_narrow_links_can_carry_in_five_seconds_is_answered_withi
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-handover-between-equal-links.md"]
 async fn a_backlog_does_not_move_the_lead_to_a_follower_whose_link_is_as_narrow() {
     let group = Group::keeping_its_log(3).await;
     let leader = group.leader().await;
