@@ -18,6 +18,7 @@ A hub stopped once it read a root that it lacked, but served until then, for up 
 **What is left, and why.** A snapshot from within the open epoch equals, in everything that the hub, the ledger and the validators hold, a power cut at that moment. Only the holders of later receipts know better, and they may be away.
 To close that, either each receipt must wait for a validator, which ends the promise that receipts need none, or every power cut must wait for an operator.
 The ledger passes over silent hubs, since a dead hub would otherwise keep its payers from their exit. A hub that waits at its restart barrier names an old block, and is as good as silent.
+Until somebody has objected, a restored group also overwrites any newer disk that is put back beside it.
 
 The harm is bounded by what is receipted between the restore and the first such connection, and by each provider's cap.
 

@@ -23,6 +23,9 @@ pub struct Adoption {
     pub corroboration: Corroboration,
     /// An operator has waived the corroboration.
     pub is_declared_current: bool,
+    /// See `contradiction`.
+    pub was_contradicted: bool,
+    pub keeps_apart: bool,
     /// See `moves`.
     pub has_moved: bool,
     pub is_move_recorded: bool,
@@ -40,7 +43,7 @@ impl Adoption {
     /// Whose word the group needs, if its peers' answers cannot let it go on.
     pub fn awaited(&self) -> Option<Awaited> {
         let is_founding = self.looks_newly_founded && !self.is_founding_denied;
-        self.lacks_majority.then_some(if is_founding {
+        (self.lacks_majority || self.keeps_apart).then_some(if is_founding {
             Awaited::Founding
         } else {
             Awaited::Operator

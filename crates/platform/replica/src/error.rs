@@ -26,6 +26,11 @@ pub enum Error {
          and version; when started again it will set its state aside and fetch theirs"
     )]
     Diverged(u64),
+    #[error(
+        "this replica's state was found to be old, and most of its peers now have other disks: start \
+         it again, and it will set its state aside and fetch theirs"
+    )]
+    Outdated,
     #[error("a sound checkpoint cannot be restored ({0}): run the version that wrote it")]
     Incompatible(String),
     #[error(

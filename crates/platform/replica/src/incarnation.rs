@@ -91,7 +91,7 @@ impl Incarnations {
             .filter(|it| is_named && it.replaces == Some(replaces))
     }
 
-    fn of(&self, peer: ReplicaId) -> Option<Incarnation> {
+    pub fn of(&self, peer: ReplicaId) -> Option<Incarnation> {
         self.peers[usize::from(peer.slot())]
     }
 

@@ -31,6 +31,7 @@ mod barrier;
 mod checkpoint;
 mod config;
 mod confirm;
+mod contradiction;
 mod corroboration;
 mod error;
 mod format;

@@ -27,7 +27,9 @@ use crate::{
     audit,
     barrier::{DiskState, RestartBarrier},
     checkpoint::{Checkpoints, Folder},
-    confirm, corroboration,
+    confirm,
+    contradiction::{self, CONTRADICTED},
+    corroboration,
     error::Alarm,
     format,
     lanes::{
@@ -133,6 +135,8 @@ impl Node {
             lost_data: self.barrier.lock().lost_data(),
             is_on_new_machine: adoption.is_needed() && !is_voter,
             has_unrecorded_move: adoption.has_unrecorded_move(),
+            was_contradicted: adoption.was_contradicted,
+            keeps_apart: adoption.keeps_apart,
             corroboration,
             leading: self.log.leader() == Some(self.config.id),
             stranded: self.is_stranded.load(Ordering::Relaxed),
@@ -187,6 +191,10 @@ impl Node {
     pub fn reaches(&self, peer: ReplicaId) -> bool {
         let freshness = self.peers.timeouts().freshness();
         self.probed.lock().get(&peer).is_some_and(|at| at.elapsed() < freshness)
+    }
+
+    pub fn is_corroborated(&self) -> bool {
+        self.status.borrow().is_corroborated
     }
 
     pub fn silence(&self) -> Duration {
@@ -339,7 +347,9 @@ async fn assemble<M: Machine>(
     let recalled = recall(&host, &watermark).await;
     let (recovered, machine) = recover_into(machine, &host, &config, &disk, recalled).await?;
     parts.adoption.lock().is_known_to_machine = is_known(&watermark, &recovered);
-    parts.adoption.lock().has_moved = host.disk.list()?.iter().any(|name| name == moves::MOVED);
+    let names = host.disk.list()?;
+    parts.adoption.lock().has_moved = names.iter().any(|name| name == moves::MOVED);
+    parts.adoption.lock().was_contradicted = names.iter().any(|name| name == CONTRADICTED);
     // Opening the log adds a file, and a start that fails here may be repeated for days.
     let listener = host.net.listen(&config.listen, &key).await;
     let listener = listener.map_err(|error| Error::Listen(error.to_string()))?;
@@ -488,6 +498,9 @@ fn start_tasks<O: Send + 'static>(
     tasks.spawn(burst::run(node.clone()));
     tasks.spawn(quarantine::run(node.clone()));
     tasks.spawn(moves::run(node.clone()));
+    if !node.config.is_alone() {
+        tasks.spawn(contradiction::run(node.clone()));
+    }
     let scrub = scrub::run(
         node.host.disk.clone(),
         node.config.clone(),

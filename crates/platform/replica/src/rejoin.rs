@@ -12,6 +12,7 @@ use crate::{
     Error, ReplicaId,
     apply::Applier,
     barrier::{DiskState, Floor, RestartBarrier, Round, Step},
+    contradiction,
     incarnation::Fence,
     log::generation,
     membership::discovery::{self, Survey},
@@ -231,8 +232,12 @@ async fn find_floor(node: &Node) -> io::Result<Floor> {
         let round = Round::of_surveys(&node.config, &own, &answers);
         let step = node.barrier.lock().polled(&round);
         let step = if fence_predecessors(node, &round) { step } else { Step::Wait };
+        let has_a_way = matches!(step, Step::Found(_) | Step::AskLeader(_));
+        let keeps_apart = contradiction::keeps_apart(node, &round);
+        let step = if keeps_apart && has_a_way { Step::Wait } else { step };
         {
             let mut adoption = node.adoption.lock();
+            adoption.keeps_apart = keeps_apart && (has_a_way || adoption.keeps_apart);
             adoption.lacks_majority = step == Step::MajorityLost;
             adoption.looks_newly_founded = round.looks_newly_founded();
         }
@@ -269,10 +274,17 @@ fn is_loss_possible(node: &Node, round: &Round) -> bool {
 }
 
 fn complain(node: &Node) {
-    let awaited = node.adoption.lock().awaited();
+    let adoption = *node.adoption.lock();
+    let awaited = adoption.awaited();
     let barrier = node.barrier.lock();
     let missing: Vec<_> = barrier.waiting_for().iter().map(|id| id.0).collect();
-    if awaited == Some(Awaited::Founding) {
+    if adoption.keeps_apart {
+        tracing::error!(
+            "a peer's state was found to be old, and this disk may be newer, so this replica does \
+             not join it. Put the other replicas' newest disks back too. `member adopt` joins it \
+             all the same, and may overwrite this disk"
+        );
+    } else if awaited == Some(Awaited::Founding) {
         tracing::warn!(
             "these folders were founded on another machine, and may have run before. A new hub \
              waits to hear from the ledger, and a new ledger from each hub of its genesis that \

@@ -19,7 +19,7 @@ use super::{
     leader::{self, Proposal},
 };
 use crate::{
-    Config, Corroboration, ReplicaId,
+    Config, ReplicaId,
     barrier::Round,
     net::{Call, Link, Purpose, Reply, Report, message::Hello},
     node::Node,
@@ -91,7 +91,7 @@ impl Listing {
             let Endpoint { address, key } = node.members.endpoint(id)?;
             let state = match reports.iter().find(|(other, _)| *other == id) {
                 None => State::Unreachable,
-                Some((_, report)) if report.serving => State::Serving,
+                Some((_, report)) if report.serving && !report.was_contradicted => State::Serving,
                 Some((_, report)) if report.is_voter => State::NotServing,
                 Some(_) => State::AtBarrier,
             };
@@ -219,8 +219,7 @@ fn adopt(node: &Node, start: Option<u64>) -> Result<(), Refusal> {
             "an operator says that this disk is the last that this replica wrote"
         );
         node.adoption.lock().is_adopted = true;
-    } else if report.serving
-        && report.corroboration != Corroboration::Given
+    } else if (report.keeps_apart || report.serving && !node.is_corroborated())
         && start != Some(node.boot)
     {
         // It has another number, so that an adoption which is repeated or late does not waive this.

@@ -146,6 +146,9 @@ pub struct Report {
     pub lost_data: bool,
     /// It is behind its barrier, with a disk for which neither its machine nor an `adoption` vouches.
     pub is_on_new_machine: bool,
+    /// See `contradiction`.
+    pub was_contradicted: bool,
+    pub keeps_apart: bool,
     /// See `moves`.
     pub has_unrecorded_move: bool,
     /// See `corroboration`.

@@ -1,0 +1,91 @@
+"""A group that was restored by mistake, beside a replica that kept running or a disk that is put back."""
+
+import shutil
+import signal
+
+import pytest
+
+from disks import records_of
+from fleet import PORTS, until, within
+from test_corroboration import LEDGER, serves
+from test_replaced_disks import HUB, awaits_operator, data
+from test_restored_machines import lose_memory, snapshot
+
+LEDGERS = [f"ledger-{index}" for index in range(3)]
+
+
+def launch_three_ledgers(fleet):
+    write_file = fleet.write_file
+
+    def write_three_ledgers():
+        fleet.ledger += [fleet.site(*PORTS["ledger"]) for _ in range(3 - len(fleet.ledger))]
+        write_file()
+
+    fleet.write_file = write_three_ledgers
+    fleet.launch()
+
+
+def transfer(fleet):
+    fleet.do(f"transfer 90000 --to {fleet.keys['payee']} --key other.key")
+    fleet.reach(fleet.height() + 3)
+
+
+def keep_machine(fleet, node):
+    """Returns a function that puts the stopped node's machine back as it is now."""
+    lasting = {it: it.read_bytes() for it in records_of(data(fleet, node), "/var/tmp")}
+    copy = shutil.copytree(data(fleet, node), fleet.folder / f"{node}-kept")
+
+    def put_back():
+        fleet.kill(node)
+        shutil.rmtree(data(fleet, node))
+        copy.rename(data(fleet, node))
+        lose_memory(fleet, [node])
+        for record, content in lasting.items():
+            record.write_bytes(content)
+
+    return put_back
+
+
+@pytest.mark.parametrize("returned", [3, 2])
+def test_the_newest_disks_of_a_restored_ledger_can_be_put_back_one_at_a_time(fleet, returned):
+    launch_three_ledgers(fleet)
+    restore = snapshot(fleet, LEDGERS)
+    transfer(fleet)
+    fleet.kill(*LEDGERS)
+    newest = [keep_machine(fleet, node) for node in LEDGERS]
+    restore()
+    for _ in range(3):  # Each election makes the old log seem later.
+        fleet.kill(*LEDGERS)
+        fleet.start(*LEDGERS)
+        until("the hub's objection", lambda: awaits_operator(fleet, LEDGERS))
+    for node, put_back in zip(LEDGERS[:returned], newest, strict=False):
+        put_back()
+        fleet.start(node)
+        until("its decision", lambda node=node: awaits_operator(fleet, [node]) or fleet.is_ready(node))
+    if returned == 2:
+        assert within(30, lambda: fleet.processes[LEDGERS[2]].poll() is not None)
+        fleet.start(LEDGERS[2])
+    assert within(60, lambda: all(map(fleet.is_ready, LEDGERS)))
+    assert fleet.balance("payee") == 90000
+
+
+@pytest.mark.parametrize("is_restored", [True, False])
+def test_a_replica_that_kept_running_serves_only_if_its_rebooted_peers_were_not_restored(fleet, is_restored):
+    fleet.launch(replicas=3)
+    until("the hub", lambda: all(map(fleet.is_ready, HUB)))
+    *peers, paused = HUB
+    fleet.kill(paused, how=signal.SIGSTOP)
+    restore = snapshot(fleet, peers)
+    fleet.accept(90)
+    fleet.claim()
+    fleet.kill(*LEDGER, *peers)
+    restore() if is_restored else lose_memory(fleet, peers)
+    fleet.kill(paused, how=signal.SIGCONT)
+    until("its loneliness", lambda: "has no leader" in fleet.look(paused, "/readyz")[1])
+    logged = len(fleet.log(paused))
+    fleet.start(*peers)
+    if is_restored:
+        until("the validators' objection", lambda: awaits_operator(fleet, peers))
+        assert not within(2, lambda: "phase=Serving" in fleet.log(paused)[logged:])
+    else:
+        assert within(30, lambda: all(map(fleet.is_ready, HUB)))
