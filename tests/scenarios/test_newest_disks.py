@@ -89,3 +89,28 @@ def test_a_replica_that_kept_running_serves_only_if_its_rebooted_peers_were_not_
         assert not within(2, lambda: "phase=Serving" in fleet.log(paused)[logged:])
     else:
         assert within(30, lambda: all(map(fleet.is_ready, HUB)))
+
+
+def test_the_validators_of_a_frozen_hub_hold_back_a_restored_ledger(fleet):
+    fleet.launch()
+    fleet.freeze()
+    restore = snapshot(fleet, LEDGER)
+    transfer(fleet)
+    restore()
+    fleet.start(*LEDGER)
+    assert not serves(fleet, LEDGER)
+
+
+def test_a_ledger_of_yesterday_is_not_taken_for_unfounded_after_power_cuts(fleet):
+    launch_three_ledgers(fleet)
+    until("the ledger", lambda: all(map(fleet.is_ready, LEDGERS)))
+    fleet.kill(*fleet.processes)
+    for node in LEDGERS:
+        (date,) = data(fleet, node).glob("founded-*")
+        date.rename(date.with_name("founded-0"))
+    for _ in range(10):
+        lose_memory(fleet, LEDGERS)
+        fleet.start(*LEDGERS)
+        assert within(60, lambda: all(map(fleet.is_ready, LEDGERS)))
+        fleet.kill(*LEDGERS)
+    assert not any("over a day old" in fleet.log(node) for node in LEDGERS)

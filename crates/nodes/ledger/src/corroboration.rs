@@ -18,6 +18,7 @@ use crate::machine::{Mock, View};
 
 /// A hub that is silent for this long is passed over, or a dead one would keep its payers from their exit.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
+const READ_AGAIN_AFTER: Duration = Duration::from_millis(100);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 /// All hubs read the same blocks, so a few are enough.
 const MOST_HUBS: usize = 16;
@@ -59,9 +60,9 @@ async fn compare(host: &Host, replica: &Replica<Mock>, view: &View, is_too_old: 
     let (by_a_hub, by_a_quorum) =
         tokio::join!(biased; newest_read(host, view), read_by_a_quorum(host, view));
     let said = by_a_hub.max(by_a_quorum.unwrap_or_default());
-    // A peer may have been corroborated first, and have made blocks since.
-    while said > view.height() && replica.read(|_| ()).await.is_err() {
-        sleep(ANSWER_TIMEOUT).await;
+    // The view shows only what is confirmed, and a peer may have made blocks since this start.
+    while replica.read(|_| ()).await.is_err() {
+        sleep(READ_AGAIN_AFTER).await;
     }
     let ours = view.height();
     loop {
@@ -98,7 +99,7 @@ async fn do_validators_end_at(host: &Host, view: &View, ours: Height) -> bool {
 
 /// The newest block that a quorum of any hub's validators has read.
 async fn read_by_a_quorum(host: &Host, view: &View) -> Option<Height> {
-    let (ledger, hubs) = live_hubs(view);
+    let (ledger, hubs) = hubs_to_ask(view);
     let asked = Vec::from_iter(hubs.iter().map(|hub| read_by_validators(host, ledger, hub)));
     let sets = join_all(asked).await;
     let of_each = hubs.iter().zip(sets).filter_map(|(hub, mut read)| {
@@ -125,18 +126,20 @@ async fn read_by(host: &Host, validator: &ValidatorInfo, request: &Request) -> O
     }
 }
 
-fn live_hubs(view: &View) -> (LedgerId, Vec<HubInfo>) {
+/// Those that are not frozen come first.
+fn hubs_to_ask(view: &View) -> (LedgerId, Vec<HubInfo>) {
     view.chain().read(|chain| {
         let hubs = (0..=u16::MAX).map_while(|id| chain.book().hub(HubId(id)));
-        let live = hubs.filter(|hub| hub.frozen.is_none()).take(MOST_HUBS);
-        (chain.book().ledger(), Vec::from_iter(live))
+        let (live, frozen): (Vec<_>, Vec<_>) = hubs.partition(|hub| hub.frozen.is_none());
+        (chain.book().ledger(), live.into_iter().chain(frozen).take(MOST_HUBS).collect())
     })
 }
 
 /// The newest block that any hub says it has read.
 async fn newest_read(host: &Host, view: &View) -> Height {
-    let (ledger, hubs) = live_hubs(view);
-    let asked = hubs.into_iter().flat_map(|hub| {
+    let (ledger, hubs) = hubs_to_ask(view);
+    // A hub may have been frozen because its key was stolen, so then only its validators count.
+    let asked = hubs.into_iter().filter(|hub| hub.frozen.is_none()).flat_map(|hub| {
         let (net, system, places) = (host.net.clone(), host.system.clone(), 0..hub.addresses.len());
         let route = Route::new(net, system, ledger, hub.id, hub.key, hub.addresses);
         places.map(move |place| (route.clone(), place))
