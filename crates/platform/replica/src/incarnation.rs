@@ -66,9 +66,9 @@ impl Incarnations {
         let peers = up.iter().fold(0, |bits, (id, _)| bits | 1 << id.slot());
         let renewal = *self.renewal.insert(Renewal { replaces: self.own, peers, boots: None });
         // Any other may be replaced, and a snapshot would then vouch for its former machine.
-        (0..SLOTS).filter(|slot| peers & 1 << slot == 0).for_each(|slot| self.peers[slot] = None);
+        let known = std::array::from_fn(|slot| self.peers[slot].filter(|_| peers & 1 << slot != 0));
         let boots = Some(std::array::from_fn(|at| up[at % up.len()].1.boot));
-        Self { renewal: Some(Renewal { boots, ..renewal }), ..*self }
+        Self { renewal: Some(Renewal { boots, ..renewal }), peers: known, ..*self }
     }
 
     /// The record as a new start takes it over. Each start has another `fresh` number.

@@ -335,6 +335,12 @@ async fn with_one_of_three_down_a_second_is_rebooted_without_waiting_for_it() {
 
 /// Replica 2 has been down for a while, and replica 1 has been shut down in order.
 async fn with_one_down_and_one_shut_down() -> Group {
+    let group = with_one_down_and_one_stopped().await;
+    group.lose_memory(1);
+    group
+}
+
+async fn with_one_down_and_one_stopped() -> Group {
     let mut group = Group::keeping_its_log(3).await;
     group.write(0, 1, 0..5).await;
     group.kill([2]).await;
@@ -342,7 +348,6 @@ async fn with_one_down_and_one_shut_down() -> Group {
     group.write(1, 1, 5..6).await;
     group.replica(1).stop().await;
     group.kill([1]).await;
-    group.lose_memory(1);
     group
 }
 
@@ -368,4 +373,23 @@ async fn a_snapshot_of_a_machine_that_was_shut_down_resumes_with_neither_peer() 
         group.start([1, peer]).await;
         crate::membership::assert_unanswered(&group, peer).await;
     }
+}
+
+#[tokio::test]
+async fn a_replica_that_was_restarted_in_order_still_vouches_for_a_peer_that_had_crashed() {
+    let mut group = with_one_down_and_one_stopped().await;
+    group.start([1]).await;
+    group.write(0, 1, 6..7).await;
+    group.kill([0]).await;
+    group.start([2]).await;
+    group.write(1, 1, 7..8).await;
+}
+
+#[tokio::test]
+#[ignore = "known bug: journal/bug-new-stopped-replica-needs-its-last-peer.md"]
+async fn a_replica_that_was_stopped_while_one_was_down_goes_on_with_that_one() {
+    let mut group = with_one_down_and_one_stopped().await;
+    group.kill([0]).await;
+    group.start([1, 2]).await;
+    tokio::time::timeout(crate::harness::PROMISED, group.write(1, 1, 6..7)).await.unwrap();
 }
