@@ -46,6 +46,14 @@ def keep_machine(fleet, node):
     return put_back
 
 
+def has_exited(fleet, node):
+    return fleet.processes[node].poll() is not None
+
+
+def has_decided(fleet, node):
+    return awaits_operator(fleet, [node]) or fleet.is_ready(node) or has_exited(fleet, LEDGERS[2])
+
+
 @pytest.mark.parametrize("returned", [3, 2])
 def test_the_newest_disks_of_a_restored_ledger_can_be_put_back_one_at_a_time(fleet, returned):
     launch_three_ledgers(fleet)
@@ -61,9 +69,9 @@ def test_the_newest_disks_of_a_restored_ledger_can_be_put_back_one_at_a_time(fle
     for node, put_back in zip(LEDGERS[:returned], newest, strict=False):
         put_back()
         fleet.start(node)
-        until("its decision", lambda node=node: awaits_operator(fleet, [node]) or fleet.is_ready(node))
+        until("its decision", lambda node=node: has_decided(fleet, node))
     if returned == 2:
-        assert within(30, lambda: fleet.processes[LEDGERS[2]].poll() is not None)
+        assert within(30, lambda: has_exited(fleet, LEDGERS[2]))
         fleet.start(LEDGERS[2])
     assert within(60, lambda: all(map(fleet.is_ready, LEDGERS)))
     assert fleet.balance("payee") == 90000
