@@ -259,6 +259,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A backup from before its store became a member was counted twice, so later lost answers got no credit](bug-new-former-holders-backup-counted-twice.md) | A backup of the named store cannot join that store's count. |
 | [A relay with little room in its queue carried only that much in each round trip](bug-new-frame-cut-to-fit.md) | A link's queue at a relay can exceed its limit by one frame of 512 vouchers. |
 | [While no validator answered, the watcher began to present 22 s after a freeze](bug-new-freeze-unseen-while-fetching-proofs.md) | While it fetches proofs ahead of a freeze, the watcher looks the hub up each second. |
+| [A restored ledger asks nobody once all its hubs are frozen](bug-new-frozen-hubs-validators-are-not-asked.md) | after a reboot the ledger also waits up to 1.5 s for a frozen hub's validators, and a lying quorum of those can hold it back. |
 | [Behind a middleware, a payer was told `meterline_frozen` of a voucher that was charged](bug-new-frozen-said-of-a-charged-voucher.md) | The x402 binding has one more error code, `meterline_inconclusive`. |
 | [If somebody else froze a hub and none of its validators answered for the whole window, a provider lost the receipts that were in no root](bug-new-frozen-without-validators.md) | The ledger has two more actions and two more tables. A reserved pair's proof becomes public, and its payer's refund needs a validator and one more fee. |
 | [A voucher that a full hub refused was accepted after its limit was raised](bug-new-full-hubs-refusal-is-accepted-later.md) | a new format of the folder and of the protocol between replicas, so a group restarts whole for this upgrade. A gateway takes one more round trip to refuse a payment at a full hub. |
@@ -269,6 +270,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After an agent's restart, a dear call that began beside a cheap one guessed, and then paid for no answer](bug-new-guess-behind-a-cheap-call.md) | One inquiry for each dear call that begins before the wallet has learned its total at that provider. |
 | [Some bills rested on a guess](bug-new-guessed-bills.md) | A stream with no running counts that fails, or whose gateway ends, earns less: only a token for each word or event. A decimal cost that has two readings needs `cost_unit`. |
 | [If a count that began after a hub was retired moved to another store, a lost answer at that hub got no credit](bug-new-handover-at-a-retired-hub.md) | None is known. |
+| [When all links are narrow, the lead can still move during a backlog, and vouchers then wait over 10 s](bug-new-handover-between-equal-links.md) | a link that narrows further while commands are already late is left somewhat later. |
 | [Five wrong answers followed a handover of the count to another store](bug-new-handover-of-the-count.md) | A member sends its whole tally again after each break in its connection to the holder. A member that was started from a store's backup is refused while that store holds the count. |
 | [Python paid, and then raised on a header that was not ASCII](bug-new-header-beyond-ascii-loses-a-paid-answer.md) | None. |
 | [A payment behind a lost voucher had no answer for 22 s while the payer's other calls filled the gap](bug-new-held-behind-a-gap.md) | A voucher that is still early 8 s after it was submitted is refused, uncharged, and must be signed again. After a long outage it therefore hardly waits for its predecessors. |
@@ -387,12 +389,15 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Credit that 0.2.0 had saved in PostgreSQL was never refunded as idle](bug-new-old-credit-is-never-idle.md) | An instance with a refund key reads the signers with undated credit once. |
 | [A group whose disks are mostly old copies serves from them on other machines](bug-new-old-disks-on-other-machines.md) | A group needs `member adopt` when half or more of it moves at once, and after a power cut if its machines keep no `/var/tmp`. A ledger that was founded on another machine waits for a hub. Each replica syncs 40 bytes a second there, off the vouchers' way. |
 | [A group served from old disks, although its machines had just proved them old](bug-new-old-disks-on-their-own-machines.md) | Each replica has one more thread, and writes a few bytes to `/var/tmp` each second, so its service may not have a private one. A group with a majority of old disks now waits for an operator, even if the rest could have repaired it. |
+| [A restored group overwrites its newest disks when they are put back](bug-new-old-group-overwrites-its-newest-disks.md) | a replica that starts beside a contradicted peer waits until that peer serves or gives up. If an objection was false, a minority that heard it may be rebuilt needlessly. |
+| [After a power cut, a ledger that is over a day old can take itself for unfounded](bug-new-old-ledger-seems-unfounded.md) | one confirmed read after a reboot. |
 | [A replica exited if a log file that it no longer needed had been removed](bug-new-old-log-file-removed.md) | None. |
 | [The requests of a move by 0.2.0 passed for withdrawals](bug-new-old-moves-pass-for-withdrawals.md) | A move makes two more lookups. |
 | [After `forget-store`, a member's older backup cost a later lost answer its credit](bug-new-older-backup-in-a-new-count.md) | None. |
 | [At the proxy, a stream waited a minute for another key's budget](bug-new-one-keys-budget-stalls-another.md) | Streams that wait for the same key's budget start in any order. |
 | [One replica with another genesis or hub number made up to half of all calls fail](bug-new-one-misconfigured-replica.md) | A client with a wrong network file hears so only after most replicas have said it. If most are down, it waits out its patience first. |
 | [`OPTIONS` got a priced answer through a free wildcard](bug-new-options-takes-a-free-wildcard.md) | On a path that a route prices, other methods get 404 unless a route names them or that exact path. |
+| [After an orderly restart, a sound majority waits for a dead peer](bug-new-orderly-stop-forgets-a-peer.md) | None. |
 | [An outage of the database made a prepaid stream's credit unrefundable](bug-new-outage-pledges-a-stream.md) | A stream now waits out an outage of any length, unless its reader leaves. |
 | [An outdated record let backups serve on their own machines](bug-new-outdated-watermark-vouches.md) | a start with an empty or unusable `/var/tmp` syncs its folder once more |
 | [Overlapping withdrawals from a converted account each reported only their sum](bug-new-overlapping-withdrawals-report-their-sum.md) | A withdrawal reads its account twice more. |
@@ -514,6 +519,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A paid tool that sent no progress could not be cancelled](bug-new-silent-tool-cannot-be-cancelled.md) | A stop within 5 s of a tool's start or last message is charged even if that tool hangs, as in 0.2.0. A tool that is silent for 30 s and ignores its stop can have its effect for a tenth of its price in pledges. |
 | [On a slow machine, the simulation took sound seeds for endless loops](bug-new-simulation-timed-in-real-time.md) | None. |
 | [A site could steer a wallet to any account of its key](bug-new-site-steers-a-wallet.md) | A wallet whose key does not own its account follows a move only if it is given the owner's public key. A refusal of a moved account is up to 1 KB longer. |
+| [A follower that runs falls so far behind that the leader's death stops the hub](bug-new-slow-follower-falls-behind.md) | while a follower is too slow, its leader writes a checkpoint every few seconds, which about doubles what it writes at worst. |
 | [A slow disk at the holder of a count made its members refuse payments as over the cap](bug-new-slow-holder.md) | A member notices a holder that has stalled after 20 s, and not 3. A payment beyond its allowance waits that long. |
 | [Providers stayed with one slow relay and shed vouchers, while every replica had room](bug-new-slow-relay-is-never-left.md) | A slow relay's busy providers connect straight to the replicas, for 20 to 40 s at a time. In an overload of the whole hub, they make a few handshakes there and stay where they are. |
 | [While each sync at a gateway took over a second, its answers could take longer than 10 s](bug-new-slow-syncs-at-a-gateway.md) | Ten more descriptors, two more threads, and up to eight more once a sync has been slow |
@@ -523,6 +529,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A replica of the ledger that was behind rejected a sound transaction](bug-new-stale-rejection-by-a-follower.md) | A transaction that cannot pay its fee, or that expires too far ahead, is rejected one round trip to the leader later, and its connection waits meanwhile. |
 | [A payer that stalled its upload got the work and its money back](bug-new-stalled-upload-is-free.md) | An honest payer is charged if it is still uploading after `upstream_timeout_s`, or is a second behind 16 KiB/s when the API fails. |
 | [A watcher or a gateway that was started while the ledger was away for over 30 s exited, and did not wait for it](bug-new-start-without-the-ledger.md) | With a wrong address for the ledger they warn for ever, and do not exit. |
+| [A leader that is short of CPU keeps the lead](bug-new-starved-leader-keeps-the-lead.md) | two small reads of `/proc` each second. If the shortage follows the lead, each replica has one needless turn in ten minutes. |
 | [A payer that read steadily at 3 or 8 MiB/s paid for an answer that the API broke off](bug-new-steady-reader-blamed.md) | The kernel holds less for each slow reader, so the server wakes more often for it. Not measured. |
 | [A gateway that was stopped charged a stream that had released nothing](bug-new-stop-charges-a-silent-stream.md) | None. |
 | [A stop dropped a running call whose connection was lost](bug-new-stop-drops-a-running-call.md) | None. |
@@ -536,6 +543,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A stream that another gateway had closed was charged, and had no bill](bug-new-stream-without-a-bill.md) | None. |
 | [One stuck transfer held up all refunds](bug-new-stuck-transfer-holds-up-refunds.md) | None. |
 | [Past the retry horizon, a wallet told its owner `refused` of a voucher that was charged](bug-new-superseded-is-told-refused.md) | A settlement's `extra` has one more field, `inconclusive`, which older clients ignore. |
+| [A replica that kept running serves a group which its peers know to be old](bug-new-survivor-serves-a-restored-group.md) | when two of three machines restart together, the third also waits until one of those has heard from outside. |
 | [After another store had held the count, a payment whose answer was lost was decided wrongly](bug-new-swapped-roles-cost-a-lost-answer.md) | After a change of holder, a payment that was open and would get less than its pair shows stays undecided until the previous holder's store joins, or for an hour. If that store never joins, the payment then gets no credit, even where the new holder's own earlier count would have given it. A member's report has one more field, in version 5 between instances and the store's format 9. |
 | [After the count had moved, a replay took another payer's credit while a member had yet to join](bug-new-tallies-not-handed-over.md) | The tallies go in the new message of version 6 between instances. A store also records its former names, in format 10. |
 | [A pair's tally can count another store's takings as untaken](bug-new-tally-counts-another-stores-takings.md) | That of [the baseline](bug-new-replay-of-a-step-that-the-holder-never-saw.md). |
