@@ -4,13 +4,16 @@ import signal
 import socket
 import time
 from contextlib import suppress
+from threading import Event
 
+import httpx2
 import pytest
 
 from fleet import PRICE, until
+from gateways import Api
 from meterline import PaymentError, Wallet, paying_client
 from proxies import Delay, MutesSome, Proxy
-from web import get
+from web import get, serve
 
 
 def start_three(fleet, shop, kind=Proxy):
@@ -128,3 +131,13 @@ def test_finished_work_does_not_keep_its_payer_at_an_instance_with_no_store(flee
         is_served = http.get(f"{origin}/work").text == "work"
     assert time.monotonic() - cut[0] < 10
     assert shop.books()[1] == PRICE * is_served
+
+
+def test_a_header_with_an_underscore_reaches_the_gateway(fleet, shop):
+    """A plain server stands in for the gateway, and notes what it gets."""
+    server = serve(Api, f"{fleet.host}:8402", seen=[], may_answer=Event())
+    server.may_answer.set()
+    with httpx2.Client(transport=httpx2.HTTPTransport(retries=8), timeout=60) as client:
+        client.get(f"{shop.nginx(1)}/mcp", headers={"Mcp-Param-tenant_id": "7"})
+    server.shutdown()
+    assert server.seen[-1]["Mcp-Param-tenant_id"] == "7"
