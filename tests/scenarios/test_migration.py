@@ -5,6 +5,7 @@ import signal
 import pytest
 
 from fleet import FEE, PRICE, require
+from gateways import Gateway
 from meterline import new_call_id
 from test_backups import on_credit, starts
 
@@ -42,3 +43,15 @@ def test_a_stored_answer_can_be_fetched_after_the_move(fleet, shop):
     shop.start(0)
     assert fleet.buy(gate, shop.signer(gate).header(PRICE, call=call, seq=2)) == (200, "work")
     assert shop.books() == (PRICE, PRICE)
+
+
+def test_a_name_beyond_the_databases_encoding_is_moved_as_an_instance_would_save_it(fleet, shop):
+    fleet.launch()
+    gate = Gateway(fleet).start(f'route = [{{ path = "/検索", per_request = {PRICE} }}]')
+    path = "/%E6%A4%9C%E7%B4%A2"
+    assert gate.send(path, gate.signer(path).header(PRICE)).read() == b"run 1"
+    fleet.kill("gate")
+    shop.database.sql("DROP DATABASE shop", "postgres")
+    shop.database.sql("CREATE DATABASE shop OWNER shop ENCODING 'LATIN1' TEMPLATE template0", "postgres")
+    fleet.do(f"migrate-store --key shop.key --receipts {fleet.store()} --to {shop.database.url()}")
+    assert f",{path},,0/0,1,{PRICE}," in shop.do("sales")

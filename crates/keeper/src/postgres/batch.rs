@@ -273,7 +273,7 @@ impl Batch {
 }
 
 /// A character that the database's encoding lacks would fail the whole batch.
-fn in_ascii(item: &Item) -> Item {
+pub fn in_ascii(item: &Item) -> Item {
     let escape = |name| utf8_percent_encode(name, CONTROLS).to_string();
     Item::new(&escape(&item.route), item.model.as_deref().map(escape).as_deref())
 }

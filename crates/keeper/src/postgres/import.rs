@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 use meterline_protocol::{Epoch, ledger::StorePosition};
 
 use super::{
-    Fault, Result, Url, books,
+    Fault, Result, Url,
+    batch::in_ascii,
+    books,
     checksum::seal,
     connection::Connection,
     head::{self, Head, Owner},
@@ -20,6 +22,7 @@ use super::{
 use crate::{
     Error,
     recovery::UNANSWERED_DAYS,
+    sales::Sales,
     store::{Export, Store},
 };
 
@@ -163,6 +166,7 @@ async fn write_bare_vouchers(db: &Connection, contents: &Export) -> Result<()> {
 }
 
 async fn write_sales(db: &Connection, contents: &Export) -> Result<()> {
+    let takes_any_text = Head::read(db).await?.is_some_and(|it| it.takes_any_text);
     for (&day, sales) in &contents.sales {
         let sql = "INSERT INTO received SELECT day, hub, amount, checksum FROM unnest($1::received_write[])";
         let rows =
@@ -170,7 +174,13 @@ async fn write_sales(db: &Connection, contents: &Export) -> Result<()> {
         insert(db, sql, &Vec::from_iter(rows)).await?;
         let sql = "INSERT INTO sale SELECT day, route, model, hub, account, calls, charged, written_off, checksum
                    FROM unnest($1::sale_write[])";
-        let rows = sales.sold.iter().flat_map(|(item, payers)| {
+        // Two names may become one.
+        let mut named = Sales::default();
+        for (item, payers) in &sales.sold {
+            let item = if takes_any_text { item.clone() } else { in_ascii(item) };
+            named.sell(item, payers.iter().map(|(&account, &totals)| (account, totals)));
+        }
+        let rows = named.sold.iter().flat_map(|(item, payers)| {
             payers
                 .iter()
                 .map(move |(&account, &totals)| SaleWrite::new(0, day, item, account, totals))
