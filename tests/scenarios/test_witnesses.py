@@ -188,3 +188,37 @@ def test_the_books_of_an_old_copy_are_not_given_as_current(fleet, shop, trigger,
     assert (int(books["all_time"]["sales"]), books["unknown"]) == (2 * PRICE, [])
     fleet.kill(*[name for name in fleet.folders if name.startswith(("hub", "relay"))])
     assert "newest copy" in fleet.json(line)["unknown"][0]
+
+
+def test_marks_outlast_a_new_hot_key(fleet, shop):
+    fleet.launch()
+    for key in fleet.new_key("new"), fleet.keys["payee"]:
+        fleet.do(f"transfer 50000000 --to {key} --key other.key")
+    spend_credit_that_a_snapshot_has(shop)
+    fleet.do("replace-key --provider 0 --new-key new.key --key payee.key")
+    shop.kill(0), shutil.copy(fleet.folder / "new.key", fleet.folder / "shop.key")
+    assert "a sale that it lacks" in shop.refusal(copy_of(shop).url())
+    shop.sell(shop.start(0), 3)
+
+
+@pytest.mark.parametrize(("freeze", "relays"), [("before", 0), ("before", 2), ("after", 3)])
+def test_marks_outlast_a_freeze_of_the_only_hub_that_has_paid(fleet, shop, freeze, relays):
+    fleet.launch(hubs=2, relays=relays)
+    shop.sell(gate := shop.start(0), 2), fleet.claim()
+    if freeze == "before":
+        fleet.freeze(), fleet.reach(fleet.height() + 2)
+    shop.database.snapshot(), shop.sell(gate, 0)
+    url = copy_of(shop).url()
+    assert within(30, lambda: "old copy" in fleet.run(f"books --receipts {url}").err)
+    shop.kill(0)
+    if freeze == "after":
+        fleet.freeze(), fleet.reach(fleet.height() + 2)
+    shop.database.roll_back()
+    assert "a sale that it lacks" in shop.refusal()
+
+
+def test_accept_leaves_a_mark(fleet, shop):
+    fleet.launch()
+    shop.do(f"accept {fleet.voucher(PRICE)}"), shop.database.snapshot()
+    shop.do(f"accept {fleet.voucher(PRICE)}"), shop.database.roll_back()
+    assert "a sale that it lacks" in shop.refusal()

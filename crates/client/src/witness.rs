@@ -93,6 +93,11 @@ impl WitnessLink {
         self.ask(Query::KeepMark { provider: self.provider, mark }).await
     }
 
+    /// Whether the witness has answered for all that it was told.
+    pub fn is_answered(&self) -> bool {
+        self.unanswered == 0
+    }
+
     /// The next answer, or the end of the connection. Cancel-safe.
     pub async fn answer(&mut self) -> Result<Vec<SignedMark>, Trouble> {
         let Connection { stream, reader, .. } = &mut self.connection;

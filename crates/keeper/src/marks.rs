@@ -7,7 +7,7 @@ use std::{
     collections::BTreeMap,
     pin::pin,
     sync::{
-        Arc, Weak,
+        Arc, OnceLock, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -35,7 +35,7 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
-use crate::{Error, Storage, hubs::Hubs, storage::Memo};
+use crate::{Error, Keeper, Storage, hubs::Hubs, storage::Memo};
 
 /// How many witnesses a process tells.
 const TELLERS: usize = 3;
@@ -106,6 +106,20 @@ pub struct Witnesses {
     latest_call_ms: AtomicU64,
     floor_ms: AtomicU64,
     token: AtomicU64,
+    /// As the store had it when this process began.
+    last_key: OnceLock<Option<PublicKey>>,
+    /// The newest of our commits whose mark a witness has answered for.
+    answered: watch::Sender<Option<u64>>,
+}
+
+/// The hot key under which this copy was last named. The marks of the sales that it lacks may bear that
+/// key, although it has been replaced since.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct LastKey(Option<PublicKey>);
+
+impl Memo for LastKey {
+    const NAME: &str = "hot key";
+    const ID: u64 = 13;
 }
 
 /// As [`Mark::token`].
@@ -119,9 +133,9 @@ impl Memo for Token {
 
 impl Witnesses {
     pub fn new(provider: &Provider, store: &Storage) -> Self {
-        let (hubs, heard, latest_call_ms, floor_ms, token) = Default::default();
+        let (hubs, heard, latest_call_ms, floor_ms, token, last_key, answered) = Default::default();
         let (provider, store) = (provider.clone(), store.instance());
-        Self { provider, store, hubs, heard, latest_call_ms, floor_ms, token }
+        Self { provider, store, hubs, heard, latest_call_ms, floor_ms, token, last_key, answered }
     }
 
     pub fn learn(&self, hub: &HubInfo, read: Instant) {
@@ -150,6 +164,18 @@ impl Witnesses {
         Ok(())
     }
 
+    /// The ledger names the store under `key`, and no mark has shown it to be old.
+    pub async fn note_key(store: &Storage, key: PublicKey) -> Result<(), Error> {
+        store.update(move |it: &mut LastKey| it.0 = Some(key)).await
+    }
+
+    /// It must come before the first question.
+    pub async fn read_last_key(&self, store: &Storage) -> Result<(), Error> {
+        let key = store.update(|it: &mut LastKey| it.0).await?;
+        self.last_key.get_or_init(|| key);
+        Ok(())
+    }
+
     /// Fails if any live hub shows the store to be an old copy, which need not know its hubs.
     pub async fn check(&self, store: &Storage) -> Result<(), Error> {
         self.provider
@@ -159,6 +185,7 @@ impl Witnesses {
             .await?
             .iter()
             .for_each(|hub| self.learn(hub, Instant::now()));
+        self.read_last_key(store).await?;
         store.check_marks(&self.ask().await.unwrap_or_default()).await
     }
 
@@ -172,6 +199,7 @@ impl Witnesses {
     ) -> Result<bool, Error> {
         let Some(token) = store.update(|it: &mut Token| it.0).await? else { return Ok(false) };
         hubs.iter().for_each(|hub| self.learn(hub, Instant::now()));
+        self.read_last_key(store).await?;
         match self.ask_as(key, Some(token)).await {
             Some(marks) => store.check_marks(&marks).await.map(|()| true),
             None => Ok(self.hubs.lock().is_empty()),
@@ -210,12 +238,13 @@ impl Witnesses {
         marks
     }
 
-    /// Keeps and returns the marks that the hot `key` has signed.
+    /// Keeps and returns the marks that the hot `key`, or the store's last, has signed.
     fn believe(&self, marks: Vec<SignedMark>, key: PublicKey) -> Vec<Mark> {
         let (us, ledger) = (self.provider.id(), self.provider.client().ledger().id());
         let is_ours = |signed: &SignedMark| {
             let is_known = self.heard.lock().of(us).contains(signed);
-            is_known || signed.is_signed_by(key, ledger)
+            let is_our_key = signed.key == key || self.last_key.get() == Some(&Some(signed.key));
+            is_known || (is_our_key && signed.is_signed_by(signed.key, ledger))
         };
         let keep = |signed: SignedMark| {
             self.heard.lock().keep(us, signed);
@@ -254,6 +283,15 @@ async fn or_else<T>(
         Either::Left((Some(marks), _)) => Some(marks),
         Either::Left((None, fallback)) => fallback.await,
         Either::Right((marks, own)) => own.await.or(marks),
+    }
+}
+
+impl Keeper {
+    /// Waits a moment for a witness to have the newest sale's mark. Call it before the process ends.
+    pub async fn await_witness(&self) {
+        let newest = self.store().progress().and_then(|it| it.0.borrow().0).map(|it| it.commit);
+        let mut answered = self.hubs.witnesses.answered.subscribe();
+        let _ = timeout(PATIENCE, answered.wait_for(|it| *it >= newest)).await;
     }
 }
 
@@ -326,16 +364,20 @@ impl Teller {
         }
     }
 
-    /// This teller's share of the witnesses of the hubs in use, beginning at that of the newest sale.
+    /// This teller's share of the witnesses of the hubs in use, beginning at that of the newest sale. A few
+    /// other hubs follow, since credit is also sold at a hub that is dead or frozen.
     fn candidates(&self, newest: Option<HubId>) -> Option<Vec<Witness>> {
         let hubs = self.hubs.upgrade()?;
-        let mut in_use = Vec::from_iter(hubs.all().iter().filter_map(|hub| {
+        let mut live = Vec::from_iter(hubs.all().iter().filter_map(|hub| {
             let standing = hub.standing.lock();
-            let is_used = standing.used > Amount::ZERO || newest == Some(hub.id);
-            (is_used && standing.info.frozen.is_none()).then(|| standing.info.clone())
+            let is_unused = standing.used == Amount::ZERO && newest != Some(hub.id);
+            standing.info.frozen.is_none().then(|| (is_unused, standing.info.clone()))
         }));
-        in_use.sort_by_key(|hub| newest != Some(hub.id));
-        let all = in_use.iter().flat_map(|hub| hubs.provider.witnesses(hub));
+        live.sort_by_key(|(is_unused, hub)| (*is_unused, newest != Some(hub.id)));
+        let has_marks = self.news.borrow().0.is_some()
+            || !self.witnesses.heard.lock().of(hubs.provider.id()).is_empty();
+        live.truncate(live.partition_point(|it| !it.0) + if has_marks { TELLERS } else { 0 });
+        let all = live.iter().flat_map(|(_, hub)| hubs.provider.witnesses(hub));
         Some(all.skip(self.number).step_by(TELLERS).collect())
     }
 
@@ -373,7 +415,13 @@ impl Teller {
             loop {
                 tokio::select! {
                     biased;
-                    answer = link.answer() => self.hear(answer?).await,
+                    answer = link.answer() => {
+                        self.hear(answer?).await;
+                        if link.is_answered() {
+                            let told = newest.map(|it| it.commit);
+                            self.witnesses.answered.send_modify(|it| *it = told.max(*it));
+                        }
+                    }
                     news = timeout(REPEAT_INTERVAL, self.news.changed()) => match news {
                         Ok(Err(_)) => return Ok(()),
                         _ => break,

@@ -23,7 +23,8 @@ use meterline_protocol::{
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Error, Location, hubs::Hubs, postgres::Database, predecessor::TERM, storage::Memo, store::Store,
+    Error, Location, hubs::Hubs, marks::Witnesses, postgres::Database, predecessor::TERM,
+    storage::Memo, store::Store,
 };
 
 /// How long a start waits for the ledger alone.
@@ -153,6 +154,7 @@ impl Startup {
 impl Hubs {
     /// Finds the store's name, and what a payment needs at each live hub that it has taken one at.
     pub async fn start_up(&self, startup: &Startup) -> Result<(), Error> {
+        self.witnesses.read_last_key(&self.store).await?;
         let (asked, client) = (Instant::now(), self.provider.client());
         let from_ledger = async {
             let us = self.provider.info().await?;
@@ -231,7 +233,8 @@ impl Hubs {
                 saved.0 = encode(&new);
             }
         };
-        if let Err(error) = self.store.update(save).await {
+        let saved = self.store.update(save).await;
+        if let Err(error) = saved.and(Witnesses::note_key(&self.store, us.key).await) {
             tracing::warn!(%error, "cannot save the view of the ledger just now");
         }
     }

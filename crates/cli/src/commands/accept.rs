@@ -135,6 +135,7 @@ async fn conclude(
     outcome: Outcome,
     options: &str,
 ) -> Result<Report> {
+    keeper.await_witness().await;
     if let Outcome::Unknown { submission, why } = &outcome
         && !matches!(why, ClientError::Inconclusive { .. })
         && let Some(step) = keeper.taken_by(submission).await?

@@ -50,7 +50,7 @@ pub struct Upstream {
     /// An idle link sends nothing, and so never notices that.
     pub is_silent: AtomicBool,
     /// A provider may have no way to the replicas, so a relay keeps these itself.
-    pub marks: Mutex<Marks>,
+    pub marks: Arc<Mutex<Marks>>,
     queue_seen_at: Mutex<Option<Instant>>,
 }
 
@@ -100,7 +100,8 @@ impl Upstream {
         workers.spawn(first_thread % workers.count(), route.prefer_near_replicas());
         let (queries, asking) = Queries::start(Inquirer::new(route, relay.identity.clone()));
         workers.spawn(first_thread % workers.count(), asking);
-        let (keys, absence, is_silent, marks, queue_seen_at) = Default::default();
+        let (keys, absence, is_silent, queue_seen_at) = Default::default();
+        let marks = relay.marks.clone();
         Self { id, threads, queries, rates, keys, absence, is_silent, marks, queue_seen_at }
     }
 
