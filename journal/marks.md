@@ -10,6 +10,7 @@ A store that went back in time together with its machine was noticed only by its
 | A signed mark in the memory of three replicas or relays | Chosen. It needs no fee, no sync and no format. |
 
 - **No sale waits for its mark.** That would add two round trips to each call, and stop sales from credit at a dead hub. The mark is sent as the answer is, on a connection that is already open.
+- **A replica also writes its marks to a file,** behind its answers. That was added later, since restarts of a whole hub are routine.
 - **A mark is signed,** or a dishonest hub could stop any provider by inventing one.
 - **In PostgreSQL it names a session and its commit,** and not the store's position. A lagging standby on which another instance sells would soon pass any position, but never gets a dead session's commit.
 - **Upkeep leaves no mark,** so an idle copy never condemns the store that is in use.

@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import struct
 import time
 
 import httpx2
@@ -40,33 +41,67 @@ def test_a_base_backup_that_nobody_declares_does_not_sell_spent_credit(fleet, sh
     assert "old copy" in shop.log(0) if trigger else shop.spend_credit(gate) == 0
 
 
+def restart_without_marks(fleet):
+    fleet.kill("hub0-0")
+    (fleet.folder / "out/hub0-0/data/provider-marks").unlink(missing_ok=True)
+    fleet.start("hub0-0")
+
+
 def test_a_hub_that_has_restarted_is_told_again(fleet, shop):
     fleet.launch()
     spend_credit_that_a_snapshot_has(shop)
     spare = copy_of(shop)
-    fleet.kill("hub0-0"), fleet.start("hub0-0")
+    restart_without_marks(fleet)
     assert within(60, lambda: "old copy" in fleet.run(f"sales --key shop.key --receipts {spare.url()}").err)
     assert shop.books() == (2 * PRICE, 2 * PRICE)
 
 
-def sales_from_a_copy(fleet, shop, is_hub_restarted):
+def test_a_copy_sells_no_spent_credit_although_its_hub_has_restarted(fleet, shop):
+    fleet.launch()
+    spend_credit_that_a_snapshot_has(shop)
+    shop.kill(0)
+    # A record has the provider, then the mark, whose sixth number is the time of its commit.
+    sold_ms = int(
+        shop.database.sql("SELECT max(('x' || encode(substr(id, 1, 6), 'hex'))::bit(48)::int8) FROM meterline.call")
+    )
+    saved = lambda: struct.iter_unpack("<44xQ104x", (fleet.folder / "out/hub0-0/data/provider-marks").read_bytes())  # noqa: E731
+    until("the hub's file", lambda: any(at_ms >= sold_ms for (at_ms,) in saved()))
+    fleet.kill("hub0-0"), fleet.start("hub0-0")
+    until("the hub", lambda: fleet.is_ready("hub0-0"))
+    shop.database.roll_back()
+    assert "a sale that it lacks" in shop.refusal()
+
+
+def sales_from_a_copy(fleet, shop, are_marks_lost):
     fleet.launch()
     gate = spend_credit_that_a_snapshot_has(shop)
     shop.kill(0)
-    if is_hub_restarted:
-        fleet.kill("hub0-0"), fleet.start("hub0-0")
+    if are_marks_lost:
+        restart_without_marks(fleet)
     shop.database.roll_back()
     shop.spawn(0)
     return shop.spend_credit(gate) if shop.has_started(0) else 0
 
 
 @pytest.mark.xfail(reason="known bug: journal/bug-new-old-copy-with-no-witness.md")
-def test_a_copy_sells_no_spent_credit_although_its_hub_has_restarted(fleet, shop, trigger):
+def test_a_copy_sells_no_spent_credit_although_its_marks_are_lost(fleet, shop, trigger):
     assert sales_from_a_copy(fleet, shop, trigger) == 0
 
 
 def test_a_copy_that_no_witness_knows_sells_no_more_than_its_credit(fleet, shop):
+    """It does so once, its payer is charged nothing more, and the provider keeps all earnings."""
     assert sales_from_a_copy(fleet, shop, True) <= 1
+    shop.require_rooted(2)
+    assert int(fleet.spent()) == 2 * PRICE
+    shop.kill(0), shop.database.roll_back()
+    assert "old copy" in shop.refusal()
+
+
+def test_a_copy_from_before_an_orderly_stop_needs_no_witness(fleet, shop):
+    fleet.launch()
+    spend_credit_that_a_snapshot_has(shop)
+    shop.stop(0), fleet.kill("hub0-0"), fleet.reach(fleet.height() + 2), shop.database.roll_back()
+    assert "old copy" in shop.refusal()
 
 
 def test_a_standby_that_lacks_only_a_dead_instances_sale_sells_nothing(fleet, shop):

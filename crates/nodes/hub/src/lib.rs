@@ -21,6 +21,7 @@ mod hello;
 mod idle;
 mod intake;
 mod machine;
+mod marks;
 mod queries;
 mod rates;
 mod restore;
@@ -45,7 +46,7 @@ use meterline_escrow::{Checksummed, Command, Head};
 use meterline_host::{Host, Priority, Probe};
 use meterline_ledger_client::Remote;
 use meterline_listener::Listening;
-use meterline_protocol::{Epoch, Height, SecretKey, encode, hub::Vitals, mark::Marks};
+use meterline_protocol::{Epoch, Height, SecretKey, encode, hub::Vitals};
 use meterline_replica::{Replica, Status, Unknown};
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
@@ -91,7 +92,7 @@ struct Hub {
     /// What this replica last read on the ledger about the hot key's money.
     fees: Mutex<Option<Fees>>,
     tally: Tally,
-    marks: Mutex<Marks>,
+    marks: Arc<marks::SavedMarks>,
     replication_sent_bytes: Arc<AtomicU64>,
     phase: watch::Sender<Phase>,
 }
@@ -150,7 +151,7 @@ pub async fn run_with(
         validators: ValidatorStates::default(),
         fees: Mutex::default(),
         tally: Tally::default(),
-        marks: Mutex::default(),
+        marks: marks::SavedMarks::load(&*host.disk).into(),
         replication_sent_bytes,
         phase: watch::Sender::new(Phase::Away),
         key: keys.hub,
@@ -166,6 +167,7 @@ pub async fn run_with(
         listeners: listeners.iter().map(|listener| listener.report()).collect(),
     });
     intake::start(&hub, ports);
+    hub.start_saving_marks();
     hub.spawn("sealer", Priority::Background, sealer::run(hub.clone(), seals));
     hub.spawn("certifier", Priority::Background, certifier::run(hub.clone()));
     // After a start, the intake threads' cores are idle until the log has been replayed.

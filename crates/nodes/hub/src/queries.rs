@@ -43,12 +43,12 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
         }
         // Nobody asks a frozen hub, so its marks must go elsewhere.
         Query::KeepMark { .. } if hub.view.verified_head().frozen => Err(Denied::Frozen),
-        Query::Marks { provider } => Ok(Finding::Marks(hub.marks.lock().of(provider))),
+        Query::Marks { provider } => Ok(Finding::Marks(hub.marks.all.lock().of(provider))),
         Query::MarksWith { provider, token } => {
-            Ok(Finding::Marks(hub.marks.lock().with(provider, token)))
+            Ok(Finding::Marks(hub.marks.all.lock().with(provider, token)))
         }
         Query::KeepMark { provider, mark } => {
-            Ok(Finding::Marks(Vec::from_iter(hub.marks.lock().keep(provider, mark))))
+            Ok(Finding::Marks(Vec::from_iter(hub.keep_mark(provider, mark))))
         }
         // A restored hub has forgotten receipts, so what it would say about a balance is false.
         _ if has_stopped(hub) => Err(Denied::Again),

@@ -213,7 +213,7 @@ pub enum Query {
     Keys { from: ProviderId },
     /// For its payer. What was released for each of an account's recent requests for a withdrawal.
     Releases { account: AccountIndex },
-    /// For its provider. The marks that this replica or relay has in its memory.
+    /// For its provider. The marks that this replica or relay has.
     Marks { provider: ProviderId },
     /// For its provider. Adds one to those. It is answered with its writer's higher mark, if any.
     KeepMark { provider: ProviderId, mark: SignedMark },
