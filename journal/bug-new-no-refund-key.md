@@ -15,4 +15,4 @@ Credit has been paid to the provider's cold payee. No gateway can move that mone
 
 The harm is bounded by what a wallet [prepays](../docs/agents.md#credit).
 
-Test, expected to fail: `test_unused_credit_goes_back_when_its_payer_asks`.
+Tests: `test_unused_credit_goes_back_when_its_payer_asks` is expected to fail, and `test_credit_with_no_refund_key_stays_whole_and_goes_back_once_there_is_one` holds the bound.
