@@ -11,6 +11,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. It must be running to present receipts."
 
+      - alert: StoreDown
+        expr: meterline_till_store_down == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its store, so it neither sells nor presents receipts."
+
       - alert: PaymentsUndecided
         expr: |
           meterline_till_undecided > 0
@@ -27,7 +34,7 @@ groups:
           summary: "{{ $labels.instance }} may owe payers credit, and cannot find out. Its log says what it waits for."
 
       - alert: HubBlocked
-        expr: meterline_till_blocked == 1
+        expr: meterline_till_blocked == 1 unless (meterline_till_hub_ended == 1 and meterline_till_exposed == 0)
         for: 1m
         labels: { severity: page }
         annotations:

@@ -58,6 +58,8 @@ GATE = PROCESS | {
     "till_undecided": 3,
     "till_recovering": 0,
     'till_blocked{hub="0"}': 0,
+    'till_hub_ended{hub="0"}': 0,
+    "till_store_down": 0,
     'till_exposed{hub="0"}': 50,
     'till_cap{hub="0"}': 100,
     "till_fee_balance": 2_000_000,
@@ -66,6 +68,7 @@ GATE = PROCESS | {
     'till_wait_seconds_bucket{le="+Inf"}': "0+100x120",
     "gate_upstream_failures_total": 0,
 }
+ENDED = {'till_blocked{hub="0"}': 1, 'till_hub_ended{hub="0"}': 1}
 GROUPS = {"hub0": HUB, "ledger": LEDGER, "validators": VALIDATOR, "relays": NODE | {"relay_healthy": 1}, "gate": GATE}
 HEALTHY = {f"{group}-{index}": series for group, series in GROUPS.items() for index in range(3)}
 HEALTHY["hub0-0"] = HUB | {"leading": 1}
@@ -135,6 +138,9 @@ CASES = {
     "one burst of undecided payments": ({"gate-1": {PENDING: "0x111 40x9"}}, "PaymentsUndecided", ""),
     "a lost answer": ({"gate-1": {"till_recovering": 1}}, "", "PaymentsStuck"),
     "a blocked hub": ({"gate": {'till_blocked{hub="0"}': 1}}, "HubBlocked", ""),
+    "a hub has ended with a gate's receipts in no root": ({"gate": ENDED}, "HubBlocked", ""),
+    "a hub has ended with all in its roots": ({"gate": ENDED | {'till_exposed{hub="0"}': 0}}, "", ""),
+    "a gate has no store": ({"gate": {"till_store_down": 1}}, "StoreDown", ""),
     "a gate has few fees": ({"gate": {"till_fee_balance": 900_000}}, "FeeMoneyLow", ""),
     "slow payments": ({"gate": {'till_wait_seconds_bucket{le="0.1"}': "0+90x120"}}, "", "PaymentsSlow"),
     "near the cap": ({"gate": {'till_exposed{hub="0"}': 90}}, "", "NearTheCap"),

@@ -46,6 +46,7 @@ def test_while_no_instance_has_a_store_payers_are_told_so_and_must_connect_again
     origin, _ = start_three(fleet, shop)
     shop.database.kill()
     until("the outage", lambda: all("cannot use its store" in shop.readiness(n)[1] for n in range(3)))
+    assert shop.metrics(1)["till_store_down"] == 1
     shop.kill(0, how=signal.SIGSTOP)
     payment = shop.signer(origin).header(2 * PRICE)
     for _ in range(3):

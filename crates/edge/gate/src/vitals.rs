@@ -93,7 +93,10 @@ impl meterline_metrics::Vitals for Vitals {
             [health.received, health.written_off].map(|amount| ConstCounter::new(amount.0));
         sheet.one("till_received", "All that was added to payers' balances", &received)?;
         let undecided: usize = health.attempts.values().sum();
+        let has_no_store =
+            health.store_trouble.is_some() || self.instance.sync_delay() > STALLED_SYNC;
         sheet.gauges(&[
+            ("till_store_down", "1 if the store fails or has stalled", has_no_store.into()),
             ("till_owed", "Receipted, and not yet worked for", health.unspent.0 as f64),
             ("till_undecided", "Payments whose outcome is not known yet", undecided as f64),
             ("till_recovering", "Of those, the overdue ones", health.overdue_attempts as f64),
@@ -111,6 +114,9 @@ impl meterline_metrics::Vitals for Vitals {
         sheet.family("till_exposed", "Taken, and in no root", "hub", by_hub(&|it| it.amount))?;
         sheet.family("till_cap", "The most that may be exposed", "hub", by_hub(&|it| it.cap))?;
         sheet.family("till_blocked", "1 if no payment can be taken", "hub", is_blocked)?;
+        let closed = self.instance.closed_hubs.all();
+        let has_ended = by_hub(&|it| Amount((it.is_frozen || closed.contains_key(&it.hub)).into()));
+        sheet.family("till_hub_ended", "1 if it is frozen or drained", "hub", has_ended)?;
         let Some(gate) = &self.gate else { return Ok(()) };
         sheet.one("gate_streams", "Streams under way", &gate.streams)?;
         sheet.one("gate_stream_ends", "Streams that have ended, by how", &gate.ends.0)?;
