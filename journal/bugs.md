@@ -326,6 +326,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A gateway whose whole machine was restored to a recent snapshot served from old books](bug-new-machine-restored-with-its-store.md) | That of [the marks](marks.md) |
 | [One malformed field in a settlement hid a charge from the proxy](bug-new-malformed-field-hides-a-charge.md) | None. |
 | [Thousands of providers that had each paid themselves once stalled an established provider on a thread](bug-new-many-names-with-a-rate-of-one.md) | An established provider's rate is looked up before each turn too, and one that waits is kept in a second map. While a queue lasts, the lightest callers may wait twice as long. The effect on speed has not been measured. |
+| [A new hot key, a freeze or `accept` left an old copy without a mark against it](bug-new-marks-go-missing.md) | `accept` waits for a round trip to a witness, and 2 s at most. A store that sells keeps three witnesses busy even if its own hubs have fewer |
 | [Marks went where no start read them, and one could condemn a sound database](bug-new-marks-that-nobody-reads.md) | A start waits the whole 2 s for a silent witness, unless it is its hub's only one and another has marks. |
 | [A wallet called a payment unknown although its receipt came](bug-new-mcp-receipt-is-told-as-unknown.md) | The wallet searches such a result as it passes. |
 | [A member never joined a new count at a hub that it had retired, so its lost answer was never decided](bug-new-member-at-a-retired-hub.md) | None. |
@@ -344,6 +345,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Behind a middleware, both wallets said `refused` of a voucher that was charged](bug-new-middleware-error-taken-for-a-refusal.md) | A failure with a code that the binding does not have is tried five times before the call fails. |
 | [A handler that failed in a way that its middleware missed was charged](bug-new-middleware-hides-a-failure.md) | The plug-ins rely on details of Starlette and of the middleware for Express, which the tests pin. |
 | [A payer paid for an answer that a migration had dropped](bug-new-migration-drops-a-due-answer.md) | A migration also copies up to 1 GiB of answers. |
+| [A store with a route beyond ASCII could not move into a LATIN1 database](bug-new-migration-ignores-the-encoding.md) | none |
 | [A mirror believed any one of its RPC nodes](bug-new-mirror-believes-one-node.md) | With three nodes or more, each is asked about every instruction and every round, and a mirror stops serving unless half of them agree. |
 | [A mirror dated a block by when it replayed it](bug-new-mirror-dates-blocks-by-their-replay.md) | None. |
 | [A mirror that had lost its disk could not start from a node that prunes](bug-new-mirror-needs-all-history.md) | Such a mirror takes 12 s longer at each start, and keeps the program's accounts in memory. They must fit one answer of an RPC node. |
@@ -372,6 +374,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [An instance that started during an outage of PostgreSQL closed the other instances' calls](bug-new-new-instance-closes-live-calls.md) | If every instance is replaced at once, the dead ones' calls stay open for the first six seconds of the new ones. |
 | [A new hot key changed the verdicts of `accept --request`](bug-new-new-key-forgets-requests.md) | One more sync for each run with `--request`. |
 | [A newest log file that was emptied or overwritten passed for an unused one, and its receipts were lost](bug-new-newest-log-file-destroyed.md) | One more small write and sync for each log file; a group of one waits for that sync, at its start and once in each 64 MiB of log; the folder's format is now 11, and the replicas' version 15. |
+| [The shipped nginx file dropped a tool's header with an underscore](bug-new-nginx-drops-a-tools-header.md) | none |
 | [After an MCP call, the proxy's `--refund-on-stop` asked for no refund](bug-new-no-refund-on-stop-after-mcp.md) | None. |
 | [Under load, a charged answer was not kept for its retry](bug-new-no-room-to-keep-an-answer.md) | Beyond 256 MiB, copies are written to `/var/tmp`, and read back once. |
 | [After an outage, an instance sold nothing until a backup had ended](bug-new-no-sales-during-a-backup.md) | The database's user must keep the right to create a table in its schema. |
@@ -423,6 +426,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After its deposit had run out, a payer that topped up could be refused for ten minutes](bug-new-pooled-funds-are-asked-for-again.md) | A due call whose funds were pooled can free some of a later due call's funds when it ends. |
 | [A wallet paid for a call whose answer a loss of power at the gateway had kept from it](bug-new-power-cut-before-the-answer.md) | After a loss of power, a dishonest payer can take back the price of an answer that left during the last sync. Each payment grows by 60 bytes, and by up to 1.7 KB at an origin where calls have failed. |
 | [The check of the promises reported three sound runs as broken](bug-new-promise-check-misreads-three-cases.md) | None. |
+| [A retired hub paged providers, and a database that was down paged nobody](bug-new-providers-alerts-miss-and-misfire.md) | none |
 | [The proxies of the check of the promises split every group at once when a long cut ended](bug-new-proxies-of-the-check-split-every-group.md) | None in the system. The check runs 18 small processes in place of one. |
 | [A restored or replaced machine renewed the proxy's budgets](bug-new-proxy-budget-is-renewed-with-its-machine.md) | Proxies that share an account need different paths for new folders. Their vouchers are signed with `ed25519-dalek`. |
 | [A restart made the proxy pay a provider that had sent a false bill](bug-new-proxy-forgets-a-false-bill.md) | To pay that provider again takes `--forgive`. |
