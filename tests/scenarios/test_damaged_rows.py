@@ -2,7 +2,7 @@
 
 import pytest
 
-from fleet import FEE, PRICE, SHORT_WINDOW, within
+from fleet import FEE, PRICE, SHORT_WINDOW, VALIDATORS, until, within
 from meterline import new_call_id
 from test_refunds_once import CALLS, CREDIT, REFUNDS
 from test_shared_store import status_of
@@ -131,3 +131,54 @@ def test_a_repair_of_several_rows_gives_each_hub_and_each_kind_its_own(fleet, sh
         assert fleet.json(shop.line("sales")) == sound
     shop.database.sql(f"UPDATE meterline.{sale}")
     assert shop.do("repair-store").count("its true amount is unknown") == 2
+
+
+@pytest.mark.parametrize("unspent", [0, 3038287259199220266])
+def test_a_repair_takes_a_signers_credit_from_the_books(fleet, shop, unspent):
+    fleet.launch()
+    fleet.do("deposit 100000 --hub 0 --key other.key")
+    shop.sell(gate := shop.start(0), 3)
+    shop.sell(gate, 5, "other")
+    for which in f"WHERE unspent = {2 * PRICE}", "":
+        shop.database.sql(f"UPDATE meterline.signer SET {FLIP}, unspent = {unspent} {which}")
+        assert ("do not confirm" in shop.do("repair-store")) == (not which)
+    assert [shop.spend_credit(gate, it) for it in ("payer", "other")] == [2, 4]
+
+
+@pytest.mark.parametrize("is_back_first", [False, True])
+def test_a_signer_whose_key_is_damaged_gets_its_credit_back(fleet, shop, is_back_first):
+    fleet.launch()
+    shop.sell(shop.start(0), 3)
+    shop.kill(0)
+    shop.database.sql("UPDATE meterline.signer SET key = set_bit(key, 20, 1 - get_bit(key, 20))")
+    gate = shop.start(0)
+    if is_back_first:
+        shop.sell(gate, 7)
+    shop.do("repair-store")
+    assert shop.spend_credit(gate) == 2 + 3 * is_back_first
+    assert shop.do("repair-store") == "No row is damaged."
+
+
+@pytest.mark.parametrize("has_run", [False, True])
+def test_a_repair_ends_the_damage_of_a_hubs_commit_number(fleet, shop, has_run):
+    fleet.launch()
+    shop.sell(gate := shop.start(0), 1)
+    fleet.claim()
+    fleet.kill(*VALIDATORS)
+    sold = 1
+    while not shop.database.sql("SELECT 1 FROM meterline.revenue") or not shop.has_ended(0):
+        if shop.has_ended(0):
+            shop.start(0)
+        shop.sell(gate, sold := sold + 1)
+        shop.kill(0)
+    fleet.start(*VALIDATORS)
+    shop.database.sql("UPDATE meterline.hub SET log_end = 0")
+    if has_run:
+        shop.spawn(0)
+        until("the damage to be found", lambda: shop.has_ended(0))
+    assert shop.do("repair-store") != "No row is damaged."
+    shop.start(0)
+    until("a sale", lambda: shop.buy(gate, sold + 1)[0] == 200)
+    shop.require_rooted(sold + 1)
+    assert shop.do("repair-store") == "No row is damaged."
+    assert int(shop.database.sql("SELECT total FROM meterline.hub")) == (sold + 1) * PRICE

@@ -40,6 +40,21 @@ impl Repair {
         self.db.script("COMMIT").await.map(|()| accounts)
     }
 
+    /// All that was taken from a damaged signer's accounts, and all that they were charged.
+    pub(super) async fn trade_of(&self, signer: PublicKey) -> Result<(i64, i64)> {
+        let sql = "
+            SELECT (SELECT coalesce(sum(taken), 0)::int8 FROM pair WHERE (hub, account) = ($1, $2)),
+                (SELECT coalesce(sum(charged), 0)::int8 FROM sale WHERE (hub, account) = ($1, $2))";
+        let (mut taken, mut charged) = (0_i64, 0_i64);
+        for (account, _) in self.unlisted.get(&signer).into_iter().flatten() {
+            let (hub, index) = (i32::from(account.hub.0), i64::from(account.index.0));
+            let row = self.db.query(sql, &[&hub, &index]).await?.remove(0);
+            taken = taken.saturating_add(row.try_get(0)?);
+            charged = charged.saturating_add(row.try_get(1)?);
+        }
+        Ok((taken, charged))
+    }
+
     /// Gives rebuilt rows their pairs, and the refunds that the books show.
     pub(super) async fn recall(&self, signer: PublicKey, rows: &mut Rows) -> Result<()> {
         let sql = "SELECT coalesce(sum(charged), 0)::int8 FROM sale

@@ -5,22 +5,21 @@
 
 mod accounts;
 mod sales;
+mod signers;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use meterline_client::Provider;
-use meterline_host::{Os, System};
-use meterline_orders::{Balance, Call, CallId, Rows, State};
 use meterline_protocol::{Amount, Epoch, HubId, PublicKey};
 use tokio::time::Instant;
 use tokio_postgres::Row;
 
 use super::{
     Database, Result, Shared,
-    checksum::{decode, encode, is_sealed, of_sums, unseal},
+    checksum::{is_sealed, of_sums},
     connection::Connection,
     head, hubs,
-    signer::{self, Signer},
+    signer::Signer,
 };
 use crate::{Error, exposure::Takings, store::HubView};
 
@@ -30,6 +29,13 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const IMBALANCE: &str = "
     SELECT ((SELECT coalesce(sum(amount), 0) FROM received) - (SELECT coalesce(sum(charged), 0) FROM sale)
         - (SELECT coalesce(sum(unspent), 0) FROM signer))::int8";
+
+/// Revenue that is numbered beyond its hub's last commit would be added to the takings again and again.
+const RENUMBER: &str = "
+    UPDATE hub SET log_end = last + 1 FROM (
+        SELECT hub, max(log_id) AS last
+        FROM (SELECT hub, log_id FROM revenue UNION ALL SELECT hub, log_id FROM receipt) ids GROUP BY hub) l
+    WHERE l.hub = id AND last >= log_end RETURNING id";
 
 impl Shared {
     pub fn note_set_aside(&self, signer: PublicKey) {
@@ -72,8 +78,7 @@ struct Repair {
 impl Repair {
     async fn run(mut self) -> Result<Vec<String>> {
         head::begin_alone(&self.db).await?;
-        let is_any_sale_damaged = !self.damaged_sales().await?.is_empty();
-        self.signers(!is_any_sale_damaged).await?;
+        self.signers().await?;
         self.sales().await?;
         self.receipts().await?;
         let sql = "UPDATE store SET refusal = NULL WHERE starts_with(refusal, $1)";
@@ -113,79 +118,6 @@ impl Repair {
 
     async fn imbalance(&self) -> Result<i64> {
         Ok(self.db.query(IMBALANCE, &[]).await?[0].try_get(0)?)
-    }
-
-    async fn signers(&mut self, are_sales_sound: bool) -> Result<()> {
-        let is_sound = |row: &Row| {
-            let signer = Signer::read_unless_damaged(row.get(0), row.get(1));
-            signer.is_some_and(|it| it.rows.balance.unspent.0.cast_signed() == row.get::<_, i64>(2))
-        };
-        let mut rows = self.find("SELECT key, body, unspent FROM signer", is_sound).await?;
-        let calls = "SELECT signer, id, c.body, key FROM call c LEFT JOIN signer ON key = signer";
-        let is_sound =
-            |row: &Row| read_call(row).is_some() && row.get::<_, Option<&[u8]>>(3).is_some();
-        rows.extend(self.find(calls, is_sound).await?);
-        let do_books_agree = are_sales_sound && self.imbalance().await? == 0;
-        for key in BTreeSet::<&[u8]>::from_iter(rows.iter().map(|row| row.get(0))) {
-            self.signer(decode("signer", key)?, do_books_agree).await?;
-        }
-        Ok(())
-    }
-
-    /// It keeps the calls that have ended, so that their answers can be fetched. The others cost nothing.
-    async fn signer(&mut self, key: PublicKey, do_books_agree: bool) -> Result<()> {
-        let (db, bytes) = (&self.db, encode(&key));
-        db.query("INSERT INTO signer (key) VALUES ($1) ON CONFLICT DO NOTHING", &[&bytes]).await?;
-        let sql = "SELECT body, unspent, is_undecided OR is_refunding, now_ms() FROM signer
-                   WHERE key = $1 FOR UPDATE";
-        let row = db.query(sql, &[&bytes]).await?.remove(0);
-        let now_ms = row.try_get::<_, i64>(3)?.cast_unsigned();
-        let mut said = String::new();
-        let mut rows = match Signer::read(key, 0, row.try_get(0)?) {
-            Ok(signer) => signer.rows,
-            Err(_) => {
-                let unspent = row.try_get::<_, i64>(1)?.try_into().map_or(Amount::ZERO, Amount);
-                let mut rows = Rows::with_credit(unspent);
-                rows.restore(now_ms);
-                self.recall(key, &mut rows).await?;
-                rows.balance.changed_s = (now_ms / 1000) as u32;
-                if !do_books_agree {
-                    said += " The books do not confirm that, so it buys work and is not refunded.";
-                } else if !db.query(head::READ_ANCESTORS, &[]).await?.is_empty() {
-                    said += " How much of that a backup brought back is unknown, so it buys work, and \
-                             is refunded only after `meterline refunds --release`.";
-                } else {
-                    rows.balance.pledged = Amount::ZERO;
-                }
-                if row.try_get(2)? {
-                    said += " A payment or a refund was under way, whose outcome is unknown.";
-                }
-                rows
-            }
-        };
-        let Balance { unspent, pledged, floor_ms, changed_s, .. } = rows.balance;
-        rows.balance = Balance { unspent, pledged, floor_ms, changed_s, ..Balance::default() };
-        rows.queue.clear();
-        for row in
-            db.query("SELECT signer, id, body FROM call WHERE signer = $1", &[&bytes]).await?
-        {
-            let id: &[u8] = row.try_get(1)?;
-            match read_call(&row).filter(|it| matches!(it.1.state, State::Closed { .. })) {
-                Some((id, call)) => drop(rows.calls.insert(id, call)),
-                None => {
-                    let dated_ms = decode("call", id).map_or(0, CallId::unix_ms);
-                    let most = now_ms + meterline_orders::MAX_AHEAD_MS;
-                    rows.balance.floor_ms = rows.balance.floor_ms.max(dated_ms.clamp(now_ms, most));
-                    db.query("DELETE FROM call WHERE (id, signer) = ($1, $2)", &[&id, &bytes])
-                        .await?;
-                }
-            }
-        }
-        db.query(signer::REPLACE, &[&vec![Signer::new(key, rows).write(0, 0)]]).await?;
-        let version = Os.random().cast_signed() | 1 << 62;
-        db.query("UPDATE signer SET version = $2 WHERE key = $1", &[&bytes, &version]).await?;
-        self.done.push(format!("Signer {key} is served again, with {unspent} of credit.{said}"));
-        Ok(())
     }
 
     async fn receipts(&mut self) -> Result<()> {
@@ -237,11 +169,19 @@ impl Repair {
 
     async fn counts(&mut self) -> Result<()> {
         let db = &self.db;
+        for row in db.query(RENUMBER, &[]).await? {
+            let id: i32 = row.try_get(0)?;
+            self.done.push(format!("The commits at hub {id} are numbered on from the highest."));
+        }
         let rows = db.query("SELECT * FROM hub_with_revenue ORDER BY id", &[]).await?;
         for rows in rows.chunk_by(hubs::is_same_hub).filter(|rows| hubs::view(rows).is_err()) {
             let (id, column): (i32, i64) = (rows[0].try_get(0)?, rows[0].try_get(3)?);
-            if let Ok((takings, _)) = hubs::add_up(rows) {
-                let total = takings.total.0.cast_signed();
+            // The pairs' takings show which of the two totals is the wrong one.
+            let sql = "SELECT coalesce(sum(taken), 0)::int8 FROM pair WHERE hub = $1";
+            let by_pairs: i64 = db.query(sql, &[&id]).await?[0].try_get(0)?;
+            if let Ok(total) = hubs::add_up(rows).map(|it| it.0.total.0.cast_signed())
+                && total.abs_diff(by_pairs) <= column.abs_diff(by_pairs)
+            {
                 db.query("UPDATE hub SET total = $2 WHERE id = $1", &[&id, &total]).await?;
                 self.done.push(format!("The takings at hub {id} are added up again."));
                 continue;
@@ -269,11 +209,4 @@ impl Repair {
         }
         Ok(())
     }
-}
-
-/// The row has its signer, its id and its body.
-fn read_call(row: &Row) -> Option<(CallId, Box<Call>)> {
-    let key: (PublicKey, CallId) =
-        (decode("call", row.get(0)).ok()?, decode("call", row.get(1)).ok()?);
-    Some((key.1, unseal("call", key, row.get(2)).ok()?))
 }

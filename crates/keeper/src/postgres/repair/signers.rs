@@ -1,0 +1,177 @@
+//! Rebuilds damaged rows of `signer` and `call`. No column of a row that fails its check is believed alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meterline_host::{Os, System};
+use meterline_orders::{Balance, Call, CallId, Rows, State};
+use meterline_protocol::{Amount, PublicKey};
+use tokio_postgres::Row;
+
+use super::{Repair, Result};
+use crate::postgres::{
+    checksum::{decode, encode, unseal},
+    head,
+    signer::{self, Signer},
+};
+
+/// The credit of a signer whose own row is damaged.
+#[derive(Clone, Copy, Default)]
+struct Credit {
+    amount: Amount,
+    is_confirmed: bool,
+}
+
+impl Repair {
+    pub(super) async fn signers(&mut self) -> Result<()> {
+        let mut keys = self.rekey().await?;
+        let is_sound = |row: &Row| {
+            let signer = Signer::read_unless_damaged(row.get(0), row.get(1));
+            signer.is_some_and(|it| it.rows.balance.unspent.0.cast_signed() == row.get::<_, i64>(2))
+        };
+        let mut rows = self.find("SELECT key, body, unspent FROM signer", is_sound).await?;
+        let calls = "SELECT signer, id, c.body, key FROM call c LEFT JOIN signer ON key = signer";
+        let is_sound =
+            |row: &Row| read_call(row).is_some() && row.get::<_, Option<&[u8]>>(3).is_some();
+        rows.extend(self.find(calls, is_sound).await?);
+        for row in rows {
+            keys.insert(decode("signer", row.get(0))?);
+        }
+        let mut columns = BTreeMap::new();
+        for key in keys {
+            let bytes = encode(&key);
+            let sql = "INSERT INTO signer (key) VALUES ($1) ON CONFLICT DO NOTHING";
+            self.db.query(sql, &[&bytes]).await?;
+            let sql = "SELECT body, unspent FROM signer WHERE key = $1 FOR UPDATE";
+            let row = self.db.query(sql, &[&bytes]).await?.remove(0);
+            if Signer::read(key, 0, row.try_get(0)?).is_ok() {
+                self.signer(key, Credit::default()).await?;
+            } else {
+                columns.insert(key, row.try_get(1)?);
+                self.db.query("UPDATE signer SET unspent = 0 WHERE key = $1", &[&bytes]).await?;
+            }
+        }
+        for (key, credit) in self.divide(columns).await? {
+            self.signer(key, credit).await?;
+        }
+        Ok(())
+    }
+
+    /// Gives each body whose key is damaged back to the signer under whose key it is sound.
+    async fn rekey(&self) -> Result<BTreeSet<PublicKey>> {
+        let is_sound = |row: &Row| Signer::read_unless_damaged(row.get(0), row.get(1)).is_some();
+        let mut keys = BTreeSet::new();
+        for row in self.find("SELECT key, body FROM signer", is_sound).await? {
+            let read = |key: &[u8]| Signer::read_unless_damaged(key, row.get(1));
+            let known = "SELECT key FROM signer UNION SELECT signer FROM call";
+            let known = self.find(known, |it| read(it.get(0)).is_none()).await?;
+            let found = known.iter().find_map(|it| read(it.get(0)));
+            let found = found.or_else(|| self.unlisted.keys().find_map(|it| read(&encode(it))));
+            let Some(mut signer) = found else { continue };
+            let sql = "SELECT key, body FROM signer WHERE key = $1 FOR UPDATE";
+            for since in self.db.query(sql, &[&encode(&signer.key)]).await? {
+                signer.rows = join(signer.rows, Signer::read(signer.key, 0, since.get(1))?.rows);
+            }
+            keys.insert(signer.key);
+            self.db.query("DELETE FROM signer WHERE key = $1", &[&row.get::<_, &[u8]>(0)]).await?;
+            self.db.query(signer::REPLACE, &[&vec![signer.write(0, 0)]]).await?;
+        }
+        Ok(keys)
+    }
+
+    /// The books' balance shows what these signers have together. If their columns `unspent` do not
+    /// add up to that, each gets what was taken from its accounts and not charged, while that lasts.
+    async fn divide(&self, columns: BTreeMap<PublicKey, i64>) -> Result<Vec<(PublicKey, Credit)>> {
+        let are_sales_sound = self.damaged_sales().await?.is_empty();
+        let mut left = if are_sales_sound { self.imbalance().await?.max(0) } else { i64::MAX };
+        let do_add_up =
+            columns.values().map(|it| i128::from(*it).abs()).sum::<i128>() == left.into();
+        let is_confirmed = are_sales_sound && (do_add_up || columns.len() == 1);
+        let mut credits = Vec::new();
+        for (key, column) in columns {
+            let (taken, charged) = self.trade_of(key).await?;
+            let amount = match (is_confirmed, are_sales_sound) {
+                (true, _) if do_add_up => column,
+                (true, _) => left,
+                (false, true) => taken.saturating_sub(charged),
+                (false, false) => column.min(taken),
+            };
+            let amount = amount.clamp(0, left);
+            left -= amount;
+            credits.push((key, Credit { amount: Amount(amount.cast_unsigned()), is_confirmed }));
+        }
+        Ok(credits)
+    }
+
+    /// It keeps the calls that have ended, so that their answers can be fetched. The others cost nothing.
+    async fn signer(&mut self, key: PublicKey, credit: Credit) -> Result<()> {
+        let (db, bytes) = (&self.db, encode(&key));
+        let sql = "SELECT body, is_undecided OR is_refunding, now_ms() FROM signer
+                   WHERE key = $1 FOR UPDATE";
+        let row = db.query(sql, &[&bytes]).await?.remove(0);
+        let now_ms = row.try_get::<_, i64>(2)?.cast_unsigned();
+        let mut said = String::new();
+        let mut rows = match Signer::read(key, 0, row.try_get(0)?) {
+            Ok(signer) => signer.rows,
+            Err(_) => {
+                let mut rows = Rows::with_credit(credit.amount);
+                rows.restore(now_ms);
+                self.recall(key, &mut rows).await?;
+                rows.balance.changed_s = (now_ms / 1000) as u32;
+                if !credit.is_confirmed {
+                    said += " The books do not confirm that, so it buys work and is not refunded.";
+                } else if !db.query(head::READ_ANCESTORS, &[]).await?.is_empty() {
+                    said += " How much of that a backup brought back is unknown, so it buys work, and \
+                             is refunded only after `meterline refunds --release`.";
+                } else {
+                    rows.balance.pledged = Amount::ZERO;
+                }
+                if row.try_get(1)? {
+                    said += " A payment or a refund was under way, whose outcome is unknown.";
+                }
+                rows
+            }
+        };
+        let Balance { unspent, pledged, floor_ms, changed_s, .. } = rows.balance;
+        rows.balance = Balance { unspent, pledged, floor_ms, changed_s, ..Balance::default() };
+        rows.queue.clear();
+        for row in
+            db.query("SELECT signer, id, body FROM call WHERE signer = $1", &[&bytes]).await?
+        {
+            let id: &[u8] = row.try_get(1)?;
+            match read_call(&row).filter(|it| matches!(it.1.state, State::Closed { .. })) {
+                Some((id, call)) => drop(rows.calls.insert(id, call)),
+                None => {
+                    let dated_ms = decode("call", id).map_or(0, CallId::unix_ms);
+                    let most = now_ms + meterline_orders::MAX_AHEAD_MS;
+                    rows.balance.floor_ms = rows.balance.floor_ms.max(dated_ms.clamp(now_ms, most));
+                    db.query("DELETE FROM call WHERE (id, signer) = ($1, $2)", &[&id, &bytes])
+                        .await?;
+                }
+            }
+        }
+        db.query(signer::REPLACE, &[&vec![Signer::new(key, rows).write(0, 0)]]).await?;
+        let version = Os.random().cast_signed() | 1 << 62;
+        db.query("UPDATE signer SET version = $2 WHERE key = $1", &[&bytes, &version]).await?;
+        self.done.push(format!("Signer {key} is served again, with {unspent} of credit.{said}"));
+        Ok(())
+    }
+}
+
+/// The row has its signer, its id and its body.
+fn read_call(row: &Row) -> Option<(CallId, Box<Call>)> {
+    let key: (PublicKey, CallId) =
+        (decode("call", row.get(0)).ok()?, decode("call", row.get(1)).ok()?);
+    Some((key.1, unseal("call", key, row.get(2)).ok()?))
+}
+
+/// `since` are the rows that a signer has had while its `old` ones were under another key.
+fn join(old: Rows, mut since: Rows) -> Rows {
+    since.balance.unspent += old.balance.unspent;
+    since.balance.pledged += old.balance.pledged;
+    since.balance.floor_ms = since.balance.floor_ms.max(old.balance.floor_ms);
+    since.refunds = since.refunds.or(old.refunds);
+    let is_missing = |account| !since.pairs.contains_key(&account);
+    since.attempts.extend(old.attempts.into_iter().filter(|it| is_missing(it.0.account)));
+    since.pairs = old.pairs.into_iter().chain(since.pairs).collect();
+    since
+}
