@@ -459,9 +459,12 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A process hangs while it makes a removed record again, if the machine has many abandoned ones](bug-new-removed-record-deadlocks.md) | none |
 | [If a member's backup takes a new name and then joins its old holder, a lost answer can get no credit](bug-new-renamed-backup-counts-twice.md) | Several instances need PostgreSQL, and none sells while it is down. |
 | [A restarted leader never repaired the damaged checkpoint that its only peer needed](bug-new-repair-after-a-restart.md) | None. |
+| [`repair-store` gave a signer whatever credit the damage spelled](bug-new-repair-believes-a-damaged-column.md) | None. |
+| [`repair-store` gave a payer's credit to a key that nobody has](bug-new-repair-believes-a-damaged-key.md) | Each damaged row of a signer costs a scan of all keys. |
 | [`repair-store` put all damaged rows of the books under one hub and one kind](bug-new-repair-falsifies-the-books.md) | None. |
 | [After `repair-store`, a signer's credit was not refunded](bug-new-repair-forgets-refunds.md) | If a signer's row is damaged, the repair asks the ledger and a hub about each account that is in no sound row. |
 | [`repair-store` turned a backup's spent credit into cash](bug-new-repair-frees-a-backups-credit.md) | In a store that was ever restored, a repaired signer's credit needs `refunds --release`. |
+| [`repair-store` never ended the damage of a commit's number, and inflated the takings](bug-new-repair-never-ends.md) | If an instance has run on the damage, the count at that hub starts again. |
 | [A wallet reported a `due` as refused although it was charged, if a proxy had repeated it](bug-new-repeated-due-called-refused.md) | A `due` that is a replay of another call's voucher is reported as unknown too. |
 | [A `move` that was run again after a top-up moved only the top-up, and reported success](bug-new-repeated-move-after-a-top-up.md) | `Redeposit` has one more field, and the ledger's record of an account shows `moved` (protocol version 6, format 12). A move that overlaps a withdrawal, or follows an interrupted move, needs an answer from the hub. Without one it leaves the money on the key, and exits with 3. |
 | [A repeated `move` exited with 0 and left an earlier move's money on the key, if the old hub was frozen or unreachable](bug-new-repeated-move-without-the-hub.md) | If the old hub is frozen or unreachable, a move exits with 3 after an ordinary earlier withdrawal too, although it has deposited all that it should. It may first wait 15 s for the hub. |
