@@ -2,8 +2,8 @@
 
 State: fixed
 Found by: an independent test of the upgrade
-Cost: Such a withdrawal empties all of the signer's accounts.
+Cost: If the signer has several other accounts, such a withdrawal exits with 3, and its owner must name the right one.
 
-It withdrew 0 and exited with 0, since the ledger does not say where that release's moves led. A `withdraw` of everything now takes any account of the signer for the successor. A move of an empty account left no mark at all, so that one needs the new id.
+It withdrew 0 and exited with 0, since the ledger does not say where that release's moves led. A `withdraw` of everything now follows such a move if the signer has only one other account, and else [names those to which it may have led](bug-new-withdrawal-empties-an-unrelated-account.md). A move of an empty account left no mark at all, so that one needs the new id.
 
-Test: `an_unrecorded_move_may_have_led_to_any_account_of_its_signer`.
+Test: `an_unrecorded_move_is_followed_only_if_its_signer_has_one_other_account`.

@@ -122,18 +122,19 @@ impl Owned {
         self.path(account).find(|it| !it.is_vacant()).map_or(account, |it| it.info.id)
     }
 
-    /// Every account whose money a wallet that starts at `account` can reach, at once or when a
-    /// pending move ends. After an unrecorded move, that is any account of its signer.
+    /// Every account whose money a wallet that starts at `account` can surely reach, at once or when
+    /// a pending move ends.
     pub fn within_reach(&self, account: AccountId) -> Vec<AccountRecord> {
-        let path = Vec::from_iter(self.path(account).copied());
+        let mut path = Vec::from_iter(self.path(account).copied());
+        if let [only] = self.unrecorded_goals(account)[..]
+            && !path.contains(&only)
+        {
+            path.push(only);
+        }
         let is_beside_it = |it: &&AccountRecord| {
             let goal = it.moves.pending.map(|pending| (pending.hub, it.info.signer));
-            let is_linked = |to: &AccountRecord| {
-                goal == Some((to.info.id.hub, to.info.signer))
-                    || (to.moves.successor, to.info.signer)
-                        == (Successor::Unrecorded, it.info.signer)
-            };
-            path.iter().any(is_linked) && !path.contains(it)
+            path.iter().any(|to| goal == Some((to.info.id.hub, to.info.signer)))
+                && !path.contains(it)
         };
         self.iter()
             .filter(is_beside_it)
@@ -141,6 +142,19 @@ impl Owned {
             .filter(|it| !it.is_vacant())
             .copied()
             .collect()
+    }
+
+    /// Where the money may be, if the path from `account` ends with a move that release 0.2.0 made.
+    pub fn unrecorded_goals(&self, account: AccountId) -> Vec<AccountRecord> {
+        let last =
+            self.path(account).last().filter(|it| it.moves.successor == Successor::Unrecorded);
+        let may_be_next = |it: &&AccountRecord| {
+            it.info.deposited > Amount::ZERO
+                && last.is_some_and(|last| last != *it && last.info.signer == it.info.signer)
+        };
+        let goals =
+            BTreeSet::from_iter(self.iter().filter(may_be_next).map(|it| self.follow(it.info.id)));
+        goals.iter().map(|goal| self.records[goal]).collect()
     }
 
     /// What each signer was ever given, in all its accounts. Money that has moved counts once.
@@ -162,13 +176,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_unrecorded_move_may_have_led_to_any_account_of_its_signer() {
+    fn an_unrecorded_move_is_followed_only_if_its_signer_has_one_other_account() {
         let zeroed = AccountInfo::deserialize(&mut &[0; 256][..]).unwrap();
-        let records = [("0/0", 1, 5), ("1/0", 1, 0), ("1/1", 2, 0)].map(|(id, signer, moved)| {
+        let accounts = [("0/0", 1, 5), ("1/0", 1, 0), ("1/1", 2, 0), ("2/0", 1, 0)];
+        let records = accounts.map(|(id, signer, moved)| {
             let (id, signer) = (id.parse().unwrap(), PublicKey([signer; 32]));
-            let info = AccountInfo { id, signer, moved: Amount(moved), ..zeroed };
+            let info =
+                AccountInfo { id, signer, moved: Amount(moved), deposited: Amount(5), ..zeroed };
             AccountRecord { info, moves: Moves::initial(&info) }
         });
-        assert_eq!(Owned::new(&records).within_reach(records[0].info.id), [records[1], records[0]]);
+        let (from, all) = (records[0].info.id, Owned::new(&records));
+        assert_eq!(Owned::new(&records[..3]).within_reach(from), records[..2]);
+        assert_eq!(all.within_reach(from), records[..1]);
+        assert_eq!(all.unrecorded_goals(from), [records[1], records[3]]);
     }
 }

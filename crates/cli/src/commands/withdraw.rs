@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, anyhow};
 use futures_util::future::join_all;
-use meterline_client::{Client, Error, Payer, Withdrawal};
+use meterline_client::{Client, Error, Owned, Payer, Withdrawal};
 use meterline_protocol::{AccountId, Amount, SecretKey};
 use serde_json::json;
 
@@ -59,17 +59,31 @@ async fn request(
     }
 }
 
+fn check_old_moves(owned: &Owned, named: AccountId) -> Result<()> {
+    let open = owned.unrecorded_goals(named).into_iter().filter(|it| !it.is_cut_off());
+    let reached = owned.within_reach(named);
+    let ids =
+        Vec::from_iter(open.filter(|it| !reached.contains(it)).map(|it| it.info.id.to_string()));
+    anyhow::ensure!(
+        ids.is_empty(),
+        "release 0.2.0 did not record where its move led. If that was {}, withdraw from it by its id",
+        ids.join(" or ")
+    );
+    Ok(())
+}
+
 /// Empties `named`, and every account to which moves lead its wallets. A move can end between the
 /// reading of that list and a request, so it reads again until nothing more has arrived.
 async fn cut_off(client: &Client, owner: SecretKey, named: AccountId) -> Result<Report> {
     let (mut asked, mut done) = (BTreeSet::new(), Vec::new());
     let empty_all = async {
         loop {
-            let reached = client.owned(owner.public()).await?.within_reach(named);
+            let owned = client.owned(owner.public()).await?;
+            let reached = owned.within_reach(named);
             let new = reached.iter().filter(|it| asked.insert((it.info.id, it.moves.received)));
             let mut accounts = Vec::from_iter(new.map(|it| it.info.id));
             match (accounts.is_empty(), done.is_empty()) {
-                (true, false) => return anyhow::Ok(()),
+                (true, false) => return check_old_moves(&owned, named),
                 // It is not this key's, and the request says why.
                 (true, true) => accounts.push(named),
                 (false, _) => {}
