@@ -209,7 +209,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [`accounts open` left out a signer whose key was cut short, and exited with 0](bug-new-cut-first-key-is-skipped.md) | A title with a long run of hex digits must begin with `#`. |
 | [A `move` that had been cut short exited with 0 if the target account had any deposit](bug-new-cut-move-passes-for-finished.md) | The ledger's record of an account has one more field. |
 | [A relay told a provider that it was cut off, just after it had passed on the hub's answer](bug-new-cut-off-after-an-answer.md) | None. |
-| [After a move by 0.2.0, a withdrawal from the old account cut nobody off](bug-new-cut-off-misses-an-old-move.md) | Such a withdrawal empties all of the signer's accounts. |
+| [After a move by 0.2.0, a withdrawal from the old account cut nobody off](bug-new-cut-off-misses-an-old-move.md) | If the signer has several other accounts, such a withdrawal exits with 3, and its owner must name the right one. |
 | [One damaged stored answer stopped every instance until a backup was restored](bug-new-damaged-answer-stops-the-store.md) | None |
 | [One payer's damaged row forced the restore of a whole database](bug-new-damaged-row-needs-a-restore.md) | A new command, `repair-store` |
 | [A name that the database's encoding lacked stopped its sales](bug-new-database-encoding-stops-sales.md) | In such a database, new sales have percent-encoded names beyond ASCII. |
@@ -604,6 +604,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After a repair, a machine took old disks for new ones, and new disks for old ones](bug-new-watermark-after-a-repair.md) | Each repair syncs the folder once more, and leaves an empty file, `generation-N`. The records in `/dev/shm` and `/var/tmp` are 8 bytes longer. The older ones are still read, so no version was raised. |
 | [A fleet could be founded with an account that anyone could sign for](bug-new-weak-keys-in-a-genesis.md) | Founding takes about one check of a signature for each key of an account. |
 | [`hub wind-up` paid reserved receipts, and said that it had paid providers nothing](bug-new-wind-up-omits-reserved-receipts.md) | None known. |
+| [After a move by 0.2.0, a withdrawal also emptied an unrelated account](bug-new-withdrawal-empties-an-unrelated-account.md) | The command exits with 3 while one of the accounts in doubt has not been cut off. |
 | [`withdraw` said "Withdrew 0" while it collected 1,000,000 for an earlier request](bug-new-withdrawal-hides-an-earlier-one.md) | The JSON report has one more field, `account_paid`. |
 | [A `withdraw` that was paused through a whole presentation window reported part of the refund as its own](bug-new-withdrawal-reports-a-refund.md) | A withdrawal that another command collected before the freeze exits with 3 too, if it resumes only after the window. |
 | [Two withdrawals reported 1,600,000 from an account that paid 1,000,000](bug-new-withdrawals-report-too-much.md) | `withdraw` fetches one more proof, and reads the hub's feed since its newest root. |
