@@ -4,6 +4,7 @@
 //! decides in the order of its log, and one commit can hold many tries. So a voucher whose turn is
 //! near is sent on every tick, without waiting for answers, and a pair's go in order. A chain then
 //! moves on by a step or more for each tick of each instance, however long a commit takes.
+//! A payer could keep that up by closing a gap slowly, so the pause also follows the speed at which it closes.
 
 use std::{collections::BTreeMap, mem::take, time::Duration};
 
@@ -61,6 +62,8 @@ struct Guest<C> {
     refusal: Refusal,
     since: Instant,
     still_for: Duration,
+    /// How long the gap would take to close, at the speed of its last change.
+    time_to_close: Duration,
     sent: Instant,
     unanswered: u8,
     /// The refusal of a copy that may have been accepted first. No other refusal outweighs it.
@@ -124,6 +127,7 @@ impl<C> Lobby<C> {
             refusal,
             since,
             still_for,
+            time_to_close: Duration::ZERO,
             sent,
             unanswered,
             inconclusive: None,
@@ -143,6 +147,7 @@ impl<C> Lobby<C> {
             Decision::Receipted(_) => return self.guests.remove(&ticket).map(|guest| guest.caller),
         };
         if refusal != guest.refusal {
+            guest.time_to_close = guest.time_to_close(refusal, now).unwrap_or_default();
             (guest.refusal, guest.since) = (refusal, now);
         }
         guest.still_for = now - guest.since;
@@ -205,6 +210,17 @@ impl<C> Lobby<C> {
 }
 
 impl<C> Guest<C> {
+    fn time_to_close(&self, newest: Refusal, now: Instant) -> Option<Duration> {
+        let (Refusal::Early { total: before }, Refusal::Early { total }) = (self.refusal, newest)
+        else {
+            return None;
+        };
+        let Submission { voucher, price, .. } = self.submission;
+        let left = voucher.total.saturating_sub(total).saturating_sub(price?);
+        let times = left.0.checked_div(total.saturating_sub(before).0)?;
+        Some((now - self.since).saturating_mul(times.try_into().unwrap_or(u32::MAX)))
+    }
+
     fn due(&self, now: Instant) -> Option<Instant> {
         let Refusal::Early { total } = self.refusal else { return None };
         let Submission { voucher, price, .. } = self.submission;
@@ -213,7 +229,8 @@ impl<C> Guest<C> {
         let earned = FIRST_PAUSE + (self.sent - self.entered);
         // The last copy leaves when the hold ends, so that the backoff does not lengthen the hold.
         let hold_end = (self.since + NEXT_STEP).max(self.entered + HOLD).min(self.last_try);
-        let due = (self.sent + TICK + self.still_for / 4 + far.min(earned)).min(hold_end);
+        let slow = (self.time_to_close / u32::from(COPIES)).min((self.sent - self.entered) / 4);
+        let due = (self.sent + TICK + self.still_for / 4 + slow + far.min(earned)).min(hold_end);
         let last_heard = self.since + self.still_for;
         let may = self.unanswered < COPIES && last_heard <= hold_end && self.sent < hold_end;
         (may && due.max(now) <= self.last_try).then_some(due)
