@@ -198,6 +198,7 @@ impl<T, Q: Access<Token = T>> Machine<Q> {
         queue.answered(&self.window, frame, kept, now);
         // A relay's own links do this too, but they cannot help if the relay itself is the slow part.
         self.wishes.relief = queue.shedder.is_lagging();
+        self.window.batch(self.talk.has_queued && queue.shedder.is_hub_catching_up(now));
         drop(queue);
         self.window.answer(&self.route, frame, sink, now)?;
         self.talk.watch.answered();

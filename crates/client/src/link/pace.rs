@@ -7,6 +7,9 @@
 //!
 //! The sender must measure this itself, because the queue may be in the network, where no server
 //! sees it. Only the newest sample counts, so the gap ends as soon as a stall does.
+//!
+//! The exception follows an outage. A fair queue answers promptly whoever has caught up, so those
+//! links see no delay, and their packets would take the time that the others' backlogs need.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -22,9 +25,13 @@ const SHORT_GAP_GAIN: u32 = 3;
 const MAX_SHORT_GAP: Duration = Duration::from_millis(8);
 /// No hub is further away than this. A connection that begins with a backlog sees no lower latency.
 const MAX_BASE_LATENCY: Duration = Duration::from_millis(500);
+/// The least gap while the hub works off an outage's backlog. Answers still come well within a second.
+const CATCHING_UP_GAP: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct Pace {
+    pub is_hub_catching_up: bool,
+    last_frame: Option<Instant>,
     /// The frames that are not fully answered, oldest first.
     unanswered: VecDeque<Frame>,
     /// When the last packet left on this link's socket.
@@ -41,18 +48,17 @@ struct Frame {
 impl Pace {
     /// When a frame of so many submissions may leave, if not `now`.
     pub fn wait(&self, submissions: usize, now: Instant) -> Option<Instant> {
-        if submissions >= LARGE_FRAME {
-            return None;
-        }
-        let due = self.last_write? + self.gap();
-        (due > now).then_some(due)
+        let batched = self.last_frame.filter(|_| self.is_hub_catching_up);
+        let due = self.last_write.map(|at| at + self.gap());
+        let due = due.max(batched.map(|at| at + CATCHING_UP_GAP))?;
+        (submissions < LARGE_FRAME && due > now).then_some(due)
     }
 
     /// The same for a link that carries many providers, which leaves only short gaps. Its delay may be
     /// that of a flood in the hub's fair queue, for which its other providers must not wait.
     pub fn wait_briefly(&self, submissions: usize, now: Instant) -> Option<Instant> {
-        let due = self.wait(submissions, now)?.min(self.last_write? + MAX_SHORT_GAP);
-        (due > now).then_some(due)
+        let due = self.last_write? + self.gap().min(MAX_SHORT_GAP);
+        (submissions < LARGE_FRAME && due > now).then_some(due)
     }
 
     pub fn prefetch(&self) {
@@ -84,7 +90,7 @@ impl Pace {
 
     pub fn sent(&mut self, submissions: usize, now: Instant) {
         self.unanswered.push_back(Frame { sent: now, answers_owed: submissions });
-        self.last_write = Some(now);
+        (self.last_write, self.last_frame) = (Some(now), Some(now));
     }
 
     pub fn answered(&mut self, mut answers: usize, now: Instant) {

@@ -38,6 +38,8 @@ pub struct Shedder {
     was_falling_behind: bool,
     /// For how many periods in a row the backlog has grown beyond [`LAGGING`].
     lagging: u32,
+    /// Whether what waited through the last outage took more than a period of answers.
+    was_slow_to_catch_up: bool,
     /// The largest backlog that is allowed. It is present only during an overload.
     limit: Option<usize>,
     is_draining: bool,
@@ -66,6 +68,7 @@ impl Shedder {
             period: Period::new(now, 0),
             was_falling_behind: false,
             lagging: 0,
+            was_slow_to_catch_up: false,
             limit: None,
             is_draining: false,
         }
@@ -131,6 +134,11 @@ impl Shedder {
         self.lagging >= 2
     }
 
+    /// Whether the hub is likely to be working off an outage's backlog, even if ours is gone.
+    pub fn is_hub_catching_up(&self, now: Instant) -> bool {
+        self.was_slow_to_catch_up && self.excused_until.is_some_and(|until| now < until)
+    }
+
     pub fn note_outage(&mut self, backlog: usize, now: Instant) {
         let excused_until = Some(now + CATCHING_UP);
         *self = Self { backlog, excused_until, awaits_first_answer: true, ..Self::new(now) };
@@ -144,6 +152,7 @@ impl Shedder {
         if !is_excused && period.first_backlog <= period.answered {
             self.excused_until = None;
         }
+        self.was_slow_to_catch_up |= is_excused && period.first_backlog > period.answered;
         let is_far_behind = self.backlog as f64 > per_second * MAX_DELAY.as_secs_f64();
         let is_falling_behind = is_far_behind && has_grown;
         let is_overloaded = match self.limit {
