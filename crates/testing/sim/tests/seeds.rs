@@ -192,6 +192,13 @@ fn a_failover_ends_although_the_load_needed_every_replica() {
     run("no-room", "2", "");
 }
 
+/// The story checks these first, and the promise that it cannot keep last.
+#[test]
+fn replicas_that_lack_room_for_a_failure_serve_at_their_limit_and_starve_nobody() {
+    let (passed, printed) = sim(&["run", "1", "--story", "no-room"]);
+    assert!(passed || printed.starts_with("seed 0: outage: "), "{printed}");
+}
+
 #[test]
 fn a_failover_costs_less_than_ten_seconds_although_disks_are_slow() {
     run("slow-disks", "24", "SlowDisk Kill");

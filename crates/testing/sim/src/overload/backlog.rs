@@ -14,13 +14,10 @@ pub const LOAD: Range<Millis> = 5000..38_000;
 pub const BLACKOUT: Range<Millis> = 14_000..22_000;
 pub const RECOVERED: Range<Millis> = BLACKOUT.end + 10_000..LOAD.end;
 
-/// The vouchers that `provider` offers in a second, and when. Together the providers offer half of the
-/// hub's `limit` until the blackout, and then `load` times that limit. They follow Zipf's law.
-pub fn offers(provider: u32, limit: u32, load: u32) -> [(u32, Range<Millis>); 2] {
+/// The vouchers that `provider` offers in a second, and when. Together the providers offer so many
+/// `before` the blackout, and so many `after` its start. They follow Zipf's law.
+pub fn offers(provider: u32, before: u32, after: u32) -> [(u32, Range<Millis>); 2] {
     let weights: f64 = (1..=PROVIDERS).map(|rank| 1.0 / f64::from(rank)).sum();
     let part_of = |all: u32| (f64::from(all) / weights / f64::from(provider + 1)).ceil() as u32;
-    [
-        (part_of(limit / 2), LOAD.start..BLACKOUT.start),
-        (part_of(limit * load), BLACKOUT.start..LOAD.end),
-    ]
+    [(part_of(before), LOAD.start..BLACKOUT.start), (part_of(after), BLACKOUT.start..LOAD.end)]
 }

@@ -25,9 +25,15 @@ pub fn everything(settings: &Settings, log: &Log) -> Verdict {
     answers_are_right(log)?;
     if settings.backlog_load.is_some() {
         serves_at_its_limit(settings, log, backlog::RECOVERED, |_| 3)?;
+        if settings.is_strict_backlog {
+            let late = log.troubles.iter().find(|(at, ..)| *at >= backlog::RECOVERED.start);
+            require!(late.is_none(), "storm: a connection failed late: {late:?}");
+        }
         return no_working_connection_is_lost(log);
     }
     if settings.needs_every_replica {
+        serves_at_its_limit(settings, log, KILL_AT + FAILOVER..FLOOD.end, |_| 2)?;
+        no_flooder_is_starved(log)?;
         return the_failover_ends(log);
     }
     few_reconnect(settings, log)?;

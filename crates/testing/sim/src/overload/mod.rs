@@ -146,7 +146,9 @@ fn streams(provider: u32, settings: &Settings) -> Vec<Stream> {
     let checks_per_s = settings.checks_per_s.expect("an overload has a CPU budget");
     let stream = |role, per_s, span| Stream { role, payer: provider, per_s, span };
     if let Some(load) = settings.backlog_load {
-        let offers = backlog::offers(provider, 3 * checks_per_s, load);
+        let limit = 3 * checks_per_s;
+        let before = if settings.is_strict_backlog { limit * load } else { limit / 2 };
+        let offers = backlog::offers(provider, before, limit * load);
         return offers.map(|(per_s, span)| stream(Role::Flood, per_s, span)).into();
     }
     let whole_flood = OVERLOAD * 3 * checks_per_s;

@@ -67,6 +67,8 @@ pub struct Settings {
     pub needs_every_replica: bool,
     /// In the story of a backlog, how many times its limit the hub is offered.
     pub backlog_load: Option<u32>,
+    /// Whether that load begins before the blackout, and all must have connected 10 s after it.
+    pub is_strict_backlog: bool,
     /// In each second of an overload, the hub must answer at least this percentage of its CPU budget.
     pub least_percent: u32,
     /// Each hub's limit on pairs, and the allowance that opening an account buys.
@@ -117,7 +119,9 @@ impl Settings {
                 ..usual.with_an_overload(dice)
             },
             Story::Backlog => Self { least_percent: 25, ..usual.with_a_backlog(dice) },
-            Story::BacklogAtFullSpeed => usual.with_a_backlog(dice),
+            Story::BacklogAtFullSpeed => {
+                Self { is_strict_backlog: true, ..usual.with_a_backlog(dice) }
+            }
             Story::Split => Self { splits: true, ..usual.with_wide_faults(dice) },
             Story::SlowDisks => usual.with_slow_disks(900, dice),
             Story::SlowerDisks => usual.with_slow_disks(2000, dice),
@@ -168,6 +172,7 @@ impl Settings {
             kills_leader: false,
             needs_every_replica: false,
             backlog_load: None,
+            is_strict_backlog: false,
             least_percent: 85,
             max_pairs: dice.pick(&[6, 1000, 1000, 1000, 1000]),
             opening_pairs: dice.pick(&[1, 2, 1000]),
