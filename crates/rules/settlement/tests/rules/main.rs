@@ -4,6 +4,7 @@ mod accounts;
 mod chain;
 mod exits;
 mod format;
+mod growth;
 mod hubs;
 mod model;
 mod moves;
