@@ -137,7 +137,7 @@ fn a_replica_that_forgets_loses_no_receipt() {
 
 #[test]
 fn a_follower_catches_up_from_the_layers_that_changed_whatever_happens_meanwhile() {
-    let ways = "delta-received delta-applied delta-restored backlog-skipped \
+    let ways = "delta-received delta-applied delta-restored backlog-skipped transfer-resumed \
                 idle-pair-read idle-pair-woken idle-pairs-restored";
     run("catch-up", "40", &format!("{ways} StallMachine Fuse FullDisk"));
 }

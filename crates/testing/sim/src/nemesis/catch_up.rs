@@ -25,6 +25,13 @@ pub fn episodes(settings: &Settings, dice: &mut Dice) -> Vec<Episode> {
                 harm,
             });
         }
+        // A transfer is brief, so only many cuts in a row are likely to fall within it.
+        if dice.chance(0.5) {
+            for _ in 0..12 {
+                let after = away + dice.roll(0..=800);
+                blows.push(Blow { after, lasts: 0, rank: 1, harm: Reset });
+            }
+        }
         episodes.push(Episode { at, group: Group::Hub(HubId(0)), blows });
         at += away + dice.roll(500..=3000);
     }
