@@ -14,4 +14,4 @@ Neither has been run in Prometheus, and they are not a fix. The second does not 
 
 **What is left to try.** A hub could take only the load that one replica fewer can carry. That would shed the same vouchers all the time, and not only during a fault.
 
-**The test.** `a_failover_ends_although_the_load_needed_every_replica` shows the lack of CPU in the simulation. No test that fits CI shows the lack of descriptors: with 40 providers and room for 32, the connections took turns and nobody waited 10 s.
+**The test.** `a_failover_ends_although_the_load_needed_every_replica` shows the lack of CPU in the simulation. `replicas_that_lack_room_for_a_failure_serve_at_their_limit_and_starve_nobody` bounds the harm. No test that fits CI shows the lack of descriptors: with 40 providers and room for 32, the connections took turns and nobody waited 10 s.

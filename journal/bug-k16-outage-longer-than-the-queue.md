@@ -16,4 +16,7 @@ The run at 50 million pairs was not repeated, so that its vouchers went the same
 
 No bound on a queue outlasts every outage, and a larger one in the benchmark would only hide this. What is left to try is a faster restart of a whole hub, in which [replay is the larger half](backlog-after-a-blackout.md#a-blackout).
 
-**The test.** `a_loss_of_power_that_outlasts_a_senders_queue`.
+`backlog.toml` is at this edge: 8 s without power and a restart of 3.4 to 4.9 s about fill a queue, and [some runs turn vouchers away](bug-new-caught-up-links-slow-a-backlog.md#every-run).
+To make callers wait would move the queue into their memory, with no bound. To keep only a pair's newest voucher would refuse the others, since each priced voucher is its own step.
+
+**The tests.** `a_loss_of_power_that_outlasts_a_senders_queue` is expected to fail. `an_outage_that_outlasts_the_queue_costs_only_what_was_never_sent` bounds the harm.

@@ -331,7 +331,6 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "known bug: journal/bug-k18-one-party-in-the-fair-queue.md"]
     fn a_gap_that_closes_slowly_costs_no_more_tries_than_one_that_stays_open() {
         let (mut lobby, began) = (Lobby::default(), Instant::now());
         let (_caller, mut tries) = (enter(&mut lobby, NEAR, began), 0);

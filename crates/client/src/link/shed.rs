@@ -38,7 +38,7 @@ pub struct Shedder {
     was_falling_behind: bool,
     /// For how many periods in a row the backlog has grown beyond [`LAGGING`].
     lagging: u32,
-    /// Whether what waited through the last outage took more than a period of answers.
+    /// Whether what waited through the last outage took more than two periods of answers.
     was_slow_to_catch_up: bool,
     /// The largest backlog that is allowed. It is present only during an overload.
     limit: Option<usize>,

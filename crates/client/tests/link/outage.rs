@@ -28,8 +28,9 @@ async fn frames_for_a_trickle(rig: &Rig) -> usize {
 
 #[tokio::test(start_paused = true)]
 async fn a_link_that_has_caught_up_sends_few_frames_while_others_may_be_behind() {
-    let rig = after_a_start(1000).await;
-    assert!((9..=11).contains(&frames_for_a_trickle(&rig).await));
+    let rig = after_a_start(2000).await;
+    let frames = frames_for_a_trickle(&rig).await;
+    assert!((9..=11).contains(&frames), "{frames}");
     sleep(Duration::from_secs(6)).await;
     assert_eq!(frames_for_a_trickle(&rig).await, 60);
     assert_eq!(frames_for_a_trickle(&after_a_start(100).await).await, 60, "a short backlog");

@@ -137,3 +137,12 @@ fn a_damaged_chunk_fails_a_checkpoint_or_else_loses_only_its_own_signatures() {
         assert_eq!(hub.seal(0), twin.seal(0));
     }
 }
+
+#[test]
+#[ignore = "known bug: journal/bug-new-first-root-after-a-blackout.md"]
+fn a_restart_need_not_hash_the_pairs_that_have_not_changed() {
+    let (_, saved, _) = all_idle();
+    let chunks = saved.0.range(..FIRST_SIGNATURES_LABEL).flat_map(|(_, chunks)| chunks);
+    let seals = meterline_escrow::Restore::in_one_go(2, &Vec::from_iter(chunks), 2).unwrap().1;
+    assert!(seals.iter().map(|sealed| sealed.pair_count()).sum::<u32>() < PAIRS);
+}
