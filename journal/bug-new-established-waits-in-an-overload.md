@@ -1,8 +1,8 @@
 # In an overload with a failover, an established provider can wait a little over a second
 
-State: open
-Symptom: After a failover at an overloaded hub, a provider that keeps to its usual rate can wait a little over a second.
+State: fixed
 Found by: the simulation, on fresh seeds
+Cost: None was measured.
 
 One of 40 fresh seeds of `overload`, with relays and a killed leader, answered an established provider after 1,090 ms. The story allows 1 s, not counting the hub's silence. No answer was wrong, and the voucher was served.
 
@@ -16,8 +16,6 @@ One of 40 fresh seeds of `overload`, with relays and a killed leader, answered a
 
 Each sender's rate in the reserved line is now measured, since a relay's links all have the same weight. One that falls a quarter of a second behind moves if that evens out the two lines, and no move for the spare line may fill another thread's reserved line. Before, 1 of seeds 0 to 47 failed. After, none did. Outside the failover, the longest wait was under 300 ms in all 18 seeds without relays, and from 100 to 800 ms in the 30 with them. That is too few to call the case with relays cured.
 
-**A relay's link no longer backs off.** Seed 13 then waited 1,045 ms. We suspected datagrams, a move between replicas and a spent allowance, and were wrong each time. A trace of single vouchers showed them leave the relay's queue at once, and reach the hub's 330 to 620 ms later. The link's pace had taken the wait of the flood that it also carried for a queue in the network, and spaced its small frames by half of that. A hub has only a few dozen such links, so their gaps now stop at 8 ms. The longest waits in the eight seeds with relays, of the first 16, were then all under 400 ms. The bug stays open until many fresh seeds have passed.
+**A relay's link no longer backs off.** Seed 13 then waited 1,045 ms. We suspected datagrams, a move between replicas and a spent allowance, and were wrong each time. A trace of single vouchers showed them leave the relay's queue at once, and reach the hub's 330 to 620 ms later. The link's pace had taken the wait of the flood that it also carried for a queue in the network, and spaced its small frames by half of that. A hub has only a few dozen such links, so their gaps now stop at 8 ms. The longest waits in the eight seeds with relays, of the first 16, were then all under 400 ms. Later, all of 200 fresh seeds passed, from 9300000 on.
 
-**What is left to try.** A link's weight could be the rates of the providers whose vouchers it has waiting.
-
-The test, expected to fail, is `an_established_provider_waits_at_most_a_second_in_an_overload_with_a_failover`.
+The test is `an_established_provider_waits_at_most_a_second_in_an_overload_with_a_failover`.

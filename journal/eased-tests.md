@@ -386,3 +386,13 @@ That left a narrower race. The commit that credits the lost payment also starts 
 | Solana's `commands.sh` | A deployment could end during a slow look, before its kill | It is stopped during each look |
 | Any step of `./check` | It passed if it skipped a part | It fails in CI |
 | `a_report_below_the_checkpoints_estimate_is_what_is_charged` | It slept 3 s, and passed with no checkpoint | It waits until the call's row holds a checkpoint above the price. To read that row, it uses PostgreSQL |
+
+## Stories and planted bugs that had been narrowed
+
+| Test | Now |
+|---|---|
+| `catch-up`: resumed transfers | **Restored.** Eighty seeds had only 2. Half of the episodes now also reset the follower's connections twelve times, and 40 seeds had 150 |
+| Planted `answers-wait-for-a-turn` | **Restored,** as `answers-wait-in-a-backlog`. Four of six seeds caught it |
+| Planted `row-not-saved-out-of-turn` | **Still eased.** None of 100 seeds of `faults` and 60 of `catch-up` caught it, so only the escrow's test does |
+| Planted `partial-transfer-installed` | **Still eased.** The group's test cannot yet make its cut fall within a layer |
+| `backlog` | **Still eased.** `backlog-at-full-speed` has its floor, its rule on connections and its load as they first were, and is [expected to fail](bug-new-backlog-short-of-turns.md) |

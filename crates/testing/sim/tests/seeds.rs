@@ -222,7 +222,6 @@ fn distant_replicas_answer_within_ten_seconds_of_the_last_fault() {
 }
 
 #[test]
-#[ignore = "known bug: journal/bug-new-established-waits-in-an-overload.md"]
 fn an_established_provider_waits_at_most_a_second_in_an_overload_with_a_failover() {
     run_one("overload", "7000011");
 }
