@@ -174,6 +174,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A caller that gave up was held by its wallet](bug-new-cancelled-stream-waits-for-its-payment.md) | `on_payment` can be told of a payment after such a call has returned. |
 | [`cash-out` paid an address with no key, if that held SOL](bug-new-cash-out-to-an-address-with-no-key.md) | Paying a multisig's vault needs `--off-curve`. |
 | [Old copies that caught up on other machines are taken for old on their first machines](bug-new-caught-up-disks-taken-for-old.md) | A majority that moves back at once still needs `member adopt`, as after any such move. |
+| [After a power cut, links that had caught up slowed the backlog of the others](bug-new-caught-up-links-slow-a-backlog.md) | For 10 s after an outage whose backlog took over two seconds to clear, a voucher may wait 300 ms for its frame. |
 | [After a top-up, parallel calls of a wallet that had lived on credit failed as over its ceiling](bug-new-ceiling-after-a-top-up.md) | None. |
 | [A call within its ceiling failed as `over_ceiling` when its answer was due, and had paid for nothing](bug-new-ceiling-after-the-first-payment.md) | A wallet's first call at a provider takes one more request if the call's highest possible cost is near or above a limit. |
 | [A wallet that had used its five tries left an answer that it had paid for](bug-new-challenge-at-the-last-try.md) | A site that keeps refusing challenges can hold a call for 60 s, as it already could by calling a payment early. |
@@ -236,6 +237,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A read-only validator with nothing in its store said that it was ready](bug-new-empty-copy-is-ready.md) | None. |
 | [A `move` that had nothing to move said that money was waiting to be deposited](bug-new-empty-move-loses-a-race.md) | None. |
 | [Half of a paid answer was returned as a whole one](bug-new-end-of-connection-ends-an-answer.md) | A paid answer with neither a length nor chunks is fetched again, and fails if it was not kept. The proxy holds back an answer of unknown length from a Node client whose connection may close. |
+| [In an overload with a failover, an established provider can wait a little over a second](bug-new-established-waits-in-an-overload.md) | None was measured. |
 | [A stream that was cut off was charged ten times its whole price, if its prompt was cached](bug-new-estimate-ignores-the-cache.md) | For a call that ends with no report, the provider earns only the cached price of its input. |
 | [The FastAPI example charged twice for one answer if the URL ended in a slash](bug-new-example-charges-without-a-handler.md) | None. |
 | [A hostile site could get a quarter more from parallel calls than the sum of their ceilings](bug-new-exchange-passes-the-ceilings.md) | None. |
@@ -527,6 +529,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [On a slow machine, the simulation took sound seeds for endless loops](bug-new-simulation-timed-in-real-time.md) | None. |
 | [A site could steer a wallet to any account of its key](bug-new-site-steers-a-wallet.md) | A wallet whose key does not own its account follows a move only if it is given the owner's public key. A refusal of a moved account is up to 1 KB longer. |
 | [A follower that runs falls so far behind that the leader's death stops the hub](bug-new-slow-follower-falls-behind.md) | while a follower is too slow, its leader writes a checkpoint every few seconds, which about doubles what it writes at worst. |
+| [A payer could make its provider resend an early voucher hundreds of times](bug-new-slow-gap-is-resent-too-often.md) | A chain of priced vouchers that crosses instances took up to 14% longer, in a model of the lobby alone. |
 | [A slow disk at the holder of a count made its members refuse payments as over the cap](bug-new-slow-holder.md) | A member notices a holder that has stalled after 20 s, and not 3. A payment beyond its allowance waits that long. |
 | [Providers stayed with one slow relay and shed vouchers, while every replica had room](bug-new-slow-relay-is-never-left.md) | A slow relay's busy providers connect straight to the replicas, for 20 to 40 s at a time. In an overload of the whole hub, they make a few handshakes there and stay where they are. |
 | [While each sync at a gateway took over a second, its answers could take longer than 10 s](bug-new-slow-syncs-at-a-gateway.md) | Ten more descriptors, two more threads, and up to eight more once a sync has been slow |
