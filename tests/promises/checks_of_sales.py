@@ -30,8 +30,8 @@ def calls_run_once(h):
 
 
 def was_interrupted(h, order, work):
-    """An instance that is cut off from its store while it works finds the call closed, and says so to its own order."""
-    if order.outcome != "meterline_closed" or not order.began <= work.at <= order.at:
+    """An instance that loses its store while it works says that the call is closed, or its charge unknown."""
+    if order.outcome not in ("meterline_closed", "settlement_pending") or not order.began <= work.at <= order.at:
         return False
     struck = (it for it in h.faults if work.instance in it.excuses)
     return any(it.began < order.at and order.began < it.undone for it in struck)
