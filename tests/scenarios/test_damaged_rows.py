@@ -44,7 +44,14 @@ def test_a_signer_with_a_damaged_row_pays_nothing_and_keeps_its_credit(fleet, sh
 
 @pytest.mark.parametrize(
     ("table", "change"),
-    [("hub", "total = 0"), ("hub", FLIP), ("sale", "charged = 1"), ("received", "amount = 1"), ("receipt", FLIP)],
+    [
+        ("hub", "total = 0"),
+        ("hub", FLIP),
+        ("sale", "charged = 1"),
+        ("received", "amount = 1"),
+        ("receipt", FLIP),
+        ("sale", "calls = 0, charged = 0, checksum = 0"),
+    ],
 )
 def test_a_repair_keeps_the_credit_and_the_books(fleet, shop, table, change):
     fleet.launch(SHORT_WINDOW)

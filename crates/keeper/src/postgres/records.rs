@@ -9,7 +9,7 @@ use tokio_postgres::Row;
 
 use super::{
     Database, Fault, Result, Shared, Url,
-    checksum::{check_sums, seal, unseal},
+    checksum::{check_sums, damaged, seal, unseal},
     connection::Connection,
     hubs,
 };
@@ -28,6 +28,11 @@ pub const SALES: &str = "
     UNION ALL SELECT NULL, id, NULL, total, NULL, NULL, NULL, NULL, NULL FROM hub WHERE $3
     UNION ALL SELECT NULL, NULL, NULL, (SELECT coalesce(sum(unspent), 0)::int8 FROM signer),
         NULL, NULL, NULL, NULL, NULL WHERE $3";
+
+/// All that was received, less all that was charged or is credit. It is zero in a sound store.
+pub const IMBALANCE: &str = "
+    SELECT ((SELECT coalesce(sum(amount), 0) FROM received) - (SELECT coalesce(sum(charged), 0) FROM sale)
+        - (SELECT coalesce(sum(unspent), 0) FROM signer))::int8";
 
 impl Database {
     /// Reads or atomically changes a small record by which instances tell each other what is not
@@ -99,8 +104,19 @@ impl Shared {
 
     pub async fn sales(&self, days: RangeInclusive<Day>) -> Result<BTreeMap<Day, Sales>> {
         let [first, last] = [days.start(), days.end()].map(|day| i64::from(day.0));
-        read_sales(self.scans.query(SALES, &[&first, &last, &false]).await?)
+        let rows = self.scans.query(SALES, &[&first, &last, &false]).await?;
+        if rows.iter().any(is_all_zeros)
+            && self.scans.query(IMBALANCE, &[]).await?[0].try_get::<_, i64>(0)? != 0
+        {
+            return Err(damaged("sale"));
+        }
+        read_sales(rows)
     }
+}
+
+/// Such a row of [`SALES`] passes its linear checksum, so only the books' balance shows whether it is sound.
+pub fn is_all_zeros(row: &Row) -> bool {
+    [2, 3].map(|column| row.get::<_, i64>(column)) == [0, 0]
 }
 
 pub fn read_sales(rows: Vec<Row>) -> Result<BTreeMap<Day, Sales>> {

@@ -25,11 +25,6 @@ use crate::{Error, exposure::Takings, store::HubView};
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
-/// All that was received, less all that was charged or is credit. It is zero in a sound store.
-const IMBALANCE: &str = "
-    SELECT ((SELECT coalesce(sum(amount), 0) FROM received) - (SELECT coalesce(sum(charged), 0) FROM sale)
-        - (SELECT coalesce(sum(unspent), 0) FROM signer))::int8";
-
 /// Revenue that is numbered beyond its hub's last commit would be added to the takings again and again.
 const RENUMBER: &str = "
     UPDATE hub SET log_end = last + 1 FROM (
@@ -117,7 +112,7 @@ impl Repair {
     }
 
     async fn imbalance(&self) -> Result<i64> {
-        Ok(self.db.query(IMBALANCE, &[]).await?[0].try_get(0)?)
+        Ok(self.db.query(super::records::IMBALANCE, &[]).await?[0].try_get(0)?)
     }
 
     async fn receipts(&mut self) -> Result<()> {

@@ -13,7 +13,7 @@ use super::{Repair, Result};
 use crate::{
     postgres::{
         checksum::check_sums,
-        records::{SALES, read_sales},
+        records::{SALES, is_all_zeros, read_sales},
         writes::{ReceivedWrite, SaleWrite},
     },
     sales::{Day, Totals},
@@ -45,7 +45,12 @@ impl Repair {
 
     pub(super) async fn sales(&mut self) -> Result<()> {
         let mut kinds = BTreeMap::<Kind, Vec<Row>>::new();
-        for row in self.damaged_sales().await? {
+        let mut damaged = self.damaged_sales().await?;
+        if damaged.is_empty() && self.imbalance().await? != 0 {
+            damaged = self.db.query(SALES, &[&i64::MIN, &i64::MAX, &false]).await?;
+            damaged.retain(is_all_zeros);
+        }
+        for row in damaged {
             kinds.entry(self.drop_sale(&row).await?).or_default().push(row);
         }
         let mut are_others_confirmed = true;
