@@ -182,6 +182,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A call was charged after its retry had been told a charge of 0](bug-new-charge-rises-after-its-retry.md) | What an instance that was cut off had released goes unpaid, if the call's payer has retried meanwhile. |
 | [The check of the cap counted a whole receipt of which only a part was taken](bug-new-check-counts-a-whole-receipt.md) | None in the system. The check now reads one table of the store, four times a second. |
 | [The check of the promises overlooked the room from a step that was in a root before it was taken](bug-new-check-overlooks-a-step-taken-late.md) | None in the system. The check now subtracts such a step exactly, by its receipt. |
+| [The check of the promises took "outcome unknown" for a refusal](bug-new-checker-takes-pending-for-refused.md) | None. |
 | [A checkpoint's transfer through a narrow link might not end](bug-new-checkpoint-through-a-narrow-link.md) | On a link that has just been slow, a dead stream is noticed later; probes are sent less often between distant replicas; a receiver no longer gives up on a sender whose disk hangs, and waits for the next leader instead. |
 | [On a busy machine checkpoints starved, and the log was not purged](bug-new-checkpoints-starved-on-a-busy-machine.md) | Writing checkpoints and the scrub now compete for cores with the threads that answer vouchers. The cost in speed was not measured. |
 | [Routine claims spent the fees that presenting needed](bug-new-claims-spend-the-last-fees.md) | With 50 fees or fewer on the hot key, earnings wait in their roots until it is given more, or until `meterline claim` is run. |
@@ -615,6 +616,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A replica's start could erase the restart record of a replica in another container](bug-new-witness-removed-by-a-neighbour.md) | The small files of deleted folders stay in `/dev/shm` for ten minutes longer. |
 | [An old copy of a provider's store passed for current if its restore took over ten minutes](bug-new-witness-removed-in-a-slow-restore.md) | Up to 1,024 files of deleted folders stay in `/dev/shm`, which is about 4 MiB. |
 | [A wrong hot key passed a rolling restart while the ledger was away](bug-new-wrong-key-while-the-ledger-is-away.md) | one empty file in each folder of a hub. |
+| [A sale whose sums and checksum were zeroed counted as sound](bug-new-zeroed-sale-passes-its-checksum.md) | If a period has a row of zeros, as after a day's only call was cancelled, `sales` adds up all the books. |
 | [`fleet add-hub` seated stolen validator keys in place of the honest ones](bug-o1-stolen-validators-seated.md) | The fleet file must name every validator by its `key` before a hub is added. |
 | [One hub's owner got its own key listed as a relay of another owner's hub](bug-o2-relay-of-another-owner.md) | A relay's line in the fleet file has a `key`, and `set-relays` writes to that file. |
 | [`set-relays` listed a stolen relay key again](bug-o3-relay-key-comes-back.md) | None. |
