@@ -2,27 +2,49 @@
 
 import os
 import signal
+from contextlib import closing
 
 import pytest
 
 from fleet import PRICE, require
+from shop import Shop
 from test_refunds_once import CALLS, CREDIT, REFUNDS, refund, release
 from test_stores import back_up, restore
 
+pytestmark = pytest.mark.skipif(os.environ["RELEASE"] == "2e0b9e42", reason="that release has no refunds")
 
-@pytest.mark.skipif(os.environ["RELEASE"] == "2e0b9e42", reason="that release has no refunds")
-def test_a_backup_from_before_an_earlier_refund_releases_nothing(fleet):
+
+@pytest.mark.parametrize("counter", ["the original", "a later backup"])
+def test_a_backup_from_before_an_earlier_refund_releases_nothing(fleet, counter):
     fleet.launch()
     gate = fleet.gate(settings=REFUNDS)
     fleet.sell(gate, fleet.payment(gate, CALLS * PRICE))
     back_up(fleet, "gate")
+    first = (copy := fleet.folder / "copy.receipts").rename(fleet.folder / "first")
     require(refund(fleet, gate) == CREDIT)
     fleet.kill("gate", how=signal.SIGTERM)
+    back_up(fleet, "gate")
     for group in fleet.groups():
         fleet.upgrade(group)
+    if counter == "a later backup":
+        restore(fleet, "gate"), fleet.do("forget-store --key shop.key")
     fleet.gate(settings=REFUNDS)
     fleet.reach(fleet.height() + 5)
-    fleet.kill("gate"), restore(fleet, "gate")
+    fleet.kill("gate"), first.rename(copy), restore(fleet, "gate")
     fleet.do("forget-store --key shop.key")
     fleet.gate(), fleet.kill("gate")
     assert release(fleet)["released"] == 0
+
+
+def test_a_refund_by_the_last_old_instance_is_counted_too(fleet):
+    with closing(Shop(fleet)) as shop:
+        fleet.launch()
+        shop.sell(gate := shop.start(0, REFUNDS), CALLS)
+        shop.database.dump()
+        for group in fleet.groups():
+            fleet.upgrade(group)
+        shop.start(1, REFUNDS), fleet.reach(fleet.height() + 2), shop.stop(1)
+        require(refund(fleet, gate) == CREDIT)
+        shop.stop(0), shop.start(0, REFUNDS), fleet.reach(fleet.height() + 5), shop.stop(0)
+        shop.database.restore(), shop.do("forget-store"), shop.start(0)
+        assert fleet.json(shop.line(f"refunds --release {fleet.keys['payer']}"))["released"] == 0

@@ -3,6 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use meterline_host::{Os, System};
 use meterline_orders::Rows;
 use meterline_protocol::{
     Amount, PublicKey,
@@ -11,12 +12,21 @@ use meterline_protocol::{
 use tokio::time::sleep;
 
 use super::{Obstacle, RefundPolicy, Result, WARNING_INTERVAL};
-use crate::{Keeper, exposure::sum, storage::Memo};
+use crate::{
+    Keeper,
+    exposure::sum,
+    storage::{Memo, Storage},
+};
 
 const SIGNERS_AT_ONCE: usize = 32;
+/// For this long, instances of that release may go on refunding from the same database.
+const ROLLING_UPGRADE_MS: u64 = 24 * 3600 * 1000;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-struct AreCounted(bool);
+struct AreCounted {
+    first_try_ms: Option<u64>,
+    is_done: bool,
+}
 
 impl Memo for AreCounted {
     const NAME: &str = "refunds are counted";
@@ -28,7 +38,8 @@ impl Keeper {
         // Each try reads every signer's row.
         for pause in (0..).map(|tries: u32| WARNING_INTERVAL * (1 << tries.min(6))) {
             match self.try_to_count(policy).await {
-                Ok(()) => return,
+                Ok(true) => return,
+                Ok(false) => {}
                 Err(why) => {
                     tracing::warn!(%why, "the ledger does not count all earlier refunds yet")
                 }
@@ -37,11 +48,18 @@ impl Keeper {
         }
     }
 
-    async fn try_to_count(&self, policy: &RefundPolicy) -> Result {
-        if self.store().update(|it: &mut AreCounted| it.0).await? {
-            return Ok(());
+    /// Returns whether no further refund can be missing.
+    async fn try_to_count(&self, policy: &RefundPolicy) -> Result<bool> {
+        let now_ms = Os.unix_ms();
+        let begin = move |it: &mut AreCounted| (it.is_done, *it.first_try_ms.get_or_insert(now_ms));
+        let (was_done, first_try_ms) = self.store().update(begin).await?;
+        if was_done {
+            return Ok(true);
         }
         let signers = self.store().accounts().await?.signers;
+        let is_last = signers.is_empty()
+            || !matches!(self.store(), Storage::Postgres(_))
+            || now_ms.abs_diff(first_try_ms) > ROLLING_UPGRADE_MS;
         let refunded = Vec::from_iter(signers.into_iter().filter(|it| it.1.refunds.is_some()));
         let unfinished = refunded.iter().find(|it| has_plain_transfer(&it.1)).map(|it| it.0);
         let count = |(signer, rows)| self.count_refunds_of(signer, rows, policy);
@@ -49,7 +67,8 @@ impl Keeper {
         if let Some(signer) = unfinished {
             return Err(Obstacle::Undecided(signer));
         }
-        Ok(self.store().update(|it: &mut AreCounted| it.0 = true).await?)
+        self.store().update(move |it: &mut AreCounted| it.is_done |= is_last).await?;
+        Ok(is_last)
     }
 
     async fn count_refunds_of(
@@ -62,7 +81,8 @@ impl Keeper {
         let (row, origin) =
             (rows.refunds.unwrap_or_default(), self.origin(&self.store().ancestors().await?));
         let totals = sum(rows.pairs.values().map(|it| it.newest));
-        for account in Vec::from_iter(rows.pairs.keys().copied()) {
+        // A restored store has these, and no pairs' rows.
+        for account in Vec::from_iter(row.paid.range(..Repaid::OTHERS).map(|it| *it.0)) {
             let (counts, before) = (self.repaid(signer, origin).await?, row.paid_for(account));
             if counts.iter().find(|it| it.account == account).map_or(Amount::ZERO, |it| it.total)
                 >= before
