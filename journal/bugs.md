@@ -233,7 +233,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A `due` that a proxy repeated was charged in full, and its call got no answer](bug-new-due-repeated-by-a-proxy.md) | None. Such a copy is now refused as `meterline_replay` and not as `meterline_superseded`, and does not go to the hub. |
 | [In TypeScript, a `due` payment whose reply never came was sent again only when its answer was gone](bug-new-due-without-a-timeout.md) | None. |
 | [A stranger's deposit in an abandoned move's account started top-ups there](bug-new-dust-refills-a-cut-off-agent.md) | A command reads one page of the feed for each further funded account of a signer that has moved. |
-| [A copy from before a refund of 0.2.0 could repeat it](bug-new-earlier-refunds-are-not-counted.md) | Once for each store, a read of all signers' rows, and a fee of the refund key for each account that 0.2.0 has refunded. Instances that start together can each pay that fee. On Solana it uses a mirror's free accounts. |
+| [A copy from before a refund of 0.2.0 could repeat it](bug-new-earlier-refunds-are-not-counted.md) | A read of all signers' rows, which a database's instances repeat for a day, in the end hourly. Once for each store, a fee of the refund key for each account that 0.2.0 has refunded. Instances that start together can each pay that fee. On Solana it uses a mirror's free accounts. |
 | [Opening a store whose main file was empty deleted its write-ahead log](bug-new-emptied-store-loses-its-log.md) | None. |
 | [A read-only validator with nothing in its store said that it was ready](bug-new-empty-copy-is-ready.md) | None. |
 | [A `move` that had nothing to move said that money was waiting to be deposited](bug-new-empty-move-loses-a-race.md) | None. |
