@@ -152,12 +152,12 @@ def test_a_repair_takes_a_signers_credit_from_the_books(fleet, shop, unspent):
     assert [shop.spend_credit(gate, it) for it in ("payer", "other")] == [2, 4]
 
 
-@pytest.mark.parametrize("is_back_first", [False, True])
-def test_a_signer_whose_key_is_damaged_gets_its_credit_back(fleet, shop, is_back_first):
+@pytest.mark.parametrize(("is_back_first", "body"), [(False, "body = body"), (True, "body = body"), (False, FLIP)])
+def test_a_signer_whose_key_is_damaged_gets_its_credit_back(fleet, shop, is_back_first, body):
     fleet.launch()
     shop.sell(shop.start(0), 3)
     shop.kill(0)
-    shop.database.sql("UPDATE meterline.signer SET key = set_bit(key, 20, 1 - get_bit(key, 20))")
+    shop.database.sql(f"UPDATE meterline.signer SET key = set_bit(key, 20, 1 - get_bit(key, 20)), {body}")
     gate = shop.start(0)
     if is_back_first:
         shop.sell(gate, 7)
@@ -189,3 +189,13 @@ def test_a_repair_ends_the_damage_of_a_hubs_commit_number(fleet, shop, has_run):
     shop.require_rooted(sold + 1)
     assert shop.do("repair-store") == "No row is damaged."
     assert int(shop.database.sql("SELECT total FROM meterline.hub")) == (sold + 1) * PRICE
+
+
+def test_a_damaged_memo_costs_no_credit(fleet, shop):
+    fleet.launch()
+    shop.sell(shop.start(0), CALLS)
+    until("a memo", lambda: shop.database.sql("SELECT 1 FROM meterline.record WHERE starts_with(name, 'memo ')"))
+    shop.stop(0)
+    shop.database.sql(f"UPDATE meterline.record SET {FLIP} WHERE starts_with(name, 'memo ')")
+    assert "forget-store" not in shop.do("repair-store")
+    assert refund(fleet, shop.start(0, REFUNDS)) == CREDIT

@@ -2,6 +2,8 @@
 
 import signal
 
+import pytest
+
 from fleet import FEE, PRICE, SHORT_WINDOW, VALIDATORS
 from test_refunds_once import CREDIT, REFUNDS
 from test_stores import back_up, restore
@@ -52,7 +54,8 @@ def test_a_second_restore_takes_nothing_for_a_refund_from_before_the_first(fleet
     assert refunded(fleet, gate) == CREDIT
 
 
-def test_a_refund_needs_no_validator_of_a_hub_that_has_paid_out(fleet):
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_refund_needs_no_validator_of_a_hub_that_has_paid_out(fleet, is_restored):
     write_file = fleet.write_file
 
     def give_hub_1_its_own_validators():
@@ -64,6 +67,9 @@ def test_a_refund_needs_no_validator_of_a_hub_that_has_paid_out(fleet):
     fleet.write_file = give_hub_1_its_own_validators
     fleet.launch(SHORT_WINDOW, hubs=2)
     fleet.sell(gate := fleet.gate(settings=REFUNDS), fleet.payment(gate, CREDIT + PRICE))
+    if is_restored:
+        go_on_from_a_backup(fleet)
+        release(fleet)
     fleet.do(f"hub close --successor 1 {fleet.as_owner()}")
     fleet.do("move --to 1 --key payer.key")
     fleet.do(f"hub drain {fleet.as_owner()}")

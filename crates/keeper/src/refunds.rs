@@ -165,17 +165,6 @@ impl Keeper {
         self.hubs.ask_to_be_named().await?;
         let Some(rows) = read().await? else { return Ok(None) };
         let ancestors = self.store().ancestors().await?;
-        // What an account has paid since its last refund shows which credit that cannot have been.
-        for Repaid { account, .. } in self.repaid(signer, self.origin(&ancestors)).await? {
-            if !rows.pairs.contains_key(&account)
-                && let Some(Ok(newest)) = self.hubs.lookup.newest(account, signer).await
-            {
-                let (findings, allowance) = (vec![newest], Default::default());
-                self.orders()
-                    .run(signer, Command::Learn { account, findings, allowance }, None)
-                    .await?;
-            }
-        }
         self.catch_up(signer, &rows.refunds.unwrap_or_default(), &ancestors).await?;
         let rows = read().await?.unwrap_or_default();
         if self.catch_up(signer, &rows.refunds.unwrap_or_default(), &ancestors).await? {

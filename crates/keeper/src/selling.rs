@@ -62,6 +62,19 @@ impl Exposure for Keeper {
         Ok(leaves[&account.index])
     }
 
+    async fn last_total(&self, account: AccountId) -> Result<Amount, Unavailable> {
+        let AccountId { hub, index } = account;
+        if !self.hubs.look_up(hub).await?.standing.lock().info.has_paid_out() {
+            return self.frozen_total(account).await;
+        }
+        let patience = meterline_protocol::ledger::BLOCK_INTERVAL / 2;
+        if let Ok(Ok(leaf)) = tokio::time::timeout(patience, self.frozen_total(account)).await {
+            return Ok(leaf);
+        }
+        let tally = self.store().tally(hub, [(index, Amount::MAX)].into()).await?;
+        Ok(tally.pairs[&index].takings.highest)
+    }
+
     async fn has_bare_vouchers(&self, account: AccountId) -> Result<bool, Unavailable> {
         let pairs = self.store().add_bare_pairs(account.hub, BarePairs::default()).await?;
         Ok(pairs.contains(account.index))

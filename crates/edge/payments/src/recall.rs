@@ -36,7 +36,8 @@ impl Shared {
 
     async fn recall(&self, signer: PublicKey, account: AccountId) -> Option<()> {
         let limits = self.exposure.limits(account.hub).await.ok()??;
-        let finding = match limits.is_frozen {
+        // A hub at which nobody pays is not followed, so only the ledger knows whether it is frozen.
+        let finding = match self.provider.client().hub(account.hub).await.ok()?.frozen.is_some() {
             true => self.secured(account).await?,
             false => self.newest(account, signer).await?.ok()?,
         };
@@ -48,6 +49,6 @@ impl Shared {
     pub async fn secured(&self, account: AccountId) -> Option<Finding> {
         let presented = self.provider.client().ledger().presented(account, self.provider.id());
         let presented = presented.await.ok()?.unwrap_or_default();
-        Some(Finding::Secured(self.exposure.frozen_total(account).await.ok()?.max(presented)))
+        Some(Finding::Secured(self.exposure.last_total(account).await.ok()?.max(presented)))
     }
 }

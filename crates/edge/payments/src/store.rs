@@ -83,6 +83,11 @@ pub trait Exposure: Send + Sync {
     /// The pair's proven total in its frozen hub's last root.
     async fn frozen_total(&self, account: AccountId) -> Result<Amount, Unavailable>;
 
+    /// The same, or the highest that the store has taken, if the hub has paid out and has no validator left.
+    async fn last_total(&self, account: AccountId) -> Result<Amount, Unavailable> {
+        self.frozen_total(account).await
+    }
+
     /// Whether any process of this store may have sent a bare voucher of this pair by now.
     async fn has_bare_vouchers(&self, account: AccountId) -> Result<bool, Unavailable>;
 

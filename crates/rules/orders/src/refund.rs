@@ -19,6 +19,9 @@ pub const MIN_REFUND: Amount = Amount(100_000);
 /// No account has this id. Under it, [`Refunds::paid`] has the part that other copies of the store paid.
 pub(crate) const ELSEWHERE: AccountId =
     AccountId { hub: HubId(u16::MAX), index: AccountIndex(u32::MAX) };
+/// Nor has any this id. Under it is the credit that was pledged already before the newest restore.
+pub(crate) const PLEDGED_BEFORE: AccountId =
+    AccountId { index: AccountIndex(u32::MAX - 2), ..ELSEWHERE };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Refunds {
@@ -96,7 +99,8 @@ impl Refunds {
 
     /// All that is known to have gone back, from any copy of the store.
     fn total(&self) -> Amount {
-        let paid = self.paid.range(..ELSEWHERE).map(|(_, paid)| *paid);
+        let paid =
+            self.paid.range(..ELSEWHERE).filter(|it| *it.0 != PLEDGED_BEFORE).map(|it| *it.1);
         paid.fold(Amount::ZERO, Amount::saturating_add)
     }
 

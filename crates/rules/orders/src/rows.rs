@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Bound};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{AccountId, Amount, Epoch, Signature};
 
-use crate::{Call, CallId, Refunds};
+use crate::{Call, CallId, Refunds, refund::PLEDGED_BEFORE};
 
 /// One signer's rows. A command needs all of them, but of `calls` only [those that it
 /// names](crate::Command::calls).
@@ -146,7 +146,12 @@ impl Rows {
     /// its attempts, to raise its totals and to take orders, so every order from before now expires.
     /// It may have sold or refunded any of the credit, so that is pledged, and cannot become cash again.
     pub fn restore(&mut self, now_ms: u64) {
-        let Balance { unspent, floor_ms, .. } = self.balance;
+        let Balance { unspent, pledged, floor_ms, .. } = self.balance;
+        if pledged > Amount::ZERO {
+            self.refunds.get_or_insert_default().paid.insert(PLEDGED_BEFORE, pledged);
+        } else if let Some(refunds) = &mut self.refunds {
+            refunds.paid.remove(&PLEDGED_BEFORE);
+        }
         let refunds = self.refunds.take().map(|it| Refunds { request: None, ..*it }.into());
         *self = Self { refunds, ..Self::with_credit(unspent) };
         (self.balance.pledged, self.balance.floor_ms) = (unspent, floor_ms.max(now_ms));

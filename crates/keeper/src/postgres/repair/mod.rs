@@ -137,7 +137,14 @@ impl Repair {
             head::SERVER_RUN => true,
             name => is_sealed(name, row.get(2)),
         };
-        dropped.extend(self.drop_unsound("record", "name, body", by_name).await?);
+        for row in self.drop_unsound("record", "name, body", by_name).await? {
+            match row.try_get::<_, &str>(1)? {
+                name if name.starts_with("memo ") || name.starts_with("proofs ") => self
+                    .done
+                    .push(format!("The record `{name}` is dropped, and will be made again.")),
+                _ => dropped.push(row),
+            }
+        }
         let by_sums = |row: &Row| {
             let key: (i32, i64) = (row.get(1), row.get(2));
             of_sums(key, &[row.get(3)]) == row.get::<_, i64>(4)

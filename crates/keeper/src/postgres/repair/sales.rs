@@ -66,8 +66,13 @@ impl Repair {
             let fits = matches!(&rows[..], [row] if fits(row, amount));
             let booked = self.book(kind, &rows[0], amount, fits).await?;
             let is_confirmed = fits || (kinds.is_empty() && are_others_confirmed);
-            let doubt =
-                if is_confirmed { "" } else { " Whether that is its true amount is unknown." };
+            let doubt = match (fits, is_confirmed) {
+                (true, _) => "",
+                (_, true) => " Whether it has its true day, hub, account and route is unknown.",
+                _ => {
+                    " Whether that is its true amount is unknown, and so are its day, hub and route."
+                }
+            };
             are_others_confirmed &= is_confirmed;
             let count = rows.len();
             self.done.push(format!(

@@ -36,6 +36,17 @@ impl Repair {
         for row in rows {
             keys.insert(decode("signer", row.get(0))?);
         }
+        // If a row's key is damaged with its body, its signer is among those that have no row.
+        let (mut has_stray, mut with_no_row) = (false, BTreeSet::new());
+        for key in keys.iter().chain(self.unlisted.keys()) {
+            let rows =
+                self.db.query("SELECT body FROM signer WHERE key = $1", &[&encode(key)]).await?;
+            match rows.first().map(|row| Signer::read(*key, 0, row.get(0))) {
+                Some(read) => has_stray |= read.is_err() && !self.unlisted.contains_key(key),
+                None => _ = with_no_row.insert(*key),
+            }
+        }
+        keys.extend(with_no_row.into_iter().filter(|_| has_stray));
         let mut columns = BTreeMap::new();
         for key in keys {
             let bytes = encode(&key);
@@ -83,8 +94,9 @@ impl Repair {
     async fn divide(&self, columns: BTreeMap<PublicKey, i64>) -> Result<Vec<(PublicKey, Credit)>> {
         let are_sales_sound = self.damaged_sales().await?.is_empty();
         let mut left = if are_sales_sound { self.imbalance().await?.max(0) } else { i64::MAX };
-        let do_add_up =
-            columns.values().map(|it| i128::from(*it).abs()).sum::<i128>() == left.into();
+        let do_add_up = columns.values().map(|it| i128::from(*it).abs()).sum::<i128>()
+            == left.into()
+            && columns.keys().all(|it| self.unlisted.contains_key(it));
         let is_confirmed = are_sales_sound && (do_add_up || columns.len() == 1);
         let mut credits = Vec::new();
         for (key, column) in columns {

@@ -8,7 +8,8 @@ use meterline_protocol::{
 use super::{Transaction, books::signed};
 use crate::{
     Balance, Finding, Item, Payment, RefundRequest, RefundStep, Refunds, Sale, State, Take,
-    Transfer, Verdict, refund::ELSEWHERE,
+    Transfer, Verdict,
+    refund::{ELSEWHERE, PLEDGED_BEFORE},
 };
 
 impl Transaction<'_> {
@@ -87,7 +88,7 @@ impl Transaction<'_> {
                 None => Amount::ZERO,
                 // The stores in between have added credit, which no earlier refund can have been of.
                 Some((_, earlier)) if earlier.contains(&store) => {
-                    pledged.min(unspent.saturating_sub(paid_since))
+                    pledged.min(row.paid_for(PLEDGED_BEFORE))
                 }
                 Some(_) => pledged,
             };

@@ -260,9 +260,10 @@ fn a_backup_that_is_restored_twice_has_its_credit_released_once() {
 
 #[test]
 fn what_an_earlier_ancestor_refunded_comes_out_of_no_credit_that_was_paid_since() {
-    for (total, left) in [(200_000, 0), (250_000, 50_000), (400_000, 200_000)] {
+    for (restored, left) in [(200_000, 0), (150_000, 50_000), (0, 200_000)] {
         let mut store = paid(200_000, 0);
-        restore(&mut store, total);
+        store.rows.balance.pledged = Amount(restored);
+        restore(&mut store, 400_000);
         store.run(catch_up(&[(ACCOUNT, 200_000)], 200_000, vec![1, 2]));
         assert_eq!(store.credit(), left);
     }
