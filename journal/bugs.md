@@ -213,6 +213,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A relay told a provider that it was cut off, just after it had passed on the hub's answer](bug-new-cut-off-after-an-answer.md) | None. |
 | [After a move by 0.2.0, a withdrawal from the old account cut nobody off](bug-new-cut-off-misses-an-old-move.md) | If the signer has several other accounts, such a withdrawal exits with 3, and its owner must name the right one. |
 | [One damaged stored answer stopped every instance until a backup was restored](bug-new-damaged-answer-stops-the-store.md) | None |
+| [A damaged memo made `repair-store` pledge all credit](bug-new-damaged-memo-pledges-all-credit.md) | None. |
 | [One payer's damaged row forced the restore of a whole database](bug-new-damaged-row-needs-a-restore.md) | A new command, `repair-store` |
 | [A name that the database's encoding lacked stopped its sales](bug-new-database-encoding-stops-sales.md) | In such a database, new sales have percent-encoded names beyond ASCII. |
 | [Delisted relays said that they served, and held their providers for a minute](bug-new-delisted-relays-hold-their-providers.md) | While one of its hubs does not answer, a relay reads the ledger's list every 2 s. A provider reads its hub's entry once each time that a relay keeps it waiting. |
@@ -503,7 +504,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [No SDK's budget could outlast a restart](bug-new-sdk-budget-is-renewed.md) | With `budget_file`, a sync and about 30 bytes for each payment. |
 | [A second `declare-lost` undoes the first](bug-new-second-declaration-undoes-the-first.md) | none |
 | [One unpaid request could end a gateway](bug-new-second-parse-ends-the-gateway.md) | None. |
-| [A second restore took away credit that was never refunded](bug-new-second-restore-takes-honest-credit.md) | If a payer has paid and spent more between two restores, as much of its refunded credit can stay pledged, and buy work. |
+| [A second restore took away credit that was never refunded](bug-new-second-restore-takes-honest-credit.md) | None. |
 | [An API's answer, and five typing mistakes, could still show a secret](bug-new-secrets-in-answers-and-messages.md) | With a key in `upstream`'s query, each answer is scanned, and the API is asked not to compress. |
 | [While the ledger was away, a payer was served as another account](bug-new-served-as-another-account.md) | While the ledger is away, an account that has never paid this provider cannot spend its key's credit unless it pays something. It gets `meterline_busy`. |
 | [A call stayed charged if its service died after half of its time](bug-new-service-dies-late.md) | A handler that runs for long causes a report after each quarter of its `maxTimeoutSeconds`. |
