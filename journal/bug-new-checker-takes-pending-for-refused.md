@@ -6,6 +6,6 @@ Cost: None.
 
 The database crashed between a call's work and its charge. The gateway answered `settlement_pending`, as it should, and was then replaced, so the call ended uncharged. B13 reported work on an order that was refused.
 
-**The fix.** B13 already counts an order as taken if it spans its work and a fault of its own instance's store, and is told that the call is closed. That now holds for `settlement_pending` too. With no such fault, or outside the order's time, it still breaks B13.
+**The fix.** B13 already counts an order as taken if it spans its work and a fault of its own instance's store, and is told that the call is closed. That now holds too if it is told that the store did not confirm its charge. A review found that the first form, for any `settlement_pending`, also let through an order that was pending at its hub. With no such fault, or outside the order's time, it still breaks B13.
 
 Test: `test_a_closed_call_was_begun_only_by_an_order_that_spans_its_work_and_a_fault_of_its_instance`.

@@ -31,7 +31,8 @@ def calls_run_once(h):
 
 def was_interrupted(h, order, work):
     """An instance that loses its store while it works says that the call is closed, or its charge unknown."""
-    if order.outcome not in ("meterline_closed", "settlement_pending") or not order.began <= work.at <= order.at:
+    is_unsaved = "store did not confirm the charge" in (order.answer or {}).get("errorMessage", "")
+    if not (order.outcome == "meterline_closed" or is_unsaved) or not order.began <= work.at <= order.at:
         return False
     struck = (it for it in h.faults if work.instance in it.excuses)
     return any(it.began < order.at and order.began < it.undone for it in struck)

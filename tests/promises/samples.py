@@ -64,12 +64,16 @@ class InterruptedWork(unittest.TestCase):
             ("meterline_closed", 11, "shared-a", own("shared-a", 5, 9), False),
             ("meterline_closed", 11, "shared-a", database, True),
             ("meterline_closed", 11, "single", database, False),
-            ("settlement_pending", 11, "shared-a", database, True),
-            ("settlement_pending", 9, "shared-a", database, False),
-            ("settlement_pending", 11, "single", database, False),
+            ("settlement_pending", 11, "shared-a", database, False),
+            ("unsaved", 11, "shared-a", database, True),
+            ("unsaved", 9, "shared-a", database, False),
+            ("unsaved", 11, "single", database, False),
             ("meterline_closed", 11, "single", fault("gateway_without_ledger", ["single"], 12, 25), False),
         ]:
             order = payment(10, outcome, gateway=instance) | dict(at=20)
+            if outcome == "unsaved":
+                why = "the provider's store did not confirm the charge"
+                order["answer"] |= dict(errorReason="settlement_pending", errorMessage=why)
             events = account, order, work(worked, instance) | dict(account="0/0"), struck, leaf
             self.assertEqual(holds("B13", *events), is_taken)
 
