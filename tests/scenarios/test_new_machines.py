@@ -156,7 +156,7 @@ def test_founding_folders_of_yesterday_found_a_ledger_only_at_an_operators_word(
         start_folders(folders)
         until("the ledger to decide", lambda: fleet.is_ready("ledger-0") or awaits_operator(fleet, ["ledger-0"]))
         assert not fleet.is_ready("ledger-0")
-        assert "Run `fleet write` again" in fleet.log("ledger-0")
+        assert within(30, lambda: "Run `fleet write` again" in fleet.log("ledger-0"))
         adopt(fleet, "ledger-0")
 
     fleet.start_folders = start_a_day_later

@@ -77,6 +77,26 @@ def test_the_newest_disks_of_a_restored_ledger_can_be_put_back_one_at_a_time(fle
     assert fleet.balance("payee") == 90000
 
 
+@pytest.mark.parametrize("nodes", [LEDGER, LEDGERS], ids=["one", "three"])
+def test_restored_machines_that_have_waited_take_the_newest_folders(fleet, nodes):
+    launch_three_ledgers(fleet) if nodes == LEDGERS else fleet.launch()
+    restore = snapshot(fleet, nodes)
+    transfer(fleet)
+    fleet.kill(*nodes)
+    newest = {node: shutil.copytree(data(fleet, node), fleet.folder / f"{node}-kept") for node in nodes}
+    restore()
+    for _ in range(3):  # Each start adds a file to the old log.
+        fleet.start(*nodes)
+        until("the hub's objection", lambda: awaits_operator(fleet, nodes))
+        fleet.kill(*nodes)
+    for node, folder in newest.items():
+        shutil.rmtree(data(fleet, node))
+        folder.rename(data(fleet, node))
+    fleet.start(*nodes)
+    assert within(30, lambda: all(map(fleet.is_ready, nodes)))
+    assert fleet.balance("payee") == 90000
+
+
 @pytest.mark.parametrize("is_restored", [True, False])
 def test_a_replica_that_kept_running_serves_only_if_its_rebooted_peers_were_not_restored(fleet, is_restored):
     fleet.launch(replicas=3)
@@ -90,6 +110,7 @@ def test_a_replica_that_kept_running_serves_only_if_its_rebooted_peers_were_not_
     restore() if is_restored else lose_memory(fleet, peers)
     fleet.kill(paused, how=signal.SIGCONT)
     until("its loneliness", lambda: "has no leader" in fleet.look(paused, "/readyz")[1])
+    until("its log", lambda: "phase=Away" in fleet.log(paused).rpartition("phase=Serving")[2])
     logged = len(fleet.log(paused))
     fleet.start(*peers)
     if is_restored:

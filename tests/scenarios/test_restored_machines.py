@@ -170,7 +170,7 @@ def test_a_restored_ledger_waits_for_its_operator_if_a_hub_has_read_a_later_bloc
     fleet.start("ledger-0")
     until("a decision", lambda: awaits_operator(fleet, ["ledger-0"]) or fleet.is_ready("ledger-0"))
     assert not fleet.is_ready("ledger-0")
-    assert "a hub has read block" in fleet.log("ledger-0")
+    assert within(30, lambda: "a hub has read block" in fleet.log("ledger-0"))
 
 
 def name_in_0_2_0(fleet, record):

@@ -16,6 +16,8 @@ use crate::{
     net::Report,
     node::Node,
     recover::{self, DIVERGED},
+    rejoin,
+    watermark::Suspension,
 };
 
 /// An empty file: this replica has taken part in a group that was contradicted, and has not served since.
@@ -48,6 +50,14 @@ async fn look(node: &Node) -> Result<(), Error> {
     }
     let is_contradicted = is_marked || corroboration::found(node) == Corroboration::Contradicted;
     let should_be_marked = is_contradicted && !is_corroborated;
+    let is_suspended = node.copier.watermark.suspension().is_some();
+    if is_voter && should_be_marked && !is_suspended {
+        node.copier.suspend(Some(Suspension { earlier: node.watermark })).await?;
+    } else if is_voter && is_corroborated && is_suspended {
+        // The log that was given up may have more segments than this one.
+        rejoin::raise_generation(node).await?;
+        node.copier.suspend(None).await?;
+    }
     if is_voter && should_be_marked != is_marked {
         set_note(node, CONTRADICTED, should_be_marked).await?;
         node.adoption.lock().was_contradicted = should_be_marked;

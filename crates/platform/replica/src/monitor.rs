@@ -124,11 +124,7 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>, liveness: watch::Send
         if status.serving && !is_corroborated {
             status.awaited = Some(match corroboration::found(&node) {
                 // An operator who is told to act must find the folder marked.
-                Corroboration::Contradicted
-                    if adoption.was_contradicted || node.config.is_alone() =>
-                {
-                    Awaited::Operator
-                }
+                Corroboration::Contradicted if adoption.was_contradicted => Awaited::Operator,
                 _ => Awaited::Corroboration,
             });
         }

@@ -437,7 +437,16 @@ async fn recall(host: &Host, watermark: &Watermark) -> Option<Extent> {
 
 fn is_known(watermark: &Watermark, recovered: &Recovered) -> bool {
     let was_announced = |found: Extent| Some(found.generation) == watermark.announced;
-    recovered.is_known_to_machine || recovered.log.extent().is_some_and(was_announced)
+    let earlier = watermark.suspension().and_then(|it| it.earlier);
+    let reaches_earlier = |found: Extent| {
+        earlier
+            .is_some_and(|it| found.generation <= it.generation && !recovered.log.is_older_than(it))
+    };
+    recovered.is_known_to_machine
+        || recovered
+            .log
+            .extent()
+            .is_some_and(|found| was_announced(found) || reaches_earlier(found))
 }
 
 async fn recover_into<M: Machine>(
@@ -498,9 +507,7 @@ fn start_tasks<O: Send + 'static>(
     tasks.spawn(burst::run(node.clone()));
     tasks.spawn(quarantine::run(node.clone()));
     tasks.spawn(moves::run(node.clone()));
-    if !node.config.is_alone() {
-        tasks.spawn(contradiction::run(node.clone()));
-    }
+    tasks.spawn(contradiction::run(node.clone()));
     let scrub = scrub::run(
         node.host.disk.clone(),
         node.config.clone(),

@@ -46,7 +46,7 @@ pub async fn create(host: &Host, config: &Config) -> Result<(), Error> {
     log::found(host, founders).await?;
     let watermark = Watermark::open(host, config);
     let earlier = watermark.recall().await;
-    if earlier.is_some() {
+    if earlier.is_some() || watermark.suspension().is_some() {
         // This replica's earlier folder may still be used. So this one needs a witness.
         log::generation::raise(host, log::generation::next(host, earlier)?).await?;
     } else {
