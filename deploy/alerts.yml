@@ -81,6 +81,14 @@ groups:
         annotations:
           summary: "{{ $labels.group }} holds {{ $value | humanizePercentage }} of its limit on pairs. Raise that, or admit a successor and close it."
 
+      # A replica that is too slow serves for a moment whenever it has been sent a checkpoint.
+      - alert: HubHasNoSpareReplica
+        expr: max by (group) (avg_over_time(meterline_hub_spare_replicas[1m])) < 0.75
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "One more failure would stop {{ $labels.group }}. A replica is down, or cannot keep up."
+
       # A failed replica's connections move to the others, and those that find no room wait until it is back.
       - alert: HubHasNoRoomForAFailure
         expr: |

@@ -32,6 +32,7 @@ CONNECTIONS = 'listener_connections{port="public",class="established"}'
 NODE = PROCESS | {CONNECTIONS: 50, 'listener_reserved_connections{port="public",class="established"}': 100}
 REPLICA = NODE | {"serving": 1, "leading": 0, "awaited_replicas": 0, "awaits_operator": 0}
 HUB = REPLICA | {
+    "hub_spare_replicas": 1,
     "hub_frozen": 0,
     "hub_retirement": 0,
     "hub_foreign_root": 0,
@@ -91,6 +92,9 @@ CASES = {
     "a hub was retired": ({"hub0": FROZEN | {"hub_retirement": 3}}, "", ""),
     "an upgrade": ({"hub0": {"start_time_seconds": "1x60 600x60"}}, "", ""),
     "a replica is down": ({"hub0-1": DOWN}, "", "ReplicaDown"),
+    "no spare replica": ({"hub0": {"hub_spare_replicas": 0}}, "HubHasNoSpareReplica", ""),
+    "a replica keeps falling behind": ({"hub0": {"hub_spare_replicas": "0 1 " * 60 + "0"}}, "HubHasNoSpareReplica", ""),
+    "a replica was restarted": ({"hub0": {"hub_spare_replicas": "1x110 0x3 1x5"}}, "", ""),
     "a hub is down": ({"hub0": DOWN}, "GroupNotServing", "ReplicaDown"),
     "a hub does not serve": ({"hub0": {"serving": 0}}, "GroupNotServing", "ReplicaNotServing"),
     "the restart barrier": ({"hub0-1": {"serving": 0, "awaited_replicas": 1}}, "", "ReplicaAtRestartGate"),

@@ -241,6 +241,8 @@ impl Hub {
             lease_ms,
             ledger_height,
             replication_sent_bytes: self.replication_sent_bytes.load(Relaxed),
+            spare_replicas: (self.replica.voters().len() > 1)
+                .then(|| self.replica.status().borrow().spare_replicas),
         }
     }
 

@@ -216,6 +216,10 @@ impl Vitals for hub::Vitals {
 
     fn measure(&self, sheet: &mut Sheet) -> fmt::Result {
         Vitals::measure(&self.public, sheet)?;
+        if let Some(spare) = self.spare_replicas {
+            let help = "Voters that serve, beyond a majority";
+            sheet.gauges(&[("hub_spare_replicas", help, spare as f64)])?;
+        }
         let sent = ConstCounter::new(self.replication_sent_bytes);
         sheet.one(
             "hub_replication_sent_bytes",

@@ -353,6 +353,8 @@ pub struct Vitals {
     pub ledger_height: Height,
     /// What it has sent to its fellow replicas since it started.
     pub replication_sent_bytes: u64,
+    /// How many voters serve beyond a majority. A group of one has no such figure.
+    pub spare_replicas: Option<usize>,
 }
 
 /// A root or a receipt under the hub's key, of which the hub has no record. Either the hub was
