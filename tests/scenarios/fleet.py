@@ -7,6 +7,7 @@ import signal
 from http.server import BaseHTTPRequestHandler
 
 from addresses import addresses_at, own_host
+from file_systems import records_in
 from layout import PORTS, role_of, settings
 from processes import Process
 from program import PROGRAM, run
@@ -49,6 +50,12 @@ class Fleet:
         self.host = own_host()
         self.addresses = addresses_at(self.host, 12000)
         self.processes, self.folders, self.monitors, self.api = {}, {}, {}, None
+        # pytest uses a path again once a run has passed, and that run's records are still there.
+        for place in "/dev/shm", "/var/tmp":
+            for record, of in list(records_in(place)):
+                if of.is_relative_to(folder) and not of.exists():
+                    record.unlink(missing_ok=True)
+                    record.with_suffix(".folder").unlink(missing_ok=True)
 
     def launch(self, terms="", hubs=1, replicas=1, relays=0, epoch_ms=500, one_owner=False):
         self.terms, self.epoch_ms, self.hubs = terms, epoch_ms, []

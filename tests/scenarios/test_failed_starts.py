@@ -46,6 +46,23 @@ def test_starts_that_fail_for_a_taken_port_add_no_log_file(fleet):
         assert log_files_added_by_starts(fleet, "cannot listen") == 0
 
 
+def test_starts_that_fail_after_the_log_is_open_do_not_each_add_a_file(fleet, trigger):
+    """Trigger: a setting that only the log shows to be wrong. Else one that is wrong by itself."""
+    fleet.launch()
+    fleet.kill("hub0-0")
+    file = fleet.folder / "out/hub0-0/node.toml"
+    file.write_text(file.read_text().replace("epoch_ms = 500", f"epoch_ms = {3600000 * trigger}"))
+    assert log_files_added_by_starts(fleet, "`epoch_ms` must be") <= 1
+
+
+def test_starts_with_a_wrong_hot_key_add_no_log_file(fleet):
+    fleet.launch()
+    until("the key's note", lambda: list(data(fleet, "hub0-0").glob("hot-key-*")))
+    fleet.kill("hub0-0")
+    shutil.copy(fleet.folder / "other.key", fleet.folder / "out/hub0-0/hub.key")
+    assert log_files_added_by_starts(fleet, "`key_file` holds") == 0
+
+
 def test_starts_that_fail_after_the_log_is_open_do_not_each_cost_later_starts_a_descriptor(fleet):
     fleet.launch()
     fleet.accept(10)
@@ -56,6 +73,8 @@ def test_starts_that_fail_after_the_log_is_open_do_not_each_cost_later_starts_a_
         lengthen_epochs(file)
         for _ in range(20):
             require("`epoch_ms` must be" in fleet.run(RUN).err, "a failed start")
+            for note in data(fleet, "hub0-0").glob("lease-ms-*"):  # So that each start opens the log.
+                note.unlink()
         file.write_text(sound)
         fleet.start("hub0-0")
         fleet.accept(5)

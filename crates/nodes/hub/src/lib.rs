@@ -132,6 +132,9 @@ pub async fn run_with(
     config.check().map_err(Error::Config)?;
     let (machine, view, seals) = Machine::new(host.system.clone());
     let group = config.replica.clone().of_hub(config.network.ledger, config.hub);
+    if meterline_replica::owns_folder(&host, &group)? {
+        steward::check_notes(&host, &config, keys.hub.public())?;
+    }
     let replication_sent_bytes = Arc::<AtomicU64>::default();
     let net = meterline_host::count_sent(host.net.clone(), replication_sent_bytes.clone());
     let replica =

@@ -7,6 +7,7 @@
 use std::{convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use meterline_escrow::{Command, Head, Terms};
+use meterline_host::Host;
 use meterline_ledger_client::{Error as LedgerError, Ledger};
 use meterline_protocol::{
     Attestation, Certificate, Epoch, Height, PublicKey, Root,
@@ -15,7 +16,7 @@ use meterline_protocol::{
 use meterline_replica::Label;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Error, Hub, exposure::EarlySeals};
+use crate::{Config, Error, Hub, exposure::EarlySeals};
 
 /// The backoff after a proposal that failed.
 const PAUSE: Duration = Duration::from_millis(250);
@@ -25,6 +26,19 @@ const POST_TIMEOUT: Duration = Duration::from_secs(10);
 const REPLACEMENT_WAIT: Duration = Duration::from_secs(3);
 /// The key that the ledger has confirmed, for a start while the ledger is away. It never changes.
 const HOT_KEY: Label = Label("hot-key-");
+/// The ledger's lease, which never changes either, once a start has failed for it.
+const LEASE_MS: Label = Label("lease-ms-");
+
+/// Opening the log adds a file, and a start that fails may be repeated for days. So this checks the
+/// settings first, against what earlier runs have noted.
+pub fn check_notes(host: &Host, config: &Config, key: PublicKey) -> Result<(), Error> {
+    if let Some(right) = HOT_KEY.values::<PublicKey>(host)?.iter().find(|it| **it != key) {
+        return Err(Error::Config(format!(
+            "`key_file` holds {key}, but this hub's key is {right}"
+        )));
+    }
+    LEASE_MS.values(host)?.into_iter().try_for_each(|lease_ms| check_epoch_of(config, lease_ms))
+}
 
 /// Returns only if the replica must stop.
 pub async fn run(hub: &Hub, ledger: &dyn Ledger) -> Error {
@@ -40,11 +54,6 @@ pub async fn run(hub: &Hub, ledger: &dyn Ledger) -> Error {
 async fn check_key_once(hub: &Hub, ledger: &dyn Ledger) -> Result<(), Error> {
     let key = hub.key.public();
     let confirmed: Vec<PublicKey> = HOT_KEY.values(&hub.host)?;
-    if let Some(right) = confirmed.iter().find(|it| **it != key) {
-        return Err(Error::Config(format!(
-            "`key_file` holds {key}, but this hub's key is {right}"
-        )));
-    }
     // By then the hub has been admitted for a while, and the ledger never turns its key away again.
     hub.when(|head| (head.epochs.posted > Epoch(0)).then_some(())).await;
     loop {
@@ -101,7 +110,9 @@ async fn attest(hub: &Hub) -> Error {
             ));
         }
         // Were only leaders to check this, a rolling restart would take a bad value to all.
-        if let (1.., Err(error)) = (terms.lease_ms, check_epoch(hub, terms.lease_ms)) {
+        if terms.lease_ms > 0
+            && let Err(error) = check_epoch(hub, terms.lease_ms)
+        {
             return error;
         }
         let ours = newest.borrow_and_update().newest_root();
@@ -215,7 +226,15 @@ fn check_key(hub: &Hub, info: &HubInfo) -> Result<(), Error> {
 }
 
 fn check_epoch(hub: &Hub, lease_ms: u64) -> Result<(), Error> {
-    if hub.config.epoch_ms > lease_ms / 2 {
+    check_epoch_of(&hub.config, lease_ms).inspect_err(|_| {
+        if let Err(error) = LEASE_MS.add(&hub.host, lease_ms) {
+            tracing::warn!(%error, "cannot note the ledger's lease in the hub's folder");
+        }
+    })
+}
+
+fn check_epoch_of(config: &Config, lease_ms: u64) -> Result<(), Error> {
+    if config.epoch_ms > lease_ms / 2 {
         let rule =
             format!("`epoch_ms` must be at most {}, half of the ledger's lease", lease_ms / 2);
         return Err(Error::Config(rule));

@@ -86,7 +86,7 @@ pub use membership::{
     Endpoint, admin,
     change::{Change, Refusal},
 };
-pub use recover::create;
+pub use recover::{create, owns_folder};
 pub use replica::{Replica, Status};
 
 /// The version of the protocol between replicas.

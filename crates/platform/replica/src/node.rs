@@ -322,8 +322,10 @@ pub async fn run<M: Machine>(
             if node.barrier.lock().is_open() {
                 let _ = node.copier.copy_now().await;
             }
-            if let Some(peers) = last_peers {
-                let _ = node.copier.leave_record(peers).await;
+            if let Some(peers) = last_peers
+                && let Err(error) = node.copier.leave_record(peers).await
+            {
+                tracing::warn!(%error, "cannot leave a record in /var/tmp: a reboot will wait for all peers");
             }
         }
     };

@@ -56,6 +56,11 @@ pub async fn create(host: &Host, config: &Config) -> Result<(), Error> {
     Ok(())
 }
 
+/// Whether nothing marks the folder as another replica's.
+pub fn owns_folder(host: &Host, config: &Config) -> io::Result<bool> {
+    Ok(config.check().is_ok() && identity::check(config, &host.disk.list()?, false).is_ok())
+}
+
 pub struct Recovered {
     pub log: Found,
     /// The machine has restored it.

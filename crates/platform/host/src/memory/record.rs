@@ -7,7 +7,7 @@ use std::{
     fs, io,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
-    sync::{Arc, Once, Weak},
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -42,7 +42,7 @@ struct Opened {
 
 impl Record {
     pub(super) fn open(place: &str, folder: &Path, name: &str) -> io::Result<Self> {
-        static CHECKER: Once = Once::new();
+        static HAS_CHECKER: Mutex<bool> = Mutex::new(false);
         let opened = Opened::new(place, folder, name)?;
         if opened.file.metadata()?.len() == 0 {
             opened.directory.sync_all()?;
@@ -51,10 +51,13 @@ impl Record {
         let state = State { place, folder, name, opened, is_released: false, has_warned: false };
         let state = Arc::new(Mutex::new(state));
         OPEN.lock().push(Arc::downgrade(&state));
-        CHECKER.call_once(|| {
-            let thread = std::thread::Builder::new().name("records".into());
-            thread.spawn(keep_checking).expect("cannot start a thread");
-        });
+        // A record that went unused for want of a thread would be left outdated.
+        let mut has_checker = HAS_CHECKER.lock();
+        if !*has_checker {
+            let started = std::thread::Builder::new().name("records".into()).spawn(keep_checking);
+            let warn = |error: &io::Error| tracing::warn!(%error, "cannot watch for records that are removed");
+            *has_checker = started.inspect_err(warn).is_ok();
+        }
         Ok(Self(state))
     }
 
