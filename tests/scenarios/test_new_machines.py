@@ -191,6 +191,23 @@ def test_a_hub_that_waits_at_its_barrier_keeps_the_ledger_from_a_second_founding
     assert within(30, lambda: awaits_operator(fleet, ["ledger-0"]))
 
 
+def test_a_new_fleet_starts_while_one_of_its_hubs_lacks_a_replica(fleet):
+    start_folders, partial = fleet.start_folders, ["hub1-0", "hub1-1"]
+
+    def start_all_but_one(folders):
+        for node in [*REPLICAS, *partial]:
+            change_machine(fleet, node)
+        start_folders([f"out/{node}" for node in partial])
+        until("hub 1", lambda: all("restart barrier" in fleet.look(node, "/readyz")[1] for node in partial))
+        start_folders([folder for folder in folders if "hub1" not in folder])
+        assert within(60, lambda: all(map(fleet.is_ready, REPLICAS)))
+        start_folders(["out/hub1-2"])
+
+    fleet.start_folders = start_all_but_one
+    fleet.launch(hubs=2, replicas=3)
+    assert within(60, lambda: all(map(fleet.is_ready, partial)))
+
+
 def test_dev_carries_on_in_a_folder_from_another_machine(fleet):
     for name in "first", "second":
         fleet.spawn(name, "dev --folder out --hubs 1")

@@ -142,7 +142,7 @@ pub fn status(hub: &Hub) -> Status {
         leader: replica.leader.map(|leader| leader.0),
         serving: *hub.phase.borrow() == Phase::Serving,
         waiting_for: replica.public_waiting_for(id),
-        epoch: head.epochs.open,
+        epoch: if replica.has_never_run { Epoch(0) } else { head.epochs.open },
         computed,
         posted: head.epochs.posted,
         sealed_at_ms: head.epochs.seal.at_ms,

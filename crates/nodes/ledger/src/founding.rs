@@ -38,7 +38,8 @@ pub async fn has_never_run(host: &Host, ledger: LedgerId, hubs: Vec<Admission>) 
             return false;
         }
         let mut is_new = BTreeMap::<HubId, bool>::new();
-        for (hub, it) in answers {
+        // A replica that has never run knows no more than a silent one.
+        for (hub, it) in answers.into_iter().filter(|(_, it)| it.epoch > Epoch(0)) {
             *is_new.entry(hub).or_default() |=
                 Awaited::of(it.replica, &it.waiting_for) == Some(Awaited::Founding);
         }

@@ -34,7 +34,7 @@ use crate::{
     node::Node,
     policy::{self, Lag, Standing, Start},
     promptness::{Promptness, Work},
-    raft::{Raft, next_index},
+    raft::{Position, Raft, next_index},
     rejoin, timeouts,
     trim::trim,
 };
@@ -116,6 +116,9 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>, liveness: watch::Send
             applied: node.progress.applied(),
             ..Status::default()
         };
+        status.has_never_run = !status.waiting_for.is_empty()
+            && node.log.last() == Some(Position::default())
+            && !node.barrier.lock().lost_data();
         monitor.measure_cpu(&node);
         if let Some(raft) = node.raft.get() {
             monitor.look(&node, raft, &lanes, &mut status);

@@ -287,8 +287,8 @@ fn complain(node: &Node) {
     } else if awaited == Some(Awaited::Founding) {
         tracing::warn!(
             "these folders were founded on another machine, and may have run before. A new hub \
-             waits to hear from the ledger, and a new ledger from each hub of its genesis that \
-             has a replica running: start those, with all their replicas"
+             waits to hear from the ledger, and a new ledger from a hub of its genesis, and from \
+             each that is up and has run before: start those, with all their replicas"
         );
     } else if awaited == Some(Awaited::Operator) {
         tracing::error!(

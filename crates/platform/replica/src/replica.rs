@@ -42,6 +42,8 @@ pub struct Status {
     pub spare_replicas: usize,
     /// Those whose silence keeps this replica behind the restart barrier.
     pub waiting_for: Vec<ReplicaId>,
+    /// Its folder is as the founding left it, and it waits for peers. So it knows nothing yet.
+    pub has_never_run: bool,
     /// Whose word it needs, if all have answered and that was not enough.
     pub awaited: Option<Awaited>,
     /// The index of the last log entry applied here.
