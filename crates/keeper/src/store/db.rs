@@ -247,6 +247,8 @@ pub fn check_main_file(file: &Path) -> Result<()> {
 /// Opens a connection that writes nothing when it closes, so a damaged file stays as it was found.
 pub fn connect(file: &Path) -> Result<Connection> {
     check_main_file(file)?;
+    #[cfg(all(target_os = "linux", target_pointer_width = "64"))]
+    super::mapping::forbid_holes();
     let db = Connection::open(file)?;
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     db.busy_timeout(BUSY_TIMEOUT)?;

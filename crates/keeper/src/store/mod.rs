@@ -22,6 +22,8 @@ mod convert;
 mod db;
 mod export;
 mod hubs;
+#[cfg(all(target_os = "linux", target_pointer_width = "64"))]
+mod mapping;
 mod mark;
 mod memos;
 mod orders;
