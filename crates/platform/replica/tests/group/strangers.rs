@@ -15,11 +15,20 @@ const POLL: [u8; 5] = [1, 0, 0, 0, 0];
 
 /// Whether replica 0 answers, rather than hanging up.
 async fn is_answered(group: &Group, key: Option<&SecretKey>, frame: &[u8]) -> bool {
+    is_answered_after(HELLO, group, key, frame).await
+}
+
+async fn is_answered_after(
+    hello: [u8; 12],
+    group: &Group,
+    key: Option<&SecretKey>,
+    frame: &[u8],
+) -> bool {
     let member = &group.nodes[0].config.members[0];
     let name = Hash::of(&[group.nodes[0].config.group.as_bytes()]);
     let exchange = async {
         let mut stream = Tls::default().dial(&member.address, member.key, key).await?;
-        stream.write_all(&[&HELLO, &name.0[..8], frame].concat()).await?;
+        stream.write_all(&[&hello, &name.0[..8], frame].concat()).await?;
         stream.flush().await?;
         stream.read_u8().await
     };
@@ -57,4 +66,12 @@ async fn silent_connections_are_dropped_and_keep_nobody_out() {
     for mut stream in silent {
         assert!(soon("a hang-up", stream.read_u8()).await.is_err());
     }
+}
+
+#[tokio::test]
+#[ignore = "known bug: journal/bug-new-upgrade-stops-a-whole-group.md"]
+async fn a_member_that_runs_the_last_release_is_answered() {
+    let (group, mut hello) = (Group::serving(3).await, HELLO);
+    hello[0] = 22;
+    assert!(is_answered_after(hello, &group, Some(&group.nodes[1].key), &POLL).await);
 }
