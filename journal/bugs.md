@@ -266,6 +266,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A restored ledger asks nobody once all its hubs are frozen](bug-new-frozen-hubs-validators-are-not-asked.md) | after a reboot the ledger also waits up to 1.5 s for a frozen hub's validators, and a lying quorum of those can hold it back. |
 | [Behind a middleware, a payer was told `meterline_frozen` of a voucher that was charged](bug-new-frozen-said-of-a-charged-voucher.md) | The x402 binding has one more error code, `meterline_inconclusive`. |
 | [If somebody else froze a hub and none of its validators answered for the whole window, a provider lost the receipts that were in no root](bug-new-frozen-without-validators.md) | The ledger has two more actions and two more tables. A reserved pair's proof becomes public, and its payer's refund needs a validator and one more fee. |
+| [On a full disk with small blocks, `books` and a starting gateway die of SIGBUS](bug-new-full-disk-is-a-bus-error.md) | one system call for each 32 KiB of a store's index, and some unsafe code. |
 | [A voucher that a full hub refused was accepted after its limit was raised](bug-new-full-hubs-refusal-is-accepted-later.md) | a new format of the folder and of the protocol between replicas, so a group restarts whole for this upgrade. A gateway takes one more round trip to refuse a payment at a full hub. |
 | [`solana fund` reported a refusal after the tokens had moved](bug-new-fund-refused-but-paid.md) | One more call to the node for each transaction of a command. One that passes its simulation and is then refused is unknown, after two minutes. |
 | [A restarted gateway sold for another provider, from a new store](bug-new-gateway-becomes-another-provider.md) | Two providers of one ledger can no longer begin to take turns in one folder. |
@@ -377,6 +378,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A change of the hot key made a cut-off tool's result free](bug-new-new-hot-key-frees-results.md) | The payer of such a call gets an error, and must call again. |
 | [An instance that started during an outage of PostgreSQL closed the other instances' calls](bug-new-new-instance-closes-live-calls.md) | If every instance is replaced at once, the dead ones' calls stay open for the first six seconds of the new ones. |
 | [A new hot key changed the verdicts of `accept --request`](bug-new-new-key-forgets-requests.md) | One more sync for each run with `--request`. |
+| [Once a restored ledger has waited, its newest folders count as old](bug-new-newest-folders-count-as-old.md) | while a group is contradicted, an even older folder is not known as lost. It still needs `member adopt`. |
 | [A newest log file that was emptied or overwritten passed for an unused one, and its receipts were lost](bug-new-newest-log-file-destroyed.md) | One more small write and sync for each log file; a group of one waits for that sync, at its start and once in each 64 MiB of log; the folder's format is now 11, and the replicas' version 15. |
 | [The shipped nginx file dropped a tool's header with an underscore](bug-new-nginx-drops-a-tools-header.md) | none |
 | [After an MCP call, the proxy's `--refund-on-stop` asked for no refund](bug-new-no-refund-on-stop-after-mcp.md) | None. |
@@ -414,6 +416,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Commands passed over an owner's deposit in an abandoned move's account](bug-new-own-deposit-is-passed-over.md) | None. `accounts top-up` still leaves such an account out. |
 | [A payer that asked for padding got hidden reasoning nearly free](bug-new-padding-hides-reasoning.md) | At a server with neither running counts nor `reasoning_tokens`, which also puts several tokens in an event, a payer that leaves can be charged for unsent tokens. They are at most as many as the server writes in the time that it took to begin. |
 | [Paid prompts that the model server had not read were in no memory budget](bug-new-paid-prompts-unbounded.md) | While 256 MiB of large prompts are unread, another gets 503 and its payment is credit. |
+| [A new fleet does not start while one hub has only some of its replicas running](bug-new-partial-hub-holds-a-new-fleet.md) | None. |
 | [A typing mistake in gate.toml printed the database's password](bug-new-password-in-an-error.md) | An error names a wrong value's place, and no longer shows it. |
 | [One pause of the gateway lengthened all of a stream's later waits for money](bug-new-pause-lengthens-later-waits.md) | None. |
 | [A paused `exit` could stop a gateway's payments](bug-new-paused-exit-stops-a-gateway.md) | beside a gateway, an `exit` that is run again fetches its proofs again |
