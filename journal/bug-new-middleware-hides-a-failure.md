@@ -4,10 +4,11 @@ State: fixed
 Found by: independent tests of [an earlier fix](bug-new-service-fails-after-its-settlement.md)
 Cost: The plug-ins rely on details of Starlette and of the middleware for Express, which the tests pin.
 
-The official middlewares took three failures for work:
+The official middlewares took four failures for work:
 
 - **FastAPI: a `StreamingResponse` raises.** Starlette ends its body as if it were whole, and no hook is told. A middleware of our own would have needed a change to each service. The plug-in instead reads the error from Starlette's frame, cancels the charge, and has the part withheld.
+- **FastAPI: a deadline cancels the request.** Nothing is reported, so the plug-in cancels a charge that its request's task has left open.
 - **Express: `writeHead(503)`.** The middleware holds that call back, and sees the status 200. The plug-in now sets `statusCode` with it.
 - **Express: a `pipeline` fails.** Nothing ends the response. The plug-in now ends it as a 500, unless the payer had hung up first.
 
-The tests are `test_a_call_whose_body_fails_behind_a_facilitator_is_not_charged` and `test_a_failure_that_express_keeps_from_its_middleware_is_not_charged`.
+The tests are `test_a_call_whose_body_fails_behind_a_facilitator_is_not_charged`, `test_a_handler_that_a_deadline_cancels_is_not_charged` and `test_a_failure_that_express_keeps_from_its_middleware_is_not_charged`.

@@ -1,4 +1,4 @@
-# No wallet repeats a request that carries no order
+# No wallet repeats the request that learns a price
 
 State: open
 Symptom: A wallet's first request at a path, which learns the price, fails uncharged if its gateway is being replaced. It waits if that gateway hangs, as does an answer that has begun.

@@ -1,5 +1,6 @@
 """Open bugs by which a payer is left without its work, its credit or its receipt."""
 
+import asyncio
 from contextlib import suppress
 from itertools import count
 
@@ -61,7 +62,28 @@ def test_a_call_whose_body_fails_behind_a_facilitator_is_not_charged(fleet, trig
     buy_from_service(fleet, trigger, StreamingResponse(map(bytes.fromhex, ["no" if trigger else "00"])), 402 * trigger)
 
 
-def buy_from_service(fleet, trigger, response, status=0):
+def test_a_handler_that_a_deadline_cancels_is_not_charged(fleet):
+    limits = []
+
+    async def late_body():
+        limits[-1].reschedule(0)
+        yield await asyncio.Future()
+
+    def deadline(app):
+        async def serve(scope, receive, send):
+            try:
+                async with asyncio.timeout(None) as limit:
+                    limits.append(limit)
+                    await app(scope, receive, send)
+            except TimeoutError:
+                await Response(status_code=500)(scope, receive, send)
+
+        return serve
+
+    buy_from_service(fleet, True, StreamingResponse(late_body()), 500, deadline)
+
+
+def buy_from_service(fleet, trigger, response, status=0, around=lambda app: app):
     fleet.launch()
     facilitator = Facilitator(fleet)
     terms = facilitator.terms
@@ -77,7 +99,7 @@ def buy_from_service(fleet, trigger, response, status=0):
         routes={"/work": RouteConfig(accepts=price)},
         server=server.register(plugin.ANY_LEDGER, plugin.ServerScheme()),
     )
-    with TestClient(app, base_url=ORIGIN, raise_server_exceptions=False) as client:
+    with TestClient(around(app), base_url=ORIGIN, raise_server_exceptions=False) as client:
         [offer] = decode_header(client.get("/work").headers["payment-required"])["accepts"]
         answer = client.get("/work", headers={"payment-signature": Signer(fleet, offer, ORIGIN).header(PRICE)})
         require(answer.status_code == (status or response.status_code), answer.text)

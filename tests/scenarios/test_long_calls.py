@@ -132,3 +132,26 @@ def test_node_gets_a_whole_stream_through_a_reverse_proxy_that_buffers(fleet, ke
             proxy.headers["x-api-key"],
         ]
         assert subprocess.check_output(command, timeout=60).split() == [b"300000"] * 2
+
+
+SLOW_MODEL = f'server = "vllm"\nmodel = [{{ name = "{QUESTION["model"]}", input = 0, output = "$1 / 1M" }}]'
+SLOW_NODE = """
+import { setTimeout as sleep } from "node:timers/promises";
+import { payingFetch, Wallet } from "meterline";
+const [key, url, body] = process.argv.slice(1);
+const paying = payingFetch(Wallet.fromKeyFile(key, { account: "0/0", budget: 100000 }));
+let events = 0;
+for await (const _ of (await paying(url, { method: "POST", body })).body) if (events++ < 30) await sleep(1000);
+"""
+
+
+def test_a_slow_reader_does_not_keep_its_wallet_from_paying(fleet):
+    fleet.launch()
+    gate = Gateway(fleet).start(f"ask_ahead_tokens = 0\npayment_timeout_s = 25\n{SLOW_MODEL}")
+    arguments = fleet.folder / "payer.key", gate.url + CHAT, httpx2.Request("POST", "/", json=QUESTION).content
+    client = httpx2.Client(transport=PayingTransport(wallet_of(fleet)), timeout=90)
+    with subprocess.Popen(["node", "--input-type=module", "--eval", SLOW_NODE, *arguments]) as node:
+        with client.stream("POST", gate.url + CHAT, json=QUESTION) as stream:
+            for number, _ in enumerate(stream.iter_raw()):
+                time.sleep(number < 30)
+    assert (number, node.returncode) == (600, 0)

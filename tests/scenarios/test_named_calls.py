@@ -97,3 +97,36 @@ def test_small_uploads_of_unknown_length_hold_up_nobody_at_the_proxy(fleet):
         until("the uploads", lambda: len(begun) == 17)
         assert client.post("/work", json={}, timeout=httpx2.Timeout(10)).is_success
         assert all(it.result().is_success for it in uploads)
+
+
+@pytest.mark.parametrize("payer", ["python", "proxy"])
+def test_a_named_call_that_timed_out_keeps_its_due_answer_through_other_calls(fleet, payer):
+    class Model(Api):
+        def answer(self, asked):
+            self.server.may_answer.wait(120 * ("user" in asked))
+            self.send('{"choices": [], "usage": {"prompt_tokens": 1, "completion_tokens": 900}}')
+
+    fleet.launch()
+    gate = Gateway(fleet, Model).start(MODEL % 1)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5)
+    client, url = (
+        (paying_client(wallet), gate.url + CHAT) if payer == "python" else (start_proxy(fleet, gate.url), CHAT)
+    )
+    question = {"model": "m", "max_tokens": 1000, "messages": [{"role": "user", "content": "a"}]}
+    named = {"json": {**question, "user": "a"}, "headers": {"idempotency-key": name()}}
+    require(client.post(url, json=question).is_success)
+    gate.api.may_answer.clear()
+    with pytest.raises(httpx2.ReadTimeout):
+        client.post(url, **named, timeout=3)
+    gate.api.may_answer.set()
+    assert all(client.post(url, **it).is_success for it in [{"json": question}] * 3 + [named])
+    assert len(gate.api.seen) == 5
+
+
+def test_a_key_that_is_nearly_spent_fetches_the_answer_that_it_has_paid_for(fleet):
+    fleet.launch()
+    client = start_proxy(fleet, Gateway(fleet).start(MODEL % 1).url, " budget=100")
+    question = {"model": "m", "max_tokens": 1000, "messages": [{"role": "user", "content": "a"}]}
+    for key, most, status in ("a", 1000, 200), ("b", 10, 200), ("a", 1000, 200), ("c", 1000, 402):
+        answer = client.post(CHAT, json={**question, "max_tokens": most}, headers={"idempotency-key": key})
+        assert answer.status_code == status, key

@@ -40,9 +40,9 @@ def wallet_of(fleet, **options):
     return Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, **options)
 
 
-def start_proxy(fleet, origin):
+def start_proxy(fleet, origin, limits=""):
     (keys := fleet.folder / "api.keys").touch(0o600)
-    keys.write_text(key := "k" * 32)
+    keys.write_text((key := "k" * 32) + limits)
     files = "--key payer.key --state proxy-state --api-key-file api.keys"
     fleet.spawn("proxy", f"proxy --to {origin} --listen {fleet.host}:8405 --account 0/0 --budget 100000 {files}")
     until("the proxy", lambda: "listening on" in fleet.log("proxy"))

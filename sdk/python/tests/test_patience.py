@@ -44,3 +44,11 @@ def test_a_call_that_is_next_in_the_queue_asks_often_however_long_it_has_waited(
     short = {"success": False, "errorReason": "meterline_short", "extra": extra}
     status, pauses = buy(lambda now: short if now < 20 else PAID)
     assert (status, max(pauses)) == (200, 0.04)
+
+
+@pytest.mark.parametrize("method, status", [("tools/list", 200), ("tools/call", 502)])
+def test_a_lost_listing_is_repeated_and_no_other_free_request_is(method, status):
+    statuses = iter([502, 200])
+    network = httpx2.MockTransport(lambda _: httpx2.Response(next(statuses)))
+    with httpx2.Client(transport=PayingTransport(Wallet(Signer(bytes(32), "0/0"), budget=1), network)) as client:
+        assert client.post("http://localhost", json={"jsonrpc": "2.0", "id": 1, "method": method}).status_code == status

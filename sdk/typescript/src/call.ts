@@ -23,7 +23,7 @@ import {
   withPrice,
 } from "./messages.js";
 import type { Offer, OfferCache } from "./offers.js";
-import { type Flow, MAX_TRIES, Payer, type Reply } from "./payment.js";
+import { BACKOFF_MS, type Flow, isUndecided, MAX_TRIES, Payer, type Reply } from "./payment.js";
 import { faultInBill, type Quote, quote } from "./pricing.js";
 import { UNREAD_MS } from "./purchase.js";
 import type { Wallet } from "./wallet.js";
@@ -198,13 +198,23 @@ export class Call {
     this.isPaidAnswer = this.#payer.isClosed;
   }
 
+  /** An MCP client drops a paid result if the listing that follows it fails, and a listing is safe to repeat. */
+  async *#sendUnpaid(): Flow<Reply> {
+    for (let tries = 1; ; tries++) {
+      const reply = yield {};
+      const isLost = isUndecided({}, reply) && !reply.failure?.isTimeout && tries < MAX_TRIES;
+      if (!(isLost && String(rpcRequest(this.#body)?.method).endsWith("/list"))) return reply;
+      yield BACKOFF_MS * tries;
+    }
+  }
+
   /** Sends the request until its terms are the route's. Instances differ while a price is being changed. */
   async *#payFirst(): Flow<Reply> {
     const approved = this.#approved;
     const offer = approved && !billsByUsage(approved) ? { terms: approved, prices: {} } : this.#offers.get(this.#route);
     let terms = offer && this.#termsOf(offer);
     if (!terms) {
-      const reply = yield {};
+      const reply = yield* this.#sendUnpaid();
       if (reply.failure) throw reply.failure.error;
       if (!reply.namesTerms) return reply;
       terms = this.#readOffer(reply);

@@ -7,6 +7,7 @@
 import { setImmediate } from "node:timers/promises";
 
 import { AnswerProgress } from "./answer.js";
+import { withBacklog } from "./backlog.js";
 import { type Buyer, Call } from "./call.js";
 import { checkEnd } from "./framing.js";
 import { withItems } from "./items.js";
@@ -185,7 +186,7 @@ function meteredResponse(
 
   async function* eventsOrError(): AsyncGenerator<string> {
     try {
-      yield* events();
+      yield* withBacklog(events());
     } catch (error) {
       await close();
       if (error instanceof PaymentError) yield* [...readAhead.end(), errorEvent(error)];

@@ -108,7 +108,7 @@ async function ask({ send, signer, fits, origin, site, follows }: Inquiry, seq: 
   const offers = items((await exchange("payment-required", {})).accepts).map((it) => [it, termsOf(it)] as const);
   const [accepted, terms] = offers.find(([, terms]) => terms && fits(terms)) ?? [];
   if (!terms) throw new PaymentError("unsupported_terms", `${origin} sells on another ledger, or for another provider`);
-  const order = { call: newCallId(Date.now() + site.skewMs), seq, unanswered: site.listUnanswered() };
+  const order = { call: newCallId(Date.now() + site.skewMs), seq, unanswered: site.listUnanswered(Infinity) };
   const payload = signer.order(terms.ledger, terms.provider, 0n, origin, 0n, order);
   const payment = encodeHeader({ x402Version: 2, accepted, payload });
   const said = await exchange("payment-response", { "payment-signature": payment });

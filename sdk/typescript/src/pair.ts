@@ -7,6 +7,8 @@ import type { Signer } from "./voucher.js";
 /** The most unanswered calls that one order may list, and that are remembered for one origin. */
 export const MAX_LISTED = 64;
 const MAX_UNANSWERED = 16_384;
+/** How long a gateway keeps an answer. */
+const KEPT_MS = 600_000;
 
 /** A pair as one origin reports it. Nothing that an origin says changes another's. */
 export class Standing {
@@ -47,6 +49,8 @@ export class Site {
   path = "/";
   /** The calls that we have given up, until it says that they have ended. */
   readonly unanswered = new Set<string>();
+  /** Those that a retry may yet take over, oldest first, and when they are to be listed. */
+  readonly deferred = new Map<string, number>();
   /** By digest, where a named call goes on after its failures. */
   readonly names = new Map<string, CallName>();
 
@@ -60,8 +64,17 @@ export class Site {
     if (this.unanswered.size < MAX_UNANSWERED) this.unanswered.add(call);
   }
 
+  giveUpLater(call: string): void {
+    if (this.deferred.size < MAX_UNANSWERED) this.deferred.set(call, performance.now() + KEPT_MS);
+  }
+
   /** Those for one order. They go to the back, so that calls which have not ended keep none out. */
-  listUnanswered(): string[] {
+  listUnanswered(now = performance.now()): string[] {
+    for (const [call, at] of this.deferred) {
+      if (at > now) break;
+      this.deferred.delete(call);
+      this.giveUp(call);
+    }
     const listed = [];
     for (const call of this.unanswered) {
       if (listed.push(call) === MAX_LISTED) break;

@@ -23,7 +23,7 @@ import type { Payment, Wallet } from "./wallet.js";
 /** How many replies may decide nothing, before a call that has not begun fails. */
 export const MAX_TRIES = 5;
 /** The pause after such a reply grows by this much each time, for that many times. */
-const BACKOFF_MS = 250;
+export const BACKOFF_MS = 250;
 /** The pause after an instance has no store, which doubles while that repeats. The next instance may have one. */
 const OUTAGE_PAUSE_MS = 40;
 /** How long a gateway waits for a call's money by default, and so how long a call keeps trying or waiting. */

@@ -196,6 +196,7 @@ export class Purchase {
     this.id = this.name?.id() ?? newCallId(Date.now() + this.#site.skewMs);
     this.#seq = Math.max(this.#seq, this.name?.seq() ?? 0);
     this.#site.unanswered.delete(this.id);
+    this.#site.deferred.delete(this.id);
   }
 
   /** The most that it can have used of its ceiling. */
@@ -343,7 +344,9 @@ export class Purchase {
 
   /** Has later orders tell the server that no answer came, so that it ends the call or takes its charge back. */
   giveUp(): void {
-    this.#site.giveUp(this.id);
+    // To list a model's call would drop its due answer, which a retry would have made again.
+    if (this.name && billsByUsage(this.terms)) this.#site.giveUpLater(this.id);
+    else this.#site.giveUp(this.id);
   }
 
   /** `charge` is undefined if it is unknown. */

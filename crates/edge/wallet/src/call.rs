@@ -17,7 +17,7 @@ use crate::{
     Content, Entry, Fingerprint, Need, PaymentError, Response, Spender, Target, Transport, Wallet,
     messages::{Offer, Terms},
     names_terms,
-    payment::{MAX_TRIES, POLL, Payer, RETRY_FOR},
+    payment::{BACKOFF, MAX_TRIES, POLL, Payer, RETRY_FOR},
     transport::Reply,
     units,
 };
@@ -226,7 +226,7 @@ impl<T: Transport> Call<T> {
         let mut price = match known {
             Some(price) => price,
             None => {
-                let response = self.transport.send(Target::Call, None).await?;
+                let response = self.send_unpaid().await.response?;
                 if !names_terms(&response) {
                     return Ok(Reply::new(Ok(response)));
                 }
@@ -265,7 +265,7 @@ impl<T: Transport> Call<T> {
             let used = self.payer.take().map_or(0, |payer| payer.purchase().used());
             self.payer = Some(self.open(&terms, used).await?);
         }
-        let price = units(terms.price);
+        let mut price = units(terms.price);
         let most = priced.as_ref().map_or(price, |it| units(it.quote.most.0));
         let pays_as_it_goes = price != most && priced.as_ref().is_some_and(|it| it.streams);
         self.priced = priced;
@@ -273,12 +273,34 @@ impl<T: Transport> Call<T> {
             let mut purchase = self.payer().purchase();
             purchase.terms = terms;
             purchase.most = most;
+            // A gateway gives a call that has begun its answer, whatever the order's limit.
+            if let Some(held) = purchase
+                .earlier_hold
+                .filter(|_| self.priced.is_some() && !purchase.spender_allows(price))
+            {
+                price = held.max(1);
+            }
             purchase.limit > 0
         };
         if pays_as_it_goes && !has_limit {
             self.payer().start_stream(&self.transport).await
         } else {
             self.payer().set_limit(&self.transport, price).await
+        }
+    }
+
+    /// An MCP client drops a paid result if the listing that follows it fails, and a listing is safe to repeat.
+    async fn send_unpaid(&self) -> Reply<T::Body> {
+        let is_listing =
+            RpcRequest::of(&self.request.body).is_some_and(|it| it.item().ends_with("/list "));
+        let mut tries = 0;
+        loop {
+            let reply = Reply::new(self.transport.send(Target::Call, None).await);
+            tries += 1;
+            if !(is_listing && reply.is_lost(Target::Call) && tries < MAX_TRIES) {
+                return reply;
+            }
+            self.transport.pause(BACKOFF * tries).await;
         }
     }
 

@@ -53,12 +53,15 @@ pub struct Site {
     pub skew_ms: u64,
     /// The calls that we have given up, until it says that they have ended.
     unanswered: VecDeque<CallId>,
+    /// Those that a retry may yet take over, oldest first, and when they are to be listed.
+    deferred: VecDeque<(CallId, Duration)>,
 }
 
 impl Site {
     pub fn note_ended(&mut self, ended: &[CallId]) {
         if !ended.is_empty() {
             self.unanswered.retain(|call| !ended.contains(call));
+            self.deferred.retain(|it| !ended.contains(&it.0));
         }
     }
 
@@ -69,8 +72,18 @@ impl Site {
         }
     }
 
+    pub fn give_up_later(&mut self, call: CallId, now: Duration) {
+        if self.deferred.len() < MAX_REMEMBERED {
+            self.deferred
+                .push_back((call, now + Duration::from_millis(meterline_orders::RETENTION_MS)));
+        }
+    }
+
     /// Those for one order. They go to the back, so that calls which have not ended keep none out.
-    pub fn list_unanswered(&mut self) -> Vec<CallId> {
+    pub fn list_unanswered(&mut self, now: Duration) -> Vec<CallId> {
+        while let Some((call, _)) = self.deferred.pop_front_if(|it| it.1 <= now) {
+            self.give_up(call);
+        }
         let listed = Vec::from_iter(self.unanswered.iter().take(MAX_UNANSWERED).copied());
         self.unanswered.rotate_left(listed.len());
         listed

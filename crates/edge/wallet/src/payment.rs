@@ -22,7 +22,7 @@ use crate::{
 /// How many replies may decide nothing, before a call that has not begun fails.
 pub const MAX_TRIES: u32 = 5;
 /// The pause after such a reply grows by this much each time, for that many times.
-const BACKOFF: Duration = Duration::from_millis(250);
+pub const BACKOFF: Duration = Duration::from_millis(250);
 /// The pause after an instance has no store, which doubles while that repeats. The next instance may have one.
 const OUTAGE_PAUSE: Duration = Duration::from_millis(40);
 /// How long a gateway waits for a call's money by default, and so how long a call tries or waits.

@@ -8,6 +8,7 @@ from typing import Any
 import httpx2
 
 from .answer import AnswerProgress
+from .backlog import Backlog
 from .call import Call
 from .mcp_transport import McpTransport
 from .messages import Need, PaymentError, Terms
@@ -194,7 +195,7 @@ class AsyncStream(httpx2.AsyncByteStream):
     async def __aiter__(self) -> AsyncIterator[bytes]:
         try:
             self._call.note_reading(True)
-            async for event in self._events():
+            async for event in self._read_ahead():
                 self._call.note_reading(False)
                 yield event
                 self._call.note_reading(True)
@@ -202,6 +203,19 @@ class AsyncStream(httpx2.AsyncByteStream):
             await self.aclose()
             yield error_event(error)
             raise self._transport.httpx.ReadError(str(error)) from error
+
+    async def _read_ahead(self) -> AsyncIterator[bytes]:
+        events, backlog = self._events(), Backlog()
+        while True:
+            while backlog.wants_more():
+                try:
+                    backlog.add(await anext(events, None))
+                except PaymentError as error:
+                    backlog.add(error)
+            if (event := backlog.take()) is None:
+                return
+            yield event
+            backlog.note_read()
 
     async def _events(self) -> AsyncIterator[bytes]:
         try:

@@ -9,9 +9,10 @@ import weakref
 from urllib.parse import urlsplit
 
 from .call_name import CallName
+from .mcp import rpc_request
 from .messages import Json, Need, PaymentError, Terms, decode_header, fields, items, parse_json, whole
 from .offers import Offer, OfferCache, Route
-from .payment import MAX_TRIES, TIME_TO_PAY_S, Flow, Payer, Reply, Send
+from .payment import BACKOFF_S, MAX_TRIES, TIME_TO_PAY_S, Flow, Payer, Reply, Send, is_undecided
 from .pricing import Quote, quote
 from .purchase import UNREAD_S
 from .wallet import Wallet
@@ -200,7 +201,7 @@ class Call:
         approved = self._approved
         offer = Offer(approved, {}) if approved and not approved.bills_by_usage else self._offers.get(self._route)
         if not (terms := self._terms_of(offer) if offer else None):
-            reply = yield Send()
+            reply = yield from self._send_unpaid()
             if reply.error:
                 raise reply.error
             if not reply.names_terms:
@@ -226,6 +227,17 @@ class Call:
         except PaymentError:
             self._offers.forget(self._route)
             raise
+
+    def _send_unpaid(self) -> Flow[Reply]:
+        """An MCP client drops a paid result if the listing that follows it fails, and a listing is safe to repeat."""
+        reply = yield Send()
+        for tries in range(1, MAX_TRIES):
+            is_lost = is_undecided(Send(), reply) and not reply.is_timeout
+            if not (is_lost and str(rpc_request(self._body).get("method")).endswith("/list")):
+                break
+            yield BACKOFF_S * tries
+            reply = yield Send()
+        return reply
 
     def _adopt(self, terms: Terms) -> Flow[Payer]:
         """Sets the call's first limit. Under new terms of the same provider it keeps its id, so it runs once."""

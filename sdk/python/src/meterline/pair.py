@@ -12,6 +12,8 @@ from .voucher import Signer
 #: The most unanswered calls that one order may list, and that are remembered for one origin.
 MAX_LISTED = 64
 MAX_UNANSWERED = 16_384
+#: How long a gateway keeps an answer.
+KEPT_S = 600
 
 
 @dataclass
@@ -57,6 +59,8 @@ class Site:
     path: str = "/"
     #: The calls that we have given up, until it says that they have ended. This is an ordered set.
     unanswered: dict[str, None] = field(default_factory=dict)
+    #: Those that a retry may yet take over, oldest first, and when they are to be listed.
+    deferred: dict[str, float] = field(default_factory=dict)
     #: By digest, where a named call goes on after its failures.
     names: dict[str, CallName] = field(default_factory=dict)
 
@@ -66,15 +70,22 @@ class Site:
         self.names[name.digest] = name.after_failure()
 
     def copy(self) -> "Site":
-        return replace(self, unanswered=self.unanswered.copy())
+        return replace(self, unanswered=self.unanswered | dict.fromkeys(self.deferred), deferred={})
 
     def give_up(self, call: str) -> None:
         """A full list keeps its oldest, since the first calls to fail in an outage are those at stake."""
         if len(self.unanswered) < MAX_UNANSWERED:
             self.unanswered[call] = None
 
+    def give_up_later(self, call: str) -> None:
+        if len(self.deferred) < MAX_UNANSWERED:
+            self.deferred.setdefault(call, time.monotonic() + KEPT_S)
+
     def list_unanswered(self) -> list[str]:
         """Those for one order. They go to the back, so that calls which have not ended keep none out."""
+        while self.deferred and self.deferred[call := next(iter(self.deferred))] <= time.monotonic():
+            del self.deferred[call]
+            self.give_up(call)
         listed = list(islice(self.unanswered, MAX_LISTED))
         for call in listed:
             self.unanswered[call] = self.unanswered.pop(call)

@@ -170,6 +170,7 @@ class Purchase:
             self.id = name.id() if name else new_call_id(unix_ms() + self._site.skew_ms)
             self._seq = max(self._seq, name.seq() if name else 0)
             self._site.unanswered.pop(self.id, None)
+            self._site.deferred.pop(self.id, None)
 
     def replace_expired_id(self) -> None:
         self.renew_id(self.name.after_expiry(unix_ms() + self._site.skew_ms) if self.name else None)
@@ -323,7 +324,11 @@ class Purchase:
     def give_up(self) -> None:
         """Has later orders tell the server that no answer came, so that it ends the call or takes its charge back."""
         with self._limits.lock:
-            self._site.give_up(self.id)
+            # To list a model's call would drop its due answer, which a retry would have made again.
+            if self.name and self.terms.bills_by_usage:
+                self._site.give_up_later(self.id)
+            else:
+                self._site.give_up(self.id)
 
     def end(self, charge: int | None, had_funds: bool = True) -> None:
         """`charge` is None if it is unknown."""

@@ -15,6 +15,7 @@ from typing import Any, ClassVar
 import httpx2
 
 from .answer import MAX_KEPT_BYTES, AnswerProgress
+from .backlog import Backlog
 from .call import Call
 from .mcp import rpc_error, rpc_item, rpc_request
 from .messages import Need, PaymentError, Terms, whole
@@ -280,7 +281,7 @@ class _Stream(httpx2.SyncByteStream):
     def __iter__(self) -> Iterator[bytes]:
         try:
             self._call.note_reading(True)
-            for event in self._events():
+            for event in self._read_ahead():
                 self._call.note_reading(False)
                 yield event
                 self._call.note_reading(True)
@@ -288,6 +289,19 @@ class _Stream(httpx2.SyncByteStream):
             self.close()
             yield error_event(error)
             raise httpx2.ReadError(str(error)) from error
+
+    def _read_ahead(self) -> Iterator[bytes]:
+        events, backlog = self._events(), Backlog()
+        while True:
+            while backlog.wants_more():
+                try:
+                    backlog.add(next(events, None))
+                except PaymentError as error:
+                    backlog.add(error)
+            if (event := backlog.take()) is None:
+                return
+            yield event
+            backlog.note_read()
 
     def _events(self) -> Iterator[bytes]:
         try:

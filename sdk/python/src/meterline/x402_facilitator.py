@@ -5,6 +5,7 @@ This is "Confirming and cancelling" in docs/x402.md.
 """
 
 import asyncio
+import inspect
 import re
 import secrets
 import threading
@@ -12,7 +13,7 @@ import time
 import traceback
 import weakref
 from collections import deque
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterator, Mapping
 from contextlib import suppress
 from typing import Any, TypeVar
 
@@ -117,12 +118,11 @@ def _renewals(held: Callable[[], object], payload: PaymentPayload, keyed: Paymen
     yield _report(payload, _with_extra(keyed, confirm=True))
 
 
-def _has_body_failed() -> bool:
+def _middlewares_locals() -> Mapping[str, object]:
     """Starlette ends the body of a handler that raises as if it were whole, and only its own frame has the error."""
-    for frame, _ in traceback.walk_stack(None):
-        if frame.f_code.co_qualname == "BaseHTTPMiddleware.__call__":
-            return frame.f_locals.get("app_exc") is not None
-    return False
+    here = inspect.currentframe()
+    frames = (it for it, _ in traceback.walk_stack(here) if it.f_code.co_qualname == "BaseHTTPMiddleware.__call__")
+    return next((it.f_locals for it in frames), {})
 
 
 class _Work:
@@ -213,7 +213,8 @@ class Facilitator:
     async def settle(self, payload: PaymentPayload, requirements: PaymentRequirements) -> SettleResponse:
         if not _is_ours(requirements.network):
             return await self._client.settle(payload, requirements)
-        if _has_body_failed() and not requirements.extra.get("cancel"):
+        middleware = _middlewares_locals()
+        if middleware.get("app_exc") is not None and not requirements.extra.get("cancel"):
             return _answer(await self.settle(payload, _with_extra(requirements, cancel=True)), None)
         if ended := self._work.end(payload, requirements):
             if ended[0][1].extra.get("confirm"):
@@ -223,7 +224,14 @@ class Facilitator:
         if (excess := self._reports.take_excess()) and not _is_final(await self._send(*excess), excess[1]):
             return _busy(requirements)
         keyed = _with_extra(requirements, settlementKey=secrets.token_hex(16))
+        if middleware and _is_escrow(keyed) and (task := asyncio.current_task()):
+            task.add_done_callback(lambda _: self._cancel_if_forgotten(payload, keyed))
         return self._work.begin(payload, keyed, await self._send(_reportable(payload), keyed))
+
+    def _cancel_if_forgotten(self, payload: PaymentPayload, keyed: PaymentRequirements) -> None:
+        """The middleware reports nothing if its request's task is cancelled, and no answer has left then."""
+        if ended := self._work.end(payload, _with_extra(keyed, cancel=True)):
+            self._start(self._try(ended[0]))
 
     def _start(self, job: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]:
         self._tasks.add(task := asyncio.create_task(job))

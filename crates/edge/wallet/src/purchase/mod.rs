@@ -313,7 +313,10 @@ impl<'a> Purchase<'a> {
             call: self.id,
             seq: BALANCE_SEQ,
             limit: amount(0),
-            unanswered: self.site_mut().list_unanswered(),
+            unanswered: {
+                let now = self.wallet.environment.now();
+                self.site_mut().list_unanswered(now)
+            },
             reserve: None,
         }
     }

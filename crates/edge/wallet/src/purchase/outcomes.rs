@@ -149,7 +149,13 @@ impl Purchase<'_> {
         let id = self.id;
         self.spenders_charge = self.spenders_charge.map(|(charge, _)| (charge, false));
         if !std::mem::replace(&mut self.is_given_up, true) {
-            self.site_mut().give_up(id);
+            // To list a model's call would drop its due answer, which a retry would have made again.
+            if self.fingerprint.is_some() && self.terms.bills_by_usage {
+                let now = self.wallet.environment.now();
+                self.site_mut().give_up_later(id, now);
+            } else {
+                self.site_mut().give_up(id);
+            }
         }
     }
 
