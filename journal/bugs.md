@@ -323,6 +323,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A step whose answer was lost could hide a root that left another receipt out](bug-new-lost-answer-hides-a-short-root.md) | A store keeps one more receipt for each pair, about 500 bytes, which each compaction rewrites. Compaction also rebuilds every receipt in the log; that was not measured. An instance fetches a proof for each pair that has paid since its last comparison: when a sum is short, before it answers in a round of recovery, and during a frozen hub's window, where the holder does so for its members' pairs too. While a member is away without having left, or was stopped with open attempts, the others compare with each root. The store's format is 9. |
 | [A lost answer gets no credit for as long as a member has an open attempt for another payer's replay](bug-new-lost-answer-waits-for-a-replay.md) | Several instances need PostgreSQL, and none sells while it is down. |
 | [An adopted store sold on although it had failed to make its earlier copies old](bug-new-lost-errors-of-the-stores.md) | One more sync at an adopted store's first payment. |
+| [A lost `tools/list` cost an MCP client its paid result](bug-new-lost-listing-drops-a-result.md) | None. |
 | [A lost majority is reported as a fault of the network](bug-new-lost-majority-told-as-no-leader.md) | One more metric and alert. `waiting_for` in a status has two special values. |
 | [The benchmark counted a voucher as unserved if its refusal for want of funds was lost](bug-new-lost-refusal-counted-as-unserved.md) | None in the hub. While a short payer's top-up lands, the benchmark no longer notices that one of its resent vouchers was overtaken. |
 | [A payer whose reply was lost never got that payment's receipt](bug-new-lost-reply-loses-its-receipt.md) | A call's later order asks the hub one question, if it carries the pair's newest voucher. An attempt's id has 48 random bits, where it had 64. |
@@ -348,7 +349,6 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A member's loss was reported as nothing once the hub had paid out](bug-new-members-loss-hidden-after-the-payout.md) | Those commands need a validator while a store has open receipts at a hub that has paid out. |
 | [A request's body could buy one route's work at another's price](bug-new-method-in-a-body.md) | Where another method of a path is dearer, bodies are scanned. With `upstream_drains_bodies`, a request waits up to a second for its body, and some no longer share connections. |
 | [Behind a middleware, both wallets said `refused` of a voucher that was charged](bug-new-middleware-error-taken-for-a-refusal.md) | A failure with a code that the binding does not have is tried five times before the call fails. |
-| [A handler that failed in a way that its middleware missed was charged](bug-new-middleware-hides-a-failure.md) | The plug-ins rely on details of Starlette and of the middleware for Express, which the tests pin. |
 | [A payer paid for an answer that a migration had dropped](bug-new-migration-drops-a-due-answer.md) | A migration also copies up to 1 GiB of answers. |
 | [A store with a route beyond ASCII could not move into a LATIN1 database](bug-new-migration-ignores-the-encoding.md) | none |
 | [A mirror believed any one of its RPC nodes](bug-new-mirror-believes-one-node.md) | With three nodes or more, each is asked about every instruction and every round, and a mirror stops serving unless half of them agree. |
@@ -414,7 +414,6 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [If two wallets pay from one account at once, a call can reach its limits and pay for no answer](bug-new-overtaken-vouchers-use-up-a-ceiling.md) | A call with no room under its ceiling takes one more request for each payment. |
 | [A database's own certificate passed for any name, and for ever](bug-new-own-certificate-is-not-checked.md) | a URL whose host is not in that certificate now needs `sslmode=verify-ca`, and an expired certificate must be renewed |
 | [Commands passed over an owner's deposit in an abandoned move's account](bug-new-own-deposit-is-passed-over.md) | None. `accounts top-up` still leaves such an account out. |
-| [A payer that asked for padding got hidden reasoning nearly free](bug-new-padding-hides-reasoning.md) | At a server with neither running counts nor `reasoning_tokens`, which also puts several tokens in an event, a payer that leaves can be charged for unsent tokens. They are at most as many as the server writes in the time that it took to begin. |
 | [Paid prompts that the model server had not read were in no memory budget](bug-new-paid-prompts-unbounded.md) | While 256 MiB of large prompts are unread, another gets 503 and its payment is credit. |
 | [A new fleet does not start while one hub has only some of its replicas running](bug-new-partial-hub-holds-a-new-fleet.md) | None. |
 | [A typing mistake in gate.toml printed the database's password](bug-new-password-in-an-error.md) | An error names a wrong value's place, and no longer shows it. |
@@ -504,7 +503,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After `forget-store`, `exit` said that nothing was unpaid while another store had a receipt](bug-new-sales-that-a-new-count-never-hears-of.md) | A holder stops selling after an hour without the ledger, and a member after an hour without its holder. If a hub's frozen root is older than three hours after a change of store, `exit` exits with 1 there, and so do `claim` and `statement` during its window. A lost member's allowance counts as not reported at such a hub for good. The store's format changed. |
 | [Three scenarios could kill `accept` before it had sent its voucher](bug-new-scenario-kills-accept-too-early.md) | None. |
 | [A running replica did not notice that one of its files was gone, so its next restart lost data](bug-new-scrub-misses-a-missing-file.md) | None. |
-| [No SDK's budget could outlast a restart](bug-new-sdk-budget-is-renewed.md) | With `budget_file`, a sync and about 30 bytes for each payment. |
+| [No SDK's budget could outlast a restart](bug-new-sdk-budget-is-renewed.md) | With `budget_file`, a sync and about 45 bytes for each payment. |
 | [A second `declare-lost` undoes the first](bug-new-second-declaration-undoes-the-first.md) | none |
 | [One unpaid request could end a gateway](bug-new-second-parse-ends-the-gateway.md) | None. |
 | [A second restore took away credit that was never refunded](bug-new-second-restore-takes-honest-credit.md) | None. |
@@ -536,6 +535,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A follower that runs falls so far behind that the leader's death stops the hub](bug-new-slow-follower-falls-behind.md) | while a follower is too slow, its leader writes a checkpoint every few seconds, which about doubles what it writes at worst. |
 | [A payer could make its provider resend an early voucher hundreds of times](bug-new-slow-gap-is-resent-too-often.md) | A chain of priced vouchers that crosses instances took up to 14% longer, in a model of the lobby alone. |
 | [A slow disk at the holder of a count made its members refuse payments as over the cap](bug-new-slow-holder.md) | A member notices a holder that has stalled after 20 s, and not 3. A payment beyond its allowance waits that long. |
+| [A program that read a long stream slowly lost the rest of it](bug-new-slow-reader-loses-its-stream.md) | A program that is 10 s behind can pay for up to 16 MiB of events that it has not read yet. |
 | [Providers stayed with one slow relay and shed vouchers, while every replica had room](bug-new-slow-relay-is-never-left.md) | A slow relay's busy providers connect straight to the replicas, for 20 to 40 s at a time. In an overload of the whole hub, they make a few handshakes there and stay where they are. |
 | [While each sync at a gateway took over a second, its answers could take longer than 10 s](bug-new-slow-syncs-at-a-gateway.md) | Ten more descriptors, two more threads, and up to eight more once a sync has been slow |
 | [Sixteen small uploads of unknown length stalled the proxy](bug-new-small-uploads-stall-the-proxy.md) | None. |

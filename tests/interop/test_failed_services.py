@@ -63,13 +63,21 @@ def test_a_payment_that_no_confirmation_could_name_buys_nothing(world, account, 
 
 
 def test_a_failure_that_express_keeps_from_its_middleware_is_not_charged(world, account):
-    url = f"{(origin := world.servers['express'][0])}/work"
+    service = world.spawn("failing", *SERVICES["express"], world.facilitators[0], world.upstream, reserve_port(), "4")
+    origin, url, call = world.servers["express"][0], f"{service.url}/work", new_call_id()
 
-    def buy(how):
-        return world.get(f"{url}?fails={how}", encode(world.payment(account, origin, world.terms(url), total=PRICE)))
+    def send(how, *amounts, **order):
+        payment = world.payment(account, origin, world.terms(url), *amounts, **order)
+        return world.get(f"{url}?fails={how}", encode(payment))
 
-    assert buy("head").status_code == 503
-    until(lambda: world.credit(account, url) == PRICE, "the credit")
+    def credit():
+        return int(decode(send("", 0, 0, unanswered=lost).headers["payment-response"])["extra"]["credit"])
+
+    lost = []
+    assert send("head", PRICE).status_code == 503
+    until(lambda: credit() == PRICE, "the credit")
     with pytest.raises(httpx.TransportError):
-        buy("pipeline")
-    until(lambda: world.credit(account, url) == PRICE, "the credit")
+        send("pipeline", PRICE, call=call)
+    lost.append(call)
+    until(lambda: credit() == PRICE, "the credit")
+    service.stop()

@@ -83,7 +83,14 @@ def test_a_handler_that_a_deadline_cancels_is_not_charged(fleet):
     buy_from_service(fleet, True, StreamingResponse(late_body()), 500, deadline)
 
 
-def buy_from_service(fleet, trigger, response, status=0, around=lambda app: app):
+@pytest.mark.xfail(reason="known bug: journal/bug-new-middleware-hides-a-failure.md")
+def test_a_body_that_fails_behind_an_inner_middleware_is_not_charged(fleet, trigger):
+    """Trigger: the body's generator raises."""
+    body = StreamingResponse(map(bytes.fromhex, ["no" if trigger else "00"]))
+    buy_from_service(fleet, trigger, body, inner=lambda request, call_next: call_next(request))
+
+
+def buy_from_service(fleet, trigger, response, status=0, around=lambda app: app, inner=None):
     fleet.launch()
     facilitator = Facilitator(fleet)
     terms = facilitator.terms
@@ -94,6 +101,8 @@ def buy_from_service(fleet, trigger, response, status=0, around=lambda app: app)
     price = PaymentOption(scheme=terms["scheme"], network=terms["network"], pay_to="0", price="$0.00025")
     app = FastAPI()
     app.get("/work")(lambda: response)
+    if inner:
+        app.middleware("http")(inner)
     app.add_middleware(
         PaymentMiddlewareASGI,
         routes={"/work": RouteConfig(accepts=price)},

@@ -16,7 +16,9 @@ ROUTE = 'route = [{ path = "/work", per_request = %d }]'
 
 def run(fleet, gate, budget, file=None, **headers):
     """One call, from a new wallet."""
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=budget, budget_file=file)
+    wallet = Wallet.from_key_file(
+        fleet.folder / "payer.key", account="0/0", budget=budget, per_call=10**7, budget_file=file
+    )
     with paying_client(wallet) as client:
         return client.get(f"{gate.url}/work", headers=headers)
 
@@ -41,6 +43,13 @@ def test_wallets_that_race_for_one_budget_file_do_not_pass_it(fleet):
     assert 0 < fleet.spent() <= 1000
     with pytest.raises(PaymentError, match="a line that no wallet wrote"):
         run(fleet, gate, 1000, fleet.folder / "payer.key")
+
+
+def test_a_total_that_is_signed_again_counts_once_in_a_budget_file(fleet):
+    fleet.launch()
+    gate, file = Gateway(fleet).start(ROUTE % 2_000_000), fleet.folder / "budget"
+    codes = {run(fleet, gate, 4_000_000, file).json()["error"]["code"] for _ in range(4)}
+    assert codes == {"insufficient_funds"}
 
 
 def test_restarts_spend_no_more_than_the_deposit(fleet):

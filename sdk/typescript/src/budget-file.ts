@@ -1,18 +1,23 @@
 // What wallets have signed under one budget. The Python SDK reads and writes the same file.
 //
 // Each rise is appended and synced before its voucher is signed, and the file is then read again. So of two wallets that
-// race for the last of a budget, the later sees the earlier, with no lock.
+// race for the last of a budget, the later sees the earlier, with no lock. A record names the account and its
+// totals before and after, since to sign the same totals again costs nothing.
 
 import { closeSync, fstatSync, fsyncSync, openSync, readSync, writeSync } from "node:fs";
 import { dirname, resolve } from "node:path";
 
-import { NETWORK_PREFIX, PaymentError } from "./messages.js";
+import { max, min, NETWORK_PREFIX, PaymentError } from "./messages.js";
 
-const RECORD = /^(mline:[0-9a-f]{16} \d+) (\d+);$/;
+const RECORD = /^(mline:[0-9a-f]{16} \d+) ([\d/]+) (\d+) (\d+);$/;
+
+type Span = [bigint, bigint];
 
 export class BudgetFile {
   /** By network and provider. */
-  totals = new Map<string, bigint>();
+  readonly totals = new Map<string, bigint>();
+  /** The signed totals of each pair and account, as disjoint spans in rising order. */
+  readonly #spans = new Map<string, Span[]>();
   readonly #path: string;
   #length = 0;
 
@@ -23,12 +28,12 @@ export class BudgetFile {
   }
 
   /** Saves any rise, and takes in all that has been saved. */
-  update(pair = "", rise = 0n): void {
+  update(rise = ""): void {
     try {
       withFile(this.#path, "a+", (file) => {
         if (fstatSync(file).size < this.#length) throw new Error("it has been emptied or replaced");
         if (rise) {
-          const record = `\n${pair} ${rise};`;
+          const record = `\n${rise};`;
           if (writeSync(file, record) !== record.length) throw new Error("the disk is full");
           fsyncSync(file);
         }
@@ -41,18 +46,32 @@ export class BudgetFile {
   }
 
   #takeIn(text: string): void {
-    const totals = new Map(this.totals);
     for (const line of text.replaceAll("\0", "").split(/\r?\n/)) {
-      const [, pair, rise] = RECORD.exec(line) ?? [];
-      if (pair && rise) totals.set(pair, (totals.get(pair) ?? 0n) + BigInt(rise));
-      // A record with no end is still being written, or a crash came before its voucher.
-      else if (line.includes(";") || !NETWORK_PREFIX.startsWith(line.slice(0, NETWORK_PREFIX.length))) {
+      const [, pair, account, low = "", high = ""] = RECORD.exec(line) ?? [];
+      if (pair) {
+        const spans = this.#spans.get(`${pair} ${account}`) ?? [];
+        this.#spans.set(`${pair} ${account}`, spans);
+        this.totals.set(pair, (this.totals.get(pair) ?? 0n) + addSpan(spans, BigInt(low), BigInt(high)));
+      } else if (line.includes(";") || !NETWORK_PREFIX.startsWith(line.slice(0, NETWORK_PREFIX.length))) {
+        // A record with no end is fine: it is still being written, or a crash came before its voucher.
         throw new Error("it has a line that no wallet wrote");
       }
     }
-    this.totals = totals;
     this.#length += text.lastIndexOf(";") + 1;
   }
+}
+
+/** Returns how much of it is new. */
+function addSpan(spans: Span[], low: bigint, high: bigint): bigint {
+  let [at, known] = [spans.length, 0n];
+  for (; at > 0 && spans[at - 1]![1] >= low; at--) {
+    const [start, end] = spans[at - 1]!;
+    if (start > high) continue;
+    [low, high, known] = [min(low, start), max(high, end), known + end - start];
+    spans.splice(at - 1, 1);
+  }
+  spans.splice(at, 0, [low, high]);
+  return high - low - known;
 }
 
 function withFile(path: string, flags: string, use: (file: number) => void): void {

@@ -10,8 +10,6 @@ const SPAN_MS = 300_000;
 /** No server is taken to have the answer to an id that is this old. */
 const OLDEST_MS = 2_400_000;
 const SEQS_PER_MS = 16;
-/** The most stored failures that one call passes over. */
-export const MAX_FAILURES = 64;
 
 /** One of a name's ids. Every wallet tries them in the same order, so it meets a used one before it starts one. */
 export class CallName {

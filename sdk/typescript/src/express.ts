@@ -4,7 +4,10 @@ import { ServerResponse } from "node:http";
 
 import { fields } from "./messages.js";
 
-export function exposeFailures(transportContext: unknown): void {
+/** By payment, what to do if its service drops the response. The charge is then left to its payer, as after a death. */
+export const onGivingUp = new WeakMap<object, () => void>();
+
+export function exposeFailures(payment: object, transportContext: unknown): void {
   const response = fields(fields(fields(fields(transportContext).request).adapter).req).res;
   if (!(response instanceof ServerResponse)) return;
 
@@ -21,12 +24,13 @@ export function exposeFailures(transportContext: unknown): void {
     },
   });
 
-  // It waits for `end`, which never follows a failed `pipeline`. A payer's hang-up has closed the socket first.
-  const destroy = response.destroy.bind(response);
+  // It waits for `end`, which follows neither a failed `pipeline` nor a timeout. A payer's hang-up closes the socket first.
+  const [{ socket }, destroy] = [response, response.destroy.bind(response)];
+  const giveUp = () => onGivingUp.get(payment)?.();
   response.destroy = (error) => {
-    const hasFailed = !response.headersSent && response.socket?.destroyed === false;
-    destroy(error);
-    if (hasFailed) Object.assign(response, { statusCode: 500 }).end();
-    return response;
+    if (socket?.destroyed === false) giveUp();
+    return destroy(error);
   };
+  socket?.once("timeout", giveUp);
+  response.once("close", () => socket?.off("timeout", giveUp));
 }

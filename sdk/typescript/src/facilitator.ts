@@ -9,6 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { FacilitatorClient } from "@x402/core/server";
 import type { PaymentPayload, PaymentRequirements, SettleResponse } from "@x402/core/types";
 
+import { onGivingUp } from "./express.js";
 import { IN_REASON } from "./mcp.js";
 import { encodeHeader, fields, NETWORK_PREFIX } from "./messages.js";
 import { MAX_LISTED } from "./pair.js";
@@ -79,6 +80,7 @@ export class Facilitator implements FacilitatorClient {
     if (answer.success) {
       const timer = paymentFlow === "escrow" ? this.#renew(new WeakRef(payload), ...confirmation) : undefined;
       this.#working.set(payload, { keyed, answer, timer });
+      onGivingUp.set(payload, () => clearInterval(timer));
     }
     if (answer.success || !fields(payload.payload)[IN_REASON]) return answer;
     return { ...answer, errorReason: `${answer.errorReason} ${encodeHeader({ ...answer })}` };

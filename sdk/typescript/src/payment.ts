@@ -3,7 +3,6 @@
 // It does no I/O. Each flow is a generator that yields a `Send` for every HTTP request, and is resumed with the
 // `Reply`. It yields a number to pause for that many milliseconds.
 
-import { MAX_FAILURES } from "./call-name.js";
 import { QUERY } from "./inquiry.js";
 import { RECEIPT_FOLLOWS, ReceiptFinder } from "./mcp.js";
 import {
@@ -227,7 +226,7 @@ export class Payer {
       const reply = yield* this.#sendOrder(send);
       const [{ code, settlement }, { name }] = [reply, this.purchase];
       if (code === "meterline_closed" || reply.isFreeFailure) this.purchase.noteFailure();
-      if (isNew && reply.isStored && reply.isFreeFailure && name && name.failures < MAX_FAILURES) {
+      if (isNew && reply.isStored && reply.isFreeFailure && name && performance.now() < since + RETRY_FOR_MS) {
         this.hasBegun = false;
         this.purchase.renewId(name);
         continue;

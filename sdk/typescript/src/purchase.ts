@@ -48,12 +48,13 @@ export interface Limits {
   readonly budgetFile?: BudgetFile;
 }
 
-export function updateBudgetFile(limits: Limits, pair = "", rise = 0n): void {
+export function updateBudgetFile(limits: Limits, pair = "", account = "", low = 0n, rise = 0n): void {
   if (!limits.budgetFile) return;
-  limits.budgetFile.update(pair, rise);
+  const before = limits.budgetFile.totals.get(pair) ?? 0n;
+  limits.budgetFile.update(pair && `${pair} ${account} ${low} ${low + rise}`);
   limits.spent = 0n;
   for (const [key, total] of limits.budgetFile.totals) {
-    getOrAdd(limits.providers, key, Provider).spending.setTotal(total, key === pair ? rise : 0n);
+    getOrAdd(limits.providers, key, Provider).spending.setTotal(total, key === pair ? min(rise, total - before) : 0n);
     limits.spent += total;
   }
 }
@@ -465,7 +466,7 @@ export class Purchase {
   #count(rise: bigint): void {
     const [limits, { spending }] = [this.#limits, this.#provider];
     if (limits.budgetFile && rise) {
-      updateBudgetFile(limits, this.terms.pair, rise);
+      updateBudgetFile(limits, this.terms.pair, this.#signer.account, this.#pair.allowed, rise);
       if (limits.spent > limits.budget || spending.total > limits.perProvider) {
         throw new PaymentError("budget_spent", "another wallet with the same budget file has just spent the rest");
       }

@@ -43,7 +43,8 @@ export async function watchSilence(send: Send, url: URL, bytes: number, fetchHea
       const response = await head.catch(() => undefined);
       if (over.signal.aborted) return;
       pending.delete(head);
-      if (!copies || (response && !isUndecided(send, new Reply(response.status, response.headers)))) {
+      const reply = response && new Reply(response.status, response.headers);
+      if (!copies || (reply && !isUndecided(send, reply) && (reply.settlement || !isCopy))) {
         over.abort();
         return resolve(head);
       }

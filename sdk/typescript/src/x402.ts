@@ -81,8 +81,8 @@ export class ServerScheme implements SchemeNetworkServer {
   readonly defaultAssetTransferMethod = "default";
   readonly paymentFlows = { default: { supported: ["escrow", "upfront"], default: "escrow" } } as const;
   readonly schemeHooks = {
-    async onBeforeSettle({ phase, transportContext }: { phase?: string; transportContext?: unknown }) {
-      if (phase === "before-handler") exposeFailures(transportContext);
+    async onBeforeSettle(context: { phase?: string; paymentPayload: object; transportContext?: unknown }) {
+      if (context.phase === "before-handler") exposeFailures(context.paymentPayload, context.transportContext);
     },
   };
 

@@ -27,7 +27,11 @@ impl Forwarder {
             let mut request = self.request(target)?;
             request.headers_mut().insert(x402::SIGNATURE, payment.clone());
             request.headers_mut().extend(is_copy.then_some((x402::COPY, HeaderValue::from(1))));
-            self.upstream.exchange(request).await
+            let response = self.upstream.exchange(request).await?;
+            match is_copy && !response.headers().contains_key(x402::RESPONSE) {
+                true => Err(Lost::Broken("a copy was turned away".into())),
+                false => Ok(response),
+            }
         };
         let upload_s = if target == Target::Call { self.body.len() / BYTES_PER_SECOND } else { 0 };
         let first = PROBE_AFTER + Duration::from_secs(upload_s as u64);

@@ -15,8 +15,6 @@ _SPAN_MS = 300_000
 #: No server is taken to have the answer to an id that is this old.
 _OLDEST_MS = 2_400_000
 _SEQS_PER_MS = 16
-#: The most stored failures that one call passes over.
-MAX_FAILURES = 64
 
 
 @dataclass(frozen=True)

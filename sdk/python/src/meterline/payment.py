@@ -10,7 +10,6 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import TypeVar
 
-from .call_name import MAX_FAILURES
 from .inquiry import QUERY
 from .mcp import RECEIPT_FOLLOWS, ReceiptFinder
 from .messages import Json, PaymentError, Report, Settlement, decode_header, encode_header
@@ -223,7 +222,7 @@ class Payer:
             code, settlement, name = reply.code, reply.settlement, self.purchase.name
             if code == "meterline_closed" or reply.is_free_failure:
                 self.purchase.note_failure()
-            if is_new and reply.is_stored and reply.is_free_failure and name and name.failures < MAX_FAILURES:
+            if is_new and reply.is_stored and reply.is_free_failure and name and time.monotonic() < since + RETRY_FOR_S:
                 self.has_begun = False
                 self.purchase.renew_id(name)
                 continue

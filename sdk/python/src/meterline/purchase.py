@@ -48,12 +48,17 @@ class Limits:
     lock: threading.RLock = field(default_factory=threading.RLock, repr=False)
     budget_file: BudgetFile | None = None
 
-    def update_budget_file(self, pair: tuple[str, int] | None = None, rise: int = 0) -> None:
+    def update_budget_file(
+        self, pair: tuple[str, int] | None = None, account: str = "", low: int = 0, rise: int = 0
+    ) -> None:
         if file := self.budget_file:
-            file.update(pair, rise)
+            before = file.totals[pair] if pair else 0
+            file.update(f"{pair[0]} {pair[1]} {account} {low} {low + rise}" if pair else "")
             self.spent = file.totals.total()
             for key, total in file.totals.items():
-                self.providers.setdefault(key, Provider()).spending.set_total(total, rise if key == pair else 0)
+                self.providers.setdefault(key, Provider()).spending.set_total(
+                    total, min(rise, total - before) if key == pair else 0
+                )
 
 
 @dataclass
@@ -438,7 +443,7 @@ class Purchase:
     def _count(self, rise: int) -> None:
         limits, spending = self._limits, self._provider.spending
         if limits.budget_file and rise:
-            limits.update_budget_file(self.terms.pair, rise)
+            limits.update_budget_file(self.terms.pair, self._signer.account, self._pair.allowed, rise)
             if limits.spent > limits.budget or spending.total > limits.per_provider:
                 raise PaymentError("budget_spent", "another wallet with the same budget file has just spent the rest")
         else:

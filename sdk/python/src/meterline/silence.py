@@ -48,7 +48,9 @@ class Silence:
         self._copies += is_sent
         return is_sent
 
-    def is_ended_by(self, reply: Reply) -> bool:
+    def is_ended_by(self, reply: Reply, is_copy: bool) -> bool:
+        if is_copy and not (reply.settlement or reply.is_timeout):
+            return False
         return not self._copies or reply.is_timeout or not is_undecided(self.send, reply)
 
     def give_up(self) -> Exchanged:
@@ -80,12 +82,12 @@ def watch(silence: Silence, exchange: Callable[[Send], Exchanged]) -> Exchanged:
             return _advice(future.result(PROBE_AFTER_S)[1])
         return ""
 
-    pending = {start(silence.send)}
+    pending = {original := start(silence.send)}
     try:
         while pending:
             if done := futures.wait(pending, silence.pause_s, futures.FIRST_COMPLETED).done:
                 pending.remove(first := done.pop())
-                if silence.is_ended_by(first.result()[1]):
+                if silence.is_ended_by(first.result()[1], first is not original):
                     return first.result()
                 discard(first)
                 continue
@@ -113,13 +115,14 @@ async def watch_async(silence: Silence, exchange: Callable[[Send], Coroutine[Any
             return _advice(reply)
         return ""
 
-    pending, asking = {asyncio.create_task(exchange(silence.send))}, asyncio.create_task(ask(silence.pause_s))
+    original = asyncio.create_task(exchange(silence.send))
+    pending, asking = {original}, asyncio.create_task(ask(silence.pause_s))
     try:
         while pending:
             await asyncio.wait([*pending, asking], return_when=asyncio.FIRST_COMPLETED)
             if first := next((it for it in pending if it.done()), None):
                 pending.remove(first)
-                if silence.is_ended_by(first.result()[1]):
+                if silence.is_ended_by(first.result()[1], first is not original):
                     return first.result()
                 await first.result()[0].aclose()
             elif asking.result() == "retry":

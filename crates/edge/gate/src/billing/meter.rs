@@ -32,6 +32,9 @@ use super::{
 /// have none, and the stream is covered by time instead.
 const MAX_EVENTS_WITHOUT_COUNT: usize = 64;
 
+/// A longer word is taken to have several tokens.
+const MAX_TOKEN_BYTES: u64 = 24;
+
 /// Events are released only while fewer bytes than this wait for the payer to read them.
 pub const MAX_BUFFERED: usize = 1 << 20;
 
@@ -79,6 +82,8 @@ pub struct Meter {
     /// For how long the server was seen to write what was never released, and when it was last read.
     /// The time in which a slow reader kept it waiting is left out.
     unsent_time: (Duration, Option<Duration>),
+    /// The most tokens in all of the text, if an event of one short word is one token.
+    most_output: u64,
     end: Option<End>,
 }
 
@@ -90,6 +95,7 @@ struct Held {
     /// The bytes of text in the stream, up to and including this event.
     text: u64,
     least_output: u64,
+    most_output: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -124,6 +130,7 @@ impl Meter {
             has_released_after_report: false,
             is_abandoned: false,
             unsent_time: Default::default(),
+            most_output: 0,
             end: None,
         }
     }
@@ -334,11 +341,13 @@ impl Meter {
             // What cannot be read may well be output, so it is not free.
             self.received_text += data.len() as u64;
             self.least_output += 1;
+            self.most_output += data.len() as u64;
             return self.hold(&[bytes], self.cover_by_time(now), now);
         };
         let TextSize { bytes: text, words } = event.text();
         self.least_output += words.max((text > 0).into());
         self.received_text += text;
+        self.most_output += if words <= 1 && text <= MAX_TOKEN_BYTES { text.min(1) } else { text };
         self.events_with_text += u64::from(text > 0);
         self.finished_answers += event.finished_answers();
         let cover = match self.read_report(&event, now) {
@@ -450,6 +459,7 @@ impl Meter {
             arrived: now,
             text: self.received_text,
             least_output: self.least_output,
+            most_output: self.most_output,
         });
         self.awaiting_count += usize::from(cover.is_none());
         if self.awaiting_count >= MAX_EVENTS_WITHOUT_COUNT {

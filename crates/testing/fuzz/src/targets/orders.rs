@@ -88,7 +88,7 @@ impl World {
             2 | 3 => {
                 let work = Work {
                     cost: self.amount(),
-                    pledge: Amount((self.dice.below(4) == 0).into()),
+                    pledge: if self.dice.below(4) == 0 { self.amount() } else { Amount::ZERO },
                     time_to_pay_ms: 60_000,
                     ..Work::default()
                 };

@@ -88,7 +88,7 @@ impl Meter {
         let before = self.released.arrived.saturating_sub(start.unwrap_or_default()).as_micros();
         let by_time =
             u128::from(output) * before / (before + self.unsent_time.0.as_micros()).max(1);
-        output.saturating_sub(self.least_output - self.released.least_output).min(by_time as u64)
+        output.saturating_sub(self.most_output - self.released.most_output).min(by_time as u64)
     }
 
     /// A server's failure costs its payer nothing, so this counts only the tokens that the text proves.
