@@ -5,6 +5,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection
 
+import pytest
+
 from fleet import until, within
 from gateways import Api, Gateway, rest_of, settlement
 from meterline import new_call_id
@@ -322,3 +324,16 @@ def test_a_client_that_only_listens_does_not_hold_up_a_stop(fleet):
     with Gateway(fleet, Idle).start("drain_s = 90\n" + SETTINGS % []).send("/mcp"):
         fleet.processes["gate"].terminate()
         assert fleet.processes["gate"].wait(45) == 0
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-hung-tool-stopped-at-once.md")
+def test_a_hung_tool_whose_session_is_ended_at_once_is_free(fleet, shop, trigger):
+    """Trigger: the session is ended, at either gateway."""
+    gate, other = two_gateways(fleet, shop)
+    with ThreadPoolExecutor() as threads:
+        for at in other, gate:
+            cost = threads.submit(cost_of, gate, "a", session := f"events hang end {at.name}")
+            until("the tool to begin", lambda session=session: session in gate.api.sessions)
+            if trigger:
+                at.send("/mcp", headers={"mcp-session-id": session}, method="DELETE")
+            assert cost.result() == 0

@@ -52,6 +52,16 @@ def test_a_total_that_is_signed_again_counts_once_in_a_budget_file(fleet):
     assert codes == {"insufficient_funds"}
 
 
+@pytest.mark.xfail(reason="known bug: journal/bug-new-budget-is-renewed-with-its-records.md")
+def test_a_budget_with_no_file_outlasts_a_restart_of_its_wallet(fleet, trigger):
+    """Trigger: the program runs twice."""
+    fleet.launch()
+    gate = Gateway(fleet).start(ROUTE % PRICE)
+    for _ in range(1 + trigger):
+        run(fleet, gate, PRICE)
+    assert fleet.spent() == PRICE
+
+
 def test_restarts_spend_no_more_than_the_deposit(fleet):
     fleet.launch()
     gate = Gateway(fleet).start(ROUTE % 400_000)
