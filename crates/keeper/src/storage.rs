@@ -39,7 +39,7 @@ pub enum Storage {
 
 type Result<T> = std::result::Result<T, Error>;
 
-/// A small record that is not about money. It starts out as the default, also after a migration.
+/// A small record that is not about money. It starts out as the default, also after a migration or damage.
 pub(crate) trait Memo: BorshSerialize + BorshDeserialize + Default + Send + Sync {
     /// Its name in a database, and its number among a file's singletons.
     const NAME: &str;

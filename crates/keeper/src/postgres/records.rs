@@ -9,7 +9,7 @@ use tokio_postgres::Row;
 
 use super::{
     Database, Fault, Result, Shared, Url,
-    checksum::{check_sums, damaged, seal, unseal},
+    checksum::{check_sums, damaged, is_sealed, seal, unseal},
     connection::Connection,
     hubs,
 };
@@ -36,7 +36,7 @@ pub const IMBALANCE: &str = "
 
 impl Database {
     /// Reads or atomically changes a small record by which instances tell each other what is not
-    /// about money. It starts out as the default, also after a migration.
+    /// about money. It starts out as the default, also after a migration or damage.
     pub async fn update_memo<R: BorshSerialize + BorshDeserialize + Default, T>(
         &self,
         name: &str,
@@ -51,6 +51,10 @@ impl Database {
         let rows = db.unless_lost(url, db.query(READ, &[&name])).await.ok()?;
         unseal("record", name, rows.first()?.try_get(0).ok()?).ok()
     }
+}
+
+fn is_memo(name: &str) -> bool {
+    name.starts_with(&memo_name(""))
 }
 
 fn memo_name(name: &str) -> String {
@@ -68,6 +72,10 @@ impl Shared {
         loop {
             let rows = turn.query(READ, &[&name]).await?;
             let (mut record, version): (R, i64) = match rows.first() {
+                Some(row) if is_memo(name) && !is_sealed(name, row.try_get(0)?) => {
+                    tracing::warn!(name, "a record is damaged, and starts afresh");
+                    (R::default(), row.try_get(1)?)
+                }
                 Some(row) => (unseal("record", name, row.try_get(0)?)?, row.try_get(1)?),
                 None => Default::default(),
             };

@@ -13,9 +13,13 @@ use super::{
 use crate::{Error, storage::Memo};
 
 fn load<M: Memo>(db: &Connection) -> db::Result<M> {
-    match db::has(db, Table::Meta, M::ID)? {
-        true => db::get(db, Table::Meta, M::ID),
-        false => Ok(M::default()),
+    match db::has(db, Table::Meta, M::ID)?.then(|| db::get(db, Table::Meta, M::ID)) {
+        None => Ok(M::default()),
+        Some(Err(db::Fault::Damaged(why))) => {
+            tracing::warn!(name = M::NAME, why, "a record is damaged, and starts afresh");
+            Ok(M::default())
+        }
+        Some(loaded) => loaded,
     }
 }
 
