@@ -213,6 +213,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A relay told a provider that it was cut off, just after it had passed on the hub's answer](bug-new-cut-off-after-an-answer.md) | None. |
 | [After a move by 0.2.0, a withdrawal from the old account cut nobody off](bug-new-cut-off-misses-an-old-move.md) | If the signer has several other accounts, such a withdrawal exits with 3, and its owner must name the right one. |
 | [One damaged stored answer stopped every instance until a backup was restored](bug-new-damaged-answer-stops-the-store.md) | None |
+| [One bad bit in the saved view of the ledger stopped every instance](bug-new-damaged-cache-condemns-a-store.md) | none |
 | [A damaged memo made `repair-store` pledge all credit](bug-new-damaged-memo-pledges-all-credit.md) | None. |
 | [One payer's damaged row forced the restore of a whole database](bug-new-damaged-row-needs-a-restore.md) | A new command, `repair-store` |
 | [A name that the database's encoding lacked stopped its sales](bug-new-database-encoding-stops-sales.md) | In such a database, new sales have percent-encoded names beyond ASCII. |
