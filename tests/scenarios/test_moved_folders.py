@@ -64,10 +64,11 @@ def test_a_hub_that_cannot_record_its_move_waits_through_a_restart_for_its_opera
     assert within(30, lambda: fleet.is_ready(*ONE))
 
 
-def test_one_replica_of_three_moves_without_the_validators(fleet):
+def test_replicas_move_one_at_a_time_without_the_ledger_or_the_validators(fleet):
     fleet.launch(replicas=3, epoch_ms=LONG_EPOCH_MS)
     until("the hub", lambda: all(map(fleet.is_ready, HUB)))
     fleet.kill("ledger-0", *VALIDATORS)
-    stop_and_hide_var_tmp(fleet, HUB[0])
-    fleet.start(HUB[0])
-    assert within(30, lambda: all(map(fleet.is_ready, HUB)))
+    for node in HUB:
+        stop_and_hide_var_tmp(fleet, node)
+        fleet.start(node)
+        assert within(30, lambda: all(map(fleet.is_ready, HUB)))

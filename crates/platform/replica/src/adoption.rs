@@ -29,6 +29,7 @@ pub struct Adoption {
     /// See `moves`.
     pub has_moved: bool,
     pub is_move_recorded: bool,
+    pub has_seen_a_peer_answer: bool,
 }
 
 impl Adoption {

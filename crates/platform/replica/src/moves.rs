@@ -3,7 +3,7 @@
 //!
 //! Nothing on the former machine can learn of that. So the replica's owner *records* the move outside
 //! the group, where `corroboration` will find it. Until then the folder has a note, and the replica
-//! answers no client if the watermarks that were left behind could make a majority.
+//! is not the first to answer clients. A group that serves is never stopped for a move.
 
 use std::{io, sync::Arc};
 
@@ -36,11 +36,9 @@ pub async fn run(node: Arc<Node>) {
 }
 
 pub fn holds_back(node: &Node) -> bool {
-    let adoption = *node.adoption.lock();
+    let does_a_peer_answer = node.reports().iter().any(|(_, it)| it.is_voter && it.may_answer);
+    let mut adoption = node.adoption.lock();
+    adoption.has_seen_a_peer_answer |= does_a_peer_answer;
     let is_waived = adoption.is_declared_current || node.config.unsafe_skip_restart_barrier;
-    let peers = || {
-        let reports = node.last_reports().into_iter();
-        reports.filter(|(id, it)| it.has_unrecorded_move && node.members.is_voter(*id)).count()
-    };
-    adoption.has_unrecorded_move() && !is_waived && 1 + peers() >= node.members.majority()
+    adoption.has_unrecorded_move() && !adoption.has_seen_a_peer_answer && !is_waived
 }

@@ -119,6 +119,7 @@ impl Node {
     pub fn report(&self) -> Report {
         let is_voter = self.barrier.lock().is_open();
         let adoption = *self.adoption.lock();
+        let may_answer = self.may_answer();
         let incarnations = self.log.witness().incarnations();
         let corroboration = corroboration::to_report(self);
         let applied = self.progress.applied();
@@ -134,7 +135,7 @@ impl Node {
             checkpointed: self.checkpoints.current().map_or(0, |it| it.header.index()),
             lost_data: self.barrier.lock().lost_data(),
             is_on_new_machine: adoption.is_needed() && !is_voter,
-            has_unrecorded_move: adoption.has_unrecorded_move(),
+            may_answer,
             was_contradicted: adoption.was_contradicted,
             keeps_apart: adoption.keeps_apart,
             corroboration,
@@ -195,6 +196,10 @@ impl Node {
 
     pub fn is_corroborated(&self) -> bool {
         self.status.borrow().is_corroborated
+    }
+
+    pub fn may_answer(&self) -> bool {
+        self.status.borrow().may_answer()
     }
 
     pub fn silence(&self) -> Duration {

@@ -149,8 +149,8 @@ pub struct Report {
     /// See `contradiction`.
     pub was_contradicted: bool,
     pub keeps_apart: bool,
-    /// See `moves`.
-    pub has_unrecorded_move: bool,
+    /// See [`crate::Status::may_answer`].
+    pub may_answer: bool,
     /// See `corroboration`.
     pub corroboration: Corroboration,
     pub leading: bool,
