@@ -9,7 +9,7 @@ from disks import records_of
 from fleet import PORTS, until, within
 from test_corroboration import LEDGER, serves
 from test_replaced_disks import HUB, awaits_operator, data
-from test_restored_machines import lose_memory, snapshot
+from test_restored_machines import has_stopped, lose_memory, snapshot
 
 LEDGERS = [f"ledger-{index}" for index in range(3)]
 
@@ -143,3 +143,24 @@ def test_a_ledger_of_yesterday_is_not_taken_for_unfounded_after_power_cuts(fleet
         assert within(60, lambda: all(map(fleet.is_ready, LEDGERS)))
         fleet.kill(*LEDGERS)
     assert not any("over a day old" in fleet.log(node) for node in LEDGERS)
+
+
+def test_a_waiting_hub_that_then_stops_for_good_still_spares_its_newest_disks(fleet):
+    fleet.launch(replicas=3)
+    restore = snapshot(fleet, HUB)
+    fleet.accept(90)
+    fleet.claim()
+    fleet.kill(*HUB, *LEDGER)
+    first, *others = [keep_machine(fleet, node) for node in HUB]
+    restore()
+    fleet.start(*HUB)
+    until("the validators' objection", lambda: awaits_operator(fleet, HUB))
+    first()
+    fleet.start(HUB[0], *LEDGER)
+    until("the foreign root", lambda: has_stopped(fleet, HUB[1:]))
+    assert not within(3, lambda: has_stopped(fleet, HUB[:1]))
+    for put_back in others:
+        put_back()
+    fleet.start(*HUB[1:])
+    assert within(60, lambda: all(map(fleet.is_ready, HUB)))
+    assert int(fleet.spent()) == 90

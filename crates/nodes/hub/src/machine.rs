@@ -179,6 +179,10 @@ impl meterline_replica::Machine for Machine {
         Verdicts::default()
     }
 
+    fn is_outdated(&self) -> bool {
+        self.escrow.head().foreign_root.is_some()
+    }
+
     fn digest(&self) -> u64 {
         self.escrow.head().digest
     }

@@ -5,7 +5,10 @@
 //! join them. Once a majority waits like that, each marked replica gives up its state and is rebuilt.
 //! To the restart barrier this is only a delay, and then a lost disk.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use tokio::time::sleep;
 
@@ -43,12 +46,15 @@ pub async fn run(node: Arc<Node>) {
 
 async fn look(node: &Node) -> Result<(), Error> {
     let is_marked = node.adoption.lock().was_contradicted;
-    let (is_corroborated, is_voter) = (node.is_corroborated(), node.barrier.lock().is_open());
+    let is_voter = node.barrier.lock().is_open();
+    // A replica that has stopped for good may answer, but only to say so.
+    let is_corroborated = node.may_answer() && !node.progress.is_outdated.load(Relaxed);
     if is_marked && !node.barrier.lock().lost_data() && is_outnumbered(node) {
         set_note(node, DIVERGED, true).await?;
         return Err(Error::Outdated);
     }
-    let is_contradicted = is_marked || corroboration::found(node) == Corroboration::Contradicted;
+    let is_contradicted = is_marked
+        || !node.is_corroborated() && corroboration::found(node) == Corroboration::Contradicted;
     let should_be_marked = is_contradicted && !is_corroborated;
     let is_suspended = node.copier.watermark.suspension().is_some();
     if is_voter && should_be_marked && !is_suspended {

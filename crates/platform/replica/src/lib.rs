@@ -143,6 +143,11 @@ pub trait Machine: Send + 'static {
     /// The checkpoint that the machine last began or restored is durable, and has these on-demand layers.
     fn note_saved(&mut self, _: BTreeMap<u64, OnDemandLayer>) {}
 
+    /// Whether the state itself shows that it lacks a part of the group's history.
+    fn is_outdated(&self) -> bool {
+        false
+    }
+
     /// Whether [`Machine::tidy`] has work to do.
     fn needs_tidying(&self) -> bool {
         false
