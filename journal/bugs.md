@@ -157,7 +157,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A payer that gave up on an API which hung partway through its answer was charged](bug-new-api-hangs-partway.md) | None. |
 | [On a starved machine, the test of a validator that spends another's time failed with a voucher that timed out](bug-new-attacker-starves-the-tests-client.md) | None. Only the test changed. |
 | [After an outage, a hub whose replicas all had narrow links needed far longer for its backlog than they could carry it in](bug-new-backlog-on-narrow-links.md) | The messages between replicas change; a leader with a narrow link hands over only to a follower whose link is about twice as wide; while its entries are slow, each follower spends up to a quarter of its link on tests. |
-| [A backup serves on its own machine if the runs since had another `/var/tmp`](bug-new-backup-outlasts-a-run-elsewhere.md) | one more root for each folder that moves. If most of a hub's folders move before that root is signed, they wait for it, and so need the validators and perhaps the ledger. With a private `/var/tmp`, that is so at each restart of a whole group. |
+| [A backup serves on its own machine if the runs since had another `/var/tmp`](bug-new-backup-outlasts-a-run-elsewhere.md) | one more root for each folder that moves. If a whole hub starts from moved folders before that root is signed, they wait for it, and so need the validators and perhaps the ledger. With a private `/var/tmp`, that is so at each restart of a whole group. |
 | [A store that was restored from a backup refunded the same credit again](bug-new-backup-refunds-twice.md) | A backup's credit is refunded only on the provider's word, and cannot be the first payment of a call that is partly prepaid. |
 | [An `epoch_ms` that is too long passes a rolling restart, and then stops the hub](bug-new-bad-epoch-passes-a-rolling-restart.md) | none |
 | [A bare `Provider` sold beside a gateway, which could give credit for the same payment](bug-new-bare-provider-beside-a-store.md) | A program that uses `Provider::accept` after its provider has used a store must first run `forget-store`. |
