@@ -81,18 +81,30 @@ impl Connection {
 
     /// The primary with the latest timeline. It waits for every server, until it has one that `suffices`.
     async fn search(url: &Url, suffices: impl Fn(&Self) -> bool) -> Result<Self> {
-        let mut tries = FuturesUnordered::from_iter(url.servers.iter().map(Self::within_time));
+        let ask =
+            |server| async move { Self::within_time(server).await.map_err(|it| (server, it)) };
+        let mut tries = FuturesUnordered::from_iter(url.servers.iter().map(ask));
+        let mut repeats = FuturesUnordered::new();
         let (mut primary, mut failures) = (None::<Self>, Vec::new());
         loop {
+            let next = async {
+                tokio::select! {
+                    outcome = tries.next() => outcome,
+                    Some(promoted) = repeats.next() => Some(Ok(promoted)),
+                }
+            };
             let outcome = match primary.as_ref().is_some_and(&suffices) {
-                true => timeout(RIVAL_TIMEOUT, tries.next()).await.unwrap_or(None),
-                false => tries.next().await,
+                true => timeout(RIVAL_TIMEOUT, next).await.unwrap_or(None),
+                false => next.await,
             };
             match outcome {
                 Some(Ok(rival))
                     if primary.as_ref().is_some_and(|it| it.timeline >= rival.timeline) => {}
                 Some(Ok(rival)) => primary = Some(rival),
-                Some(Err(why)) => failures.push(why),
+                Some(Err((server, why))) => {
+                    repeats.extend(why.may_pass.then(|| Self::once_primary(server)));
+                    failures.push(why);
+                }
                 None => break,
             }
         }
@@ -107,6 +119,16 @@ impl Connection {
             true => Fault::Unavailable(why),
             false => Fault::Refused(why),
         })
+    }
+
+    /// A standby may be promoted while a silent server is still waited for.
+    async fn once_primary(server: &Server) -> Self {
+        loop {
+            sleep(RIVAL_TIMEOUT).await;
+            if let Ok(primary) = Self::within_time(server).await {
+                return primary;
+            }
+        }
     }
 
     async fn within_time(server: &Server) -> Result<Self, Failure> {
