@@ -433,6 +433,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After its deposit had run out, a payer that topped up could be refused for ten minutes](bug-new-pooled-funds-are-asked-for-again.md) | A due call whose funds were pooled can free some of a later due call's funds when it ends. |
 | [A wallet paid for a call whose answer a loss of power at the gateway had kept from it](bug-new-power-cut-before-the-answer.md) | After a loss of power, a dishonest payer can take back the price of an answer that left during the last sync. Each payment grows by 60 bytes, and by up to 1.7 KB at an origin where calls have failed. |
 | [The check of the promises reported three sound runs as broken](bug-new-promise-check-misreads-three-cases.md) | None. |
+| [A promotion went unnoticed for as long as the silent primary was waited for](bug-new-promotion-waits-for-the-silent-primary.md) | While one server is silent, each search connects to the others four times a second. |
 | [A retired hub paged providers, and a database that was down paged nobody](bug-new-providers-alerts-miss-and-misfire.md) | none |
 | [The proxies of the check of the promises split every group at once when a long cut ended](bug-new-proxies-of-the-check-split-every-group.md) | None in the system. The check runs 18 small processes in place of one. |
 | [A restored or replaced machine renewed the proxy's budgets](bug-new-proxy-budget-is-renewed-with-its-machine.md) | Proxies that share an account need different paths for new folders. Their vouchers are signed with `ed25519-dalek`. |
