@@ -93,15 +93,17 @@ fn wanted_by_peers(node: &Node, raft: &Raft, checkpoint: &Checkpoint) -> u64 {
         *need = node.peers.checkpoint_sent(*id).unwrap_or(0).max(*need);
     }
     let (reports, covered) = (node.reports(), next_index(checkpoint.header.last));
-    let is_too_slow = |it: &Report| laggards::gains_by(node, it, next_index(it.last), checkpoint);
-    if reports.iter().any(|(_, report)| is_too_slow(report)) {
-        let others = reports.iter().filter(|(_, report)| !is_too_slow(report));
-        let need = |(id, it): &(_, Report)| followers.get(id).map_or(0, |at| it.applied.min(*at));
-        let log_for_others = others.map(need).fold(covered, u64::min);
-        let slowest = reports.iter().filter(|(_, it)| is_too_slow(it)).map(|(_, it)| it.last).min();
-        if log_for_others > next_index(slowest.flatten()) {
-            return log_for_others;
-        }
+    // One that was sent a checkpoint first gets the log after it, or its speed is never measured again.
+    let is_too_slow = |(id, it): &&(ReplicaId, Report)| {
+        let from = next_index(it.last);
+        node.peers.checkpoint_sent(*id).is_none_or(|sent| from > sent)
+            && laggards::gains_by(node, it, from, checkpoint)
+    };
+    let (slow, others): (Vec<_>, Vec<_>) = reports.iter().partition(is_too_slow);
+    let need = |(id, it): &(_, Report)| followers.get(id).map_or(0, |at| it.applied.min(*at));
+    let log_for_others = others.into_iter().map(need).fold(covered, u64::min);
+    if slow.iter().any(|(_, it)| log_for_others > next_index(it.last)) {
+        return log_for_others;
     }
     let catching_up = reports
         .iter()
