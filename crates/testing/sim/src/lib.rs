@@ -103,6 +103,7 @@ impl Run {
         let mut world = World::new(dice.fork(), settings.tick);
         world.network.lock().weather = settings.weather;
         world.is_steady = settings.only_validators_fail || settings.is_overload();
+        world.most_steal = settings.most_steal;
         world.checks_per_s = settings.checks_per_s;
         if settings.backlog_load.is_some() {
             world.turn_time = overload::backlog::TURN;

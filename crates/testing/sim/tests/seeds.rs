@@ -160,9 +160,14 @@ fn a_distant_leader_does_not_resign_to_a_follower_that_still_needs_its_log() {
 fn a_sick_leader_costs_less_than_ten_seconds_even_between_distant_replicas() {
     let (passed, printed) = sim(&["run", "80", "--story", "gray"]);
     assert!(passed, "replay with `cargo run -p meterline-sim replay SEED --story gray`\n{printed}");
-    for duty in ["connect", "apply", "ledger", "sync", "cpu"] {
+    for duty in ["connect", "apply", "ledger", "sync", "run"] {
         assert!(printed.contains(&format!("handover-{duty}")), "no handover for {duty}\n{printed}");
     }
+}
+
+#[test]
+fn a_leader_that_loses_a_little_cpu_time_hands_over_in_the_midst_of_gray_faults() {
+    run("mild-steal", "24", "handover-cpu");
 }
 
 #[test]

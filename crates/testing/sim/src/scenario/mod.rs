@@ -48,6 +48,8 @@ pub enum Story {
     CatchUp,
     /// Leaders turn sick and stay so, and replicas may be far apart. The 10 s must hold throughout.
     Gray,
+    /// The seeds of `gray`, with steal time that fails a leader at `cpu` but not at `run`.
+    MildSteal,
     /// The same faults, with distant replicas, tiny thresholds and one entry in flight. That carries
     /// less than the load, so every promise but the 10 s must hold.
     OneInFlight,

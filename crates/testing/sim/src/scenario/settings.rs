@@ -26,6 +26,8 @@ pub struct Settings {
     pub declares_losses: bool,
     /// Every episode makes a replica sick for long.
     pub gray: bool,
+    /// The largest share of a machine's time that its host steals.
+    pub most_steal: f64,
     /// The log carries less than the load, so answers may take longer than 10 s.
     pub has_one_in_flight: bool,
     /// Every episode is a split.
@@ -108,6 +110,7 @@ impl Settings {
                 ..usual
             },
             Story::Gray => usual.with_gray_faults(dice),
+            Story::MildSteal => Self { most_steal: 0.15, ..usual.with_gray_faults(dice) },
             Story::OneInFlight => {
                 Self { has_one_in_flight: true, distance: 100, ..usual.with_gray_faults(dice) }
             }
@@ -146,6 +149,7 @@ impl Settings {
             changes_members: false,
             declares_losses: false,
             gray: false,
+            most_steal: 1.0,
             has_one_in_flight: false,
             splits: false,
             slow_disks: false,

@@ -55,6 +55,8 @@ pub struct World {
     pub network: Arc<Mutex<Network>>,
     /// If set, no thread is ever kept off its core, so no leader has a reason to hand over.
     pub is_steady: bool,
+    /// The largest share of its time that a process reports as stolen.
+    pub most_steal: f64,
     /// Whether processes draw tiny values for their thresholds.
     pub tiny_thresholds: bool,
     /// How many signatures a process can check each second. Without it, computing takes no time.
@@ -73,6 +75,7 @@ impl World {
             machines: Vec::new(),
             network,
             is_steady: false,
+            most_steal: 1.0,
             tiny_thresholds: false,
             checks_per_s: None,
             turn_time: Duration::ZERO,
@@ -108,6 +111,7 @@ impl World {
         self.network.lock().set_power(id, true);
         let system =
             process::System::new(self.dice.fork(), machine, self.is_steady, self.tiny_thresholds)
+                .with_steal_up_to(self.most_steal)
                 .with_cpu_budget(self.checks_per_s, self.turn_time);
         let host = Host {
             net: Arc::new(Port { network: self.network.clone(), machine: id }),

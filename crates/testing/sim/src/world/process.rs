@@ -143,6 +143,8 @@ pub struct System {
     cores: usize,
     /// How likely a thread is to be kept waiting, each time that it wakes.
     stalls: f64,
+    /// The share of its time that it reports as stolen.
+    steal: f64,
     /// Decides which thresholds are tiny in this process, if any may be.
     threshold_salt: Option<u64>,
     check_time: Duration,
@@ -161,6 +163,7 @@ impl System {
         Self {
             cores,
             stalls,
+            steal: 3.0 * stalls,
             threshold_salt,
             check_time: Duration::ZERO,
             turn_time: Duration::ZERO,
@@ -169,6 +172,10 @@ impl System {
             clock,
             threads,
         }
+    }
+
+    pub fn with_steal_up_to(self, most: f64) -> Self {
+        Self { steal: self.steal.min(most), ..self }
     }
 
     pub fn with_cpu_budget(self, checks_per_s: Option<u32>, turn_time: Duration) -> Self {
@@ -233,7 +240,7 @@ impl meterline_host::System for System {
 
     /// Machines that stall are starved, so leaders hand over in the midst of other faults.
     fn stolen(&self) -> Option<Duration> {
-        Some(Duration::from_micros(self.clock.0.lock().micros).mul_f64(3.0 * self.stalls))
+        Some(Duration::from_micros(self.clock.0.lock().micros).mul_f64(self.steal))
     }
 
     fn descriptors(&self) -> usize {
