@@ -255,6 +255,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [The check of the promises demanded that a new store find a hub without the ledger](bug-new-first-payment-without-the-ledger-counted.md) | None in the system. The check excuses a gateway that has no ledger at a hub where its store has yet to take a payment. |
 | [A group of one that had been started on an old disk with the unsafe flag refused its next start](bug-new-flag-needed-twice.md) | A start with the flag syncs the folder once more. After it, the disk that it replaced counts as old too, since it lacks what was confirmed since. |
 | [One flipped bit was saved in a checkpoint and passed on, and two replicas of three then could not start](bug-new-flipped-row-passed-on.md) | The checksums that an accepted voucher computes are about twice as long, and each page of the history is read once more when it is saved; the effect on speed was not measured. |
+| [A distant follower that was taken for slow got one checkpoint after another](bug-new-follower-taken-for-slow-never-recovers.md) | a follower that really is slow receives at least one entry between two checkpoints |
 | [A follower with a wrong `key_file` said that it was ready](bug-new-follower-takes-a-wrong-hot-key.md) | one query of the ledger at each start |
 | [`forget-store` after a hub's death took away the credit of a lost answer](bug-new-forget-store-at-a-dead-hub.md) | The store's format changed. |
 | [After `forget-store`, a frozen hub's receipts were never presented, and every command exited with 0](bug-new-forget-store-at-a-frozen-hub.md) | During any hub's window, `forget-store` needs the old store or `--lost`. |
