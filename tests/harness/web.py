@@ -22,6 +22,7 @@ def serve(
 ) -> ThreadingHTTPServer:
     """The handler finds `state` among its server's attributes."""
     server = ThreadingHTTPServer(parse(address), handler)
+    server.socket.listen(512)
     vars(server).update(state)
     if tls:
         server.socket = tls.wrap_socket(server.socket, server_side=True)

@@ -84,11 +84,12 @@ def test_a_call_that_reaches_a_hung_instance_is_served_within_10_s_or_ends_uncha
             gate.api.may_answer.clear()
         else:
             fleet.kill("hung", how=signal.SIGSTOP)
-        balancer.ports = iter([8403, *[8402] * 99]) if has_begun else cycle([8403, 8402])
+        balancer.ports = cycle([8403] if has_begun else [8403, 8402])
         with ThreadPoolExecutor() as threads:
             call = threads.submit(buy)
             if has_begun:
                 until("the work", lambda: len(gate.api.seen) == 4)
+                balancer.ports = cycle([8402])
                 fleet.kill("hung", how=signal.SIGSTOP)
             # A call that has begun ends with the lease, which a busy machine extends.
             is_in_time = within(30 if has_begun else 10, call.done)

@@ -59,13 +59,13 @@ def test_a_hub_that_has_restarted_is_told_again(fleet, shop):
 def test_a_copy_sells_no_spent_credit_although_its_hub_has_restarted(fleet, shop):
     fleet.launch()
     spend_credit_that_a_snapshot_has(shop)
-    shop.kill(0)
     # A record has the provider, then the mark, whose sixth number is the time of its commit.
     sold_ms = int(
         shop.database.sql("SELECT max(('x' || encode(substr(id, 1, 6), 'hex'))::bit(48)::int8) FROM meterline.call")
     )
     saved = lambda: struct.iter_unpack("<44xQ104x", (fleet.folder / "out/hub0-0/data/provider-marks").read_bytes())  # noqa: E731
     until("the hub's file", lambda: any(at_ms >= sold_ms for (at_ms,) in saved()))
+    shop.kill(0)
     fleet.kill("hub0-0"), fleet.start("hub0-0")
     until("the hub", lambda: fleet.is_ready("hub0-0"))
     shop.database.roll_back()
