@@ -285,7 +285,8 @@ impl Download {
 
     /// Hanging up neither undoes work nor pays for an API's failure. So what the API does next decides.
     async fn read_on(&mut self, patience: Duration, call: Option<&FundedCall>) {
-        let (mut began, mut seq) = (Instant::now(), call.map_or(0, |it| it.seq));
+        let hung_up = Instant::now();
+        let (mut began, mut seq) = (hung_up, call.map_or(0, |it| it.seq));
         while self.stop().is_none() {
             let before = self.progress();
             let reading = async {
@@ -303,8 +304,9 @@ impl Download {
             if is_silent {
                 self.stopped = Some(Stop::TimedOut);
             } else if began.elapsed() >= most && self.stop().is_none() {
-                // A payer that has asked again has only lost its connection.
+                // A payer that has asked again has only lost its connection. But a feed never ends.
                 if let Some(call) = call.filter(|_| self.copy.is_some())
+                    && hung_up.elapsed() < patience
                     && let Ok(newest) = call.running.newest_seq().await
                     && newest > seq
                 {
