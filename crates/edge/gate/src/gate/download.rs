@@ -306,7 +306,7 @@ impl Download {
             } else if began.elapsed() >= most && self.stop().is_none() {
                 // A payer that has asked again has only lost its connection. But a feed never ends.
                 if let Some(call) = call.filter(|_| self.copy.is_some())
-                    && hung_up.elapsed() < patience
+                    && hung_up.elapsed() < 2 * patience
                     && let Ok(newest) = call.running.newest_seq().await
                     && newest > seq
                 {
