@@ -28,4 +28,25 @@ With the fix the hub reached 1.4 to 1.6 million a second, against 1.2 at most. I
 
 The search showed no gain that stolen cores do not explain, and was not kept. Nor was the shorter wait at a starting replica. By the count of reconnections, it sent clients away only in its third run, which was by far its worst.
 
+## Against 0.2.0
+
+`a20ee27b` and `c877684f` took turns on the whole of `backlog.toml`, and had one turn each on `gray.toml`. Neither had a violation there, and the longest waits were 2.2 and 2.1 s.
+
+| Build | Seed | Prompt after, s | Most receipts in a second | Unserved | Promises broken | Cores stolen |
+|---|---|---|---|---|---|---|
+| `a20ee27b` | 1212173343 | 15.3 | 1,296,000 | 6,340 | 2 | 0.0 |
+| `c877684f` | 3707597218 | 9.5 | 1,596,000 | 0 | 0 | 0.3 |
+| `a20ee27b` | 1906365836 | 10.7 | 1,362,000 | 0 | 0 | 0.0 |
+| `c877684f` | 1587774864 | 9.1 | 1,708,000 | 0 | 0 | 0.0 |
+| `a20ee27b` | 3423378534 | 16.3 | 1,290,000 | 1,964 | 2 | 0.6 |
+| `c877684f` | 4042385951 | 9.2 | 1,693,000 | 0 | 0 | 0.1 |
+
+These ran once, on `372106f4` alone.
+
+| Workload | Seed | Cores stolen | Result |
+|---|---|---|---|
+| `market-failover.toml` | 4002813504 | 0.1 | No violation. The longest wait was 1.52 s |
+| `lagging-follower.toml` | 2573064639 | 0.4 | No violation. The longest wait was 4.9 s |
+| `recovery.toml` | 2291668255 | 2.5 | **One violation:** after the follower's death, service was not prompt for 15.9 s, and the follower took 11.9 s to return. We attribute that to [a lack of room](bug-k15-no-room-after-a-failure.md). After the power cut it was prompt in 14.8 s, and 505 were unserved |
+
 **The test.** `a_link_that_has_caught_up_sends_few_frames_while_others_may_be_behind`.
