@@ -41,3 +41,21 @@ The same method compared `96b25370`.
 A gateway's median rate is 18% lower, but the ranges overlap, so three turns neither show a cost nor rule one out. The host took 3.2 cores in the run with 92 ms.
 
 Not measured: the stores' one rule for answers, nginx's check of readiness for each request, the scan of a tool's answer, PostgreSQL, and the SDKs.
+
+## With early seals, saved marks and calls that are handed back
+
+The same three commands, in three alternating turns each, on 32 cores of a shared host.
+
+| | `a20ee27b` | `6136aaef` |
+|---|---|---|
+| `gate_load`, requests a second | 4,688, 5,321, 4,413 | 3,730, 4,026, 4,403 |
+| `gate_load`, p99 in ms | 100, 73, 87 | 101, 98, 84 |
+| `gate_load`, µs of CPU for a request | 202, 178, 217 | 259, 239, 217 |
+| `provider_load`, cores busy | 4.8, 4.5, 4.7 | 5.0, 4.7, 4.9 |
+| `provider_load`, p99 in ms | 281, 67, 27 | 173, 195, 160 |
+| `steady.toml`, the hub's µs for a receipt | 24.3, 23.1, 24.1 | 23.1, 23.2, 24.1 |
+| `steady.toml`, p99 in ms | 23, 21, 27 | 20, 24, 30 |
+
+A gateway's median rate is 14% lower. Two comparisons now agree, so that cost is probably real. The hub shows none.
+
+Not measured: PostgreSQL, the wallets' probes, and the thread that blocking Python uses for each order.
