@@ -77,6 +77,12 @@ class InterruptedWork(unittest.TestCase):
             events = account, order, work(worked, instance) | dict(account="0/0"), struck, leaf
             self.assertEqual(holds("B13", *events), is_taken)
 
+    def test_the_store_must_later_know_a_call_whose_charge_it_did_not_confirm(self):
+        events = payment(10, "settlement_pending"), work(10), call(10, 20, status=503)
+        for charged in 0, None:
+            asked = dict(event="asked", at=99, call="a", charged=charged, code="meterline_closed")
+            self.assertEqual(holds("G4 G5", *events, asked), charged is not None)
+
 
 class RefusalsAreTrue(unittest.TestCase):
     unconfirmed, away = deposit(10, 26, 1000, None), fault("ledger_away", LEDGER, 11, 30)
