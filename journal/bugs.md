@@ -370,6 +370,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A wallet could not follow a finished move while the old hub was down](bug-new-moved-wallet-waits-for-its-old-hub.md) | While a hub cannot be reached, a gateway asks the ledger about each of its paying accounts every 2 s. So it does for any order that gets `meterline_busy` for want of a hub. |
 | [A provider could replay an account's move for ever](bug-new-moves-signature-never-expires.md) | A wallet whose settings still name the old account after 30 days no longer follows it. |
 | [A call with an `Idempotency-Key` could be made twice, or never again](bug-new-named-call-is-made-twice.md) | A key that is over ten minutes old costs up to seven more requests. At the proxy, two requests with one key take turns, and a busy one holds up to a million calls. |
+| [After thousands of refused calls, a named call's retry was charged again](bug-new-named-call-takes-a-random-id.md) | A key that is over ten minutes old costs up to 31 more requests, and not seven. A named call fails uncharged while the provider takes none of its ids, which lasts up to a minute if it came while all 4,096 places were taken. |
 | [A mistaken `count_address` on the named store wiped its count](bug-new-named-store-joins-a-count.md) | A member looks the provider up on the ledger when it starts. |
 | [A leader whose link falls to 50 or 100 Mbit/s keeps the lead, although the load needs more](bug-new-narrow-leader-at-a-high-rate.md) | The messages between replicas change. |
 | [A leader with a narrow link waited 5 s in vain before it gave way, so commands could wait over 10 s](bug-new-narrow-leader-drains-in-vain.md) | If every link is too narrow for the load, the first successor sends the entries again; a burst through such links took 28 to 37 s in a test, and 14 to 31 s before. |

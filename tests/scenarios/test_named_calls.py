@@ -8,9 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 import httpx2
 import pytest
 
+from callers import signer_for
 from fleet import require, until, within
 from gateways import CHAT, Api, Gateway
-from meterline import Wallet, paying_client
+from meterline import Wallet, new_call_id, paying_client
 from test_silent_requests import start_proxy
 from test_wallet_restarts import NODE, run
 
@@ -50,6 +51,24 @@ def node(fleet, gate, key):
 def test_a_key_that_was_made_long_before_its_first_try_names_one_call(fleet, minutes_old):
     gate, key = begin(fleet), name(minutes_old)
     assert ([it(fleet, gate, key) for it in (python, node, python)], len(gate.api.seen)) == ([200] * 3, 1)
+
+
+def test_a_key_names_one_call_after_thousands_were_refused(fleet):
+    gate, key, unused = begin(fleet), name(), new_call_id()
+    signer = signer_for(fleet, gate.url)
+
+    def refusal(call=None):
+        return fleet.buy(gate.url, signer.header(0, seq=0, call=call or new_call_id()))[1]
+
+    def has_its_first_id_expired():
+        with ThreadPoolExecutor(16) as threads:
+            list(threads.map(refusal, [None] * 256))
+        return "meterline_expired" in refusal(unused[:12] + new_call_id()[12:])
+
+    until("the store to drop the first refusals", has_its_first_id_expired, 900)
+    for program in python, node, python:
+        assert within(180, lambda: program(fleet, gate, key) == 200)  # noqa: B023
+    assert (len(gate.api.seen), fleet.spent()) == (1, 250)
 
 
 def test_a_new_run_makes_a_failed_call_again_and_finds_the_one_that_succeeded(fleet):

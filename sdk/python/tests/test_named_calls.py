@@ -51,6 +51,22 @@ def test_a_name_keeps_its_id_until_that_has_failed(replies, ids):
     assert list(map(calls.index, calls)) == ids
 
 
+def test_a_name_whose_ids_have_all_expired_takes_no_random_one():
+    key, calls = str(uuid.UUID(f"{time.time_ns() // 10**6:012x}70008000{0:012x}")), []
+
+    def answer(request):
+        if not (payment := request.headers.get("payment-signature")):
+            return httpx2.Response(402, headers={"payment-required": encode_header({"accepts": [TERMS]})})
+        calls.append(decode_header(payment)["payload"]["order"]["call"])
+        return httpx2.Response(402, headers={"payment-response": encode_header(EXPIRED)})
+
+    for _ in range(2):
+        transport = PayingTransport(Wallet(Signer(bytes(32), "0/0"), budget=5), httpx2.MockTransport(answer))
+        refusal = httpx2.Client(transport=transport).get("http://localhost/", headers={"idempotency-key": key})
+        assert refusal.json()["error"]["code"] == "meterline_expired"
+    assert calls[:2] == calls[2:]
+
+
 @pytest.mark.xfail(reason="known bug: journal/bug-new-named-call-forgets-its-failure.md")
 def test_a_success_is_found_although_the_failure_before_it_is_forgotten():
     key = str(uuid.UUID(f"{time.time_ns() // 10**6 - 660_000:012x}70008000{0:012x}"))

@@ -5,8 +5,8 @@ import { createHash } from "node:crypto";
 const UUID_7 = /^"?(([0-9a-f]{8})-([0-9a-f]{4})-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12})"?$/;
 /** A key may come from a clock that is this far ahead. */
 const AHEAD_MS = 60_000;
-/** A server starts no id that is ten minutes old, so a name has a later one for each such span. */
-const SPAN_MS = 300_000;
+/** Any id up to the present may have expired. So a name has one for each span by which an id may be ahead. */
+const SPAN_MS = AHEAD_MS;
 /** No server is taken to have the answer to an id that is this old. */
 const OLDEST_MS = 2_400_000;
 const SEQS_PER_MS = 16;
@@ -35,7 +35,7 @@ export class CallName {
 
   afterExpiry(nowMs: number): CallName | undefined {
     const later = new CallName(this.unixMs + SPAN_MS, this.digest);
-    return later.unixMs < Math.min(nowMs, Date.now() + OLDEST_MS) ? later : undefined;
+    return later.unixMs <= Math.max(Date.now() + AHEAD_MS, Math.min(nowMs, Date.now() + OLDEST_MS)) ? later : undefined;
   }
 
   id(): string {

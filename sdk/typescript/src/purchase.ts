@@ -182,8 +182,12 @@ export class Purchase {
     [this.#site.method, this.#site.path] = [method, path];
   }
 
+  /** A named call never takes a random id, which its retry could not find. */
   replaceExpiredId(): void {
-    this.renewId(this.name?.afterExpiry(Date.now() + this.#site.skewMs));
+    const later = this.name?.afterExpiry(Date.now() + this.#site.skewMs);
+    const why = "the provider takes none of this Idempotency-Key's ids: check the clock, and try again in a minute";
+    if (!later) throw new PaymentError("meterline_expired", why);
+    this.renewId(later);
   }
 
   /** A named call that has failed for good must not keep the same request from being made again. */

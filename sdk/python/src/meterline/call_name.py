@@ -10,8 +10,8 @@ from .voucher import unix_ms
 _UUID_7 = re.compile("([0-9a-f]{8})-([0-9a-f]{4})-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}")
 #: A key may come from a clock that is this far ahead.
 _AHEAD_MS = 60_000
-#: A server starts no id that is ten minutes old, so a name has a later one for each such span.
-_SPAN_MS = 300_000
+#: Any id up to the present may have expired. So a name has one for each span by which an id may be ahead.
+_SPAN_MS = _AHEAD_MS
 #: No server is taken to have the answer to an id that is this old.
 _OLDEST_MS = 2_400_000
 _SEQS_PER_MS = 16
@@ -44,7 +44,7 @@ class CallName:
 
     def after_expiry(self, now_ms: int) -> Self | None:
         later = replace(self, unix_ms=self.unix_ms + _SPAN_MS, failures=0)
-        return later if later.unix_ms < min(now_ms, unix_ms() + _OLDEST_MS) else None
+        return later if later.unix_ms <= max(unix_ms() + _AHEAD_MS, min(now_ms, unix_ms() + _OLDEST_MS)) else None
 
     def seq(self) -> int:
         """It is above any that an earlier try has used."""

@@ -178,7 +178,11 @@ class Purchase:
             self._site.deferred.pop(self.id, None)
 
     def replace_expired_id(self) -> None:
-        self.renew_id(self.name.after_expiry(unix_ms() + self._site.skew_ms) if self.name else None)
+        """A named call never takes a random id, which its retry could not find."""
+        if not (later := self.name.after_expiry(unix_ms() + self._site.skew_ms) if self.name else None):
+            why = "the provider takes none of this Idempotency-Key's ids: check the clock, and try again in a minute"
+            raise PaymentError("meterline_expired", why)
+        self.renew_id(later)
 
     def note_failure(self) -> None:
         """A named call that has failed for good must not keep the same request from being made again."""
