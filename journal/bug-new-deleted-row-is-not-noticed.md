@@ -1,10 +1,19 @@
-# A row that is deleted from PostgreSQL is not noticed
+# A row that was deleted from PostgreSQL cost its payer the credit
 
-State: open
-Symptom: If a payer's row is deleted from PostgreSQL, gateways sell on, and that payer **loses its credit.**
+State: fixed
 Found by: a search of the project's own records
+Cost: Each instance adds up the tables `signer`, `sale` and `received` when it starts, and then again and again, paced to 20,000 rows a second. A lost row of `sale` now stops the instances too.
 
-Each row has a checksum, which shows a change and not an absence. A payer with no row looks like a new one, whose earlier total another store may have served.
-A gateway could compare the sum of all credit with its takings at each start, which reads every row. That was not tried.
+Gateways sold on, and took that payer for a new one. Each row has a checksum, which shows a change and not an absence.
 
-Test, expected to fail: `test_a_deleted_row_does_not_silently_cost_its_payer_the_credit`.
+**Fix.** All that a store has received is charged or is credit. If some is neither, and no signer's damaged row explains that, the store is damaged and every instance stops.
+`repair-store` finds the accounts that have paid and are in no row, asks the ledger for their signers, and gives each what was taken from it and not charged.
+
+A payer can come back between two checks, and get a new row. A lost sale leaves the same gap in its books, and must not become credit. So such a row gets the rest only if its calls show that: it still has all of them, or the table has more than it counts. What nothing explains is booked as `unknown`, and the command says so.
+
+| Option | Why not |
+|---|---|
+| Stop only the payers that have paid before and have no row | Bare vouchers leave no row either, and a stranger's key would raise the alarm. |
+| Count the signers in one row | All new payers' commits would take turns at it, and 0.2.0 would not keep it. |
+
+The tests are in `tests/scenarios/test_deleted_rows.py`.

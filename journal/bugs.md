@@ -217,6 +217,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A damaged memo made `repair-store` pledge all credit](bug-new-damaged-memo-pledges-all-credit.md) | None. |
 | [One payer's damaged row forced the restore of a whole database](bug-new-damaged-row-needs-a-restore.md) | A new command, `repair-store` |
 | [A name that the database's encoding lacked stopped its sales](bug-new-database-encoding-stops-sales.md) | In such a database, new sales have percent-encoded names beyond ASCII. |
+| [A row that was deleted from PostgreSQL cost its payer the credit](bug-new-deleted-row-is-not-noticed.md) | Each instance adds up the tables `signer`, `sale` and `received` when it starts, and then again and again, paced to 20,000 rows a second. A lost row of `sale` now stops the instances too. |
 | [Delisted relays said that they served, and held their providers for a minute](bug-new-delisted-relays-hold-their-providers.md) | While one of its hubs does not answer, a relay reads the ledger's list every 2 s. A provider reads its hub's entry once each time that a relay keeps it waiting. |
 | [`solana deploy` accepted blocks of 1.2 s](bug-new-deploy-accepts-short-blocks.md) | A deployment times the slots for 24 s, and not for 2 s. |
 | [An interrupted `solana deploy` could not be resumed if slots were slow](bug-new-deploy-cannot-resume-on-slow-slots.md) | None known. |

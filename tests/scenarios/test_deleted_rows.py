@@ -2,10 +2,11 @@
 
 import pytest
 
-from fleet import PRICE
+from fleet import PRICE, within
+from test_damaged_rows import refund
+from test_refunds_once import CALLS, CREDIT, REFUNDS
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-deleted-row-is-not-noticed.md")
 def test_a_deleted_row_does_not_silently_cost_its_payer_the_credit(fleet, shop, trigger):
     """Trigger: the payer's row is deleted."""
     fleet.launch()
@@ -15,3 +16,44 @@ def test_a_deleted_row_does_not_silently_cost_its_payer_the_credit(fleet, shop, 
         shop.database.sql("DELETE FROM meterline.signer")
     shop.spawn(0)
     assert not shop.has_started(0) or shop.credit(gate) == 4 * PRICE
+
+
+@pytest.mark.parametrize("tables", [["signer"], ["call", "signer"]])
+def test_instances_stop_at_lost_rows_and_a_repair_gives_each_payer_its_credit(fleet, shop, tables):
+    fleet.launch()
+    fleet.do("deposit 100000 --hub 0 --key other.key")
+    shop.sell(gate := shop.start(0), CALLS)
+    shop.sell(gate, 3, "other")
+    shop.database.sql(";".join(f"DELETE FROM meterline.{it}" for it in tables))
+    assert within(90, lambda: shop.has_ended(0)) and "repair-store" in shop.log(0) + shop.refusal()
+    assert len(fleet.json(shop.line("repair-store"))["repairs"]) == 2
+    assert shop.do("repair-store") == "No row is damaged."
+    shop.start(0, REFUNDS)
+    assert (refund(fleet, gate), shop.spend_credit(gate, "other")) == (CREDIT, 2)
+
+
+def test_a_payer_that_came_back_before_the_loss_was_noticed_gets_its_credit_too(fleet, shop):
+    """The books are made to balance meanwhile, which holds off the check as a large store's pause does."""
+    fleet.launch()
+    shop.sell(gate := shop.start(0), 5)
+    hide = f"INSERT INTO meterline.sale VALUES (0, 'pause', '', 0, 9, 0, {4 * PRICE}, 0, 0)"
+    shop.database.sql(f"DELETE FROM meterline.call; DELETE FROM meterline.signer; {hide}")
+    shop.sell(gate, 7)
+    shop.stop(0)
+    shop.database.sql("DELETE FROM meterline.sale WHERE route = 'pause'")
+    shop.do("repair-store")
+    assert shop.spend_credit(shop.start(0)) == 5
+
+
+def test_neither_a_lost_sale_nor_a_bare_voucher_becomes_credit(fleet, shop):
+    fleet.launch()
+    fleet.do("deposit 100000 --hub 0 --key other.key")
+    shop.sell(gate := shop.start(0), 3)
+    shop.do(f"accept {fleet.voucher(PRICE, 'other')}")
+    shop.stop(0)
+    shop.database.sql("DELETE FROM meterline.sale")
+    assert "repair-store" in shop.refusal() and "`unknown`" in shop.do("repair-store")
+    assert shop.books() == (3 * PRICE, PRICE)
+    shop.start(0)
+    assert [shop.credit(gate, it) for it in ("payer", "other")] == [2 * PRICE, 0]
+    fleet.do(f"books --by payer --receipts {shop.database.url()}")

@@ -297,6 +297,10 @@ impl Keeper {
         let (hubs, mut tasks) = start(provider, store, policy, Some(startup));
         despite_outages(|| hubs.become_named()).await?;
         despite_outages(|| hubs.find_earlier_bare_pairs()).await?;
+        if let Storage::Postgres(database) = &hubs.store {
+            let pause = despite_outages(|| database.check_for_lost_rows()).await?;
+            tasks.spawn(database.clone().keep_checking_for_lost_rows(pause));
+        }
         let noting = hubs.clone();
         tasks.spawn(async move { noting.keep_noting_payouts().await });
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })

@@ -29,10 +29,12 @@ pub const SALES: &str = "
     UNION ALL SELECT NULL, NULL, NULL, (SELECT coalesce(sum(unspent), 0)::int8 FROM signer),
         NULL, NULL, NULL, NULL, NULL WHERE $3";
 
-/// All that was received, less all that was charged or is credit. It is zero in a sound store.
+/// All that was received, less all that was charged or is credit, which is zero in a sound store. Then
+/// comes the number of rows that it took to tell.
 pub const IMBALANCE: &str = "
-    SELECT ((SELECT coalesce(sum(amount), 0) FROM received) - (SELECT coalesce(sum(charged), 0) FROM sale)
-        - (SELECT coalesce(sum(unspent), 0) FROM signer))::int8";
+    SELECT least(greatest(coalesce(sum(amount), 0), -9e18), 9e18)::int8, count(*)
+    FROM (SELECT amount::numeric FROM received
+        UNION ALL SELECT -charged::numeric FROM sale UNION ALL SELECT -unspent::numeric FROM signer) t";
 
 impl Database {
     /// Reads or atomically changes a small record by which instances tell each other what is not

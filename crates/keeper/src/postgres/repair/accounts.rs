@@ -19,7 +19,7 @@ const LOOKUPS_AT_ONCE: usize = 256;
 pub type Unlisted = BTreeMap<PublicKey, Vec<(AccountId, Option<Pair>)>>;
 
 impl Repair {
-    /// The accounts that have paid and are in no sound row, if any row is damaged.
+    /// The accounts that have paid and are in no sound row, if any row is damaged or lost.
     pub(super) async fn unlisted_accounts(&self) -> Result<Vec<AccountId>> {
         let listed = Mutex::new(BTreeSet::new());
         let note = |row: &Row| {
@@ -28,12 +28,10 @@ impl Repair {
         };
         self.db.script("BEGIN").await?;
         let mut accounts = Vec::new();
-        if !self.find("SELECT key, body FROM signer", note).await?.is_empty() {
+        if !self.find("SELECT key, body FROM signer", note).await?.is_empty()
+            || self.imbalance().await? > 0
+        {
             let sql = "SELECT hub, account FROM pair UNION SELECT hub, account FROM sale";
-            let id = |row: &Row| {
-                let index = AccountIndex(row.get::<_, i64>(1) as u32);
-                Some(AccountId { hub: hubs::id(row.get(0)).ok()?, index })
-            };
             let is_listed = |row: &Row| id(row).is_none_or(|it| listed.lock().contains(&it));
             accounts.extend(self.find(sql, is_listed).await?.iter().filter_map(id));
         }
@@ -69,6 +67,12 @@ impl Repair {
         }
         Ok(())
     }
+}
+
+/// The row begins with a hub and an account.
+pub fn id(row: &Row) -> Option<AccountId> {
+    let index = AccountIndex(row.get::<_, i64>(1) as u32);
+    Some(AccountId { hub: hubs::id(row.get(0)).ok()?, index })
 }
 
 pub async fn look_up(provider: &Provider, accounts: Vec<AccountId>) -> Result<Unlisted, Error> {

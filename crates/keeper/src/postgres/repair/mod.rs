@@ -4,6 +4,7 @@
 //! Any other stops every instance. A row is rebuilt from what the others say, or else dropped.
 
 mod accounts;
+mod losses;
 mod sales;
 mod signers;
 
@@ -57,7 +58,7 @@ impl Database {
             .explain(self.url())
         };
         let db = self.shared.target.connect().await.map_err(explain)?;
-        let mut repair = Repair { db, done: Vec::new(), unlisted: accounts::Unlisted::new() };
+        let mut repair = Repair::new(db);
         let unlisted = repair.unlisted_accounts().await.map_err(explain)?;
         repair.unlisted = accounts::look_up(provider, unlisted).await?;
         Box::pin(repair.run()).await.map_err(explain)
@@ -71,10 +72,15 @@ struct Repair {
 }
 
 impl Repair {
+    fn new(db: Connection) -> Self {
+        Self { db, done: Vec::new(), unlisted: accounts::Unlisted::new() }
+    }
+
     async fn run(mut self) -> Result<Vec<String>> {
         head::begin_alone(&self.db).await?;
         self.signers().await?;
         self.sales().await?;
+        self.book_lost_money().await?;
         self.receipts().await?;
         let sql = "UPDATE store SET refusal = NULL WHERE starts_with(refusal, $1)";
         self.db.query(sql, &[&head::DAMAGED]).await?;

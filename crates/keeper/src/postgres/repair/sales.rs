@@ -29,6 +29,9 @@ const UNBOOKED_TAKINGS: &str = "
     SELECT ((SELECT coalesce(sum(total), 0) FROM hub WHERE id = $1)
         - (SELECT coalesce(sum(amount), 0) FROM received WHERE hub = $1))::int8";
 
+/// No account has this id.
+const NOBODY: AccountId = AccountId { hub: HubId(u16::MAX), index: AccountIndex(u32::MAX) };
+
 /// The damaged rows of one kind become one row. The last kind gets what balances the books.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
@@ -39,16 +42,36 @@ enum Kind {
 
 impl Repair {
     pub(super) async fn damaged_sales(&self) -> Result<Vec<Row>> {
-        let rows = self.db.query(SALES, &[&i64::MIN, &i64::MAX, &false]).await?;
-        Ok(rows.into_iter().filter(|row| read_sales(vec![row.clone()]).is_err()).collect())
+        self.find_sales(|row| read_sales(vec![row.clone()]).is_ok()).await
+    }
+
+    async fn find_sales(&self, is_sound: impl Fn(&Row) -> bool) -> Result<Vec<Row>> {
+        let (first, last) = (format!("({})", i32::MIN), i32::MAX.to_string());
+        self.find(
+            &SALES.replace("$1", &first).replace("$2", &last).replace("$3", "false"),
+            is_sound,
+        )
+        .await
+    }
+
+    /// What no signer was found for must not stop the instances again.
+    pub(super) async fn book_lost_money(&mut self) -> Result<()> {
+        let charged @ 1.. = self.imbalance().await? else { return Ok(()) };
+        let totals = Totals { charged, calls: 0, written_off: 0 };
+        let write = SaleWrite::new(0, Day::today(), &Item::new("unknown", None), NOBODY, totals);
+        self.db.query(ADD_SALE, &[&vec![write]]).await?;
+        self.done.push(format!(
+            "{charged} was in rows that are lost, and is booked today on the route `unknown`. Whose it \
+             was is unknown, and so is whether it had been charged or was still credit."
+        ));
+        Ok(())
     }
 
     pub(super) async fn sales(&mut self) -> Result<()> {
         let mut kinds = BTreeMap::<Kind, Vec<Row>>::new();
         let mut damaged = self.damaged_sales().await?;
         if damaged.is_empty() && self.imbalance().await? != 0 {
-            damaged = self.db.query(SALES, &[&i64::MIN, &i64::MAX, &false]).await?;
-            damaged.retain(is_all_zeros);
+            damaged = self.find_sales(|row| !is_all_zeros(row)).await?;
         }
         for row in damaged {
             kinds.entry(self.drop_sale(&row).await?).or_default().push(row);

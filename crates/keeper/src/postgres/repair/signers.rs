@@ -22,13 +22,19 @@ struct Credit {
 }
 
 impl Repair {
-    pub(super) async fn signers(&mut self) -> Result<()> {
-        let mut keys = self.rekey().await?;
+    pub(super) async fn damaged_signers(&self) -> Result<Vec<Row>> {
         let is_sound = |row: &Row| {
             let signer = Signer::read_unless_damaged(row.get(0), row.get(1));
             signer.is_some_and(|it| it.rows.balance.unspent.0.cast_signed() == row.get::<_, i64>(2))
         };
-        let mut rows = self.find("SELECT key, body, unspent FROM signer", is_sound).await?;
+        self.find("SELECT key, body, unspent FROM signer", is_sound).await
+    }
+
+    pub(super) async fn signers(&mut self) -> Result<()> {
+        let mut keys = self.rekey().await?;
+        let lost = self.lost_signers().await?;
+        keys.extend(lost.keys());
+        let mut rows = self.damaged_signers().await?;
         let calls = "SELECT signer, id, c.body, key FROM call c LEFT JOIN signer ON key = signer";
         let is_sound =
             |row: &Row| read_call(row).is_some() && row.get::<_, Option<&[u8]>>(3).is_some();
@@ -54,14 +60,14 @@ impl Repair {
             self.db.query(sql, &[&bytes]).await?;
             let sql = "SELECT body, unspent FROM signer WHERE key = $1 FOR UPDATE";
             let row = self.db.query(sql, &[&bytes]).await?.remove(0);
-            if Signer::read(key, 0, row.try_get(0)?).is_ok() {
+            if Signer::read(key, 0, row.try_get(0)?).is_ok() && !lost.contains_key(&key) {
                 self.signer(key, Credit::default()).await?;
             } else {
-                columns.insert(key, row.try_get(1)?);
+                columns.insert(key, lost.get(&key).copied().unwrap_or(row.try_get(1)?));
                 self.db.query("UPDATE signer SET unspent = 0 WHERE key = $1", &[&bytes]).await?;
             }
         }
-        for (key, credit) in self.divide(columns).await? {
+        for (key, credit) in self.divide(columns, &lost).await? {
             self.signer(key, credit).await?;
         }
         Ok(())
@@ -91,19 +97,25 @@ impl Repair {
 
     /// The books' balance shows what these signers have together. If their columns `unspent` do not
     /// add up to that, each gets what was taken from its accounts and not charged, while that lasts.
-    async fn divide(&self, columns: BTreeMap<PublicKey, i64>) -> Result<Vec<(PublicKey, Credit)>> {
+    async fn divide(
+        &self,
+        columns: BTreeMap<PublicKey, i64>,
+        lost: &BTreeMap<PublicKey, i64>,
+    ) -> Result<Vec<(PublicKey, Credit)>> {
         let are_sales_sound = self.damaged_sales().await?.is_empty();
         let mut left = if are_sales_sound { self.imbalance().await?.max(0) } else { i64::MAX };
         let do_add_up = columns.values().map(|it| i128::from(*it).abs()).sum::<i128>()
             == left.into()
-            && columns.keys().all(|it| self.unlisted.contains_key(it));
-        let is_confirmed = are_sales_sound && (do_add_up || columns.len() == 1);
+            && columns.keys().all(|it| self.unlisted.contains_key(it) || lost.contains_key(it));
+        let is_confirmed =
+            are_sales_sound && (do_add_up || (columns.len() == 1 && lost.is_empty()));
         let mut credits = Vec::new();
         for (key, column) in columns {
             let (taken, charged) = self.trade_of(key).await?;
             let amount = match (is_confirmed, are_sales_sound) {
                 (true, _) if do_add_up => column,
                 (true, _) => left,
+                _ if lost.contains_key(&key) => column,
                 (false, true) => taken.saturating_sub(charged),
                 (false, false) => column.min(taken),
             };
@@ -123,7 +135,18 @@ impl Repair {
         let now_ms = row.try_get::<_, i64>(2)?.cast_unsigned();
         let mut said = String::new();
         let mut rows = match Signer::read(key, 0, row.try_get(0)?) {
-            Ok(signer) => signer.rows,
+            Ok(Signer { mut rows, .. }) => {
+                let lost = credit.amount.saturating_sub(rows.balance.unspent);
+                if lost > Amount::ZERO {
+                    rows.balance.unspent += lost;
+                    rows.balance.pledged += lost;
+                    said = format!(
+                        " Of that, {lost} was in an earlier row that is lost, so it buys work, and is \
+                         refunded only after `meterline refunds --release`."
+                    );
+                }
+                rows
+            }
             Err(_) => {
                 let mut rows = Rows::with_credit(credit.amount);
                 rows.restore(now_ms);
@@ -170,7 +193,7 @@ impl Repair {
 }
 
 /// The row has its signer, its id and its body.
-fn read_call(row: &Row) -> Option<(CallId, Box<Call>)> {
+pub fn read_call(row: &Row) -> Option<(CallId, Box<Call>)> {
     let key: (PublicKey, CallId) =
         (decode("call", row.get(0)).ok()?, decode("call", row.get(1)).ok()?);
     Some((key.1, unseal("call", key, row.get(2)).ok()?))
