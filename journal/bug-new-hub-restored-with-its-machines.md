@@ -1,7 +1,7 @@
 # A group serves from old disks if its machines' records are as old
 
 State: open
-Symptom: If most of a hub's machines are restored from snapshots that are newer than its newest root, **it serves without the later receipts** until a running provider or relay that got one connects. A restored ledger serves if neither a hub that has caught up nor a quorum of running validators answers at its first start. Unless it waits for its operator, a restored group overwrites newer disks that are put back one at a time.
+Symptom: If most of a hub's machines are restored from snapshots that are newer than its newest root, **it serves without the later receipts** until a running provider or relay that got one connects. A restored ledger serves if neither a hub that has caught up nor a quorum of running validators answers at its first start.
 Found by: a review of the design
 Cost: after most of its machines restart, a hub needs the ledger or a quorum of validators, and waits up to 1 s for a silent one. The ledger waits up to 1.5 s for a silent hub or validator. A link copies one receipt for each frame of answers, and a hub checks one signature for each connection.
 
@@ -18,7 +18,6 @@ A hub stopped once it read a root that it lacked, but served until then, for up 
 **What is left, and why.** A snapshot from within the open epoch equals, in everything that the hub, the ledger and the validators hold, a power cut at that moment. Only the holders of later receipts know better, and they may be away.
 To close that, either each receipt must wait for a validator, which ends the promise that receipts need none, or every power cut must wait for an operator.
 The ledger passes over silent hubs, since a dead hub would otherwise keep its payers from their exit. A hub that waits at its restart barrier names an old block, and is as good as silent.
-A restored group that nobody has objected to yet, or a hub that has stopped for good, also overwrites a newer disk that is put back beside it.
 
 The harm is bounded by what is receipted between the restore and the first such connection, and by each provider's cap.
 

@@ -12,6 +12,6 @@ Cost: a replica that starts beside a contradicted peer waits until that peer ser
 
 A tester found that a hub dropped its marks once it had stopped at a foreign root, since it then counts as corroborated. It now keeps them.
 
-**Weighed and not built.** To compare the logs' positions: the two histories use the same terms for different entries. To mark a group that could ask nobody yet: every power cut would then risk a needless rebuild. So disks that are put back singly beside such a group [can still be overwritten](bug-new-hub-restored-with-its-machines.md).
+**Weighed and not built.** To compare the logs' positions: the two histories use the same terms for different entries. To mark a group that could ask nobody yet: every power cut would then risk a needless rebuild. Disks that are put back beside such a group [are spared in another way](bug-new-unmarked-group-overwrites-newer-disks.md).
 
 **The tests.** `test_a_waiting_hub_that_then_stops_for_good_still_spares_its_newest_disks` and `test_the_newest_disks_of_a_restored_ledger_can_be_put_back_one_at_a_time`.

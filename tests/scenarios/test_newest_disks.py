@@ -6,10 +6,10 @@ import signal
 import pytest
 
 from disks import records_of
-from fleet import PORTS, until, within
+from fleet import PORTS, VALIDATORS, until, within
 from test_corroboration import LEDGER, serves
 from test_replaced_disks import HUB, awaits_operator, data
-from test_restored_machines import has_stopped, lose_memory, snapshot
+from test_restored_machines import LONG_EPOCH_MS, has_stopped, is_comparing, lose_memory, snapshot
 
 LEDGERS = [f"ledger-{index}" for index in range(3)]
 
@@ -163,4 +163,87 @@ def test_a_waiting_hub_that_then_stops_for_good_still_spares_its_newest_disks(fl
         put_back()
     fleet.start(*HUB[1:])
     assert within(60, lambda: all(map(fleet.is_ready, HUB)))
+    assert int(fleet.spent()) == 90
+
+
+def restore_a_hub(fleet, state):
+    """Returns the functions that put its newest machines back. Those have receipted 90."""
+    fleet.launch(replicas=3, **({"epoch_ms": LONG_EPOCH_MS} if state == "serves" else {}))
+    restore = snapshot(fleet, HUB)
+    fleet.accept(90)
+    fleet.reach(fleet.height() + 3) if state == "serves" else fleet.claim()
+    fleet.kill(*HUB, *([*LEDGER, *VALIDATORS] if state == "asks" else []))
+    newest = [keep_machine(fleet, node) for node in HUB]
+    restore()
+    has_settled = {
+        "stopped": lambda: has_stopped(fleet, HUB),
+        "asks": lambda: is_comparing(fleet, HUB),
+        "serves": lambda: all(map(fleet.is_ready, HUB)),
+    }
+    for _ in range(3):  # Each election makes the old log seem later.
+        fleet.kill(*HUB)
+        for node in HUB:
+            (fleet.folder / f"{node}.log").write_text("")
+        fleet.start(*HUB)
+        until("the restored hub", has_settled[state])
+    return newest
+
+
+def keeps_apart(fleet, node):
+    return awaits_operator(fleet, [node]) and "hold different histories" in fleet.log(node)
+
+
+@pytest.mark.parametrize("state", ["stopped", "asks", "serves"])
+def test_the_newest_disks_of_a_restored_hub_can_be_put_back_one_at_a_time(fleet, state):
+    for node, put_back in zip(HUB, restore_a_hub(fleet, state), strict=True):
+        put_back()
+        logged = len(fleet.log(node))
+        fleet.start(node)
+
+        def is_decided(node=node, logged=logged):
+            has_joined = "leader=Some" in fleet.log(node)[logged:]
+            return has_joined or awaits_operator(fleet, [node]) or has_exited(fleet, HUB[2])
+
+        until("its decision", is_decided)
+    if state == "asks":
+        fleet.start(*LEDGER, *VALIDATORS)
+    until("a decision", lambda: has_stopped(fleet, HUB) or all(map(fleet.is_ready, HUB)))
+    assert not has_stopped(fleet, HUB)
+    assert int(fleet.spent()) == 90
+
+
+def test_a_disk_of_another_history_is_not_adopted_and_its_replica_rejoins_on_an_empty_folder(fleet):
+    first, *_ = restore_a_hub(fleet, "serves")
+    first()
+    fleet.start(HUB[0])
+    assert within(30, lambda: keeps_apart(fleet, HUB[0]))
+    assert "another history" in fleet.run(f"hub member adopt --node out/{HUB[0]}/node.toml").err
+    fleet.kill(*HUB)
+    lose_memory(fleet, HUB)
+    fleet.start(*HUB)
+    assert within(30, lambda: all(keeps_apart(fleet, node) for node in HUB))
+    fleet.kill(HUB[0])
+    data(fleet, HUB[0]).rename(fleet.folder / "set-aside")
+    fleet.start(HUB[0])
+    assert within(60, lambda: all(map(fleet.is_ready, HUB)))
+
+
+@pytest.mark.parametrize("nodes", [HUB[:1], HUB], ids=["one", "three"])
+def test_restored_machines_whose_hub_has_stopped_take_the_newest_folders(fleet, nodes):
+    fleet.launch(replicas=len(nodes))
+    restore = snapshot(fleet, nodes)
+    fleet.accept(90)
+    fleet.claim()
+    fleet.kill(*nodes)
+    newest = {node: shutil.copytree(data(fleet, node), fleet.folder / f"{node}-kept") for node in nodes}
+    restore()
+    fleet.start(*nodes)
+    until("the foreign root", lambda: has_stopped(fleet, nodes))
+    within(10, lambda: all((data(fleet, node) / "contradicted").exists() for node in nodes))
+    fleet.kill(*nodes)
+    for node, folder in newest.items():
+        shutil.rmtree(data(fleet, node))
+        folder.rename(data(fleet, node))
+    fleet.start(*nodes)
+    assert within(30, lambda: all(map(fleet.is_ready, nodes)))
     assert int(fleet.spent()) == 90

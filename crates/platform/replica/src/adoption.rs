@@ -26,6 +26,8 @@ pub struct Adoption {
     /// See `contradiction`.
     pub was_contradicted: bool,
     pub keeps_apart: bool,
+    /// See `fork`.
+    pub has_forked: bool,
     /// See `moves`.
     pub has_moved: bool,
     pub is_move_recorded: bool,

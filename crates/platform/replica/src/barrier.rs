@@ -154,6 +154,13 @@ pub enum Step {
     MajorityLost,
 }
 
+impl Step {
+    /// Whether it leads to a floor.
+    pub fn has_a_way(self) -> bool {
+        matches!(self, Self::Found(_) | Self::AskLeader(_))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RestartBarrier {
     is_overridden: bool,

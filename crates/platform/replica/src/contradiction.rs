@@ -48,12 +48,14 @@ async fn look(node: &Node) -> Result<(), Error> {
     let is_marked = node.adoption.lock().was_contradicted;
     let is_voter = node.barrier.lock().is_open();
     // A replica that has stopped for good may answer, but only to say so.
-    let is_corroborated = node.may_answer() && !node.progress.is_outdated.load(Relaxed);
+    let is_outdated = node.progress.is_outdated.load(Relaxed);
+    let is_corroborated = node.may_answer() && !is_outdated;
     if is_marked && !node.barrier.lock().lost_data() && is_outnumbered(node) {
         set_note(node, DIVERGED, true).await?;
         return Err(Error::Outdated);
     }
     let is_contradicted = is_marked
+        || is_outdated
         || !node.is_corroborated() && corroboration::found(node) == Corroboration::Contradicted;
     let should_be_marked = is_contradicted && !is_corroborated;
     let is_suspended = node.copier.watermark.suspension().is_some();

@@ -34,6 +34,7 @@ mod confirm;
 mod contradiction;
 mod corroboration;
 mod error;
+mod fork;
 mod format;
 pub mod founding_date;
 #[cfg(test)]

@@ -31,6 +31,7 @@ use crate::{
     contradiction::{self, CONTRADICTED},
     corroboration,
     error::Alarm,
+    fork::{self, Milestone},
     format,
     lanes::{
         CommandCheck, Lanes, forward,
@@ -69,6 +70,7 @@ pub struct Node {
     /// The watermark as it was at this start.
     pub watermark: Option<Extent>,
     pub copier: Copier,
+    pub milestone: Mutex<Option<Milestone>>,
     pub adoption: Arc<Mutex<Adoption>>,
     pub checkpoints: Arc<Checkpoints>,
     pub progress: Arc<Progress>,
@@ -353,10 +355,7 @@ async fn assemble<M: Machine>(
     let watermark = Watermark::open(&host, &config);
     let recalled = recall(&host, &watermark).await;
     let (recovered, machine) = recover_into(machine, &host, &config, &disk, recalled).await?;
-    parts.adoption.lock().is_known_to_machine = is_known(&watermark, &recovered);
-    let names = host.disk.list()?;
-    parts.adoption.lock().has_moved = names.iter().any(|name| name == moves::MOVED);
-    parts.adoption.lock().was_contradicted = names.iter().any(|name| name == CONTRADICTED);
+    *parts.adoption.lock() = adoption_at_start(&host.disk.list()?, &watermark, &recovered);
     // Opening the log adds a file, and a start that fails here may be repeated for days.
     let listener = host.net.listen(&config.listen, &key).await;
     let listener = listener.map_err(|error| Error::Listen(error.to_string()))?;
@@ -364,6 +363,8 @@ async fn assemble<M: Machine>(
     let memory = watermark.memory.clone();
     let (log, checkpoints, disk_state) =
         open_disk(&host, &config, threads, &disk, memory, agreed.subscribe(), recovered).await?;
+    let saved = checkpoints.current().and_then(|checkpoint| checkpoint.header.last);
+    let milestone = fork::recall(&*host.disk, &log, saved).await.into();
 
     let (applier, jobs) = Applier::new(checkpoints.clone());
     let mut worker = Worker::new(machine, log.clone(), lanes.clone(), progress.clone(), peeks);
@@ -402,6 +403,7 @@ async fn assemble<M: Machine>(
         reports: Mutex::default(),
         last_reports: Mutex::default(),
         agreed,
+        milestone,
         watermark: recalled,
         copier: Copier::start(watermark, threads, log.clone()),
         adoption: parts.adoption,
@@ -440,6 +442,15 @@ async fn recall(host: &Host, watermark: &Watermark) -> Option<Extent> {
     let recalled = watermark.recall().await.or(first);
     watermark.restore_record();
     recalled
+}
+
+fn adoption_at_start(names: &[String], watermark: &Watermark, recovered: &Recovered) -> Adoption {
+    Adoption {
+        is_known_to_machine: is_known(watermark, recovered),
+        has_moved: names.iter().any(|name| name == moves::MOVED),
+        was_contradicted: names.iter().any(|name| name == CONTRADICTED),
+        ..Adoption::default()
+    }
 }
 
 fn is_known(watermark: &Watermark, recovered: &Recovered) -> bool {
@@ -545,6 +556,7 @@ async fn take_part(
     let raft = node.raft.get_or_init(|| raft);
     let mut tasks = JoinSet::new();
     tasks.spawn(election::run(node.clone(), raft.clone()));
+    tasks.spawn(fork::run(node.clone(), raft.clone()));
     tasks.spawn(merge::run(node.clone(), raft.clone()));
     tasks.spawn(reads::run(node.clone(), raft.clone(), barriers));
     let own_raft = raft.clone();

@@ -12,7 +12,7 @@ use crate::{
     Error, ReplicaId,
     apply::Applier,
     barrier::{DiskState, Floor, RestartBarrier, Round, Step},
-    contradiction,
+    contradiction, fork,
     incarnation::Fence,
     log::generation,
     membership::discovery::{self, Survey},
@@ -232,12 +232,14 @@ async fn find_floor(node: &Node) -> io::Result<Floor> {
         let round = Round::of_surveys(&node.config, &own, &answers);
         let step = node.barrier.lock().polled(&round);
         let step = if fence_predecessors(node, &round) { step } else { Step::Wait };
-        let has_a_way = matches!(step, Step::Found(_) | Step::AskLeader(_));
-        let keeps_apart = contradiction::keeps_apart(node, &round);
+        let has_a_way = step.has_a_way();
+        let (step, forked) = fork::check(node, &round, step).await;
+        let keeps_apart = contradiction::keeps_apart(node, &round) || !forked.is_empty();
         let step = if keeps_apart && has_a_way { Step::Wait } else { step };
         {
             let mut adoption = node.adoption.lock();
             adoption.keeps_apart = keeps_apart && (has_a_way || adoption.keeps_apart);
+            adoption.has_forked = !forked.is_empty();
             adoption.lacks_majority = step == Step::MajorityLost;
             adoption.looks_newly_founded = round.looks_newly_founded();
         }
@@ -258,7 +260,7 @@ async fn find_floor(node: &Node) -> io::Result<Floor> {
             Step::Wait | Step::MajorityLost => {}
         }
         if Instant::now() >= complain_at {
-            complain(node);
+            complain(node, &forked);
             complain_at = Instant::now() + COMPLAIN_EVERY;
         }
         sleep(node.config.tuning.heartbeats(1)).await;
@@ -273,12 +275,19 @@ fn is_loss_possible(node: &Node, round: &Round) -> bool {
         && quarantine::is_loss_possible(&reports, lost_data, round.group.majority())
 }
 
-fn complain(node: &Node) {
+fn complain(node: &Node, forked: &[ReplicaId]) {
     let adoption = *node.adoption.lock();
     let awaited = adoption.awaited();
     let barrier = node.barrier.lock();
     let missing: Vec<_> = barrier.waiting_for().iter().map(|id| id.0).collect();
-    if adoption.keeps_apart {
+    if !forked.is_empty() {
+        let forked = Vec::from_iter(forked.iter().map(|id| id.0));
+        tracing::error!(
+            "this disk and replicas {forked:?} hold different histories, as after a restore. To \
+             join them would erase confirmed data, so this replica waits. Keep a copy of every \
+             folder, and see \"Two histories\" in docs/operations.md"
+        );
+    } else if adoption.keeps_apart {
         tracing::error!(
             "a peer's state was found to be old, and this disk may be newer, so this replica does \
              not join it. Put the other replicas' newest disks back too. `member adopt` joins it \

@@ -344,6 +344,19 @@ impl Log {
         self.disk.alarm.check(from_disk.await)
     }
 
+    /// The checksum of the batch at this position, if the log holds that entry and can read it. Damage
+    /// is left to the scrub, which needs no stop to repair it.
+    pub async fn checksum(&self, position: Position) -> Option<u32> {
+        let range = position.index..next_index(Some(position));
+        let slot = self.with_index(|index| index.slots(range).next().cloned());
+        let slot = slot.filter(|slot| slot.head.position == position)?;
+        let batch = match slot.batch {
+            Some(batch) => batch,
+            None => self.disk.reader.run(async { load(slot) }).await.ok()?.1,
+        };
+        Some(crc32fast::hash(&batch))
+    }
+
     fn push(&self, entries: Vec<(Head, Bytes)>, on_synced: impl FnOnce() + Send + 'static) {
         let mut state = self.shared.state.lock();
         for (head, batch) in &entries {

@@ -222,6 +222,9 @@ fn adopt(node: &Node, start: Option<u64>) -> Result<(), Refusal> {
     } else if (report.keeps_apart || report.serving && !node.is_corroborated())
         && start != Some(node.boot)
     {
+        if node.adoption.lock().has_forked {
+            return Err(Refusal::Forked);
+        }
         // It has another number, so that an adoption which is repeated or late does not waive this.
         let number = !node.boot;
         if start != Some(number) {

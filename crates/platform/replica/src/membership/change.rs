@@ -71,6 +71,11 @@ pub enum Refusal {
          are sure that it is no old copy, repeat the command with `--start {start}`"
     )]
     Uncorroborated { start: u64 },
+    #[error(
+        "this replica's disk holds another history than a peer's, so to adopt it would erase \
+         confirmed data: see \"Two histories\" in docs/operations.md"
+    )]
+    Forked,
 }
 
 /// What the leader knows when it plans a step.

@@ -28,6 +28,7 @@ use crate::{
 
 const NO_ENTRY_IS_LOST: &str = "no committed entry is overwritten";
 const ONE_LEADER_PER_TERM: &str = "no term is won twice";
+const NO_FORK_IS_SEEN: &str = "no replica takes a peer's history for another";
 
 /// The bounds of one check.
 #[derive(Clone, Copy, Debug)]
@@ -308,6 +309,10 @@ impl Model for Group {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(NO_ENTRY_IS_LOST, |_, state: &State| !state.history.lost_an_entry),
+            // A mistake must be found by the harm that it does.
+            Property::always(NO_FORK_IS_SEEN, |group: &Self, state| {
+                group.bug.is_some() || !(0..group.size()).any(|id| group.sees_a_fork(state, id))
+            }),
             Property::always(ONE_LEADER_PER_TERM, |_, state: &State| {
                 !state.history.won_a_term_twice
             }),

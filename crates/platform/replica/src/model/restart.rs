@@ -6,11 +6,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use super::{
     Bug, Fault, Group,
     raft::{follow, step_down},
-    state::{Answer, Disk, Rejoining, Role, State, Term},
+    state::{Answer, Disk, Log, Rejoining, Role, State, Term},
 };
 use crate::{
     ReplicaId,
     barrier::{DiskState, Floor, RestartBarrier, Round, Step},
+    fork::rule::{Compared, Ours},
     log::witness::{LogEnd, Witness},
     net::Report,
 };
@@ -93,6 +94,35 @@ impl Group {
             }
         }
         outcomes
+    }
+
+    /// Whether `fork` would hold this replica back. Each milestone is as new as it can be, and all peers
+    /// answer, since that shows the most.
+    pub(super) fn sees_a_fork(&self, state: &State, id: usize) -> bool {
+        let committed = |log: &Log| {
+            let mut prefixes = (0..=log.len()).rev().map(|len| log.prefix(len));
+            prefixes.find(|it| state.history.committed.starts_with(it)).unwrap_or_default()
+        };
+        let own = &state.replicas[id];
+        let is_waiting = own.role == Role::Waiting;
+        let Some(milestone) = is_waiting.then(|| committed(&own.log).last()).flatten() else {
+            return false;
+        };
+        let round = self.round(state, id, |peer| Some(state.replicas[peer].answer()));
+        let peers = Vec::from_iter(round.answers.iter().map(|&(id, _)| {
+            let peer = &state.replicas[usize::from(id.0)];
+            Compared {
+                id,
+                report: Report { is_voter: peer.barrier.is_open(), ..peer.answer().into() },
+                milestone: committed(&peer.log).last(),
+                lacks_ours: !peer.log.starts_with(&committed(&own.log)),
+                is_lacking_here: !own.log.starts_with(&committed(&peer.log)),
+            }
+        }));
+        let ours = Ours { milestone, last: own.log.last(), group: round.group };
+        let sees = |is_floor| !ours.forked(&peers, is_floor).is_empty();
+        sees(true)
+            && sees(matches!(self.poll_twice(state, id, own.barrier.clone(), 0), Step::Found(_)))
     }
 
     /// `silent` has a bit for each peer that does not answer.

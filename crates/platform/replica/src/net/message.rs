@@ -11,6 +11,7 @@ use openraft::raft::{
 use crate::{
     Config, Corroboration, ReplicaId,
     error::invalid,
+    fork::{Comparison, Milestone},
     incarnation::{Incarnations, Introduction},
     lanes::{CommandCheck, check_batch},
     leadership::{duty::DutySet, latency::Latency},
@@ -32,7 +33,7 @@ pub struct Hello {
 }
 
 impl Hello {
-    pub const VERSION: u8 = 24;
+    pub const VERSION: u8 = 25;
     pub const BYTES: usize = 20;
 
     /// The greeting for a link of one stream.
@@ -98,6 +99,8 @@ pub enum Call {
         boot: u64,
         lost: Vec<ReplicaId>,
     },
+    /// See `fork`.
+    Compare(Milestone),
 }
 
 impl Call {
@@ -127,6 +130,7 @@ pub enum Reply {
     Digest(u64),
     Survey(Box<Survey>),
     Proposed(Result<Listing, Refusal>),
+    Compared(Box<Comparison>),
 }
 
 /// How a replica is doing.

@@ -25,6 +25,7 @@ use crate::{
     config::MAX_STREAMS,
     confirm,
     error::invalid,
+    fork,
     lanes::{Item, Origin, merge},
     leadership::election,
     membership::{admin, discovery::Survey, leader},
@@ -202,6 +203,9 @@ async fn answer_calls(node: &Node, peer: ReplicaId, mut link: Link) -> io::Resul
                 node.disk.alarm.check(accepted)?;
                 Some(Reply::Report(node.report()))
             }
+            (Call::Compare(milestone), _) => {
+                Some(Reply::Compared(Box::new(fork::answer(node, milestone).await)))
+            }
             (Call::Probe, _) => Some(Reply::Probed),
             (call, Some(raft)) => answer(node, raft, peer, call).await,
             (_, None) => None,
@@ -245,6 +249,7 @@ async fn answer(node: &Node, raft: &Raft, peer: ReplicaId, call: Call) -> Option
         | Call::Introduce(_)
         | Call::Probe
         | Call::Survey
+        | Call::Compare(_)
         | Call::Propose(_)
         | Call::DeclareLost { .. }
         | Call::PreVote(_)

@@ -7,6 +7,7 @@ mod deltas;
 mod failover;
 mod faults;
 mod folders;
+mod forks;
 mod harness;
 mod lanes;
 mod leadership;

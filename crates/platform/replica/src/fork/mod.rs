@@ -1,0 +1,151 @@
+//! Keeps a group that has lost committed entries from overwriting a disk that still holds them.
+//!
+//! Raft takes any entry that its leader lacks for one that was never committed. After a restore that
+//! is false, and the two histories may even use the same positions for different entries. So each
+//! replica notes its newest committed entry as a **milestone**, and at the restart barrier compares
+//! milestones with its peers. It starts no Raft beside another history, which to the barrier is a delay.
+
+pub mod rule;
+
+use std::{io, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures_util::future::join_all;
+use meterline_host::{Disk, File};
+use openraft::async_runtime::watch::WatchReceiver;
+use tokio::time::{sleep, timeout};
+
+use self::rule::{Compared, Ours};
+use crate::{
+    ReplicaId,
+    barrier::{Round, Step},
+    log::Log,
+    net::{Call, Reply, Report},
+    node::Node,
+    raft::{Position, Raft, next_index},
+    record,
+};
+
+/// It is never synced. An earlier milestone is as true, and only shows less.
+const NAME: &str = "milestone";
+
+/// A committed entry that this replica's log holds, or that its checkpoint covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Milestone {
+    position: Position,
+    /// `None` if the entry could not be read.
+    checksum: Option<u32>,
+}
+
+/// A replica's answer to a peer's milestone.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Comparison {
+    report: Report,
+    milestone: Option<Milestone>,
+    lacks: bool,
+}
+
+/// The milestone at a start. The note counts only with the log that it describes.
+pub async fn recall(disk: &dyn Disk, log: &Log, checkpoint: Option<Position>) -> Option<Milestone> {
+    if let Ok(file) = disk.open_to_read(NAME)
+        && let Some(body) = record::read_body(&*file)
+        && let Ok(noted @ Milestone { position, checksum: Some(_) }) = borsh::from_slice(&body)
+        && Some(position) >= checkpoint
+        && log.checksum(position).await == noted.checksum
+    {
+        return Some(noted);
+    }
+    checkpoint.map(|position| Milestone { position, checksum: None })
+}
+
+/// Keeps the milestone and its note up to date.
+pub async fn run(node: Arc<Node>, raft: Raft) {
+    let mut file = None;
+    while !node.config.is_alone() {
+        sleep(node.config.tuning.heartbeats(1)).await;
+        let before = node.milestone.lock().map(|it| it.position);
+        // An operator may have had it overwritten.
+        let before = before.filter(|it| !is_absent(&node.log, *it));
+        if let Some(position) = synced_commit(&node, &raft).filter(|it| Some(*it) > before)
+            && let checksum @ Some(_) = node.log.checksum(position).await
+        {
+            let milestone = Milestone { position, checksum };
+            *node.milestone.lock() = Some(milestone);
+            let disk = node.host.disk.clone();
+            // A disk that fails is the log's to report.
+            file = node.disk.chores.run(async move { note(&*disk, file, milestone) }).await.ok();
+        }
+    }
+}
+
+fn synced_commit(node: &Node, raft: &Raft) -> Option<Position> {
+    let applied = Position::from(raft.metrics().borrow_watched().last_applied?);
+    let synced = (*node.log.synced().borrow())?;
+    // A peer's checkpoint is applied before the entries that it replaces are dropped.
+    let is_in_log = node.log.with_index(|log| log.position(applied.index) == Some(applied));
+    is_in_log.then(|| applied.min(synced))
+}
+
+fn note(
+    disk: &dyn Disk,
+    file: Option<Arc<dyn File>>,
+    milestone: Milestone,
+) -> io::Result<Arc<dyn File>> {
+    let file = file.map_or_else(|| disk.open(NAME).or_else(|_| disk.create(NAME)), Ok)?;
+    let mut bytes = Vec::new();
+    record::put(&mut bytes, 0, &milestone, &[]);
+    file.write_at(&bytes, 0)?;
+    Ok(file)
+}
+
+pub async fn answer(node: &Node, theirs: Milestone) -> Comparison {
+    let (report, milestone) = (node.report(), *node.milestone.lock());
+    Comparison { report, milestone, lacks: is_lacking(node, theirs).await }
+}
+
+/// An entry that has been purged is not known to be absent.
+fn is_absent(log: &Log, position: Position) -> bool {
+    log.with_index(|log| {
+        position.index >= next_index(log.purged()) && log.position(position.index) != Some(position)
+    })
+}
+
+/// An entry that cannot be read counts by its position.
+async fn is_lacking(node: &Node, Milestone { position, checksum }: Milestone) -> bool {
+    let read = timeout(node.peers.timeouts().lease(), node.log.checksum(position));
+    is_absent(&node.log, position)
+        || read.await.ok().flatten().zip(checksum).is_some_and(|(ours, theirs)| ours != theirs)
+}
+
+/// Lets a `step` that would start Raft stand, unless the peers of that round may overwrite a commit.
+/// Also returns those that are known to have another history.
+pub async fn check(node: &Node, round: &Round<'_>, step: Step) -> (Step, Vec<ReplicaId>) {
+    let is_exempt = node.raft.get().is_some()
+        || node.config.unsafe_skip_restart_barrier
+        || node.adoption.lock().was_contradicted;
+    let Some(milestone) = node.milestone.lock().filter(|_| step.has_a_way() && !is_exempt) else {
+        return (step, Vec::new());
+    };
+    let asked = round.answers.iter().map(|(id, report)| compare(node, *id, report.boot, milestone));
+    let peers = Vec::from_iter(join_all(asked).await.into_iter().flatten());
+    let (is_floor, is_cleared) = match step {
+        Step::AskLeader(id) => (false, peers.iter().any(|it| it.id == id && !it.lacks_ours)),
+        _ => (peers.len() == round.answers.len(), peers.len() == round.answers.len()),
+    };
+    let ours = Ours { milestone: milestone.position, last: node.log.last(), group: round.group };
+    let forked = ours.forked(&peers, is_floor);
+    (if is_cleared && forked.is_empty() { step } else { Step::Wait }, forked)
+}
+
+async fn compare(node: &Node, id: ReplicaId, boot: u64, ours: Milestone) -> Option<Compared> {
+    let Ok(Reply::Compared(answer)) = node.peers.call(id, &Call::Compare(ours)).await else {
+        return None;
+    };
+    let Comparison { report, milestone, lacks: lacks_ours } = *answer;
+    let is_lacking_here = match milestone {
+        Some(theirs) => is_lacking(node, theirs).await,
+        None => false,
+    };
+    let milestone = milestone.map(|it| it.position);
+    (report.boot == boot).then_some(Compared { id, report, milestone, lacks_ours, is_lacking_here })
+}

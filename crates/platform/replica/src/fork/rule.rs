@@ -1,0 +1,103 @@
+//! When two histories of one group are known to differ. This module does no I/O, and `model` checks
+//! that it holds back no replica of a group that has lost nothing.
+
+use crate::{ReplicaId, membership::Membership, net::Report, raft::Position};
+
+/// How a peer's log and this replica's compare, at each one's milestone.
+#[derive(Clone, Copy, Debug)]
+pub struct Compared {
+    pub id: ReplicaId,
+    pub report: Report,
+    pub milestone: Option<Position>,
+    pub lacks_ours: bool,
+    pub is_lacking_here: bool,
+}
+
+/// This replica's side.
+pub struct Ours<'a> {
+    pub milestone: Position,
+    pub last: Option<Position>,
+    pub group: &'a Membership,
+}
+
+impl Ours<'_> {
+    /// The peers that have gone on from another history, or are about to. One that only lags is not
+    /// among them. `is_floor` says that these answers give the restart barrier its floor.
+    pub fn forked(&self, peers: &[Compared], is_floor: bool) -> Vec<ReplicaId> {
+        let votes_without =
+            |it: &Compared| it.lacks_ours && it.report.is_voter && self.group.is_voter(it.id);
+        let most_do = peers.iter().filter(|it| votes_without(it)).count() >= self.group.majority();
+        let newest = peers.iter().filter_map(|it| it.report.last).max();
+        let sets_floor =
+            |it: &Compared| is_floor && it.report.last == newest && newest >= self.last;
+        let has_forked = |it: &&Compared| {
+            self.conflicts_with(it)
+                || most_do && votes_without(it)
+                || it.lacks_ours && sets_floor(it)
+        };
+        peers.iter().filter(has_forked).map(|it| it.id).collect()
+    }
+
+    fn conflicts_with(&self, peer: &Compared) -> bool {
+        let excludes = |later: Position, earlier: Position, lacks: bool| {
+            later.index >= earlier.index && (lacks || later.leader < earlier.leader)
+        };
+        let should_have_written =
+            peer.report.leading && peer.report.ballot == self.milestone.leader;
+        should_have_written && peer.lacks_ours
+            || peer.milestone.is_some_and(|theirs| {
+                excludes(theirs, self.milestone, peer.lacks_ours)
+                    || excludes(self.milestone, theirs, peer.is_lacking_here)
+            })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::raft::Ballot;
+
+    fn at(term: u64, index: u64) -> Position {
+        Position { leader: Ballot { term, candidate: ReplicaId(1) }, index }
+    }
+
+    #[test]
+    fn a_peer_that_lags_has_not_forked_and_one_that_has_gone_on_has() {
+        let peer = |end: Position, lacks_ours| Compared {
+            id: ReplicaId(1),
+            report: Report { ballot: end.leader, last: Some(end), ..Report::default() },
+            milestone: Some(end),
+            lacks_ours,
+            is_lacking_here: end.index > 50,
+        };
+        let votes =
+            |it: Compared| Compared { report: Report { is_voter: true, ..it.report }, ..it };
+        let leads = |it: Compared| Compared { report: Report { leading: true, ..it.report }, ..it };
+        let (ahead, behind) = (peer(at(5, 90), false), peer(at(3, 20), true));
+        let unconfirmed = Compared { milestone: Some(at(3, 20)), ..peer(at(4, 21), true) };
+        let cases = [
+            ("one lags", [votes(ahead), votes(behind)], true, 0),
+            ("one lags, and one was rewound", [votes(behind), behind], true, 0),
+            ("a deposed leader", [ahead, leads(unconfirmed)], true, 0),
+            ("only a deposed leader and a laggard answer", [behind, leads(unconfirmed)], false, 0),
+            ("a majority votes without it", [votes(behind); 2], true, 2),
+            ("the floor lacks it", [behind, unconfirmed], true, 1),
+            ("its own leader lacks it", [ahead, leads(behind)], true, 1),
+            ("a later commit without it", [ahead, peer(at(3, 60), true)], true, 1),
+            ("an earlier commit of a later term", [ahead, peer(at(4, 21), true)], true, 1),
+            ("a later commit of an earlier term", [ahead, peer(at(2, 60), false)], true, 1),
+            (
+                "another earlier commit",
+                [ahead, Compared { is_lacking_here: true, ..behind }],
+                true,
+                1,
+            ),
+        ];
+        let group = Membership::of_founders(&[0, 1, 2].map(ReplicaId));
+        let ours = Ours { milestone: at(3, 50), last: Some(at(3, 50)), group: &group };
+        for (case, [first, second], is_floor, count) in cases {
+            let peers = [first, Compared { id: ReplicaId(2), ..second }];
+            assert_eq!(ours.forked(&peers, is_floor).len(), count, "{case}");
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! A newest disk that is put back into a group which was restored with its machines.
+
+use std::fs;
+
+use meterline_protocol::Awaited;
+
+use crate::{
+    harness::until,
+    restart::{save_watermark, stopped_with_backups},
+};
+
+/// Whether replica 0 waits with that disk, once the restored group has confirmed so many commands.
+async fn is_spared_after(commands: u32) -> bool {
+    let mut group = stopped_with_backups(3, false).await;
+    group.all().for_each(|id| group.back_up(id));
+    let snapshots = Vec::from_iter(group.all().map(|id| (id, save_watermark(&group, id))));
+    group = group.started().await;
+    let folder = group.nodes[0].folder.clone();
+    // The note may lag, so its first change need not name one of these commands.
+    let (mut notes, mut count) = (Vec::new(), 5);
+    until("a milestone", async || {
+        group.write(0, 1, count..count + 1).await;
+        count += 1;
+        notes.push(fs::read(folder.join("milestone")).unwrap_or_default());
+        notes.dedup();
+        (notes.len() > 3).then_some(())
+    })
+    .await;
+    group.kill(group.all()).await;
+    let (kept, put_machine_back) = (folder.with_extension("kept"), save_watermark(&group, 0));
+    group.all().for_each(|id| group.lose_memory(id));
+    fs::rename(&folder, &kept).unwrap();
+    fs::create_dir(&folder).unwrap();
+    for (id, put_back) in snapshots {
+        group.rewind(id);
+        put_back();
+    }
+    for _ in 0..4 {
+        // Each election makes the old log seem later.
+        group.kill(group.all()).await;
+        group = group.started().await;
+    }
+    group.write(1, 2, 0..commands).await;
+
+    group.kill([0]).await;
+    group.lose_memory(0);
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(&kept, &folder).unwrap();
+    put_machine_back();
+    group.start([0]).await;
+    until("its decision", async || {
+        let status = group.status(0);
+        let waits = status.awaited == Some(Awaited::Operator);
+        (waits || status.leader.is_some()).then_some(waits)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_disk_with_commands_that_its_group_has_lost_does_not_join_it() {
+    for commands in [0, 30] {
+        assert!(is_spared_after(commands).await, "after {commands}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "known bug: journal/bug-new-long-served-restore-overwrites-a-disk.md"]
+async fn nor_does_it_once_that_group_has_purged_its_log() {
+    assert!(is_spared_after(2000).await);
+}
