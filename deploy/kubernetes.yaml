@@ -1,5 +1,5 @@
 # Three gateways that share a PostgreSQL store. docs/deploying-gateways.md says how to change their prices.
-# Build the image from deploy/Containerfile, and make the secret with:
+# Build the image from deploy/Containerfile, push it, give its name below, and make the secret with:
 #   kubectl create secret generic meterline-gate --from-file=provider.key --from-literal=PGPASSWORD=...
 apiVersion: v1
 kind: ConfigMap
@@ -15,6 +15,7 @@ data:
     server = "vllm"
     network_file = "network.toml"
     key_file = "/keys/provider.key"
+    # If a private authority signed the database's certificate, mount its own and add ?sslrootcert=FILE.
     store = "postgres://meterline@postgres/meterline"
     drain_s = 120
     # The kubelet can take two minutes to update this file in every pod.
@@ -46,14 +47,14 @@ spec:
       # A secret's files belong to root, and a key file must be readable by its owner alone.
       initContainers:
         - name: keys
-          image: meterline:0.1.0
+          image: registry.example.com/meterline
           command: [sh, -c, "install -m 600 /secret/*.key /keys"]
           volumeMounts:
             - { name: secret, mountPath: /secret }
             - { name: keys, mountPath: /keys }
       containers:
         - name: gate
-          image: meterline:0.1.0
+          image: registry.example.com/meterline
           args: [gate, /config/gate.toml, --http, "0.0.0.0:9402"]
           env:
             - name: PGPASSWORD

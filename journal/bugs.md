@@ -141,6 +141,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [`accept --attempt` paid for a voucher that the hub never saw, out of another step](bug-new-accept-pays-a-voucher-never-accepted.md) | The store's format changed. |
 | [A store's first `accept` of a pair never ended if its hub came back after 30 s](bug-new-accept-waits-for-an-outage-that-has-ended.md) | None. |
 | [A gateway credited a payment that `accept` had taken](bug-new-accepted-voucher-credited-again.md) | A pair's first bare voucher waits for one more sync of the store. If a pair may have paid both ways, an order's forgotten payment waits for the next root. |
+| [An interrupted `fleet add-hub` said not to run it again, which left the hub without folders](bug-new-add-hub-says-not-to-finish.md) | None. |
 | [Running relays cannot reach an added hub whose public port is closed to them](bug-new-added-hub-behind-running-relays.md) | A relay has one more thread, which reads its configuration every second. The operator must still add the hub's lines to each relay's file. |
 | [`hub set-addresses` and `validator register` accepted `0.0.0.0`, `*` and mistyped hosts](bug-new-address-that-is-no-host.md) | A fleet file can no longer give `0.0.0.0` as an address that is dialled, which worked on one machine. Its `listen` setting is for that. Short forms of IPv4 addresses, such as `127.1`, are refused too. |
 | [`hub set-addresses` and `validator register` put an address without a port on the ledger](bug-new-address-without-a-port.md) | None. |
@@ -217,6 +218,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A damaged memo made `repair-store` pledge all credit](bug-new-damaged-memo-pledges-all-credit.md) | None. |
 | [One payer's damaged row forced the restore of a whole database](bug-new-damaged-row-needs-a-restore.md) | A new command, `repair-store` |
 | [A name that the database's encoding lacked stopped its sales](bug-new-database-encoding-stops-sales.md) | In such a database, new sales have percent-encoded names beyond ASCII. |
+| [`accounts open` printed a frozen hub's accounts, and exited with 0](bug-new-dead-accounts-pass-for-open.md) | A list that names a signer with only such an account now ends with exit code 1. |
 | [A row that was deleted from PostgreSQL cost its payer the credit](bug-new-deleted-row-is-not-noticed.md) | Each instance adds up the tables `signer`, `sale` and `received` when it starts, and then again and again, paced to 20,000 rows a second. A lost row of `sale` now stops the instances too. |
 | [Delisted relays said that they served, and held their providers for a minute](bug-new-delisted-relays-hold-their-providers.md) | While one of its hubs does not answer, a relay reads the ledger's list every 2 s. A provider reads its hub's entry once each time that a relay keeps it waiting. |
 | [`solana deploy` accepted blocks of 1.2 s](bug-new-deploy-accepts-short-blocks.md) | A deployment times the slots for 24 s, and not for 2 s. |
@@ -456,6 +458,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A provider's redirect could take the proxy's API key to another origin](bug-new-redirect-takes-the-api-key.md) | A client whose key is not in `Authorization` must follow such a redirect by hand. |
 | [Redirects that credit paid for passed the ceiling on a call](bug-new-redirects-on-credit-pass-the-ceiling.md) | None. |
 | [A refund behind a reserved receipt was dropped](bug-new-refund-dropped-behind-a-reservation.md) | One more lookup for each round of refunds at a hub whose window has closed. |
+| [A gateway took its refund key as its next hot key](bug-new-refund-key-becomes-the-hot-key.md) | None. |
 | [A refund whose key lacked only the rent locked the credit, and logged nothing](bug-new-refund-waits-silently-for-rent.md) | One more lookup for each waiting refund in each round. |
 | [`status --key` showed a refunded account as still having its money](bug-new-refunded-account-shown-as-available.md) | For an account at a frozen hub, `status` no longer shows what is spent. `statement` does. |
 | [An API worked without bound for answers that were refused for want of room](bug-new-refusal-for-room-is-unbounded.md) | Such a refusal pledges a tenth of its price. |

@@ -1,5 +1,6 @@
 """The commands that change a fleet list the keys that the operator means."""
 
+import json
 import signal
 import time
 import tomllib
@@ -7,7 +8,8 @@ import tomllib
 from borsh import a
 
 from callers import Ledger
-from fleet import require, until, within
+from fleet import Fleet, require, until, within
+from proxies import Proxy
 
 
 def change(fleet, line):
@@ -174,3 +176,38 @@ def test_a_running_relay_reaches_an_added_hub_whose_public_port_is_closed(fleet,
         restart("relay-0")
     said = fleet.run(f"accept {voucher} --key shop.key")
     assert said.code == 0, said
+
+
+def test_accounts_open_does_not_pass_off_a_frozen_hubs_accounts_as_usable(fleet: Fleet) -> None:
+    fleet.launch(hubs=2)
+    (fleet.folder / "signers").write_text(fleet.new_key("agent"))
+    opening = "accounts open signers --deposit 5000 --key other.key --hub"
+    old = fleet.json(f"{opening} 0")["accounts"][0]["account"]
+    fleet.freeze()
+    said = fleet.run(f"{opening} 1 --json")
+    assert said.code == 1 and json.loads(said.out)["frozen"] == [old], said
+    fleet.do(f"deposit 5000 --hub 1 --signer agent.key --key other.key")
+    assert fleet.json(f"{opening} 1")["accounts"][0]["account"] == "1/0"
+
+
+def test_the_advice_of_an_interrupted_add_hub_leads_to_the_hubs_folders(fleet: Fleet) -> None:
+    fleet.launch()
+    fleet.plan_hub(1, has_owner=True)
+    fleet.new_key("hot")
+    direct, detour = fleet.ledger[0]["clients"], fleet.address()
+
+    class SilentAfterTheAdmission(Proxy):
+        def is_mute(self, connection: object) -> bool:
+            return Ledger(fleet).ask("Hub", hub=1) is not None
+
+    SilentAfterTheAdmission(detour, direct)
+    usual, fleet.network = fleet.network, "detour.toml"
+    (fleet.folder / fleet.network).write_text((fleet.folder / usual).read_text().replace(direct, detour))
+    adding = "fleet add-hub fleet.toml more --key hot.key --admin out/cold-keys/admin.key"
+    said = change(fleet, adding)
+    assert said.code == 3 and "run the command again to finish it" in said.err, said
+    fleet.network = usual
+    fleet.do(f"resend {said.err.split()[-1]}")
+    fleet.start_folders(fleet.do(adding).split())
+    until("the hub", lambda: fleet.is_ready("hub1-0"))
+    assert len(fleet.status()["hubs"]) == 2

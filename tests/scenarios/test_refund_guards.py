@@ -1,6 +1,7 @@
 """What a refund is paid from, and what it waits for."""
 
 import os
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 from protocol import Key
@@ -14,6 +15,19 @@ CREDIT = 200_000
 def test_a_gateway_does_not_pay_refunds_from_its_hot_key(fleet: Fleet) -> None:
     fleet.launch()
     fleet.write_gate_config(settings='refund_key_file = "shop.key"')
+    said = fleet.run("gate gate.toml")
+    assert said.code == 1 and "a key of their own" in said.err, said
+
+
+def test_the_refund_key_cannot_become_the_hot_key(fleet: Fleet) -> None:
+    fleet.launch()
+    refunds = 'refund_key_file = "other.key"'
+    fleet.gate(settings=refunds)
+    fleet.write_gate_config(settings=f'{refunds}\nnext_key_file = "other.key"')
+    fleet.kill("gate", how=signal.SIGHUP)
+    until("the reload", lambda: any(it in fleet.log("gate") for it in ("reloaded the prices", "a key of their own")))
+    assert "reloaded the prices" not in fleet.log("gate")
+    fleet.kill("gate", how=signal.SIGTERM)
     said = fleet.run("gate gate.toml")
     assert said.code == 1 and "a key of their own" in said.err, said
 

@@ -13,7 +13,7 @@ use meterline_protocol::{
     relay::RelayInfo,
 };
 
-use crate::Whereabouts;
+use crate::{Whereabouts, report::with_steps_left};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -67,6 +67,10 @@ pub struct AddHub {
 
 impl Command {
     pub async fn run(self, network: &Whereabouts) -> Result<()> {
+        self.take_steps(network).await.map_err(with_steps_left)
+    }
+
+    async fn take_steps(self, network: &Whereabouts) -> Result<()> {
         let (nodes, folder) = match self {
             Self::Write { file, folder } => (write(&file, &folder, Plan::write).await?, folder),
             Self::AddHub(args) => {

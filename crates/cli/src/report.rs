@@ -39,7 +39,7 @@ impl Report {
 
     /// Adds the error that stopped a command to the report of what it had done by then.
     pub fn stopped_by(mut self, error: &Error) -> Self {
-        let undecided = error.chain().find_map(|cause| cause.downcast_ref::<Box<Undecided>>());
+        let undecided = undecided_in(error);
         let is_unknown = undecided.is_some()
             || error.is::<Unfinished>()
             || matches!(error.downcast_ref(), Some(meterline_mirror::solana::Error::Undecided(_)))
@@ -49,6 +49,11 @@ impl Report {
             let encoded = hex::encode(encode(transaction));
             message += &if is_safe_to_repeat(&transaction.body.action) {
                 ".\nRun the command again. That pays nothing twice.".into()
+            } else if error.is::<HasMoreSteps>() {
+                format!(
+                    ".\nOnce you know the outcome, run the command again to finish it. \
+                     Find out with: meterline resend {encoded}"
+                )
             } else {
                 format!(
                     ".\nDo not run the command again. Find out with: meterline resend {encoded}"
@@ -87,6 +92,24 @@ impl fmt::Display for Unfinished {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(self.0)
     }
+}
+
+fn undecided_in(error: &Error) -> Option<&Undecided> {
+    error.chain().find_map(|cause| cause.downcast_ref::<Box<Undecided>>()).map(Box::as_ref)
+}
+
+#[derive(Debug)]
+struct HasMoreSteps;
+
+impl fmt::Display for HasMoreSteps {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the command has not finished")
+    }
+}
+
+/// An error of a command that has more to do after a transaction, and that skips what is done.
+pub fn with_steps_left(error: Error) -> Error {
+    if undecided_in(&error).is_some() { error.context(HasMoreSteps) } else { error }
 }
 
 /// An error that came after the operator asked a hub for a change, which is safe to ask for again.

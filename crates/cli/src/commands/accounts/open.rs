@@ -46,6 +46,11 @@ impl Args {
         let owned = client.owned(sender.owner.public()).await?.ranked();
         let mut accounts = Accounts::from_iter(owned.iter().map(|it| (it.signer, it.id)));
         let before = accounts.len();
+        let hubs = client.ledger().hubs().await?;
+        let is_frozen =
+            |id: &&AccountId| hubs.iter().any(|it| it.id == id.hub && it.frozen.is_some());
+        let listed = signers.iter().filter_map(|it| accounts.get(it));
+        let frozen = Vec::from_iter(listed.filter(is_frozen).copied());
         let new = Vec::from_iter(signers.iter().copied().filter(|it| !accounts.contains_key(it)));
         let ended = self.open(client, &mut sender, &new, &mut accounts).await;
         let rows = Vec::from_iter(signers.iter().filter_map(|it| accounts.get_key_value(it)));
@@ -59,11 +64,20 @@ impl Args {
             String::from_iter(rows.iter().map(|(signer, account)| format!("{signer},{account}\n")));
         let listed =
             Vec::from_iter(rows.iter().map(|it| json!({ "signer": it.0, "account": it.1 })));
-        let report = Report::new(
-            format!("signer,account\n{csv}"),
-            json!({ "opened": opened, "accounts": listed }),
+        let text = format!("signer,account\n{csv}");
+        let mut json = json!({ "opened": opened, "accounts": listed });
+        ended?;
+        if frozen.is_empty() {
+            return Ok(Report::new(text, json));
+        }
+        eprintln!(
+            "{} of those accounts cannot pay, since their hubs are frozen. Replace each with \
+             `meterline move`, or with `meterline deposit --hub HUB --signer FILE` if it was \
+             refunded. Then run this again for the new ids.",
+            frozen.len()
         );
-        ended.map(|()| report)
+        json["frozen"] = json!(frozen);
+        Ok(Report::new(text, json).failed())
     }
 
     async fn open(

@@ -14,7 +14,7 @@ impl Gate {
         self.config.check_reload(config)?;
         let catalog = Catalog::new(config, &self.upstream)?;
         let next_key = config.next_key_file.as_deref().map(keyfile::read).transpose()?;
-        self.instance.keeper.provider().expect_key(next_key);
+        self.instance.expect_key(next_key)?;
         let grace = Duration::from_secs(config.price_grace_s.into());
         let mut catalogs = self.catalogs.write();
         self.keep_replaced_prices(catalogs.current.prices.clone(), grace);

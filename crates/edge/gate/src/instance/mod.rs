@@ -90,10 +90,8 @@ impl Instance {
     pub async fn open(client: Client, settings: Settings<'_>) -> Result<Arc<Self>> {
         let Settings { key, next_key, origins, store, folder, claim_every, cap, .. } = settings;
         let Settings { refund_key, refund_after, .. } = settings;
-        ensure!(
-            refund_key.as_ref().is_none_or(|it| it.public() != key.public()),
-            "refunds could take the hot key's money for fees: give them a key of their own"
-        );
+        let refunds = refund_key.map(|key| RefundPolicy { key, idle: refund_after });
+        next_key.iter().chain([&key]).try_for_each(|it| check_hot_key(it, refunds.as_ref()))?;
         let shared = store.map(parse_store).transpose()?;
         let folder = folder.filter(|_| shared.is_none());
         let _lock = folder.map(|it| lock(it).with_context(|| about(it))).transpose()?;
@@ -137,12 +135,19 @@ impl Instance {
             closed_hubs: ClosedHubs::default(),
             drain: settings.drain,
             slow_payments: SlowPayments::new(settings.slow_payment),
-            refunds: refund_key.map(|key| RefundPolicy { key, idle: refund_after }),
+            refunds,
             is_stopping: AtomicBool::new(false),
             is_cut_off: watch::Sender::new(false),
             warned_of_cap: Mutex::default(),
             _lock,
         }))
+    }
+
+    /// Names the key with which to go on once the hot key is replaced.
+    pub fn expect_key(&self, next_key: Option<SecretKey>) -> Result<()> {
+        next_key.iter().try_for_each(|it| check_hot_key(it, self.refunds.as_ref()))?;
+        self.keeper.provider().expect_key(next_key);
+        Ok(())
     }
 
     pub fn ledger(&self) -> LedgerId {
@@ -286,4 +291,12 @@ fn lock(folder: &Path) -> Result<File> {
 
 fn about(folder: &Path) -> String {
     format!("folder {}", folder.display())
+}
+
+fn check_hot_key(key: &SecretKey, refunds: Option<&RefundPolicy>) -> Result<()> {
+    ensure!(
+        refunds.is_none_or(|it| it.key.public() != key.public()),
+        "refunds could take the hot key's money for fees: give them a key of their own"
+    );
+    Ok(())
 }
