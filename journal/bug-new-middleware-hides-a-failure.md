@@ -1,9 +1,8 @@
 # A handler that failed in a way that its middleware missed was charged
 
-State: open
-Symptom: Behind FastAPI, a `StreamingResponse` that fails is **charged** and passes for whole if another `@app.middleware` is inside the payment's. Behind Express, a handler that fails after its payer has left is charged if it never ends its response.
+State: fixed
 Found by: independent tests of [an earlier fix](bug-new-service-fails-after-its-settlement.md)
-Cost: The plug-ins rely on details of Starlette and of the middleware for Express, which the tests pin.
+Cost: The plug-ins rely on details of Starlette, of AnyIO and of the middleware for Express, which the tests pin.
 
 The official middlewares took four failures for work:
 
@@ -14,4 +13,9 @@ The official middlewares took four failures for work:
 
 The tests are `test_a_call_whose_body_fails_behind_a_facilitator_is_not_charged`, `test_a_handler_that_a_deadline_cancels_is_not_charged` and `test_a_failure_that_express_keeps_from_its_middleware_is_not_charged`.
 
-An inner middleware ends the body first, and raises only after the answer has left. By then the charge is confirmed, so only a middleware of our own could tell. `test_a_body_that_fails_behind_an_inner_middleware_is_not_charged` is expected to fail.
+Two more were fixed later:
+
+- **FastAPI: another middleware is inside the payment's.** It ends the body first, and raises only after the answer has left. The plug-in now follows each middleware's task group to the frames of those inside it. An error that one of them has replaced with an answer does not count.
+- **Express: a handler fails after its payer has left, and never ends its response.** The plug-in confirmed every call that its middleware had forgotten. No answer leaves without a confirmation, so it now leaves such a call to its payer. It does so at once if the response is destroyed or its pipe is cut. A handler that just returns looks like one that is still at work until its request is garbage-collected, and its payer must wait for that. To stop at every hang-up would give away the effects of slow handlers.
+
+Their tests are `test_a_body_that_fails_behind_an_inner_middleware_is_not_charged` and `test_a_handler_that_fails_after_its_payer_has_left_is_not_charged`.

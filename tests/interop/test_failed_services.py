@@ -2,6 +2,8 @@
 
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from http.client import HTTPConnection
 
 import httpx
 import pytest
@@ -62,22 +64,57 @@ def test_a_payment_that_no_confirmation_could_name_buys_nothing(world, account, 
     assert (world.get(url, encode(payment)).status_code, world.work(tag)["calls"]) == (402, 0)
 
 
+class Failing:
+    """A service of its own, whose work may take 4 s."""
+
+    def __init__(self, world, account, kind="express"):
+        self.world, self.account, port = world, account, reserve_port()
+        command = "node", "--expose-gc", HERE / f"servers/{kind}.js", world.facilitators[0], world.upstream, port, "4"
+        service = world.spawn(f"failing-{port}", *command)
+        self.url, self.close = service.url, service.stop
+
+    def payment(self, *amounts, **order):
+        origin, terms = self.world.servers["express"][0], self.world.terms(f"{self.url}/work")
+        return encode(self.world.payment(self.account, origin, terms, *amounts, **order))
+
+    def send(self, how, *amounts, **order):
+        return self.world.get(f"{self.url}/work?fails={how}", self.payment(*amounts, **order))
+
+    def credit(self, *lost):
+        return int(decode(self.send("", 0, 0, unanswered=lost).headers["payment-response"])["extra"]["credit"])
+
+
 def test_a_failure_that_express_keeps_from_its_middleware_is_not_charged(world, account):
-    service = world.spawn("failing", *SERVICES["express"], world.facilitators[0], world.upstream, reserve_port(), "4")
-    origin, url, call = world.servers["express"][0], f"{service.url}/work", new_call_id()
+    with closing(Failing(world, account)) as service:
+        assert service.send("head", PRICE).status_code == 503
+        until(lambda: service.credit() == PRICE, "the credit")
+        with pytest.raises(httpx.TransportError):
+            service.send("pipeline", PRICE, call=(call := new_call_id()))
+        until(lambda: service.credit(call) == PRICE, "the credit")
 
-    def send(how, *amounts, **order):
-        payment = world.payment(account, origin, world.terms(url), *amounts, **order)
-        return world.get(f"{url}?fails={how}", encode(payment))
 
-    def credit():
-        return int(decode(send("", 0, 0, unanswered=lost).headers["payment-response"])["extra"]["credit"])
+@pytest.mark.parametrize("how", ["pipeline", "destroy", "silently"])
+def test_a_handler_that_fails_after_its_payer_has_left_is_not_charged(world, account, tag, how):
+    with closing(Failing(world, account)) as service:
+        headers = {"payment-signature": service.payment(PRICE, call=(call := new_call_id()))}
+        with closing(HTTPConnection(service.url.removeprefix("http://"))) as link:
+            link.request("GET", f"/work?fails={how}&late=1&tag={tag}", headers=headers)
+            until(lambda: world.work(tag)["calls"], "the work")
+        until(lambda: service.credit(call) == PRICE, "the credit")
 
-    lost = []
-    assert send("head", PRICE).status_code == 503
-    until(lambda: credit() == PRICE, "the credit")
-    with pytest.raises(httpx.TransportError):
-        send("pipeline", PRICE, call=call)
-    lost.append(call)
-    until(lambda: credit() == PRICE, "the credit")
-    service.stop()
+
+def test_a_handler_that_throws_after_its_answer_spoils_neither_that_nor_its_service(world, account):
+    with closing(Failing(world, account)) as service:
+        for total in PRICE, 2 * PRICE:
+            answer = service.send("afterwards", total)
+            assert (answer.status_code, answer.reason_phrase, answer.text) == (200, "OK", "work")
+            assert "content-security-policy" not in answer.headers and "payment-response" in answer.headers
+        assert service.credit() == 0
+
+
+def test_a_body_that_fails_behind_hono_is_not_charged(world, account):
+    with closing(Failing(world, account, "hono")) as service:
+        served, lost = new_call_id(), new_call_id()
+        assert service.send("", PRICE, call=served).text == "work"
+        assert service.send("body", 2 * PRICE, call=lost).status_code == 402
+        until(lambda: service.credit(served, lost) == PRICE, "the credit of one call")

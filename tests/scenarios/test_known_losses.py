@@ -83,14 +83,24 @@ def test_a_handler_that_a_deadline_cancels_is_not_charged(fleet):
     buy_from_service(fleet, True, StreamingResponse(late_body()), 500, deadline)
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-middleware-hides-a-failure.md")
-def test_a_body_that_fails_behind_an_inner_middleware_is_not_charged(fleet, trigger):
+@pytest.mark.parametrize("depth", [1, 3])
+def test_a_body_that_fails_behind_an_inner_middleware_is_not_charged(fleet, trigger, depth):
     """Trigger: the body's generator raises."""
     body = StreamingResponse(map(bytes.fromhex, ["no" if trigger else "00"]))
-    buy_from_service(fleet, trigger, body, inner=lambda request, call_next: call_next(request))
+    buy_from_service(fleet, trigger, body, 402 * trigger, inner=[lambda request, go_on: go_on(request)] * depth)
 
 
-def buy_from_service(fleet, trigger, response, status=0, around=lambda app: app, inner=None):
+def test_an_answer_that_an_inner_middleware_gives_in_place_of_an_error_is_charged(fleet):
+    async def fall_back(request, go_on):
+        with pytest.raises(ValueError):
+            await go_on(request)
+        return Response("work")
+
+    # FastAPI cannot encode this.
+    buy_from_service(fleet, False, object(), 200, inner=[fall_back])
+
+
+def buy_from_service(fleet, trigger, response, status=0, around=lambda app: app, inner=()):
     fleet.launch()
     facilitator = Facilitator(fleet)
     terms = facilitator.terms
@@ -101,8 +111,8 @@ def buy_from_service(fleet, trigger, response, status=0, around=lambda app: app,
     price = PaymentOption(scheme=terms["scheme"], network=terms["network"], pay_to="0", price="$0.00025")
     app = FastAPI()
     app.get("/work")(lambda: response)
-    if inner:
-        app.middleware("http")(inner)
+    for middleware in inner:
+        app.middleware("http")(middleware)
     app.add_middleware(
         PaymentMiddlewareASGI,
         routes={"/work": RouteConfig(accepts=price)},

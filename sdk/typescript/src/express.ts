@@ -1,36 +1,106 @@
-// Shows the official middleware for Express two ways in which a handler fails, which it would take for work.
+// Finds the failures of a handler that the official middlewares for Express and Hono miss.
 
 import { ServerResponse } from "node:http";
 
-import { fields } from "./messages.js";
+import { fields, isObject } from "./messages.js";
 
-/** By payment, what to do if its service drops the response. The charge is then left to its payer, as after a death. */
-export const onGivingUp = new WeakMap<object, () => void>();
+type Method = (...parts: unknown[]) => unknown;
+
+/** By payment, whether its service has dropped the response. The charge is then left to its payer, as after a death. */
+export const hasGivenUp = new WeakMap<object, () => boolean>();
 
 export function exposeFailures(payment: object, transportContext: unknown): void {
-  const response = fields(fields(fields(fields(transportContext).request).adapter).req).res;
-  if (!(response instanceof ServerResponse)) return;
+  const { req, c: hono } = fields(fields(fields(transportContext).request).adapter);
+  const response = fields(req).res;
+  if (response instanceof ServerResponse) {
+    keepFirstAnswer(response);
+    hasGivenUp.set(payment, watchExpress(response));
+  } else if (isObject(hono) && "res" in Object.getPrototypeOf(hono)) {
+    hasGivenUp.set(payment, watchHono(hono));
+  }
+}
 
-  // The middleware is about to replace `writeHead` with one that leaves `statusCode` as it is.
-  let writeHead = response.writeHead;
-  Object.defineProperty(response, "writeHead", {
+/** The middleware puts an error in the place of a body that fails, and reports nothing. */
+function watchHono(context: object): () => boolean {
+  let isError = false;
+  const own = Object.getPrototypeOf(context);
+  Object.defineProperty(context, "res", {
     configurable: true,
-    get: () => writeHead,
-    set(inner: (...head: unknown[]) => ServerResponse) {
-      writeHead = (status: number, ...rest: unknown[]) => {
-        response.statusCode = status;
-        return inner.call(response, status, ...rest);
-      };
+    get: () => Reflect.get(own, "res", context),
+    set(response?: Response) {
+      isError = response !== undefined && response.status >= 400;
+      Reflect.set(own, "res", response, context);
     },
   });
+  return () => isError;
+}
 
-  // It waits for `end`, which follows neither a failed `pipeline` nor a timeout. A payer's hang-up closes the socket first.
-  const [{ socket }, destroy] = [response, response.destroy.bind(response)];
-  const giveUp = () => onGivingUp.get(payment)?.();
+/** The middleware waits for `end`, which follows neither a timeout nor a pipe that has failed or lost its reader. */
+function watchExpress(response: ServerResponse): () => boolean {
+  let isDropped = false;
+  const [{ socket }, destroy] = [response.req, response.destroy.bind(response)];
+  const drop = () => (isDropped = true);
   response.destroy = (error) => {
-    if (socket?.destroyed === false) giveUp();
+    drop();
     return destroy(error);
   };
-  socket?.once("timeout", giveUp);
-  response.once("close", () => socket?.off("timeout", giveUp));
+  for (const event of ["pipe", "unpipe"]) response.on(event, () => (isDropped ||= socket.destroyed));
+  socket.once("timeout", drop);
+  response.once("close", () => socket.off("timeout", drop));
+  return () => isDropped;
+}
+
+/**
+ * The middleware holds an answer back until its charge is confirmed. It looks unsent meanwhile, so a handler of errors
+ * may write a second, and the middleware would send both, which ends the process.
+ */
+function keepFirstAnswer(response: ServerResponse): void {
+  let isLeaving = false;
+  const methods = response as unknown as Record<string, Method>;
+  for (const name of ["writeHead", "setHeader", "removeHeader"]) {
+    const change = methods[name]!;
+    methods[name] = (...parts) => (response.headersSent ? response : change.apply(response, parts));
+  }
+  const [write, end] = [methods.write!, methods.end!];
+  methods.write = (...parts) => isLeaving || write.apply(response, parts);
+  methods.end = (...parts) => {
+    if (!isLeaving && !response.writableEnded) end.apply(response, parts);
+    isLeaving = true;
+    queueMicrotask(() => (isLeaving = false));
+    return response;
+  };
+
+  // The middleware's own `writeHead` leaves `statusCode` as it is.
+  beforeMiddleware(response, "writeHead", (status) => (response.statusCode = Number(status)));
+  let restoreHead: (() => void) | undefined;
+  beforeMiddleware(response, "end", () => {
+    // The middleware may replace the answer itself, but then sends its own at once.
+    if (restoreHead) queueMicrotask(() => isLeaving || response.headersSent || restoreHead?.());
+    restoreHead ??= saveHead(response);
+  });
+}
+
+function saveHead(response: ServerResponse): () => void {
+  const [{ statusCode, statusMessage }, headers] = [response, response.getHeaders()];
+  return () => {
+    Object.assign(response, { statusCode, statusMessage });
+    for (const name of response.getHeaderNames()) if (!(name in headers)) response.removeHeader(name);
+    for (const [name, value] of Object.entries(headers)) response.setHeader(name, value!);
+  };
+}
+
+/** The middleware is about to replace this method. `note` is called before its own. */
+function beforeMiddleware(response: ServerResponse, name: "writeHead" | "end", note: Method): void {
+  const original = response[name];
+  Object.defineProperty(response, name, {
+    configurable: true,
+    get: () => original,
+    set(inner: Method) {
+      const value: Method = (...parts) => {
+        note(...parts);
+        return inner.apply(response, parts);
+      };
+      Object.defineProperty(response, name, { value, writable: true });
+    },
+  });
 }

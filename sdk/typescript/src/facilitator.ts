@@ -9,7 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { FacilitatorClient } from "@x402/core/server";
 import type { PaymentPayload, PaymentRequirements, SettleResponse } from "@x402/core/types";
 
-import { onGivingUp } from "./express.js";
+import { hasGivenUp } from "./express.js";
 import { IN_REASON } from "./mcp.js";
 import { encodeHeader, fields, NETWORK_PREFIX } from "./messages.js";
 import { MAX_LISTED } from "./pair.js";
@@ -23,7 +23,7 @@ const RETRY_MS = 500;
 const CONFIRM_WAIT_MS = 60_000;
 /** How long an error waits for its cancellation, which then goes on without it. */
 const REPORT_WAIT_MS = 1000;
-/** A handler that has run for this long is confirmed. */
+/** A handler that has run for this long gets no more time. */
 const MAX_WORK_S = 86_400;
 /** A handler's time is renewed four times within it, or within this. */
 const MAX_RENEWAL_S = 300;
@@ -80,19 +80,18 @@ export class Facilitator implements FacilitatorClient {
     if (answer.success) {
       const timer = paymentFlow === "escrow" ? this.#renew(new WeakRef(payload), ...confirmation) : undefined;
       this.#working.set(payload, { keyed, answer, timer });
-      onGivingUp.set(payload, () => clearInterval(timer));
     }
     if (answer.success || !fields(payload.payload)[IN_REASON]) return answer;
     return { ...answer, errorReason: `${answer.errorReason} ${encodeHeader({ ...answer })}` };
   }
 
-  /** A payer can make a handler slow, so its time is renewed. If its middleware forgets it, it is confirmed. */
+  /** A payer can make a handler slow, so its time is renewed for as long as it may yet answer. */
   #renew(held: WeakRef<object>, payload: PaymentPayload, keyed: PaymentRequirements): NodeJS.Timeout {
     const deadline = performance.now() + 1000 * MAX_WORK_S;
     const renew = () => {
-      const running = held.deref() !== undefined && performance.now() < deadline;
-      if (!running) clearInterval(timer);
-      this.#send(...reportOf(payload, withExtra(keyed, { running }))).catch(() => {});
+      const payment = held.deref();
+      if (!payment || hasGivenUp.get(payment)?.() || performance.now() >= deadline) return clearInterval(timer);
+      this.#send(...reportOf(payload, withExtra(keyed, { running: true }))).catch(() => {});
     };
     const timer = setInterval(renew, 250 * Math.min(keyed.maxTimeoutSeconds || MAX_WORK_S, MAX_RENEWAL_S));
     return timer.unref();

@@ -1,6 +1,7 @@
 // The stock Express middleware in front of the upstream's /work. Arguments: facilitator, upstream, port, and
 // perhaps the seconds that its work may take.
 
+import { once } from "node:events";
 import { createReadStream } from "node:fs";
 import { pipeline } from "node:stream";
 
@@ -22,6 +23,13 @@ const app = express();
 app.use(paymentMiddleware(routes, new x402ResourceServer(facilitator).register(ANY_LEDGER, new ServerScheme())));
 app.get("/work", async (request, response) => {
   if (request.query.dies) return setTimeout(() => process.kill(process.pid, "SIGKILL"), 1000 * request.query.dies);
+  if (request.query.late) await Promise.all([once(response, "close"), fetch(upstream + request.url)]);
+  if (request.query.fails === "destroy") return response.destroy();
+  if (request.query.fails === "silently") return void setInterval(globalThis.gc, 500);
+  if (request.query.fails === "afterwards") {
+    response.send("work");
+    throw new Error("the answer cannot be logged");
+  }
   if (request.query.fails === "head") return response.writeHead(503).end();
   if (request.query.fails === "pipeline") return pipeline(createReadStream("/no such file"), response, () => {});
   const work = await fetch(upstream + request.url);

@@ -32,7 +32,7 @@ RETRY_S = 0.5
 CONFIRM_WAIT_S = 60
 #: How long an error waits for its cancellation, which then goes on without it.
 REPORT_WAIT_S = 1.0
-#: A handler that has run for this long is confirmed.
+#: A handler that has run for this long gets no more time.
 MAX_WORK_S = 86_400
 #: A handler's time is renewed four times within it, or within this.
 MAX_RENEWAL_S = 300
@@ -40,6 +40,7 @@ MAX_RENEWAL_S = 300
 _FINAL = re.compile("invalid_.*|meterline_(no_binding|bad_binding|bad_signature|wrong_origin|inquiry|cancelled)")
 #: The facilitator's store is down.
 _BUSY = "meterline_busy"
+_MIDDLEWARE = "BaseHTTPMiddleware.__call__"
 _FIELDS = {
     "voucher": ("account", "provider", "total", "signature"),
     "order": ("key", "origin", "call", "seq", "limit", "unanswered", "signature"),
@@ -111,18 +112,30 @@ def _marked(supported: SupportedResponse) -> SupportedResponse:
 
 
 def _renewals(held: Callable[[], object], payload: PaymentPayload, keyed: PaymentRequirements) -> Iterator[_Request]:
-    """A payer can make a handler slow, so its time is renewed. If its middleware forgets it, it is confirmed."""
+    """A payer can make a handler slow, so its time is renewed for as long as it may yet answer."""
     deadline = time.monotonic() + MAX_WORK_S
     while held() is not None and time.monotonic() < deadline:
         yield _report(payload, _with_extra(keyed, confirm=True, running=True))
-    yield _report(payload, _with_extra(keyed, confirm=True))
 
 
 def _middlewares_locals() -> Mapping[str, object]:
     """Starlette ends the body of a handler that raises as if it were whole, and only its own frame has the error."""
     here = inspect.currentframe()
-    frames = (it for it, _ in traceback.walk_stack(here) if it.f_code.co_qualname == "BaseHTTPMiddleware.__call__")
+    frames = (it for it, _ in traceback.walk_stack(here) if it.f_code.co_qualname == _MIDDLEWARE)
     return next((it.f_locals for it in frames), {})
+
+
+def _has_failed(middleware: Mapping[str, object]) -> bool:
+    """Whether it, or one inside it, holds an error that it will raise only once the body has left."""
+    if middleware.get("app_exc") is not None and not middleware.get("exception_already_raised"):
+        return True
+    for task in getattr(middleware.get("task_group"), "_tasks", ()):
+        step = task.get_coro()
+        while frame := getattr(step, "cr_frame", None):
+            if frame.f_code.co_qualname == _MIDDLEWARE and _has_failed(frame.f_locals):
+                return True
+            step = step.cr_await
+    return False
 
 
 class _Work:
@@ -214,7 +227,7 @@ class Facilitator:
         if not _is_ours(requirements.network):
             return await self._client.settle(payload, requirements)
         middleware = _middlewares_locals()
-        if middleware.get("app_exc") is not None and not requirements.extra.get("cancel"):
+        if _has_failed(middleware) and not requirements.extra.get("cancel"):
             return _answer(await self.settle(payload, _with_extra(requirements, cancel=True)), None)
         if ended := self._work.end(payload, requirements):
             if ended[0][1].extra.get("confirm"):
