@@ -273,3 +273,33 @@ def test_a_stream_that_fails_after_one_token_is_billed_for_one(fleet):
     gate = begin(fleet, "generic", api=Failing)
     text = rest_of(gate.send(CHAT, gate.signer(CHAT, QUESTION).header(1000), QUESTION))
     assert '"charged":"1"' in text
+
+
+@pytest.mark.parametrize("ending", ["failed", "incomplete"])
+def test_hidden_reasoning_is_free_if_its_stream_fails_or_is_left_before_any_text(fleet, ending):
+    class Reasoning(Api):
+        def answer(self, _):
+            self.begin_events()
+            self.event({"type": "response.created"})
+            self.server.may_answer.wait(120)
+            self.event({"type": f"response.{ending}", "response": {"usage": {"input_tokens": 1, "output_tokens": 700}}})
+            self.chunk("")
+
+    gate, question = begin(fleet, "openai", api=Reasoning), {"model": "tiny", "input": "hello", "stream": True}
+    signer, name = gate.signer("/v1/responses", question), new_call_id()
+
+    def told():
+        return settlement(gate.send("/?meterline-refund", signer.header(0, 0, unanswered=[name])))["extra"]
+
+    gate.api.may_answer.clear()
+    link = gate.ask("/v1/responses", signer.header(1000, call=name), question)
+    answer = link.getresponse()
+    require(any(b"response.created" in it for it in answer))
+    if ending == "failed":
+        gate.api.may_answer.set()
+    else:
+        link.sock.shutdown(socket.SHUT_WR)
+    require(("upstream_failed" in rest_of(answer)) == (ending == "failed"))
+    gate.api.may_answer.set()
+    until("the call's end", lambda: told().get("ended"))
+    assert within(30, lambda: told()["credit"] == "1000"), told()

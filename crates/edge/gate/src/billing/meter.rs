@@ -91,6 +91,8 @@ pub struct Meter {
 struct Held {
     length: usize,
     cover: Amount,
+    /// Whether it only asks for money for a silence. Its cover is then no output's worth.
+    is_silence: bool,
     arrived: Duration,
     /// The bytes of text in the stream, up to and including this event.
     text: u64,
@@ -198,7 +200,8 @@ impl Meter {
             && (event.text == self.released.text || !self.is_ahead_of(saved, STEP_TOKENS))
         {
             self.held.pop_front();
-            self.released = event;
+            let cover = if event.is_silence { self.released.cover } else { event.cover };
+            self.released = Held { cover, ..event };
             self.has_released_after_report = matches!(self.end, Some(End::Done(_)));
             self.may_leave_free = false;
             length += event.length;
@@ -275,7 +278,8 @@ impl Meter {
             let output = self.report.map_or(0, |report| report.usage.output);
             self.may_leave_free = is_early && output <= STEP_TOKENS && !self.has_released_text();
             let arrived = since.max(now - timeout / 2);
-            self.held.push_front(Held { length: 0, cover, arrived, ..self.released });
+            let silence = Held { length: 0, cover, is_silence: true, arrived, ..self.released };
+            self.held.push_front(silence);
         } else if self.is_abandoned && !is_early {
             self.fail("it was stopped before its next report");
         }
@@ -456,6 +460,7 @@ impl Meter {
         self.held.push_back(Held {
             length: parts.iter().map(|part| part.len()).sum(),
             cover: cover.unwrap_or(Amount::MAX),
+            is_silence: false,
             arrived: now,
             text: self.received_text,
             least_output: self.least_output,

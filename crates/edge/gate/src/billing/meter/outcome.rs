@@ -49,6 +49,10 @@ impl Meter {
     /// What a stream should be charged if the gateway's end stops it here. Without running
     /// counts a cover can be far too high, so the reported output is divided by the bytes of text.
     pub fn released_share(&self) -> Amount {
+        if !self.is_counted && !self.has_released_text() {
+            let prompt = Usage { output: 0, ..self.outcome().usage };
+            return self.call.price(prompt).min(self.released_cost());
+        }
         let Some(Report { usage, text, .. }) =
             self.report.filter(|report| !self.is_counted && report.text > self.released.text)
         else {

@@ -401,3 +401,16 @@ fn padding_that_is_left_unread_does_not_cancel_reported_reasoning() {
         assert_eq!(meter.worth_if_left(), Amount(40 + 10 * worth));
     }
 }
+
+#[test]
+fn money_for_a_silence_does_not_raise_the_worth_of_what_was_released() {
+    let mut meter = meter(Server::Vllm, Format::Chat, "", false);
+    assert_covers(&mut meter, &[(0, counted("a", 1), 50)]);
+    meter.check_silence(seconds(30), TIMEOUT);
+    release(&mut meter, 2000);
+    assert_eq!(meter.waiting_since(), None);
+    meter.receive(sse(counted("b", 900)).as_bytes(), seconds(35));
+    assert_eq!(release(&mut meter, 2000), "");
+    meter.abandon();
+    assert_eq!([meter.cost_if_withheld(), meter.worth_if_left()], [Amount(50); 2]);
+}

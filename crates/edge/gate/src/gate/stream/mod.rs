@@ -257,6 +257,7 @@ fn cause_and_worth(
         (Some(Withheld::InOutage), ..) => (Cause::Failed, meter.cost_if_withheld()),
         (None, Some(_), _) => (Cause::HungUp, meter.worth_if_left()),
         (None, None, Some(End::Done(_))) => (Cause::Answered, price),
-        (None, None, _) => (Cause::Failed, price),
+        (None, None, _) if meter.has_released_text() => (Cause::Failed, price),
+        (None, None, _) => (Cause::Failed, Amount::ZERO),
     }
 }
