@@ -2,7 +2,7 @@
 
 State: fixed
 Found by: a search of the project's own records, and an independent test of the gateway
-Cost: A stop can wait 25 s. With PostgreSQL, the end of a session costs a write, and gets 503 while the database is away.
+Cost: With PostgreSQL, the end of a session costs a write, and gets 503 while the database is away.
 
 The official clients cancel a call after a minute, and the gateway waits five. It charged every cancelled call, since the tool might have had its effect. That included a call whose server it had never reached.
 With PostgreSQL it also took a server's 404 for a session that the payer had ended elsewhere, although a restarted server says the same. And a cancellation worked only at the instance that ran the call.
@@ -11,4 +11,6 @@ To make a cancelled call free would give away every tool that ignores its cancel
 
 Instances now save a digest of each stop that they pass on, and ask the store in place of guessing from a 404. [An end of a session at another instance](bug-new-hung-tools-session-ended-elsewhere.md) is held back too.
 
-The tests are `test_a_payer_that_gives_up_on_a_hung_tool_pays_nothing` and `test_a_tool_that_its_payer_stops_at_any_gateway_is_charged_and_a_lost_session_is_free`.
+[No stop waits any more.](bug-new-hung-tool-stopped-at-once.md)
+
+The tests are `test_a_payer_that_gives_up_on_a_hung_tool_pays_nothing` and `test_a_stopped_tool_is_charged_if_it_works_on_and_else_pledged_and_a_lost_session_is_free`.

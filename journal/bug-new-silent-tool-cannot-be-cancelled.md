@@ -2,7 +2,7 @@
 
 State: fixed
 Found by: an independent test of the gateway
-Cost: A stop within 5 s of a tool's start or last message is charged even if that tool hangs, as in 0.2.0. A tool that is silent for 30 s and ignores its stop can have its effect for a tenth of its price in pledges.
+Cost: A stopped tool can have its effect for a tenth of its price in pledges.
 
 [To keep hung tools free](bug-new-hung-tool-is-charged.md), a stop waited for the tool's next message. For most tools that is the response, so the stop did nothing, and its payer was charged for a result that it had given up.
 
@@ -16,4 +16,6 @@ No rule passes every stop on at once, keeps every hung tool free and charges eve
 
 A server that cannot be reached, or that breaks the connection, is never paid for a stopped call.
 
-The tests are `test_a_cancelled_call_is_charged` and `test_a_stop_at_any_gateway_reaches_a_tool_that_has_fallen_silent_and_is_free`.
+That table charged [a hung tool that was stopped at once](bug-new-hung-tool-stopped-at-once.md), so its last row now holds for every stop.
+
+The tests are `test_a_hung_call_that_is_cancelled_is_free` and `test_a_stop_at_any_gateway_reaches_a_tool_that_has_fallen_silent_and_is_free`.

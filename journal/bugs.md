@@ -288,12 +288,14 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A holder that sold after `forget-store` and was stopped within a minute stayed unnamed](bug-new-holder-stops-unnamed.md) | A holder that stops with receipts in no root asks the ledger once, and waits up to 2 s for the answer. |
 | [The holder's `exit` and `claim` reported success while a member's receipt was unpaid](bug-new-holder-vouches-for-its-members.md) | A holder that was stopped before a freeze cannot hear its members, so those commands exit with 1 on its store until they have reported to it. |
 | [Validators call an honest root false after the limit on pairs is raised](bug-new-honest-root-called-false.md) | A root that is over the limit costs a validator one more read of the ledger. |
+| [A body that failed behind Hono's middleware was charged](bug-new-hono-hides-a-broken-body.md) | The plug-in relies on a detail of Hono, which the test pins. |
 | [Over HTTP/1.0 with keep-alive, a connection was reset after a whole answer, which could drop that answer's end](bug-new-http-1-0-keep-alive.md) | A connection of HTTP/1.0 carries one request. |
 | [A hub that did not answer a payer, and went on posting roots, kept that payer's deposit](bug-new-hub-holds-a-withdrawal.md) | `withdraw` at a hub that is down pays a fee, leaves its request standing and exits with 3, where it used to exit with 1. |
 | [Calls that hung at a paused gateway made those at its sibling take up to 34 s, or fail after their first payment](bug-new-hung-calls-block-a-sibling.md) | When a hung gateway comes back, the calls that waited there may have to sign again. |
 | [While a load balancer keeps sending a wallet's calls to a hung instance, its calls at the healthy one take up to 30 s](bug-new-hung-instance-behind-one-origin.md) | Several instances need PostgreSQL, and none sells while it is down. |
-| [A client that gave up on a hung or unreachable tool was charged](bug-new-hung-tool-is-charged.md) | A stop can wait 25 s. With PostgreSQL, the end of a session costs a write, and gets 503 while the database is away. |
-| [A hung tool was charged if its session was ended at another gateway](bug-new-hung-tools-session-ended-elsewhere.md) | With PostgreSQL, an instance that has paid calls of tools reads one record each second, and writes it while any is silent. Beyond about 200 stops a second, cancellations between instances are dropped, and beyond 400, ends of sessions get 503. |
+| [A client that gave up on a hung or unreachable tool was charged](bug-new-hung-tool-is-charged.md) | With PostgreSQL, the end of a session costs a write, and gets 503 while the database is away. |
+| [A tool that was stopped within 5 s was charged even if it hung](bug-new-hung-tool-stopped-at-once.md) | A stopped tool that says no more is not paid, even if it had its effect. A tenth of its price is pledged, so a payer can have ten of those for the price of one. |
+| [A hung tool was charged if its session was ended at another gateway](bug-new-hung-tools-session-ended-elsewhere.md) | With PostgreSQL, an instance that has paid calls of tools reads one record each second. Beyond about 200 stops a second, cancellations between instances are dropped, and beyond 400, ends of sessions get 503. |
 | [Behind a relay, a gateway stayed ready at a hub that had no lease until one payment had failed](bug-new-idle-gateway-behind-a-relay.md) | After 10 s with no serving replica, a relay's idle providers look for another way to the hub, as they do when it is dead. |
 | [An idle relay whose link had fallen silent said that it served](bug-new-idle-relay-misses-a-silent-link.md) | None. |
 | [An incoming validator stayed unready if a freeze cancelled its replacement while it was behind](bug-new-incoming-validator-after-a-freeze.md) | None. |
@@ -354,6 +356,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A member's loss was reported as nothing once the hub had paid out](bug-new-members-loss-hidden-after-the-payout.md) | Those commands need a validator while a store has open receipts at a hub that has paid out. |
 | [A request's body could buy one route's work at another's price](bug-new-method-in-a-body.md) | Where another method of a path is dearer, bodies are scanned. With `upstream_drains_bodies`, a request waits up to a second for its body, and some no longer share connections. |
 | [Behind a middleware, both wallets said `refused` of a voucher that was charged](bug-new-middleware-error-taken-for-a-refusal.md) | A failure with a code that the binding does not have is tried five times before the call fails. |
+| [A handler that failed in a way that its middleware missed was charged](bug-new-middleware-hides-a-failure.md) | The plug-ins rely on details of Starlette, of AnyIO and of the middleware for Express, which the tests pin. |
 | [A payer paid for an answer that a migration had dropped](bug-new-migration-drops-a-due-answer.md) | A migration also copies up to 1 GiB of answers. |
 | [A store with a route beyond ASCII could not move into a LATIN1 database](bug-new-migration-ignores-the-encoding.md) | none |
 | [A mirror believed any one of its RPC nodes](bug-new-mirror-believes-one-node.md) | With three nodes or more, each is asked about every instruction and every round, and a mirror stops serving unless half of them agree. |
@@ -512,6 +515,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Three scenarios could kill `accept` before it had sent its voucher](bug-new-scenario-kills-accept-too-early.md) | None. |
 | [A running replica did not notice that one of its files was gone, so its next restart lost data](bug-new-scrub-misses-a-missing-file.md) | None. |
 | [No SDK's budget could outlast a restart](bug-new-sdk-budget-is-renewed.md) | With `budget_file`, a sync and about 45 bytes for each payment. |
+| [An Express handler that threw after its answer ended its service, and was charged](bug-new-second-answer-ends-a-service.md) | On a priced route, a header or an end that comes after the answer is ignored, where Node would report an error. |
 | [A second `declare-lost` undoes the first](bug-new-second-declaration-undoes-the-first.md) | none |
 | [One unpaid request could end a gateway](bug-new-second-parse-ends-the-gateway.md) | None. |
 | [A second restore took away credit that was never refunded](bug-new-second-restore-takes-honest-credit.md) | None. |
@@ -532,12 +536,13 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A shortage of threads, or a full queue of seals, ended a hub's replica](bug-new-shortage-of-threads-ends-a-hub.md) | whatever needed the thread waits for it |
 | [Calls to a dead gateway kept a payer from being served at its healthy sibling](bug-new-signed-again-behind-a-dead-gateway.md) | If a server that gave no answer has just come back, two calls may sign the same total, and one of them must sign again. |
 | [After one lost voucher, a wallet with thousands of calls took quadratic time to sign them again](bug-new-signing-again-is-quadratic.md) | None. |
+| [After a silence of 30 s, a stream was charged for output that never left](bug-new-silence-charges-withheld-output.md) | None |
 | [A second without answers let a flooding payer's backlog grow for ten more](bug-new-silence-excuses-a-flood.md) | A payer that is already being turned away goes on being so through a failover that its relay hides. |
 | [A silent connection to a sound database held calls for 15 s](bug-new-silent-connection-holds-a-call.md) | On a link that needs over a second for a statement or its rows, the statement may be sent twice. |
 | [While one hub was silent, every `accept` at the others took 4 s](bug-new-silent-hub-delays-every-accept.md) | A replica is asked for marks whenever its relay takes over 250 ms. A silent hub still costs each start 2.25 s. |
 | [A silent hub used up the descriptors of a process with many links](bug-new-silent-hub-uses-up-descriptors.md) | In a process that has spent its budget, a link gives up a handshake after a second, and so loses its place at a hub that is slow to shake hands. |
 | [One silent name server stopped roots, failovers and new connections](bug-new-silent-name-server.md) | While lookups are slow, a connection to a name waits 0.1 s, and may first go to the name's old address. |
-| [A paid tool that sent no progress could not be cancelled](bug-new-silent-tool-cannot-be-cancelled.md) | A stop within 5 s of a tool's start or last message is charged even if that tool hangs, as in 0.2.0. A tool that is silent for 30 s and ignores its stop can have its effect for a tenth of its price in pledges. |
+| [A paid tool that sent no progress could not be cancelled](bug-new-silent-tool-cannot-be-cancelled.md) | A stopped tool can have its effect for a tenth of its price in pledges. |
 | [On a slow machine, the simulation took sound seeds for endless loops](bug-new-simulation-timed-in-real-time.md) | None. |
 | [A site could steer a wallet to any account of its key](bug-new-site-steers-a-wallet.md) | A wallet whose key does not own its account follows a move only if it is given the owner's public key. A refusal of a moved account is up to 1 KB longer. |
 | [A follower that runs falls so far behind that the leader's death stops the hub](bug-new-slow-follower-falls-behind.md) | while a follower is too slow, its leader writes a checkpoint every few seconds, which about doubles what it writes at worst. |
@@ -564,6 +569,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [One sender could use up a mirror's allowance of new accounts](bug-new-strangers-use-up-a-mirrors-rent.md) | A new instruction. Beyond the allowance, a transfer to a new key costs its sender a registration fee more. |
 | [A stream that its hub's outage stopped was charged for its whole answer](bug-new-stream-stopped-by-an-outage.md) | The provider writes off the part of such an answer that it did not release. |
 | [A stream that another gateway had closed was charged, and had no bill](bug-new-stream-without-a-bill.md) | None. |
+| [A stream that failed or was left before any text was charged for its hidden reasoning](bug-new-stream-without-text-is-charged.md) | The provider is not paid for that reasoning. |
 | [One stuck transfer held up all refunds](bug-new-stuck-transfer-holds-up-refunds.md) | None. |
 | [Past the retry horizon, a wallet told its owner `refused` of a voucher that was charged](bug-new-superseded-is-told-refused.md) | A settlement's `extra` has one more field, `inconclusive`, which older clients ignore. |
 | [A replica that kept running serves a group which its peers know to be old](bug-new-survivor-serves-a-restored-group.md) | when two of three machines restart together, the third also waits until one of those has heard from outside. |

@@ -208,7 +208,9 @@ def test_progress_passes_while_its_tool_runs(endpoints: dict[str, str], http: ht
 
 
 @pytest.mark.parametrize("how", ["notification", "end of session"])
-def test_a_cancelled_call_is_charged(endpoints: dict[str, str], http: httpx2.Client, tag: str, how: str) -> None:
+def test_a_hung_call_that_is_cancelled_is_free(
+    endpoints: dict[str, str], http: httpx2.Client, tag: str, how: str
+) -> None:
     open_session(http, url := endpoints["json"])
     endless = call("dear", tag=tag, end="never")
     with ThreadPoolExecutor() as threads:
@@ -218,7 +220,7 @@ def test_a_cancelled_call_is_charged(endpoints: dict[str, str], http: httpx2.Cli
             http.post(url, json=message("notifications/cancelled", requestId=endless["id"])).raise_for_status()
         else:
             http.delete(url).raise_for_status()
-        assert "error" in answer.result().json() and charge(answer.result()) == DEAR
+        assert "error" in answer.result().json() and charge(answer.result()) == 0
 
 
 @pytest.mark.parametrize("client", ["python-legacy", "typescript-1"])

@@ -5,8 +5,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection
 
-import pytest
-
 from fleet import until, within
 from gateways import Api, Gateway, rest_of, settlement
 from meterline import new_call_id
@@ -138,16 +136,18 @@ def two_gateways(fleet, shop, settings=SETTINGS):
     return gate, other
 
 
-def test_a_tool_that_its_payer_stops_at_any_gateway_is_charged_and_a_lost_session_is_free(fleet, shop):
-    gate, other = two_gateways(fleet, shop)
-    cases = [(at, how, "events work end") for at in (gate, other) for how in STOPS]
-    cases += [(other, "delete", it) for it in ("wait 500", "events wait end", "events progress wait end")]
+def test_a_stopped_tool_is_charged_if_it_works_on_and_else_pledged_and_a_lost_session_is_free(fleet, shop):
+    gate, other = two_gateways(fleet, shop, SETTINGS.replace("= 5", "= 300"))
+    cases = [(at, how, "events work result end", PRICE) for at in (gate, other) for how in STOPS]
+    cases += [(gate, how, "events work progress end", PRICE) for how in STOPS]
+    cases += [(other, "cancel", "events work progress end", PRICE)]
+    cases += [(other, "delete", it, PRICE // 10) for it in ("wait 500", "events wait end")]
     with ThreadPoolExecutor() as threads:
-        for at, how, steps in cases:
+        for at, how, steps, used in cases:
             cost = threads.submit(cost_of, gate, "a", session := f"{steps} {at.name} {how}")
             until("the tool to begin", lambda session=session: session in gate.api.sessions)
             at.send("/mcp", headers={"mcp-session-id": session}, **STOPS[how])
-            assert cost.result() == PRICE, session
+            assert cost.result() == used, session
     for steps in "events progress end", "forget 500", "events forget end", "events id progress forget end":
         assert cost_of(gate, "a", steps) == 0, steps
 
@@ -275,7 +275,7 @@ def test_no_flood_of_cancellations_hides_the_end_of_a_session(fleet, shop):
         other.send("/mcp", headers={"mcp-session-id": session}, method="DELETE")
         list(threads.map(flood, range(42)))
         gate.api.may_answer.set()
-        assert cost.result() == PRICE
+        assert cost.result() == PRICE // 10
 
 
 def test_a_polled_tool_can_be_cancelled_at_any_gateway(fleet, shop):
@@ -326,14 +326,16 @@ def test_a_client_that_only_listens_does_not_hold_up_a_stop(fleet):
         assert fleet.processes["gate"].wait(45) == 0
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-hung-tool-stopped-at-once.md")
-def test_a_hung_tool_whose_session_is_ended_at_once_is_free(fleet, shop, trigger):
-    """Trigger: the session is ended, at either gateway."""
-    gate, other = two_gateways(fleet, shop)
-    with ThreadPoolExecutor() as threads:
-        for at in other, gate:
-            cost = threads.submit(cost_of, gate, "a", session := f"events hang end {at.name}")
-            until("the tool to begin", lambda session=session: session in gate.api.sessions)
-            if trigger:
-                at.send("/mcp", headers={"mcp-session-id": session}, method="DELETE")
-            assert cost.result() == 0
+def test_a_hung_tool_that_is_stopped_at_once_at_any_gateway_is_free(fleet, shop):
+    gate, other = two_gateways(fleet, shop, SETTINGS.replace("= 5", "= 300"))
+    signer = gate.signer("/mcp", call("a"))
+    cases = [(at, how, it) for at in (other, gate) for how in STOPS for it in ("hang", "progress hang")]
+    for number, (at, how, steps) in enumerate(cases, 1):
+        headers = {"mcp-session-id": (session := f"events {steps} end {at.name} {how}")}
+        link = gate.ask("/mcp", signer.header(10_000), call("a"), headers)
+        until("the tool to begin", lambda session=session: session in gate.api.sessions)
+        begun = "progress" in steps and link.getresponse()
+        at.send("/mcp", headers=headers, **STOPS[how])
+        rest_of(begun or link.getresponse())
+        free = {"credit": "10000", "standing": str(number * PRICE // 10)}
+        assert within(30, lambda free=free: free.items() <= gate.standing(signer).items()), gate.standing(signer)

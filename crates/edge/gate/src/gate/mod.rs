@@ -46,10 +46,10 @@ mod upload;
 mod upstream;
 mod whole_answer;
 
-use std::{collections::HashSet, net::SocketAddr, sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
-use hyper::{StatusCode, body::Body as _, header::HeaderValue, http::request::Parts};
+use hyper::{StatusCode, body::Body as _, http::request::Parts};
 use meterline_client::{Client, Network, keyfile};
 use meterline_orders::Purpose;
 use parking_lot::{Mutex, RwLock};
@@ -143,8 +143,6 @@ pub struct Gate {
     probes: Probes,
     tickets: TicketKey,
     tool_notes: ToolNotes,
-    /// The sessions whose ends are held back.
-    ending_sessions: Mutex<HashSet<HeaderValue>>,
     metrics: Arc<GateMetrics>,
 }
 
@@ -200,7 +198,6 @@ impl Gate {
             unsold: Unsold::default(),
             tools: ToolList::default(),
             tool_notes: ToolNotes::default(),
-            ending_sessions: Mutex::default(),
             probes: Probes::new(),
             copy_room: CopyRoom::new(),
             last_due: Mutex::default(),

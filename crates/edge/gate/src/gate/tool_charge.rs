@@ -70,10 +70,8 @@ impl ToolCall {
             (Some(Stopped::Silent), _) if response.is_some() => Cause::InDoubt,
             _ if response.is_some() => Cause::Answered,
             // A server that cannot be reached has heard of no stop either.
-            (Some(_), _) if !self.ping().await.is_ok_and(|it| !it.is_server_error()) => {
-                Cause::Failed
-            }
-            // The tool may have had its effect.
+            (Some(_), _) if !self.is_reachable().await => Cause::Failed,
+            // The tool has worked on in spite of its stop.
             (Some(Stopped::AtWork), Stop::Ended | Stop::TimedOut) => Cause::Spoiled,
             (Some(_), _) => Cause::InDoubt,
             (None, Stop::TimedOut) if has_asked || was_asked => Cause::InDoubt,
@@ -86,7 +84,7 @@ impl ToolCall {
                 // The session may be gone because its client has had the response, and left.
                 self.gate.look_at_notes(&self.listed).await;
                 let has_left = self.listed.state.lock().stopped.is_some();
-                if has_left { Box::pin(self.cause(Stop::Ended)).await } else { Cause::Failed }
+                if has_left && self.is_reachable().await { Cause::Spoiled } else { Cause::Failed }
             }
             _ => Cause::Failed,
         }
@@ -117,6 +115,10 @@ impl ToolCall {
             // One that has ended its stream in good order, and keeps its port open, is busy with the tool.
             Err(silence) => silence.is_timeout() && stop == Stop::Ended,
         }
+    }
+
+    async fn is_reachable(&self) -> bool {
+        self.ping().await.is_ok_and(|it| !it.is_server_error())
     }
 
     async fn ping(&self) -> Result<StatusCode, Silence> {

@@ -1,7 +1,7 @@
 //! The paid calls of tools that this instance has sent, and what their payers have done about them.
 //!
 //! A tool that its payer stops may have had its effect, and one that hangs must be free. Once it is
-//! stopped nobody can tell the two apart, so its silence until then decides.
+//! stopped nobody can tell the two apart, so a call that says no more is in doubt.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -17,10 +17,6 @@ use tokio::time::Instant;
 
 use super::tool_call::SESSION;
 
-/// A tool that has begun or spoken within this time is at work.
-const ALIVE_FOR: Duration = Duration::from_secs(5);
-/// One that has been silent for this long may hang. The official clients give up after twice that.
-const HUNG_AFTER: Duration = Duration::from_secs(30);
 /// The most calls that can still be cancelled after their servers have ended their streams.
 const MAX_POLLED: usize = 4096;
 
@@ -41,9 +37,8 @@ pub struct Listed {
     pub state: Mutex<State>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct State {
-    last_life: Instant,
     pub is_cancelled: bool,
     pub stopped: Option<Stopped>,
     /// Whether the server has put a question to the client in the session's own stream meanwhile.
@@ -52,7 +47,7 @@ pub struct State {
     is_polled: bool,
 }
 
-/// How a tool was when its payer's stop was passed on.
+/// How a tool has been since its payer's stop was passed on.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Stopped {
     AtWork,
@@ -63,14 +58,7 @@ impl ToolList {
     pub fn add(&self, mut request: (Parts, String), id: &Value, alias: String) -> Arc<Listed> {
         // A call can outlive its connection.
         request.0.extensions.clear();
-        let state = State {
-            last_life: Instant::now(),
-            is_cancelled: false,
-            stopped: None,
-            was_asked: false,
-            is_polled: false,
-        };
-        let call = Arc::new(Listed { alias, id: id.clone(), request, state: state.into() });
+        let call = Arc::new(Listed { alias, id: id.clone(), request, state: Mutex::default() });
         if let Some(session) = call.session() {
             self.by_session.lock().entry(session.clone()).or_default().push(Arc::downgrade(&call));
         }
@@ -121,21 +109,10 @@ impl Listed {
 
     pub fn note_life(&self) {
         let mut state = self.state.lock();
-        (state.last_life, state.stopped) =
-            (Instant::now(), state.stopped.and(Some(Stopped::AtWork)));
+        state.stopped = state.stopped.and(Some(Stopped::AtWork));
     }
 
     pub fn note_stop(&self) {
-        let mut state = self.state.lock();
-        let may_hang = state.last_life.elapsed() >= HUNG_AFTER;
-        state.stopped.get_or_insert(if may_hang { Stopped::Silent } else { Stopped::AtWork });
-    }
-
-    /// Whether a stop must wait for the tool's next message, now or after so much more silence.
-    pub fn holds_stops(&self, ahead: Duration) -> bool {
-        let State { last_life, stopped, is_polled, .. } = *self.state.lock();
-        stopped.is_none()
-            && !is_polled
-            && (ALIVE_FOR - ahead..HUNG_AFTER).contains(&last_life.elapsed())
+        self.state.lock().stopped.get_or_insert(Stopped::Silent);
     }
 }

@@ -5,7 +5,6 @@ use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration}
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hyper::header::HeaderValue;
-use meterline_host::{Os, System};
 use meterline_keeper::Storage;
 use parking_lot::Mutex;
 use serde_json::Value;
@@ -14,24 +13,20 @@ use tokio::{sync::oneshot, time::sleep};
 
 use super::{Gate, replaced_prices::now_ms, tool_list::Listed};
 
-const MEMO: &str = "notes on tools";
-pub const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+const MEMO: &str = "notes on sessions";
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// No note is dropped sooner, so that no flood can hide one. An instance that cannot look for this
 /// long has lost its calls.
 const KEEP_MS: u64 = 10_000;
 const MAX_NOTES: usize = 4096;
 /// The most that wait to be saved. Anyone can send stops, so they share one write at a time.
 const MAX_UNSAVED: usize = 256;
-/// The most sessions whose ends one instance holds back at the others.
-const MAX_HELD: usize = 512;
 
 #[derive(Clone, Copy)]
 pub enum News<'a> {
     Cancelled(&'a Value),
     Ended,
     Asked,
-    /// A call [holds stops](Listed::holds_stops), so its session must not be ended yet.
-    Held,
 }
 
 /// A digest, since a session's id is a secret.
@@ -42,7 +37,6 @@ fn mark(session: &HeaderValue, news: News) -> Mark {
         News::Cancelled(id) => &id.to_string(),
         News::Ended => "ended",
         News::Asked => "asked",
-        News::Held => "held",
     };
     let digest = Sha256::digest([session.as_bytes(), news.as_bytes()].join(&b'\n'));
     *digest.first_chunk().expect("a digest is longer")
@@ -52,22 +46,12 @@ fn mark(session: &HeaderValue, news: News) -> Mark {
 struct Note {
     mark: Mark,
     at_ms: u64,
-    /// The instance that renews or withdraws it.
-    holder: Option<u64>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Posted {
-    Saved,
-    /// It is the end of a session that another instance holds.
-    Held,
-    Failed,
 }
 
 struct Post {
     mark: Mark,
-    unless: Option<Mark>,
-    outcome: oneshot::Sender<Posted>,
+    is_end: bool,
+    outcome: oneshot::Sender<bool>,
 }
 
 #[derive(Default)]
@@ -82,37 +66,36 @@ fn drop_old(notes: &mut Vec<Note>) {
 }
 
 impl Post {
-    fn add_to(&self, notes: &mut Vec<Note>) -> Posted {
+    fn add_to(&self, notes: &mut Vec<Note>) -> bool {
         // MCP lets a receiver ignore a cancellation, so half of the room is for ends.
-        let room = if self.unless.is_some() { MAX_NOTES } else { MAX_NOTES / 2 };
+        let room = if self.is_end { MAX_NOTES } else { MAX_NOTES / 2 };
         notes.retain(|it| it.mark != self.mark);
-        if notes.iter().any(|it| Some(it.mark) == self.unless) {
-            return Posted::Held;
-        } else if notes.len() >= room {
-            return Posted::Failed;
+        if notes.len() >= room {
+            return false;
         }
-        notes.push(Note { mark: self.mark, at_ms: now_ms(), holder: None });
-        Posted::Saved
+        notes.push(Note { mark: self.mark, at_ms: now_ms() });
+        true
     }
 }
 
 impl Gate {
-    pub(super) async fn post(self: &Arc<Self>, session: &HeaderValue, news: News<'_>) -> Posted {
+    /// Returns whether the other instances can learn of it.
+    pub(super) async fn post(self: &Arc<Self>, session: &HeaderValue, news: News<'_>) -> bool {
         if !matches!(self.instance.keeper.store(), Storage::Postgres(_)) {
-            return Posted::Saved;
+            return true;
         }
         let (outcome, told) = oneshot::channel();
-        let unless = matches!(news, News::Ended).then(|| mark(session, News::Held));
+        let is_end = matches!(news, News::Ended);
         {
             let mut unsaved = self.tool_notes.unsaved.lock();
             if unsaved.is_empty() {
                 tokio::spawn(self.clone().save_posts());
             }
             if unsaved.len() < MAX_UNSAVED {
-                unsaved.push(Post { mark: mark(session, news), unless, outcome });
+                unsaved.push(Post { mark: mark(session, news), is_end, outcome });
             }
         }
-        told.await.unwrap_or(Posted::Failed)
+        told.await.unwrap_or(false)
     }
 
     async fn save_posts(self: Arc<Self>) {
@@ -133,24 +116,13 @@ impl Gate {
 
     /// Keeps this instance's calls and the others' notes in step.
     pub(super) async fn follow_tool_notes(self: &Arc<Self>) -> Infallible {
-        let (holder, mut has_held) = (Some(Os.random()), false);
         loop {
             sleep(LOOK_INTERVAL).await;
             let calls = self.tools.all();
-            if calls.is_empty() && !has_held {
-                continue;
+            if !calls.is_empty() {
+                let marks = self.update_notes(|it| marks_of(it)).await.unwrap_or_default();
+                calls.iter().for_each(|call| self.take_in(&marks, call));
             }
-            let holding = calls.iter().filter(|it| it.holds_stops(2 * LOOK_INTERVAL));
-            let sessions = holding.filter_map(|it| it.session()).take(MAX_HELD);
-            let held = BTreeSet::from_iter(sessions.map(|it| mark(it, News::Held)));
-            let marks = self.update_notes(|notes| {
-                notes.retain(|it| it.holder != holder);
-                notes.extend(held.iter().map(|&mark| Note { mark, at_ms: now_ms(), holder }));
-                marks_of(notes)
-            });
-            let marks = marks.await.unwrap_or_default();
-            calls.iter().for_each(|call| self.take_in(&marks, call));
-            has_held = !held.is_empty();
         }
     }
 
