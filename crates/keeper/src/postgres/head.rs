@@ -34,9 +34,11 @@ const MOVED: &str = "it was restored from a dump, or upgraded, so it may be an o
                      every commit of the store, run `meterline adopt-store`. If not, run `meterline \
                      forget-store` to go on from it as from a backup";
 
+const OLD_COPY: &str = "it is an old copy";
+
 pub fn old_copy(why: &str) -> String {
     format!(
-        "it is an old copy: {why}. Use the newest. If that is lost, stop all instances, run \
+        "{OLD_COPY}: {why}. Use the newest. If that is lost, stop all instances, run \
          `meterline forget-store`, and start them again to go on from this one as from a backup"
     )
 }
@@ -151,15 +153,19 @@ impl Head {
         self.refusal.as_deref().or((self.home != self.place).then_some(MOVED))
     }
 
-    /// Fails unless a new connection has reached the same copy of the same store.
-    pub async fn check_unchanged(&self, db: &Connection) -> Result<()> {
+    pub fn is_old_copy(&self) -> bool {
+        self.refusal.as_ref().is_some_and(|why| why.starts_with(OLD_COPY))
+    }
+
+    /// Fails unless a new connection has reached the same copy of the same store. Returns its head as it is now.
+    pub async fn check_unchanged(&self, db: &Connection) -> Result<Self> {
         match Self::read(db).await? {
             None => Err(Fault::Unavailable("the database has lost the store's tables".into())),
             Some(now) if now.owner != self.owner => Err(Fault::Refused(
                 "it has been replaced, restored or adopted since it was opened: start again".into(),
             )),
             Some(now) if now.place != self.place => Err(Fault::Unavailable(MOVED.into())),
-            Some(_) => Ok(()),
+            Some(now) => Ok(now),
         }
     }
 

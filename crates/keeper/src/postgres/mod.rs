@@ -100,8 +100,8 @@ struct Shared {
 
 impl Shared {
     fn new(url: Url, head: Head) -> Self {
-        let (timeline, server_check) = Default::default();
-        let target = Arc::new(Target { url, head, timeline, server_check });
+        let (timelines, server_check) = Default::default();
+        let target = Arc::new(Target { url, head, timelines, server_check });
         let [orders, records, renewals, scans] = [PATIENCE, PATIENCE, PATIENCE, SCAN_PATIENCE]
             .map(|patience| Session::new(target.clone(), patience));
         let (is_selling, lease, figures, progress, outage, failure) = Default::default();

@@ -60,6 +60,7 @@ impl Target {
         if db.query(LACKS_ANY, &[writers, commits, times]).await?.is_empty() {
             return Ok(None);
         }
+        self.note_old_copy(db);
         let why = head::old_copy(LACKS_A_SALE);
         // A former primary waits in vain for its standby. Every process asks the witnesses itself.
         if !matches!(timeout(RENEWAL_INTERVAL, head::refuse(db, &why)).await, Ok(Ok(()))) {

@@ -5,6 +5,7 @@
 //! then lacks a commit that it had confirmed.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -33,8 +34,8 @@ pub struct Target {
     pub url: Url,
     /// As it was when the store was opened.
     pub head: Head,
-    /// The latest that any has seen. A former primary may go on answering, with old rows.
-    pub timeline: parking_lot::Mutex<String>,
+    /// Those that any has seen, but for old copies'. A former primary may go on answering, with old rows.
+    pub timelines: parking_lot::Mutex<BTreeSet<String>>,
     pub server_check: OnceLock<ServerCheck>,
 }
 
@@ -68,19 +69,29 @@ pub struct Turn<'a> {
 impl Target {
     pub async fn connect(&self) -> Result<Connection> {
         let connection = Connection::to_primary(&self.url).await.map_err(Fault::into_outage)?;
-        connection.unless_lost(&self.url, self.head.check_unchanged(&connection)).await?;
-        self.check_timeline(&connection)?;
+        let head =
+            connection.unless_lost(&self.url, self.head.check_unchanged(&connection)).await?;
+        if self.is_superseded(&connection) {
+            return Err(Fault::Unavailable(head::old_copy("its standby has been promoted")));
+        }
+        if head.is_old_copy() {
+            self.note_old_copy(&connection);
+        } else {
+            self.timelines.lock().insert(connection.timeline.clone());
+        }
         connection.unless_lost(&self.url, self.check_server(&connection)).await?;
         Ok(connection)
     }
 
-    fn check_timeline(&self, connection: &Connection) -> Result<()> {
-        let mut timeline = self.timeline.lock();
-        if connection.timeline < *timeline {
-            return Err(Fault::Unavailable(head::old_copy("its standby has been promoted")));
-        }
-        timeline.clone_from(&connection.timeline);
-        Ok(())
+    /// A standby that lagged has not taken the place of its primary, which may come back.
+    pub fn note_old_copy(&self, connection: &Connection) {
+        let mut timelines = self.timelines.lock();
+        timelines.remove(&connection.timeline);
+        *self.url.latest_timeline.lock() = timelines.last().cloned();
+    }
+
+    fn is_superseded(&self, connection: &Connection) -> bool {
+        self.timelines.lock().last().is_some_and(|latest| connection.timeline < *latest)
     }
 }
 
@@ -173,7 +184,7 @@ impl Turn<'_> {
         is_brief: bool,
     ) -> Result<Result<Vec<Row>>> {
         let connection = match self.state.connection.take() {
-            Some(it) if it.timeline >= *self.session.target.timeline.lock() => it,
+            Some(it) if !self.session.target.is_superseded(&it) => it,
             _ => match self.connect().await {
                 Ok(connection) => connection,
                 Err(fault) => return Ok(Err(fault)),
@@ -196,6 +207,7 @@ impl Turn<'_> {
                 let sql = "SELECT resume_session($1, $2, $3)";
                 if !connection.query(sql, &[id, &confirmed, &confirmed_ms]).await?[0].try_get(0)? {
                     let why = head::old_copy(LOST_COMMITS);
+                    target.note_old_copy(&connection);
                     head::refuse(&connection, &why).await?;
                     // It may be a former primary, so the next try may find the right one.
                     return Err(Fault::Unavailable(why));
