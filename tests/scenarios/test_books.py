@@ -3,6 +3,8 @@
 import json
 import signal
 
+import pytest
+
 from fleet import FEE, PRICE, SHORT_WINDOW
 
 
@@ -34,3 +36,34 @@ def test_a_top_up_of_the_hot_key_hides_no_fee(fleet):
     assert fees() == before + FEE + 7
     fleet.gate()
     assert fees() == before + FEE + 7
+
+
+def fees_shown_of_two_that_a_top_up_makes_good(fleet, does_the_gateway_run):
+    def fees():
+        return int(fleet.json(f"books --receipts {fleet.store()}")["period"]["fees"])
+
+    fleet.launch()
+    fleet.sell(fleet.gate())
+    fleet.claim()
+    fleet.reach(fleet.height() + 8)
+    if not does_the_gateway_run:
+        fleet.kill("gate", how=signal.SIGTERM)
+    before = fees()
+    fleet.kill(*["gate"] * does_the_gateway_run, how=signal.SIGSTOP)
+    fleet.do(f"transfer {FEE} --to {fleet.keys['owner']} --key shop.key")
+    fleet.do(f"transfer {2 * FEE} --to {fleet.keys['shop']} --key other.key")
+    if does_the_gateway_run:
+        fleet.kill("gate", how=signal.SIGCONT)
+        fleet.reach(fleet.height() + 8)
+        fleet.do(f"transfer 1 --to {fleet.keys['shop']} --key other.key")
+        fleet.reach(fleet.height() + 8)
+    return fees() - before
+
+
+def test_a_top_up_of_exactly_the_fees_hides_none_while_no_gateway_runs(fleet):
+    assert fees_shown_of_two_that_a_top_up_makes_good(fleet, False) == 2 * FEE
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-exact-top-up-hides-fees.md")
+def test_a_top_up_of_exactly_the_fees_hides_none_between_two_looks(fleet, trigger):
+    assert fees_shown_of_two_that_a_top_up_makes_good(fleet, trigger) == 2 * FEE

@@ -22,8 +22,11 @@ use crate::{
 
 /// How often a seller reads its hot key's balance. It reads the payouts too if that has changed.
 const BALANCE_INTERVAL: Duration = Duration::from_secs(10);
-/// Anyone may claim for a provider, so the payouts are read at least this often.
-const PAYOUTS_INTERVAL: Duration = Duration::from_secs(600);
+/// Anyone may claim for a provider, so the payouts are read at least this often. That also saves how far a
+/// seller has looked, so it is well within the time for which the ledger keeps a block.
+const PAYOUTS_INTERVAL: Duration = Duration::from_secs(240);
+/// If more blocks than this lie between two looks, they are read although the balance is the same.
+const MAX_UNREAD_BLOCKS: u64 = 30;
 const BLOCKS_AT_ONCE: u64 = 64;
 
 pub struct Books {
@@ -113,6 +116,7 @@ impl Hubs {
             && at.elapsed() < PAYOUTS_INTERVAL
             && let (height, balance) = self.balance_of(last.key).await?
             && balance == last.balance
+            && height.0 <= last.heights.1.0 + MAX_UNREAD_BLOCKS
         {
             last.heights.1 = height;
             return Ok(());
@@ -124,7 +128,7 @@ impl Hubs {
         Ok(())
     }
 
-    /// Blocks are read only if something has changed since it was `noted`. The balance had not by `unchanged_at`.
+    /// It reads the blocks since what is `noted`. Up to `unchanged_at`, every look found the same balance.
     async fn read_payouts(&self, noted: &Payouts, unchanged_at: Height) -> Result<Reading, Error> {
         let ledger = self.provider.client().ledger();
         let first = ledger.reach(Height(0)).await?;
@@ -137,7 +141,7 @@ impl Hubs {
         let (height, balance) = self.balance_of(us.key).await?;
         let (heights, (movements, lacks_blocks)) = ((first, height), Default::default());
         let mut reading = Reading { heights, key: us.key, balance, paid, movements, lacks_blocks };
-        if let Some(last) = noted.last().filter(|last| reading.is_news_after(last)) {
+        if let Some(last) = noted.last().filter(|last| first >= last.heights.1) {
             // Somebody else's claim leaves the hot key's balance as it is.
             let after = match reading.paid_since(last) {
                 Amount::ZERO => last.heights.1.max(unchanged_at),

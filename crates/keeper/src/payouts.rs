@@ -98,13 +98,6 @@ impl Reading {
         };
         self.paid.iter().map(rise).sum()
     }
-
-    /// Instances read at the same time, so a reading counts only if it is surely the later one.
-    pub fn is_news_after(&self, last: &Self) -> bool {
-        self.heights.0 >= last.heights.1
-            && (self.key, self.balance, self.paid_since(last))
-                != (last.key, last.balance, Amount::ZERO)
-    }
 }
 
 impl Payouts {
@@ -113,15 +106,13 @@ impl Payouts {
     }
 
     /// `now` was read on `today`. What none of its movements explains becomes a gap.
+    /// Instances read at the same time, so a reading counts only if it is surely the later one.
     pub fn note(&mut self, today: Day, now: &Reading) {
         if self.last.as_ref().is_some_and(|last| now.heights.0 < last.heights.1) {
             return;
         }
         let first = std::mem::replace(&mut self.read_on, today).min(today);
         if let Some(last) = &self.last {
-            if !now.is_news_after(last) {
-                return;
-            }
             let since = now.movements.iter().filter(|it| it.height > last.heights.1);
             let had = last.balance.saturating_add(since.clone().map(|it| it.to_hot_key).sum());
             let spent: Amount = since.clone().map(|it| it.from_hot_key).sum();
@@ -140,11 +131,9 @@ impl Payouts {
                     (left.payouts, left.fees) = (left.payouts - payouts, left.fees - fees);
                 }
             }
-            let has_rest = left != OnLedger::default();
-            let is_explained = !has_rest && had == now.balance.saturating_add(spent);
-            let may_hide_fees = now.lacks_blocks && !is_explained;
-            if has_rest || may_hide_fees {
-                self.add(Gap { first, last: today, sums: left, may_hide_fees });
+            // Even a balance that adds up shows nothing of fees that a top-up has made good.
+            if left != OnLedger::default() || now.lacks_blocks {
+                self.add(Gap { first, last: today, sums: left, may_hide_fees: now.lacks_blocks });
             }
         }
         self.last = Some(Reading { movements: Vec::new(), lacks_blocks: false, ..now.clone() });
@@ -195,13 +184,33 @@ mod tests {
         for (day, balance, paid) in [(1, 90, 0), (2, 90, 0), (5, 90 - 1 + 500, 20)] {
             let (heights, key) = ((Height(day), Height(day)), PublicKey([0; 32]));
             let (balance, paid) = (Amount(balance), [(HubId(0), Amount(paid))].into());
-            let (movements, lacks_blocks) = (Vec::new(), true);
+            let (movements, lacks_blocks) = (Vec::new(), day == 5);
             let reading = Reading { heights, key, balance, paid, movements, lacks_blocks };
             payouts.note(Day(day as u32), &reading);
         }
         let sums = OnLedger { payouts: Amount(20), fees: Amount::ZERO };
         assert_eq!(payouts.gaps, [Gap { first: Day(2), last: Day(5), sums, may_hide_fees: true }]);
         assert_eq!(payouts.days, [].into());
+    }
+
+    #[test]
+    fn no_top_up_in_a_forgotten_block_makes_the_fees_pass_for_known() {
+        for top_up in [0, 1, 500] {
+            let mut payouts = Payouts::default();
+            for (height, balance) in [(1, 90), (999, 90 - 1 + top_up)] {
+                let (heights, key) = ((Height(height), Height(height)), PublicKey([0; 32]));
+                let (balance, (paid, movements)) = (Amount(balance), Default::default());
+                payouts.note(
+                    Day(0),
+                    &Reading { heights, key, balance, paid, movements, lacks_blocks: true },
+                );
+            }
+            let sums = OnLedger { payouts: Amount::ZERO, fees: Amount((top_up == 0).into()) };
+            assert_eq!(
+                payouts.gaps,
+                [Gap { first: Day(0), last: Day(0), sums, may_hide_fees: true }]
+            );
+        }
     }
 
     #[test]
