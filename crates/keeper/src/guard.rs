@@ -270,6 +270,7 @@ impl Guard {
         let claimed = self.hubs.provider.info().await?.paid_by(info.id);
         let unpaid = self.hubs.unpaid(info, claimed).await?;
         if unpaid > Amount::ZERO {
+            self.hubs.note_unrooted_accounts(info).await?;
             tracing::error!(hub = %info.id, %unpaid, "the frozen hub will never pay some receipts");
         }
         self.hubs.store.save_exit_proofs(info.id, Vec::new()).await?;

@@ -7,6 +7,7 @@
 //! all that its signer has had back, and the ledger, which counts that too, refuses one that is behind.
 
 mod earlier;
+mod unpaid;
 
 use std::{collections::BTreeMap, convert::Infallible, pin::pin, time::Duration};
 
@@ -347,7 +348,7 @@ impl Keeper {
     }
 
     /// The pairs' leaves. A hub that has paid out may have no validator left, and then each of these
-    /// `totals` counts as short by all that the hub left unpaid.
+    /// `totals` counts as short by all that the hub left unpaid, unless its root is known to hold it.
     async fn read_rooted(
         &self,
         info: &HubInfo,
@@ -364,7 +365,12 @@ impl Keeper {
         {
             return Ok(leaves);
         }
-        totals.values_mut().for_each(|total| *total = total.saturating_sub(unpaid));
+        let unrooted = self.hubs.unrooted_accounts(info.id).await?;
+        for (account, total) in &mut totals {
+            if unrooted.as_ref().is_none_or(|it| it.contains(account)) {
+                *total = total.saturating_sub(unpaid);
+            }
+        }
         Ok(totals)
     }
 
