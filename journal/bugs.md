@@ -238,7 +238,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A `due` that a proxy repeated was charged in full, and its call got no answer](bug-new-due-repeated-by-a-proxy.md) | None. Such a copy is now refused as `meterline_replay` and not as `meterline_superseded`, and does not go to the hub. |
 | [In TypeScript, a `due` payment whose reply never came was sent again only when its answer was gone](bug-new-due-without-a-timeout.md) | None. |
 | [A stranger's deposit in an abandoned move's account started top-ups there](bug-new-dust-refills-a-cut-off-agent.md) | A command reads one page of the feed for each further funded account of a signer that has moved. |
-| [A copy from before a refund of 0.2.0 could repeat it](bug-new-earlier-refunds-are-not-counted.md) | A read of all signers' rows, which a database's instances repeat for a day, in the end hourly. Once for each store, a fee of the refund key for each account that 0.2.0 has refunded. Instances that start together can each pay that fee. On Solana it uses a mirror's free accounts. |
+| [A copy from before a refund of 0.2.0 could repeat it](bug-new-earlier-refunds-are-not-counted.md) | A read of all signers' rows. Once for each store, a fee of the refund key for each account that 0.2.0 has refunded. Instances that start together can each pay that fee. On Solana it uses a mirror's free accounts. |
 | [Opening a store whose main file was empty deleted its write-ahead log](bug-new-emptied-store-loses-its-log.md) | None. |
 | [A read-only validator with nothing in its store said that it was ready](bug-new-empty-copy-is-ready.md) | None. |
 | [A `move` that had nothing to move said that money was waiting to be deposited](bug-new-empty-move-loses-a-race.md) | None. |
@@ -311,6 +311,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A large answer on a narrow link cost a live instance its calls](bug-new-large-answer-ends-a-lease.md) | One more connection, from the first time that a commit with an answer takes over a second. |
 | [With no fault, a large provider at a new hub waited over 10 s at its default cap](bug-new-large-provider-waits-at-its-first-cap.md) | While a large provider's takings are new, or for a minute or two after its hub's leader has restarted, the hub seals more often, and pays each root's fee. The deciding thread updates one more row for each receipt. |
 | [The watcher's last claim at a frozen hub, and a claim that was split, spent the kept fees](bug-new-last-claim-spends-the-kept-fees.md) | A frozen hub is not retired while its last claim waits for fees. |
+| [A refund that 0.2.0 made over a day into a rolling upgrade could be repeated](bug-new-late-refund-of-an-old-instance.md) | Each instance on PostgreSQL that has a refund key reads the day's sales once an hour, and all signers' rows if those show a refund. |
 | [A voucher that landed after its wallet had taken it for lost used up another call's ceiling](bug-new-late-voucher-uses-up-a-ceiling.md) | In one of 40,000 random histories a hostile site got more than before, within the sum of the calls' ceilings. |
 | [A leader whose link was too narrow for the load kept the lead, and vouchers waited up to 25 s](bug-new-leader-behind-a-narrow-link.md) | The entries that are on their way at the handover are sent again. |
 | [A provider that was away for long could not learn whether a refund was paid](bug-new-ledger-forgets-outcomes.md) | None beyond the ledger's count of refunds. A transfer that release 0.2.0 began still needs the operator's word. |
@@ -411,6 +412,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After a power cut, a ledger that is over a day old can take itself for unfounded](bug-new-old-ledger-seems-unfounded.md) | one confirmed read after a reboot. |
 | [A replica exited if a log file that it no longer needed had been removed](bug-new-old-log-file-removed.md) | None. |
 | [The requests of a move by 0.2.0 passed for withdrawals](bug-new-old-moves-pass-for-withdrawals.md) | A move makes two more lookups. |
+| [After a restore, a lost store's refund was debited from money paid since](bug-new-old-refund-takes-new-credit.md) | none |
 | [After `forget-store`, a member's older backup cost a later lost answer its credit](bug-new-older-backup-in-a-new-count.md) | None. |
 | [At the proxy, a stream waited a minute for another key's budget](bug-new-one-keys-budget-stalls-another.md) | Streams that wait for the same key's budget start in any order. |
 | [One replica with another genesis or hub number made up to half of all calls fail](bug-new-one-misconfigured-replica.md) | A client with a wrong network file hears so only after most replicas have said it. If most are down, it waits out its patience first. |
@@ -481,7 +483,9 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [`repair-store` put all damaged rows of the books under one hub and one kind](bug-new-repair-falsifies-the-books.md) | None. |
 | [After `repair-store`, a signer's credit was not refunded](bug-new-repair-forgets-refunds.md) | If a signer's row is damaged, the repair asks the ledger and a hub about each account that is in no sound row. |
 | [`repair-store` turned a backup's spent credit into cash](bug-new-repair-frees-a-backups-credit.md) | In a store that was ever restored, a repaired signer's credit needs `refunds --release`. |
+| [A refund was lost if its signer's row was damaged before it was sent](bug-new-repair-loses-an-unsent-refund.md) | In that case `repair-store` first waits for 300 blocks, which is ten minutes. |
 | [`repair-store` never ended the damage of a commit's number, and inflated the takings](bug-new-repair-never-ends.md) | If an instance has run on the damage, the count at that hub starts again. |
+| [After `migrate-store --to`, a repaired signer's credit was not refunded](bug-new-repair-takes-a-migration-for-a-restore.md) | none |
 | [A wallet reported a `due` as refused although it was charged, if a proxy had repeated it](bug-new-repeated-due-called-refused.md) | A `due` that is a replay of another call's voucher is reported as unknown too. |
 | [A `move` that was run again after a top-up moved only the top-up, and reported success](bug-new-repeated-move-after-a-top-up.md) | `Redeposit` has one more field, and the ledger's record of an account shows `moved` (protocol version 6, format 12). A move that overlaps a withdrawal, or follows an interrupted move, needs an answer from the hub. Without one it leaves the money on the key, and exits with 3. |
 | [A repeated `move` exited with 0 and left an earlier move's money on the key, if the old hub was frozen or unreachable](bug-new-repeated-move-without-the-hub.md) | If the old hub is frozen or unreachable, a move exits with 3 after an ordinary earlier withdrawal too, although it has deposited all that it should. It may first wait 15 s for the hub. |
@@ -553,6 +557,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [While each sync at a gateway took over a second, its answers could take longer than 10 s](bug-new-slow-syncs-at-a-gateway.md) | Ten more descriptors, two more threads, and up to eight more once a sync has been slow |
 | [Sixteen small uploads of unknown length stalled the proxy](bug-new-small-uploads-stall-the-proxy.md) | None. |
 | [With a hub's public port closed to providers, `claim --wait` said that a sound hub was down](bug-new-sound-hub-called-down-behind-relays.md) | At a hub with relays, a provider's command takes up to 15 s longer to say that the hub is down. `overdue` moved from the library's `Client` to its `Provider`. |
+| [After a lagging standby was refused, instances refused the sound primary too](bug-new-sound-primary-is-refused-after-a-lagging-standby.md) | none |
 | [A split claim that ran out of fees reported only the refusal](bug-new-split-claim-hides-its-payout.md) | None. |
 | [A replica of the ledger that was behind rejected a sound transaction](bug-new-stale-rejection-by-a-follower.md) | A transaction that cannot pay its fee, or that expires too far ahead, is rejected one round trip to the leader later, and its connection waits meanwhile. |
 | [A payer that stalled its upload got the work and its money back](bug-new-stalled-upload-is-free.md) | An honest payer is charged if it is still uploading after `upstream_timeout_s`, or is a second behind 16 KiB/s when the API fails. |
@@ -602,6 +607,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [The books counted a call whose charge was undone](bug-new-undone-charge-stays-counted.md) | None. The count has the same bytes, and is now signed. Counts that were saved too high stay so. |
 | [A payer that got only a part of an answer was charged for all of it](bug-new-unfinished-answer-costs-all.md) | A provider gives credit for work that a payer left, up to ten times what that payer has used. An answer is read for up to a minute after a hang-up, where it was 10 s. An answer of known length to a request with a body is read whole before its first byte leaves. |
 | [If a member was killed before it heard a decision, and the count then moved, that payment got no credit](bug-new-unheard-decision-lost-in-a-swap.md) | A former holder sends its decisions and its saved tallies before it joins the next count, in a new message of version 6 between instances. |
+| [`refund` said "Nothing to refund" while it could not know](bug-new-unknown-refund-is-called-nothing.md) | none |
 | [A restored group that had stopped, or met no objection, overwrote newer disks](bug-new-unmarked-group-overwrites-newer-disks.md) | the protocol between replicas has one more call, which adds a round trip at the restart barrier. While entries are committed, each replica checksums one and writes 30 unsynced bytes once a heartbeat, off the vouchers' way. While a disk of another history runs, a sound replica that reboots waits too. |
 | [A copy of a store that nobody had noticed refunded the same credit again](bug-new-unnoticed-copy-refunds-twice.md) | Refunds need a ledger of this release. |
 | [Refunds that could never be paid kept other idle credit from going back](bug-new-unpayable-refunds-stop-others.md) | None |

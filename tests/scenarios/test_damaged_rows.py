@@ -1,5 +1,7 @@
 """A damaged row in PostgreSQL stops as little as it can, and `repair-store` goes on with no backup."""
 
+import signal
+
 import pytest
 
 from fleet import FEE, PRICE, SHORT_WINDOW, VALIDATORS, until, within
@@ -109,6 +111,20 @@ def test_a_repair_turns_no_credit_of_a_backup_into_cash(fleet, shop):
     assert "refunds --release" in said
 
 
+def test_a_lost_stores_refund_is_not_debited_from_credit_that_was_pledged_after_the_restore(fleet, shop):
+    fleet.launch()
+    shop.sell(gate := shop.start(0, REFUNDS), 1)
+    shop.database.dump()
+    shop.sell(gate, 1 + CALLS)
+    assert refund(fleet, gate) == CREDIT
+    shop.stop(0), shop.database.restore(), shop.do("forget-store")
+    shop.sell(shop.start(0, REFUNDS), 1 + 2 * CALLS)
+    shop.database.sql(f"UPDATE meterline.signer SET {FLIP}")
+    shop.do("repair-store")
+    shop.do(f"refunds --release {fleet.keys['payer']}")
+    assert shop.credit(gate) == CREDIT
+
+
 def test_a_repaired_signers_credit_goes_back_unasked_although_it_had_a_refund_before(fleet, shop):
     fleet.launch()
     shop.sell(gate := shop.start(0, REFUNDS), CALLS)
@@ -199,3 +215,32 @@ def test_a_damaged_memo_costs_no_credit(fleet, shop):
     shop.database.sql(f"UPDATE meterline.record SET {FLIP} WHERE starts_with(name, 'memo ')")
     assert "forget-store" not in shop.do("repair-store")
     assert refund(fleet, shop.start(0, REFUNDS)) == CREDIT
+
+
+def test_a_repair_does_not_take_a_migrated_store_for_a_backup(fleet, shop):
+    fleet.launch()
+    shop.sell(fleet.gate(), CALLS)
+    fleet.kill("gate", how=signal.SIGTERM)
+    fleet.do(f"migrate-store --key shop.key --receipts {fleet.store()} --to {shop.database.url()}")
+    shop.database.sql(f"UPDATE meterline.signer SET {FLIP}")
+    shop.do("repair-store")
+    assert refund(fleet, shop.start(0, REFUNDS)) == CREDIT
+
+
+def test_a_refund_that_was_unsent_when_its_row_was_damaged_is_not_lost(fleet, shop):
+    """The very commit that debits the refund is damaged. The repair waits ten minutes for its transfer to expire."""
+    fleet.launch()
+    shop.sell(gate := shop.start(0, REFUNDS), CALLS)
+    shop.database.sql(
+        "CREATE FUNCTION meterline.damage() RETURNS trigger LANGUAGE plpgsql AS"
+        " 'BEGIN NEW.body := NEW.key; RETURN NEW; END'; CREATE TRIGGER damage BEFORE UPDATE ON meterline.signer"
+        " FOR EACH ROW WHEN (NEW.unspent = 0) EXECUTE FUNCTION meterline.damage()"
+    )
+    before = fleet.balance("payer")
+    fleet.run(f"refund --to {gate} --key payer.key --account 0/0 --wait-s 0")
+    until("the debit", lambda: shop.database.sql("SELECT 1 FROM meterline.signer WHERE unspent = 0"))
+    shop.database.sql("DROP FUNCTION meterline.damage CASCADE")
+    assert f"with {CREDIT} of credit" in (said := fleet.run(shop.line("repair-store"), seconds=1800)).out, said
+    shop.do(f"refunds --release {fleet.keys['payer']}")
+    assert (refund(fleet, gate), fleet.balance("payer") - before) == (CREDIT, CREDIT - FEE)
+    fleet.do(f"books --receipts {shop.database.url()}")

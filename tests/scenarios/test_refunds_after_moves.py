@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from fleet import FEE, PRICE, SHORT_WINDOW, VALIDATORS
+from fleet import FEE, PRICE, SHORT_WINDOW, VALIDATORS, until, within
 from test_refunds_once import CREDIT, REFUNDS
 from test_stores import back_up, restore
 
@@ -39,6 +39,19 @@ def test_restored_credit_is_refunded_although_its_payer_has_moved(fleet):
     assert refunded(fleet, gate) == CREDIT
 
 
+def test_a_refund_is_unknown_while_the_hub_that_its_credit_came_from_is_away(fleet):
+    fleet.launch(hubs=2)
+    fleet.sell(gate := fleet.gate(), fleet.payment(gate, CREDIT + PRICE))
+    go_on_from_a_backup(fleet)
+    release(fleet)
+    fleet.do("move --to 1 --key payer.key")
+    fleet.kill("hub0-0", how=signal.SIGSTOP)
+    said = fleet.run(f"refund --to {gate} --key payer.key --account 1/0")
+    fleet.kill("hub0-0", how=signal.SIGCONT)
+    assert said.code == 3 and "unknown" in said.err, said
+    assert within(120, lambda: refunded(fleet, gate) == CREDIT)
+
+
 def test_a_second_restore_takes_nothing_for_a_refund_from_before_the_first(fleet):
     fleet.launch()
     gate = fleet.gate(settings=REFUNDS)
@@ -54,8 +67,7 @@ def test_a_second_restore_takes_nothing_for_a_refund_from_before_the_first(fleet
     assert refunded(fleet, gate) == CREDIT
 
 
-@pytest.mark.parametrize("is_restored", [False, True])
-def test_a_refund_needs_no_validator_of_a_hub_that_has_paid_out(fleet, is_restored):
+def launch_two_hubs_with_their_own_validators(fleet):
     write_file = fleet.write_file
 
     def give_hub_1_its_own_validators():
@@ -66,6 +78,11 @@ def test_a_refund_needs_no_validator_of_a_hub_that_has_paid_out(fleet, is_restor
 
     fleet.write_file = give_hub_1_its_own_validators
     fleet.launch(SHORT_WINDOW, hubs=2)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_refund_needs_no_validator_of_a_hub_that_has_paid_out(fleet, is_restored):
+    launch_two_hubs_with_their_own_validators(fleet)
     fleet.sell(gate := fleet.gate(settings=REFUNDS), fleet.payment(gate, CREDIT + PRICE))
     if is_restored:
         go_on_from_a_backup(fleet)
@@ -77,3 +94,29 @@ def test_a_refund_needs_no_validator_of_a_hub_that_has_paid_out(fleet, is_restor
     fleet.do(f"hub wind-up {fleet.as_owner()}")
     fleet.kill("hub0-0", *VALIDATORS)
     assert refunded(fleet, gate) == CREDIT
+
+
+def refund_after_a_hub_has_left_another_payers_sum_unpaid(fleet, do_validators_go_first):
+    launch_two_hubs_with_their_own_validators(fleet)
+    fleet.do("deposit 100000 --hub 0 --key other.key")
+    fleet.sell(gate := fleet.gate(), fleet.payment(gate, CREDIT + PRICE))
+    fleet.claim(fleet.store())
+    unpaid = fleet.payment(gate, 20 * PRICE, payer="other")
+    fleet.lose_the_hub(lambda: (fleet.sell(gate, unpaid), fleet.kill("gate")))
+    fleet.reach(fleet.freeze() + 4)
+    fleet.do(f"hub wind-up {fleet.as_owner()}")
+    if not do_validators_go_first:
+        fleet.gate()
+        until("the hub's end", lambda: "will never pay" in fleet.log("gate"))
+        fleet.kill("gate", how=signal.SIGTERM)
+    fleet.kill(*VALIDATORS)
+    return refunded(fleet, fleet.gate(settings=REFUNDS))
+
+
+def test_a_sum_that_a_hub_left_unpaid_does_not_count_against_its_other_payers(fleet):
+    assert refund_after_a_hub_has_left_another_payers_sum_unpaid(fleet, False) == CREDIT
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-unpaid-sum-holds-back-refunds.md")
+def test_an_unpaid_sum_spares_other_payers_although_the_validators_went_first(fleet, trigger):
+    assert refund_after_a_hub_has_left_another_payers_sum_unpaid(fleet, trigger) == CREDIT

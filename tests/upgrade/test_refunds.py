@@ -2,6 +2,9 @@
 
 import os
 import signal
+import struct
+import time
+import zlib
 from contextlib import closing
 
 import pytest
@@ -36,7 +39,15 @@ def test_a_backup_from_before_an_earlier_refund_releases_nothing(fleet, counter)
     assert release(fleet)["released"] == 0
 
 
-def test_a_refund_by_the_last_old_instance_is_counted_too(fleet):
+def let_the_upgrade_have_begun_long_ago(shop):
+    name, value = "memo refunds are counted", struct.pack("<?Q?", True, int(time.time() - 3 * 86400) * 1000, False)
+    body = value + struct.pack("<I", zlib.crc32(struct.pack("<I", len(name)) + name.encode() + value))
+    shop.database.sql(f"UPDATE meterline.record SET body = decode('{body.hex()}', 'hex') WHERE name = '{name}'")
+    shop.start(1, REFUNDS), shop.fleet.reach(shop.fleet.height() + 2), shop.stop(1)
+
+
+@pytest.mark.parametrize("is_days_later", [False, True])
+def test_a_refund_by_the_last_old_instance_is_counted_too(fleet, is_days_later):
     with closing(Shop(fleet)) as shop:
         fleet.launch()
         shop.sell(gate := shop.start(0, REFUNDS), CALLS)
@@ -44,7 +55,24 @@ def test_a_refund_by_the_last_old_instance_is_counted_too(fleet):
         for group in fleet.groups():
             fleet.upgrade(group)
         shop.start(1, REFUNDS), fleet.reach(fleet.height() + 2), shop.stop(1)
+        if is_days_later:
+            let_the_upgrade_have_begun_long_ago(shop)
         require(refund(fleet, gate) == CREDIT)
         shop.stop(0), shop.start(0, REFUNDS), fleet.reach(fleet.height() + 5), shop.stop(0)
         shop.database.restore(), shop.do("forget-store"), shop.start(0)
         assert fleet.json(shop.line(f"refunds --release {fleet.keys['payer']}"))["released"] == 0
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-lost-store-knew-of-a-refund.md")
+def test_an_earlier_refund_that_only_a_lost_store_knew_of_is_not_released_again(fleet):
+    fleet.launch()
+    gate = fleet.gate(settings=REFUNDS)
+    fleet.sell(gate, fleet.payment(gate, CALLS * PRICE))
+    back_up(fleet, "gate")
+    require(refund(fleet, gate) == CREDIT)
+    fleet.kill("gate")
+    for group in fleet.groups():
+        fleet.upgrade(group)
+    restore(fleet, "gate"), fleet.do("forget-store --key shop.key")
+    fleet.gate(), fleet.kill("gate")
+    assert release(fleet)["released"] == 0

@@ -45,9 +45,10 @@ impl Request {
         let (account, _) = signers_account(self.account, client, signer.public()).await?;
         let mut request = RefundRoute::new(self.to, self.post)?.request(signer, account);
         let first = request.send().await.map_err(|error| match &*error.code {
-            "connection_failed" | "settlement_pending" | "meterline_busy" => {
-                anyhow!(error).context(Unfinished("the request may not have arrived: run it again"))
-            }
+            "connection_failed" | "settlement_pending" | "meterline_busy" => anyhow!(error)
+                .context(Unfinished(
+                    "the request may not have been taken, so what is owed is unknown: run it again",
+                )),
             _ => error.into(),
         })?;
         let (mut state, deadline) =
@@ -76,7 +77,7 @@ impl Request {
                  {credit} of credit is left."
             ),
             false => format!(
-                "Nothing to refund: {credit} of credit is left at {origin}, and no more of it is free than the ledger's fee."
+                "Nothing to refund: {credit} of credit is left at {origin}, which does not pay that back. It still buys work there."
             ),
         };
         Ok(Report::new(text, json))

@@ -17,21 +17,22 @@ const PATIENCE: Duration = Duration::from_secs(3);
 
 impl Shared {
     /// Before a new order for a refund, learns the totals of its owner's other accounts with that signer.
-    pub async fn recall_accounts(&self, order: &Order) -> Result<(), Unavailable> {
+    /// Returns whether all that it asked was answered.
+    pub async fn recall_accounts(&self, order: &Order) -> Result<bool, Unavailable> {
         let (signer, own) = (order.signer, order.voucher.account);
         let reply = self.run(signer, Command::Read { call: order.call }).await?;
         if reply.verdict != Verdict::NotStarted || reply.standing.credit == Amount::ZERO {
-            return Ok(());
+            return Ok(true);
         }
         let recall = async {
             let ledger = self.provider.client().ledger();
             let owner = ledger.account(own).await.ok()??.owner;
             let accounts = ledger.accounts_of(owner).await.ok()?.into_iter().rev();
             let others = accounts.filter(|it| it.signer == signer && it.id != own);
-            Some(join_all(others.take(MAX_ACCOUNTS).map(|it| self.recall(signer, it.id))).await)
+            let recalls = others.take(MAX_ACCOUNTS).map(|it| self.recall(signer, it.id));
+            join_all(recalls).await.into_iter().collect()
         };
-        let _ = timeout(PATIENCE, recall).await;
-        Ok(())
+        Ok(timeout(PATIENCE, recall).await == Ok(Some(())))
     }
 
     async fn recall(&self, signer: PublicKey, account: AccountId) -> Option<()> {

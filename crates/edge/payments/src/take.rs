@@ -44,6 +44,7 @@ struct Request {
     has_sent: bool,
     /// How far the deposit reaches, once the rules have asked.
     highest_total: Option<Amount>,
+    has_unknown_accounts: bool,
     in_flight: Option<AttemptKey>,
     place: Option<OwnedSemaphorePermit>,
     standing: Option<Standing>,
@@ -75,6 +76,7 @@ impl Processor {
             is_in_doubt: false,
             has_sent: false,
             highest_total: None,
+            has_unknown_accounts: false,
             in_flight: None,
             place: None,
             credit: Amount::ZERO,
@@ -182,7 +184,8 @@ impl Request {
             Box::pin(self.refuse_if_unknown()).await?;
         }
         if self.take.order.asks_for_refund() {
-            Box::pin(self.shared.recall_accounts(&self.take.order)).await?;
+            self.has_unknown_accounts =
+                !Box::pin(self.shared.recall_accounts(&self.take.order)).await?;
         }
         loop {
             let hub = self.hub();
@@ -252,6 +255,7 @@ impl Request {
         self.voids = self.shared.provider.voids(self.hub());
         let mut findings = std::mem::take(&mut self.take.findings);
         findings.extend(self.highest_total.map(Finding::HighestTotal));
+        findings.extend(self.has_unknown_accounts.then_some(Finding::UnknownAccounts));
         let command = Command::Take(Take { findings, ..self.take.clone() }.into());
         // A copy of a settlement has the same token, and may be the one that its service acts on.
         self.is_in_doubt = !self.take.order.is_inquiry() && !self.is_settlement();
@@ -393,7 +397,7 @@ impl Request {
                 None | Some(Refused::Voucher { .. }) => Refused::Queued,
                 Some(delay) => delay,
             }),
-            Verdict::TooManyAttempts => Err(Refused::Busy),
+            Verdict::TooManyAttempts | Verdict::AskAccounts => Err(Refused::Busy),
             Verdict::AskNewest
             | Verdict::AskSigner
             | Verdict::AskSecured

@@ -1,10 +1,12 @@
 //! Has the ledger count the refunds that release 0.2.0 made by plain transfers, so that no older copy
-//! of the store repeats them. A repeat of this changes nothing, so it needs no record but of its end.
+//! of the store repeats them. A repeat of this changes nothing, so it needs no record but of how far it has come.
+
+use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meterline_host::{Os, System};
-use meterline_orders::Rows;
+use meterline_orders::{Item, Rows};
 use meterline_protocol::{
     Amount, PublicKey,
     ledger::{Action, Rejection, Repaid, Repayment, StorePosition},
@@ -15,16 +17,19 @@ use super::{Obstacle, RefundPolicy, Result, WARNING_INTERVAL};
 use crate::{
     Keeper,
     exposure::sum,
+    sales::Day,
     storage::{Memo, Storage},
 };
 
 const SIGNERS_AT_ONCE: usize = 32;
-/// For this long, instances of that release may go on refunding from the same database.
-const ROLLING_UPGRADE_MS: u64 = 24 * 3600 * 1000;
+/// A refund is dated by the store's clock, which may be this far behind ours.
+const SLACK_MS: u64 = 3600 * 1000;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct AreCounted {
-    first_try_ms: Option<u64>,
+    /// All that had been begun by then are counted.
+    until_ms: Option<u64>,
+    /// A database is never done, since an instance of that release may refund from it at any time.
     is_done: bool,
 }
 
@@ -35,7 +40,7 @@ impl Memo for AreCounted {
 
 impl Keeper {
     pub(super) async fn count_earlier_refunds(&self, policy: &RefundPolicy) {
-        // Each try reads every signer's row.
+        // A try may read every signer's row.
         for pause in (0..).map(|tries: u32| WARNING_INTERVAL * (1 << tries.min(6))) {
             match self.try_to_count(policy).await {
                 Ok(true) => return,
@@ -51,24 +56,45 @@ impl Keeper {
     /// Returns whether no further refund can be missing.
     async fn try_to_count(&self, policy: &RefundPolicy) -> Result<bool> {
         let now_ms = Os.unix_ms();
-        let begin = move |it: &mut AreCounted| (it.is_done, *it.first_try_ms.get_or_insert(now_ms));
-        let (was_done, first_try_ms) = self.store().update(begin).await?;
-        if was_done {
+        let is_last = !matches!(self.store(), Storage::Postgres(_));
+        let (was_done, until_ms) =
+            self.store().update(|it: &mut AreCounted| (it.is_done, it.until_ms)).await?;
+        if was_done && is_last {
             return Ok(true);
         }
-        let signers = self.store().accounts().await?.signers;
-        let is_last = signers.is_empty()
-            || !matches!(self.store(), Storage::Postgres(_))
-            || now_ms.abs_diff(first_try_ms) > ROLLING_UPGRADE_MS;
-        let refunded = Vec::from_iter(signers.into_iter().filter(|it| it.1.refunds.is_some()));
+        let refunded =
+            self.refunded_since(Day::of(until_ms.unwrap_or(0).saturating_sub(SLACK_MS))).await?;
         let unfinished = refunded.iter().find(|it| has_plain_transfer(&it.1)).map(|it| it.0);
         let count = |(signer, rows)| self.count_refunds_of(signer, rows, policy);
         stream::iter(refunded).map(Ok).try_for_each_concurrent(SIGNERS_AT_ONCE, count).await?;
         if let Some(signer) = unfinished {
             return Err(Obstacle::Undecided(signer));
         }
-        self.store().update(move |it: &mut AreCounted| it.is_done |= is_last).await?;
+        self.store()
+            .update(move |it| *it = AreCounted { until_ms: Some(now_ms), is_done: is_last })
+            .await?;
         Ok(is_last)
+    }
+
+    async fn refunded_since(&self, day: Day) -> Result<Vec<(PublicKey, Rows)>> {
+        let days = self.store().sales(day..).await?;
+        let refunds = days.values().filter_map(|it| it.sold.get(&Item::refund()));
+        let accounts = BTreeSet::from_iter(refunds.flat_map(|it| it.keys().copied()));
+        if accounts.is_empty() {
+            return Ok(Vec::new());
+        }
+        let is_among_them = |rows: &Rows| {
+            let mut paid = rows.refunds.iter().flat_map(|it| it.paid.keys());
+            paid.any(|it| accounts.contains(it)) || has_plain_transfer(rows)
+        };
+        Ok(self
+            .store()
+            .accounts()
+            .await?
+            .signers
+            .into_iter()
+            .filter(|it| is_among_them(&it.1))
+            .collect())
     }
 
     async fn count_refunds_of(
@@ -82,7 +108,7 @@ impl Keeper {
             (rows.refunds.unwrap_or_default(), self.origin(&self.store().ancestors().await?));
         let totals = sum(rows.pairs.values().map(|it| it.newest));
         // A restored store has these, and no pairs' rows.
-        for account in Vec::from_iter(row.paid.range(..Repaid::OTHERS).map(|it| *it.0)) {
+        for account in Vec::from_iter(row.accounts()) {
             let (counts, before) = (self.repaid(signer, origin).await?, row.paid_for(account));
             if counts.iter().find(|it| it.account == account).map_or(Amount::ZERO, |it| it.total)
                 >= before

@@ -172,6 +172,8 @@ pub enum Finding {
     Secured(Amount),
     /// The deposit can take the pair's total no higher than this. It is not saved.
     HighestTotal(Amount),
+    /// The signer may have paid from other accounts, whose totals could not be learnt. It is not saved.
+    UnknownAccounts,
 }
 
 /// What the store has taken from a pair, by orders and by bare vouchers, up to a total that it is paid.

@@ -19,8 +19,10 @@ pub const MIN_REFUND: Amount = Amount(100_000);
 /// No account has this id. Under it, [`Refunds::paid`] has the part that other copies of the store paid.
 pub(crate) const ELSEWHERE: AccountId =
     AccountId { hub: HubId(u16::MAX), index: AccountIndex(u32::MAX) };
-/// Nor has any this id. Under it is the credit that was pledged already before the newest restore.
-pub(crate) const PLEDGED_BEFORE: AccountId =
+/// Nor has any these. Under the first is the credit that the newest restore brought back, less what was
+/// debited of it for other copies' refunds. Under the second is the part that an earlier restore had.
+pub(crate) const RESTORED: AccountId = AccountId { index: AccountIndex(u32::MAX - 3), ..ELSEWHERE };
+pub(crate) const RESTORED_BEFORE: AccountId =
     AccountId { index: AccountIndex(u32::MAX - 2), ..ELSEWHERE };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -99,9 +101,19 @@ impl Refunds {
 
     /// All that is known to have gone back, from any copy of the store.
     fn total(&self) -> Amount {
-        let paid =
-            self.paid.range(..ELSEWHERE).filter(|it| *it.0 != PLEDGED_BEFORE).map(|it| *it.1);
+        let paid = self.accounts().chain([Repaid::OTHERS]).map(|it| self.paid_for(it));
         paid.fold(Amount::ZERO, Amount::saturating_add)
+    }
+
+    /// Those that have had a refund.
+    pub fn accounts(&self) -> impl Iterator<Item = AccountId> {
+        self.paid.range(..RESTORED).map(|it| *it.0)
+    }
+
+    /// Sets [`RESTORED`] and [`RESTORED_BEFORE`].
+    pub(crate) fn set_restored(&mut self, all: Amount, before: Amount) {
+        self.paid.extend([(RESTORED, all), (RESTORED_BEFORE, before.min(all))]);
+        self.paid.retain(|_, it| *it > Amount::ZERO);
     }
 
     pub fn paid_for(&self, account: AccountId) -> Amount {

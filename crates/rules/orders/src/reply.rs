@@ -34,6 +34,8 @@ pub enum Verdict {
     AskSecured,
     /// Find the pair's [highest total](crate::Finding::HighestTotal).
     AskDeposit,
+    /// A refund depends on [accounts that are unknown](crate::Finding::UnknownAccounts). The order stays unused.
+    AskAccounts,
     /// The attempt is open: send the voucher under its id, with no price.
     Send(AttemptKey),
     /// The order lacks money that these attempts may have brought. Ask the hub about them.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Bound};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{AccountId, Amount, Epoch, Signature};
 
-use crate::{Call, CallId, Refunds, refund::PLEDGED_BEFORE};
+use crate::{Call, CallId, Refunds, refund::RESTORED};
 
 /// One signer's rows. A command needs all of them, but of `calls` only [those that it
 /// names](crate::Command::calls).
@@ -147,10 +147,9 @@ impl Rows {
     /// It may have sold or refunded any of the credit, so that is pledged, and cannot become cash again.
     pub fn restore(&mut self, now_ms: u64) {
         let Balance { unspent, pledged, floor_ms, .. } = self.balance;
-        if pledged > Amount::ZERO {
-            self.refunds.get_or_insert_default().paid.insert(PLEDGED_BEFORE, pledged);
-        } else if let Some(refunds) = &mut self.refunds {
-            refunds.paid.remove(&PLEDGED_BEFORE);
+        if unspent > Amount::ZERO || self.refunds.is_some() {
+            let row = self.refunds.get_or_insert_default();
+            row.set_restored(unspent, row.paid_for(RESTORED).min(pledged));
         }
         let refunds = self.refunds.take().map(|it| Refunds { request: None, ..*it }.into());
         *self = Self { refunds, ..Self::with_credit(unspent) };

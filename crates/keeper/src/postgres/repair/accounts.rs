@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meterline_client::Provider;
-use meterline_orders::{Finding, Item, Pair, Rows};
+use meterline_orders::{Finding, Pair, Rows};
 use meterline_payments::Lookup;
 use meterline_protocol::{AccountId, AccountIndex, Amount, PublicKey};
 use parking_lot::Mutex;
@@ -55,13 +55,9 @@ impl Repair {
 
     /// Gives rebuilt rows their pairs, and the refunds that the books show.
     pub(super) async fn recall(&self, signer: PublicKey, rows: &mut Rows) -> Result<()> {
-        let sql = "SELECT coalesce(sum(charged), 0)::int8 FROM sale
-                   WHERE (hub, account, route) = ($1, $2, $3)";
         for (account, pair) in self.unlisted.get(&signer).into_iter().flatten() {
-            let (hub, index) = (i32::from(account.hub.0), i64::from(account.index.0));
-            let paid = self.db.query(sql, &[&hub, &index, &&*Item::refund().route]).await?;
-            if let Ok(paid @ 1..) = paid[0].try_get::<_, i64>(0)?.try_into() {
-                rows.refunds.get_or_insert_default().paid.insert(*account, Amount(paid));
+            if let (paid @ Amount(1..), _) = self.refunds_of(*account).await? {
+                rows.refunds.get_or_insert_default().paid.insert(*account, paid);
             }
             rows.pairs.extend(pair.clone().map(|it| (*account, it.into())));
         }

@@ -5,6 +5,7 @@
 
 mod accounts;
 mod losses;
+mod refunds;
 mod sales;
 mod signers;
 
@@ -61,6 +62,11 @@ impl Database {
         let mut repair = Repair::new(db);
         let unlisted = repair.unlisted_accounts().await.map_err(explain)?;
         repair.unlisted = accounts::look_up(provider, unlisted).await?;
+        if let Some(ancestors) = repair.ancestors().await.map_err(explain)? {
+            let origin = ancestors.first().copied().unwrap_or(self.instance());
+            let booked = repair.refunds_in_doubt().await.map_err(explain)?;
+            repair.unsent = refunds::find_unsent(provider, origin, booked).await?;
+        }
         Box::pin(repair.run()).await.map_err(explain)
     }
 }
@@ -69,11 +75,17 @@ struct Repair {
     db: Connection,
     done: Vec<String>,
     unlisted: accounts::Unlisted,
+    unsent: refunds::Refunded,
 }
 
 impl Repair {
     fn new(db: Connection) -> Self {
-        Self { db, done: Vec::new(), unlisted: accounts::Unlisted::new() }
+        Self {
+            db,
+            done: Vec::new(),
+            unlisted: accounts::Unlisted::new(),
+            unsent: refunds::Refunded::new(),
+        }
     }
 
     async fn run(mut self) -> Result<Vec<String>> {
@@ -115,6 +127,11 @@ impl Repair {
             self.db.script(&format!("DELETE FROM {table} WHERE ctid = '{place}'")).await?;
         }
         Ok(rows)
+    }
+
+    /// It is `None` if their record is damaged.
+    async fn ancestors(&self) -> Result<Option<Vec<u64>>> {
+        Ok(head::ancestors(&self.db.query(head::READ_ANCESTORS, &[]).await?).ok())
     }
 
     async fn imbalance(&self) -> Result<i64> {

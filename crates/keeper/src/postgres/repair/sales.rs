@@ -19,7 +19,7 @@ use crate::{
     sales::{Day, Totals},
 };
 
-const ADD_SALE: &str = "
+pub const ADD_SALE: &str = "
     INSERT INTO sale AS s SELECT day, route, model, hub, account, calls, charged, written_off, checksum
     FROM unnest($1::sale_write[]) ON CONFLICT ON CONSTRAINT sale_pkey DO UPDATE
     SET charged = s.charged + excluded.charged, checksum = s.checksum + excluded.checksum";

@@ -10,7 +10,6 @@ use tokio_postgres::Row;
 use super::{Repair, Result};
 use crate::postgres::{
     checksum::{decode, encode, unseal},
-    head,
     signer::{self, Signer},
 };
 
@@ -126,10 +125,37 @@ impl Repair {
         Ok(credits)
     }
 
+    /// The rows of a signer whose own is damaged or lost, and what must be said of them.
+    async fn rebuild(&self, key: PublicKey, credit: Credit, now_ms: u64) -> Result<(Rows, String)> {
+        let mut said = String::new();
+        let mut rows = Rows::with_credit(credit.amount);
+        (rows.balance.pledged, rows.balance.floor_ms) = (credit.amount, now_ms);
+        let unsent = self.undo_unsent_refunds(key).await?;
+        self.recall(key, &mut rows).await?;
+        rows.balance.changed_s = (now_ms / 1000) as u32;
+        if !credit.is_confirmed {
+            said += " The books do not confirm that, so it buys work and is not refunded.";
+        } else if self.ancestors().await?.is_none_or(|it| !it.is_empty()) {
+            said += " How much of that a backup brought back, or a lost store has refunded, is \
+                             unknown. So it buys work, and is refunded only after `meterline refunds --release`.";
+        } else {
+            rows.balance.pledged = Amount::ZERO;
+        }
+        if unsent > Amount::ZERO {
+            rows.balance.unspent += unsent;
+            rows.balance.pledged += unsent;
+            said += &format!(
+                " Of its credit, {unsent} is a refund that the ledger does not count as paid. It \
+                         buys work, and is refunded after `meterline refunds --release`."
+            );
+        }
+        Ok((rows, said))
+    }
+
     /// It keeps the calls that have ended, so that their answers can be fetched. The others cost nothing.
     async fn signer(&mut self, key: PublicKey, credit: Credit) -> Result<()> {
         let (db, bytes) = (&self.db, encode(&key));
-        let sql = "SELECT body, is_undecided OR is_refunding, now_ms() FROM signer
+        let sql = "SELECT body, is_undecided, now_ms(), is_refunding FROM signer
                    WHERE key = $1 FOR UPDATE";
         let row = db.query(sql, &[&bytes]).await?.remove(0);
         let now_ms = row.try_get::<_, i64>(2)?.cast_unsigned();
@@ -148,19 +174,10 @@ impl Repair {
                 rows
             }
             Err(_) => {
-                let mut rows = Rows::with_credit(credit.amount);
-                rows.restore(now_ms);
-                self.recall(key, &mut rows).await?;
-                rows.balance.changed_s = (now_ms / 1000) as u32;
-                if !credit.is_confirmed {
-                    said += " The books do not confirm that, so it buys work and is not refunded.";
-                } else if !db.query(head::READ_ANCESTORS, &[]).await?.is_empty() {
-                    said += " How much of that a backup brought back is unknown, so it buys work, and \
-                             is refunded only after `meterline refunds --release`.";
-                } else {
-                    rows.balance.pledged = Amount::ZERO;
-                }
-                if row.try_get(1)? {
+                let rows;
+                (rows, said) = self.rebuild(key, credit, now_ms).await?;
+                let is_unsent = self.unsent.keys().any(|it| it.0 == key);
+                if row.try_get(1)? || (!is_unsent && row.try_get(3)?) {
                     said += " A payment or a refund was under way, whose outcome is unknown.";
                 }
                 rows

@@ -93,7 +93,10 @@ impl Transaction<'_> {
                 }
                 _ if pair.is_final => {}
                 Finding::Receipt(ref proof) => self.note_receipt(&mut pair, &proof.0, &proof.1),
-                Finding::NoReceipt | Finding::HighestTotal(_) | Finding::Secured(_) => {}
+                Finding::NoReceipt
+                | Finding::HighestTotal(_)
+                | Finding::UnknownAccounts
+                | Finding::Secured(_) => {}
                 Finding::Refused(key) => self.set_attempt(key, None),
                 Finding::Forgotten(key) => _ = self.presume_paid(&mut pair, key, Amount::MAX),
                 Finding::Frozen(rooted) => self.make_final(account, &mut pair, rooted, Amount::MAX),

@@ -7,9 +7,9 @@ use meterline_protocol::{
 
 use super::{Transaction, books::signed};
 use crate::{
-    Balance, Finding, Item, Payment, RefundRequest, RefundStep, Refunds, Sale, State, Take,
-    Transfer, Verdict,
-    refund::{ELSEWHERE, PLEDGED_BEFORE},
+    Balance, Finding, Item, MIN_REFUND, Payment, RefundRequest, RefundStep, Refunds, Sale, State,
+    Take, Transfer, Verdict,
+    refund::{ELSEWHERE, RESTORED, RESTORED_BEFORE},
 };
 
 impl Transaction<'_> {
@@ -26,6 +26,12 @@ impl Transaction<'_> {
             && !take.findings.iter().any(|it| matches!(it, Finding::Secured(_)))
         {
             return Verdict::AskSecured;
+        }
+        // A request that came to nothing would tell the payer that it is owed nothing.
+        if self.rows.refundable() < self.rows.free_credit().min(MIN_REFUND)
+            && take.findings.iter().any(|it| matches!(it, Finding::UnknownAccounts))
+        {
+            return Verdict::AskAccounts;
         }
         // A key that may be a stranger's must leave no row.
         let has_paid = self.rows.pairs.values().any(|pair| pair.has_paid());
@@ -62,7 +68,12 @@ impl Transaction<'_> {
                 }
             }
             RefundStep::CatchUp { ref counts, ref ancestors } => self.catch_up(counts, ancestors),
-            RefundStep::Release => self.rows.balance.pledged = Amount::ZERO,
+            RefundStep::Release => {
+                self.rows.balance.pledged = Amount::ZERO;
+                if self.rows.refunds.as_ref().is_some_and(|it| it.paid.contains_key(&RESTORED)) {
+                    self.refunds().set_restored(Amount::ZERO, Amount::ZERO);
+                }
+            }
         }
     }
 
@@ -84,17 +95,17 @@ impl Transaction<'_> {
             let common = self.rows.free_credit().saturating_sub(paid_since);
             let of_free = forked.min(common).min(self.share_of(account));
             let Balance { unspent, held, due, pledged, .. } = self.rows.balance;
-            let restored = match ancestors.split_last() {
-                None => Amount::ZERO,
-                // The stores in between have added credit, which no earlier refund can have been of.
-                Some((_, earlier)) if earlier.contains(&store) => {
-                    pledged.min(row.paid_for(PLEDGED_BEFORE))
-                }
-                Some(_) => pledged,
-            };
+            let [all, before] = [RESTORED, RESTORED_BEFORE].map(|it| self.refunds().paid_for(it));
+            // The stores in between have added credit, which no earlier refund can have been of.
+            let is_earlier = ancestors.split_last().is_some_and(|it| it.1.contains(&store));
+            let restored = pledged.min(if is_earlier { before } else { all });
             let of_pledged =
                 (news - of_free).min(restored).min((unspent - held - of_free).saturating_sub(due));
             self.rows.balance.pledged -= of_pledged;
+            self.refunds().set_restored(
+                all - of_pledged,
+                if is_earlier { before - of_pledged } else { before },
+            );
             self.note_paid_elsewhere(account, news, of_free + of_pledged);
             in_doubt = in_doubt.saturating_add(forked.saturating_sub(of_free + of_pledged));
         }

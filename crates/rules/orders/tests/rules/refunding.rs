@@ -262,7 +262,10 @@ fn a_backup_that_is_restored_twice_has_its_credit_released_once() {
 fn what_an_earlier_ancestor_refunded_comes_out_of_no_credit_that_was_paid_since() {
     for (restored, left) in [(200_000, 0), (150_000, 50_000), (0, 200_000)] {
         let mut store = paid(200_000, 0);
-        store.rows.balance.pledged = Amount(restored);
+        store.rows.balance.unspent = Amount(restored);
+        store.rows.restore(store.now_ms);
+        (store.rows.balance.unspent, store.rows.balance.pledged) =
+            (Amount(200_000), Amount(200_000));
         restore(&mut store, 400_000);
         store.run(catch_up(&[(ACCOUNT, 200_000)], 200_000, vec![1, 2]));
         assert_eq!(store.credit(), left);
@@ -278,6 +281,19 @@ fn what_the_original_refunded_comes_out_of_the_backups_credit_alone() {
     ask(&mut store);
     store.run(catch_up(&[(ACCOUNT, 500_000)], 500_000, vec![1]));
     assert_eq!((store.credit(), next(&store)), (150_000, Some(150_000)));
+}
+
+#[test]
+fn a_lost_stores_refunds_take_no_more_than_the_backup_had() {
+    let mut store = paid(200_000, 0);
+    restore(&mut store, 500_000);
+    let attempt = store.attempt(650_000);
+    store.learn([receipt(500_000, attempt)]);
+    store.rows.balance.pledged = store.rows.balance.unspent;
+    for refunded in [300_000, 500_000] {
+        store.run(catch_up(&[(ACCOUNT, refunded)], 500_000, vec![1]));
+        assert_eq!(store.credit(), 150_000);
+    }
 }
 
 #[test]
