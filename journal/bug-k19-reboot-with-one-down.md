@@ -25,3 +25,5 @@ The only way out is to forbid the second: B could promise not to work with C unt
 Four of five are alike. A receipt may rest on the missing replica and two others, and A2 allows those two to have been restored. `member declare-lost` is the operator's word that they were not.
 
 **The tests.** `with_one_of_three_down_a_second_is_rebooted_in_order_without_waiting_for_it` and `a_snapshot_of_a_machine_that_was_shut_down_resumes_with_neither_peer` pass. `with_one_of_three_down_a_second_is_rebooted_without_waiting_for_it` shows the crash.
+
+A replica that `member move` has given a new address is down until it is started there. In one of 200 fresh seeds of the `membership` story, a power cut on all five came in between, and two whose files did not list that replica waited for it. The command's outcome was unknown, so the simulated operator never took the next step.

@@ -193,6 +193,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A wallet said `refused` of a top-up that was paid after its call had ended](bug-new-closed-call-told-as-a-refused-payment.md) | None |
 | [After `wind-up`, `exit` said only "refunded 0", and `withdraw --collect` blamed the validators](bug-new-commands-after-a-wind-up.md) | None. |
 | [After a move there and back, commands acted on the empty account](bug-new-commands-stay-with-the-empty-account.md) | None known. |
+| [A compressed answer that broke off was charged, and not fetched again](bug-new-compressed-answer-is-not-fetched-again.md) | The SDKs hash all of an answer, and not only its first 16 MiB. |
 | [A compressed body was refused wherever another method cost more](bug-new-compressed-body-is-refused.md) | Such a body is decompressed once at the gateway. |
 | [A paid request could fail because the gateway had closed the connection of its 402 without saying so](bug-new-connection-closed-unannounced.md) | A request whose body is not read before its answer, such as an unpaid `POST`, now always ends its connection. |
 | [Idle callers ended a hub whose `listener.connections` was above `ulimit -n`](bug-new-connections-above-the-limit-end-a-hub.md) | none. |
@@ -438,6 +439,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A gateway refused a willing payer's second payment for a reason of its own, dropped the answer, and kept the first payment](bug-new-payment-turned-away.md) | The provider earns nothing for a call whose payment it could not take, unless some text was released. |
 | [Parallel payments could keep each other at the wrong instance until they failed](bug-new-payments-in-step-at-a-balancer.md) | From its second repeat, a payment at the wrong instance pauses for a random time, whose limit grows by 10 ms each time. |
 | [Second payments that met the cap together lost their answers, and their first payments were kept](bug-new-payments-meet-the-cap-together.md) | The provider earns nothing for a call whose payment stayed pending, unless some text was released. |
+| [`payments` left out a call that cost nothing until its retry](bug-new-payments-omits-a-retried-call.md) | `payments` holds up to a million free calls in memory while it reads. |
 | [Pledged credit that a running call held was set aside twice](bug-new-pledge-set-aside-twice.md) | None. |
 | [A tool that ended its stream for polling could not be cancelled, and its free error was charged](bug-new-polled-tool-is-out-of-reach.md) | A polled tool in `free_errors` keeps its client's request open, and must speak within `upstream_timeout_s`. |
 | [After its deposit had run out, a payer that topped up could be refused for ten minutes](bug-new-pooled-funds-are-asked-for-again.md) | A due call whose funds were pooled can free some of a later due call's funds when it ends. |

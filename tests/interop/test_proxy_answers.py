@@ -216,6 +216,18 @@ def test_a_retry_after_a_kill_of_the_proxy_is_the_same_call(proxy, site):
     assert (proxy.get("/paid", **{"idempotency-key": "1"}).text, len(set(calls))) == ("work", 1)
 
 
+def test_a_call_that_was_free_until_its_retry_is_listed(proxy, site):
+    bills = iter([{"charged": "0", "credit": "5"}] * 2 + [{"charged": "5", "credit": "0"}])
+
+    def answer(request, _):
+        request.reply(b"work", payment_response=encode({"success": True, "extra": {"bill": next(bills)}}))
+
+    sell(site, answer)
+    proxy.start()
+    assert [proxy.get("/paid", **{"idempotency-key": it}).text for it in "122"] == ["work"] * 3
+    assert sum(charged for charged, _ in charges(proxy)) == 5
+
+
 def test_an_idempotency_key_gives_no_user_anothers_answer(proxy, site):
     sell(site, lambda request, order: request.reply(order["call"].encode(), payment_response=PAID))
     proxy.start()

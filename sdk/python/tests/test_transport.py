@@ -20,6 +20,7 @@ TERMS |= {"amount": "10", "payTo": "0", "maxTimeoutSeconds": 30}
 #: The chunks of each try's answer. One that lacks the empty chunk breaks off.
 CHUNKED = {
     "/chunks": [[b"wo"], *[[b"w"]] * 6, [b"w", b"or"], [b"work", b""]],
+    "/long": [[bytes(17 << 20)], [bytes(17 << 20), b"rest", b""]],
     "/changed": [[b"wo"], [b"walk", b""]],
     "/shorter": [[b"wo"], [b"w", b""]],
     "/endless": [[b"wo"]] * 1000 + [[b"work", b""]],
@@ -93,6 +94,10 @@ def test_the_largest_answer_that_a_gateway_keeps_is_fetched_again(site, get):
 
 def test_an_answer_of_unknown_length_goes_on_where_it_broke_off(site, get):
     assert (get(f"{site.url}/chunks").text, len(site.calls)) == ("work", 1)
+
+
+def test_an_answer_is_asked_for_again_beyond_the_kept_size_since_it_may_have_been_compressed(site, get):
+    assert (get(f"{site.url}/long").content[17 << 20 :], len(site.calls)) == (b"rest", 1)
 
 
 def test_an_answer_is_waited_for_until_the_gateway_has_noticed_its_break(site, get, monkeypatch):

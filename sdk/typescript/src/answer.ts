@@ -2,7 +2,7 @@
 
 import { createHash } from "node:crypto";
 
-/** A gateway keeps an answer of up to this size for a retry. */
+/** A gateway keeps an answer of up to this size for a retry. A compressed one is larger once it is decoded. */
 export const MAX_KEPT_BYTES = 16 << 20;
 
 /** What has been passed on of an answer. A copy that starts with other bytes adds nothing. */
@@ -22,7 +22,7 @@ export class AnswerProgress {
   /** Prepares for another copy, and returns whether one is worth asking for. */
   restart(): boolean {
     [this.#toSkip, this.#skipped] = [this.#passed, createHash("sha256")];
-    return this.#passed <= MAX_KEPT_BYTES && !this.differs;
+    return !this.differs;
   }
 
   newPart(chunk: Uint8Array): Uint8Array {
@@ -34,7 +34,7 @@ export class AnswerProgress {
     }
     if (this.differs) return new Uint8Array();
     this.#passed += rest.length;
-    if (this.#passed <= MAX_KEPT_BYTES) this.#hash.update(rest);
+    this.#hash.update(rest);
     return rest;
   }
 }

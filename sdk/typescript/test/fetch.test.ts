@@ -175,6 +175,13 @@ test("another answer is never joined to one that broke off", () => {
   }
 });
 
+test("an answer is asked for again although it has decoded to more than a gateway keeps", () => {
+  const [progress, start] = [new AnswerProgress(), Buffer.alloc(17 << 20)];
+  progress.newPart(start);
+  assert.ok(progress.restart());
+  assert.equal(Buffer.from(progress.newPart(Buffer.concat([start, Buffer.from("rest")]))).toString(), "rest");
+});
+
 test("the end of a connection is never the end of a paid answer", async (context) => {
   const site = await serve(context, (request, response) => {
     const { seq } = JSON.parse(atob(String(request.headers["payment-signature"]))).payload.order;

@@ -2,7 +2,7 @@
 
 from hashlib import sha256
 
-#: A gateway keeps an answer of up to this size for a retry.
+#: A gateway keeps an answer of up to this size for a retry. A compressed one is larger once it is decoded.
 MAX_KEPT_BYTES = 16 << 20
 
 
@@ -25,7 +25,7 @@ class AnswerProgress:
     def restart(self) -> bool:
         """Prepares for another copy, and returns whether one is worth asking for."""
         self._to_skip, self._skipped = self._passed, sha256()
-        return self._passed <= MAX_KEPT_BYTES and not self.differs
+        return not self.differs
 
     def new_part(self, chunk: bytes) -> bytes:
         if self._to_skip:
@@ -36,6 +36,5 @@ class AnswerProgress:
         if self.differs:
             return b""
         self._passed += len(chunk)
-        if self._passed <= MAX_KEPT_BYTES:
-            self._hash.update(chunk)
+        self._hash.update(chunk)
         return chunk

@@ -11,6 +11,9 @@ use meterline_wallet::{Books, Entry};
 
 use super::files::{Segment, segment_numbers, segment_path};
 
+/// This bounds the memory for calls that have cost nothing.
+const MAX_FREE: usize = 1 << 20;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CallRecord {
     pub unix_ms: u64,
@@ -59,6 +62,8 @@ impl History {
 struct Calls {
     open: BTreeMap<u64, CallRecord>,
     kept: BTreeMap<u64, CallRecord>,
+    /// These are not listed, but a retry may still make one cost something.
+    free: BTreeMap<u64, CallRecord>,
     /// The charges of those that a retry has opened again.
     known: BTreeMap<u64, Amount>,
     most: usize,
@@ -84,7 +89,7 @@ impl Calls {
             }
             // A retry may be taking it over.
             Entry::Sent { call, .. } => {
-                let record = self.kept.remove(&call)?;
+                let record = self.kept.remove(&call).or_else(|| self.free.remove(&call))?;
                 self.known.extend(record.is_known.then_some((call, record.charged)));
                 self.open.insert(call, CallRecord { is_known: false, ..record });
             }
@@ -100,6 +105,11 @@ impl Calls {
     fn keep(&mut self, call: u64, record: CallRecord) {
         if record.charged.max(record.signed) > Amount::ZERO {
             self.kept.insert(call, record);
+        } else {
+            self.free.insert(call, record);
+        }
+        if self.free.len() > MAX_FREE {
+            self.free.pop_first();
         }
         if self.kept.len() > self.most {
             self.kept.pop_first();
