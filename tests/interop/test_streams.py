@@ -45,6 +45,13 @@ def test_a_stream_ends_at_the_last_paid_token(world, streamer, account, tag, lim
     assert world.work(tag)["calls"] == 1
 
 
+@pytest.mark.parametrize("limit", ["per_call", "budget"])
+def test_a_stream_that_ends_just_within_its_limit_is_whole(world, streamer, account, tag, limit):
+    streamer.begin(account, **{limit: 299})
+    assert streamer.stream(world.gate, tag, 1000, script="tokens=295") == [Result(numbered(295))]
+    assert 295 <= world.charged(account) <= 299
+
+
 @pytest.mark.deposit(160)
 def test_a_stream_that_could_pass_its_ceiling_can_spend_the_last_of_its_credit(world, streamer, account, tag):
     streamer.begin(account, per_call=300)
