@@ -105,8 +105,17 @@ enum DeltaKey {
     Type,
     StopReason,
     StopSequence,
-    #[serde(other)]
+    Signature,
+    #[serde(alias = "content", alias = "thinking", alias = "refusal", alias = "partial_json")]
+    #[serde(alias = "tool_calls", alias = "function", alias = "function_call")]
+    #[serde(alias = "name", alias = "arguments", alias = "custom", alias = "input")]
     Text,
+    /// Some servers send the same text under both names.
+    #[serde(alias = "reasoning_content")]
+    Reasoning,
+    /// It is not free, but the model may not have written it, so its words prove no tokens.
+    #[serde(other)]
+    Unknown,
 }
 
 impl<'de> Deserialize<'de> for TextSize {
@@ -154,12 +163,19 @@ impl<'de> Visitor<'de> for TextSize {
     }
 
     fn visit_map<A: MapAccess<'de>>(mut self, mut entries: A) -> Result<Self, A::Error> {
+        let mut reasoning_words = 0;
         while let Some(key) = entries.next_key()? {
             match key {
                 DeltaKey::Text => self = self.and(entries.next_value()?),
+                DeltaKey::Reasoning => {
+                    let Self { bytes, words } = entries.next_value()?;
+                    self.bytes += bytes;
+                    reasoning_words = words.max(reasoning_words);
+                }
+                DeltaKey::Unknown => self.bytes += entries.next_value::<Self>()?.bytes,
                 _ => _ = entries.next_value::<IgnoredAny>()?,
             }
         }
-        Ok(self)
+        Ok(Self { words: self.words + reasoning_words, ..self })
     }
 }

@@ -414,3 +414,20 @@ fn money_for_a_silence_does_not_raise_the_worth_of_what_was_released() {
     meter.abandon();
     assert_eq!([meter.cost_if_withheld(), meter.worth_if_left()], [Amount(50); 2]);
 }
+
+#[test]
+fn only_what_the_model_wrote_proves_tokens() {
+    let call = json!({"id": "call_a1b2c3", "function": {"name": "find", "arguments": "it"}});
+    let deltas = [
+        (json!({"type": "signature_delta", "signature": "Eq4a1b/c+d"}), 0),
+        (json!({"type": "thinking_delta", "thinking": "two words"}), 2),
+        (json!({"reasoning": "two words", "reasoning_content": "two words"}), 2),
+        (json!({"tool_calls": [call]}), 2),
+    ];
+    for (delta, tokens) in deltas {
+        let mut meter = meter(Server::Generic, Format::Chat, "", false);
+        meter.receive(sse(json!({"choices": [{"delta": delta}]})).as_bytes(), seconds(1));
+        release(&mut meter, u64::MAX);
+        assert_eq!(meter.outcome().usage.output, tokens, "{delta}");
+    }
+}
