@@ -339,3 +339,13 @@ def test_a_hung_tool_that_is_stopped_at_once_at_any_gateway_is_free(fleet, shop)
         rest_of(begun or link.getresponse())
         free = {"credit": "10000", "standing": str(number * PRICE // 10)}
         assert within(30, lambda free=free: free.items() <= gate.standing(signer).items()), gate.standing(signer)
+
+
+def test_a_cancellation_at_another_gateway_outlasts_a_restart_of_the_database(fleet, shop):
+    gate, other = two_gateways(fleet, shop, SETTINGS.replace("= 5", "= 300"))
+    headers = {"mcp-session-id": (session := "events work end")}
+    with gate.send("/mcp", gate.signer("/mcp", call("a")).header(PRICE), call("a"), headers):
+        shop.database.kill()
+        assert other.send("/mcp", headers=headers, body=CANCELLATION).status in (200, 202)
+        shop.database.start()
+        assert within(30, lambda: gate.api.sessions[session] == 202)

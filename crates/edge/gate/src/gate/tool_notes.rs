@@ -21,6 +21,8 @@ const KEEP_MS: u64 = 10_000;
 const MAX_NOTES: usize = 4096;
 /// The most that wait to be saved. Anyone can send stops, so they share one write at a time.
 const MAX_UNSAVED: usize = 256;
+/// No client repeats a cancellation, so it is tried again for longer than a failover of the store takes.
+const CANCELLATION_RETRIES: u32 = 30;
 
 #[derive(Clone, Copy)]
 pub enum News<'a> {
@@ -51,7 +53,8 @@ struct Note {
 struct Post {
     mark: Mark,
     is_end: bool,
-    outcome: oneshot::Sender<bool>,
+    retries: u32,
+    outcome: Option<oneshot::Sender<bool>>,
 }
 
 #[derive(Default)]
@@ -86,16 +89,19 @@ impl Gate {
         }
         let (outcome, told) = oneshot::channel();
         let is_end = matches!(news, News::Ended);
-        {
-            let mut unsaved = self.tool_notes.unsaved.lock();
-            if unsaved.is_empty() {
-                tokio::spawn(self.clone().save_posts());
-            }
-            if unsaved.len() < MAX_UNSAVED {
-                unsaved.push(Post { mark: mark(session, news), is_end, outcome });
-            }
-        }
+        let retries = if matches!(news, News::Cancelled(_)) { CANCELLATION_RETRIES } else { 0 };
+        self.save_soon(Post { mark: mark(session, news), is_end, retries, outcome: Some(outcome) });
         told.await.unwrap_or(false)
+    }
+
+    fn save_soon(self: &Arc<Self>, post: Post) {
+        let mut unsaved = self.tool_notes.unsaved.lock();
+        if unsaved.is_empty() {
+            tokio::spawn(self.clone().save_posts());
+        }
+        if unsaved.len() < MAX_UNSAVED {
+            unsaved.push(post);
+        }
     }
 
     async fn save_posts(self: Arc<Self>) {
@@ -105,8 +111,19 @@ impl Gate {
             drop_old(notes);
             Vec::from_iter(posts.iter().map(|it| it.add_to(notes)))
         });
-        let outcomes = saving.await.unwrap_or_default();
-        posts.into_iter().zip(outcomes).for_each(|(post, it)| _ = post.outcome.send(it));
+        if let Some(outcomes) = saving.await {
+            for (post, is_saved) in posts.into_iter().zip(outcomes) {
+                let _ = post.outcome.map(|it| it.send(is_saved));
+            }
+            return;
+        }
+        let again =
+            |it: Post| Some(Post { retries: it.retries.checked_sub(1)?, outcome: None, ..it });
+        let posts = Vec::from_iter(posts.into_iter().filter_map(again));
+        if !posts.is_empty() {
+            sleep(LOOK_INTERVAL).await;
+            posts.into_iter().for_each(|it| self.save_soon(it));
+        }
     }
 
     async fn update_notes<T>(&self, change: impl Fn(&mut Vec<Note>) -> T) -> Option<T> {
