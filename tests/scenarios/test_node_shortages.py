@@ -1,15 +1,20 @@
-"""Relays and validators that run out of threads or descriptors go on with what they have, and recover by themselves."""
+"""Relays, validators and gateways that run out of threads or descriptors go on, and recover by themselves."""
 
+import json
 import resource
+import time
+from http.client import HTTPConnection
 from pathlib import Path
 
 import pytest
 
 from file_systems import preloading
 from fleet import PRICE, VALIDATORS, until, within
+from gateways import CHAT
 from layout import role_of
 from test_corroboration import roots_signed
 from test_fleet_commands import add_hub
+from test_stream_outages import MODEL
 
 
 def restart_with_shortages(fleet, nodes):
@@ -47,3 +52,14 @@ def test_relays_and_validators_outlast_a_shortage_while_a_hub_is_added_and_anoth
     assert within(60, lambda: all(map(fleet.is_ready, nodes))), [fleet.look(it, "/readyz") for it in nodes]
     fleet.claim()
     assert fleet.balance("payee") == PRICE
+
+
+def test_a_gateway_that_is_refused_threads_reads_a_large_request(fleet, shop):
+    fleet.launch()
+    file = fleet.folder / "shortage"
+    env = preloading(Path(__file__).with_name("no_threads.c"), fleet.folder) | {"NO_THREADS": str(file)}
+    link = HTTPConnection(shop.start(0, MODEL, env=env).removeprefix("http://"), timeout=30)
+    file.touch()
+    time.sleep(15)  # An idle thread ends after 10 s.
+    link.request("POST", CHAT, json.dumps({"model": "tiny", "messages": [{"role": "user", "content": "a" * 200_000}]}))
+    assert link.getresponse().status == 402

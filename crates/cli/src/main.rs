@@ -229,7 +229,12 @@ fn main() -> ExitCode {
     let builder = if serves_http { Builder::new_multi_thread } else { Builder::new_current_thread };
     let log = cli.log;
     let runtime = builder().enable_all().build();
-    let ran = runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(run(cli)));
+    let ran = runtime.map_err(Into::into).and_then(|runtime| {
+        if serves_http {
+            runtime.spawn(keep_a_blocking_thread());
+        }
+        runtime.block_on(run(cli))
+    });
     let code = ran.unwrap_or_else(|error| {
         let report = Report::of_error(&error);
         let message = report.text();
@@ -244,6 +249,14 @@ fn main() -> ExitCode {
     });
     log::finish();
     code
+}
+
+/// If the system refuses a thread, `spawn_blocking` waits for one that it has, and panics if it has
+/// none. It ends those that are idle for 10 s.
+async fn keep_a_blocking_thread() {
+    while tokio::task::spawn_blocking(|| ()).await.is_ok() {
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    }
 }
 
 async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
