@@ -86,18 +86,22 @@ def test_a_large_answer_that_the_api_breaks_off_is_credit(fleet, trigger):
 
 
 def test_the_default_cap_does_not_tell_a_steady_providers_agents_to_stop(fleet, trigger):
-    """Trigger: no cap is set. The provider takes 40.00 a second at a hub that is new to it, with epochs of 30 s."""
+    """Trigger: no cap is set. The provider takes 40.00 a second at a hub that is new to it, whose root is late."""
     fleet.launch(epoch_ms=30_000)
     price = 40_000_000
     gate = fleet.gate(price=price, settings="" if trigger else "cap = 10_000_000_000")
     fleet.do("deposit 1800000000 --key payer.key")
     fleet.sell(gate, fleet.payment(gate, price))
     fleet.claim()  # The load then begins with an epoch.
+    fleet.kill(*VALIDATORS, how=signal.SIGSTOP)  # An early root would keep it below the cap.
     began, answers = time.monotonic(), []
     for second in range(35):
         time.sleep(max(0, began + second - time.monotonic()))
         answers.append(fleet.buy(gate, fleet.payment(gate, price)))
     assert not [body for status, body in answers if status != 200 and "meterline_busy" not in body]
+    assert any(status == 503 and "before its next root" in body for status, body in answers) == trigger
+    fleet.kill(*VALIDATORS, how=signal.SIGCONT)
+    until("a sale", lambda: fleet.buy(gate, Signer(fleet, fleet.offer(gate), gate).header(37 * price))[0] == 200)
 
 
 def test_a_running_gateway_learns_of_addresses_that_were_added(fleet, trigger):
