@@ -1,7 +1,7 @@
 # A provider can do work that nobody pays for
 
 State: open
-Symptom: A gateway's death gives away each stream's last second, up to 100 tokens, and without running counts also the tokens that its text does not prove. A request that makes an API fail partway can keep the first part. A gateway that is paused beyond its lease finishes the answers that it had begun, which go unpaid if their payer has spent that credit. A payer can have ten times as much unreleased work done as it paid for, and a lost answer is charged in full once all of its credit is pledged.
+Symptom: A gateway's death gives away each stream's last second, up to 100 tokens, and without running counts also the tokens that its text does not prove. A request that makes an API fail partway can keep the first part. A payer can have ten times as much unreleased work done as it paid for, and a lost answer is charged in full once all of its credit is pledged.
 Found by: a search of the project's own records
 
 Two parts are fixed:
@@ -15,6 +15,6 @@ The rest can only be moved to honest payers:
 - **Work ahead of the money.** A new payer that will default looks like an honest one until it does. To demand full prepayment after a default stops nobody, since a new key has no record. `prepay_percent = 100` ends this case for all payers, which then hold more credit.
 - **Calls that are left on purpose.** A payer that hangs up looks like one whose network failed. Either both pay for work that they did not get, or neither does. The rule is neither, ten times for the same money, and then both. `lost_answers_are_worth_at_most_ten_times_what_was_paid` and `test_a_payer_that_stops_paying_llama_cpp_gets_only_what_it_paid_for` hold those bounds.
 - **A request that makes the API fail partway** looks like a crash. An answer of known length to a request with a body is now held back. One of unknown length cannot be, since it may be a feed.
-- **An answer that had begun when its instance was taken for dead** is finished, since nearly all of it may have left. To wait for its late charge first was not built.
+- **An answer that had begun when its instance was taken for dead** has [an entry of its own](bug-new-paused-gateway-finishes-unpaid.md).
 
 Test, expected to fail: `test_a_gateways_death_gives_no_tokens_away`.

@@ -172,6 +172,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A call waited 25 s at an instance that had lost its hub or its store](bug-new-call-waits-at-an-instance-without-its-hub.md) | nginx's check carries the payment, which the gateway decodes. While no instance reaches a hub, that hub's requests are checked at every instance. A failover of over 4 s costs each call a retry, and a wallet gives up on a dead hub after one minute where it took two. None of that was measured |
 | [A gateway that waited for the ledger at its start held the calls that a load balancer gave it](bug-new-calls-queue-at-a-starting-gateway.md) | A client with no retries that calls a lone gateway during its start is now refused, where it waited. |
 | [nginx kept giving a call to an instance that had no store, while two others were selling](bug-new-calls-return-to-an-instance-that-cannot-sell.md) | nginx asks a gateway before each request, and opens a new connection for the request itself. Neither was measured. A gateway no longer passes on the path `/.meterline-ready`. |
+| [A cancellation at another gateway was dropped if the database was away](bug-new-cancellation-lost-in-an-outage.md) | None |
 | [A caller that gave up was held by its wallet](bug-new-cancelled-stream-waits-for-its-payment.md) | `on_payment` can be told of a payment after such a call has returned. |
 | [`cash-out` paid an address with no key, if that held SOL](bug-new-cash-out-to-an-address-with-no-key.md) | Paying a multisig's vault needs `--off-curve`. |
 | [Old copies that caught up on other machines are taken for old on their first machines](bug-new-caught-up-disks-taken-for-old.md) | A majority that moves back at once still needs `member adopt`, as after any such move. |
@@ -312,6 +313,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A large answer on a narrow link cost a live instance its calls](bug-new-large-answer-ends-a-lease.md) | One more connection, from the first time that a commit with an answer takes over a second. |
 | [With no fault, a large provider at a new hub waited over 10 s at its default cap](bug-new-large-provider-waits-at-its-first-cap.md) | While a large provider's takings are new, or for a minute or two after its hub's leader has restarted, the hub seals more often, and pays each root's fee. The deciding thread updates one more row for each receipt. |
 | [The watcher's last claim at a frozen hub, and a claim that was split, spent the kept fees](bug-new-last-claim-spends-the-kept-fees.md) | A frozen hub is not retired while its last claim waits for fees. |
+| [After a gateway's pause, a named call ran twice and was charged twice](bug-new-late-charge-loses-its-answer.md) | Such an answer's end waits for two more commits, for at most a second. |
 | [A refund that 0.2.0 made over a day into a rolling upgrade could be repeated](bug-new-late-refund-of-an-old-instance.md) | Each instance on PostgreSQL that has a refund key reads the day's sales once an hour, and all signers' rows if those show a refund. |
 | [A voucher that landed after its wallet had taken it for lost used up another call's ceiling](bug-new-late-voucher-uses-up-a-ceiling.md) | In one of 40,000 random histories a hostile site got more than before, within the sum of the calls' ceilings. |
 | [A leader whose link was too narrow for the load kept the lead, and vouchers waited up to 25 s](bug-new-leader-behind-a-narrow-link.md) | The entries that are on their way at the handover are sent again. |
@@ -539,7 +541,9 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A call that cost just its ceiling paid for no answer after a short step of 1](bug-new-short-step-of-one.md) | That one unit is not credit for other calls until its call has paid again, or for `payment_timeout_s`. |
 | [A short step of 1 was left out of a payer's credit for 60 s, whatever the gateway's payment timeout](bug-new-short-step-outlasts-the-payment-timeout.md) | None at the default timeout. With a shorter one, a call has that much less time to pay again before other calls can spend its short step. |
 | [A call within its ceiling failed as `over_ceiling` after a first payment that came up short](bug-new-short-step-passes-the-ceiling.md) | If its calls could pass the ceiling, a wallet leaves up to one more first payment as credit at each origin. |
+| [A shortage of threads ended a gateway](bug-new-shortage-of-threads-ends-a-gateway.md) | One idle thread, which wakes every 2 s. |
 | [A shortage of threads, or a full queue of seals, ended a hub's replica](bug-new-shortage-of-threads-ends-a-hub.md) | whatever needed the thread waits for it |
+| [A failed stream was billed for its thinking's signature](bug-new-signature-is-billed-as-words.md) | In a stream with no report, output in a field that we do not know costs one token for each event. |
 | [Calls to a dead gateway kept a payer from being served at its healthy sibling](bug-new-signed-again-behind-a-dead-gateway.md) | If a server that gave no answer has just come back, two calls may sign the same total, and one of them must sign again. |
 | [After one lost voucher, a wallet with thousands of calls took quadratic time to sign them again](bug-new-signing-again-is-quadratic.md) | None. |
 | [After a silence of 30 s, a stream was charged for output that never left](bug-new-silence-charges-withheld-output.md) | None |

@@ -47,7 +47,8 @@ def signer_for(fleet, gate):
 class Facilitator:
     """One `meterline facilitator`, and what a middleware sends to it."""
 
-    def __init__(self, fleet, name="facilitator", port=8403, options=""):
+    def __init__(self, fleet, name="facilitator", port=8403, options="", store=None):
+        self.store = f"--store {store}" if store else f"--folder {name}-data"
         self.fleet, self.name, self.port, self.options = fleet, name, port, options
         self.start()
         network = json.loads(fleet.get(f"http://{fleet.host}:{port}/supported")[1])["kinds"][0]["network"]
@@ -57,7 +58,7 @@ class Facilitator:
     def start(self):
         fleet, name = self.fleet, self.name
         starts = (fleet.folder / f"{name}.log").exists() and fleet.log(name).count("listening on")
-        line = f"--key shop.key --folder {name}-data --listen {fleet.host}:{self.port} --origin {ORIGIN}"
+        line = f"--key shop.key {self.store} --listen {fleet.host}:{self.port} --origin {ORIGIN}"
         fleet.spawn(name, f"facilitator {line} {self.options}")
         until(name, lambda: fleet.log(name).count("listening on") > starts)
 

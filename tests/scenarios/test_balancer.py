@@ -9,7 +9,8 @@ from threading import Event
 import httpx2
 import pytest
 
-from fleet import PRICE, until
+from callers import ORIGIN, Facilitator, Signer, told
+from fleet import PRICE, require, until
 from gateways import Api
 from meterline import PaymentError, Wallet, paying_client
 from proxies import Delay, MutesSome, Proxy
@@ -111,6 +112,28 @@ def test_an_instance_that_has_lost_one_hub_keeps_no_call_for_10_s(fleet, shop, t
         assert answer.text == "work" and took < 10
     assert shop.readiness(0)[0] == 200
     assert shop.books() == (12 * PRICE, 12 * PRICE)
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-some-calls-are-not-handed-back.md")
+@pytest.mark.parametrize("way", ["seq 0", "facilitator"])
+def test_an_order_that_nobody_repeats_waits_no_10_s_for_a_lost_hub(fleet, shop, trigger, way):
+    """Trigger: the instance, whose store is shared, hears nothing from the hub."""
+    fleet.launch()
+    link = fleet.proxy_hub()
+    if way == "facilitator":
+        facilitator = Facilitator(fleet, store=shop.database.url())
+        signer = Signer(fleet, facilitator.terms, ORIGIN)
+    else:
+        gate = shop.start(0)
+
+    def buy(calls):
+        if way == "facilitator":
+            return told(facilitator.settle(signer.payment(calls * PRICE, seq=1))) == "success"
+        return shop.buy(gate, calls)[0] == 200
+
+    require(buy(1))
+    link.mutes_after = 0 if trigger else None
+    assert timed(lambda: buy(2))[1] < 10
 
 
 def test_finished_work_does_not_keep_its_payer_at_an_instance_with_no_store(fleet, shop):

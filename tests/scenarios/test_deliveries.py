@@ -2,6 +2,7 @@
 
 import base64
 import json
+import signal
 import socket
 import subprocess
 import time
@@ -17,6 +18,7 @@ import pytest
 from callers import Signer
 from disks import mount
 from fleet import PRICE, Api, Fleet, require, until, within
+from gateways import rest_of
 from meterline import Wallet, new_call_id, paying_client
 from proxies import Proxy
 from shop import Shop
@@ -247,11 +249,11 @@ def test_the_same_money_pays_for_ten_lost_answers_and_no_more(fleet: Fleet) -> N
 class Outage:
     """The database crashes, or one instance is cut off from it until the other has closed its calls."""
 
-    def __init__(self, fleet: Fleet, shop: Shop, fault: str) -> None:
+    def __init__(self, fleet: Fleet, shop: Shop, fault: str, settings: str = MODEL) -> None:
         self.shop, self.is_crash = shop, fault == "crash"
         self.link = Proxy(address := fleet.address(), shop.database.address)
-        self.gate = shop.start(0, MODEL, shop.database.url().replace(shop.database.address, address))
-        shop.start(1, MODEL)
+        self.gate = shop.start(0, settings, shop.database.url().replace(shop.database.address, address))
+        shop.start(1, settings)
 
     def begin(self) -> None:
         if self.is_crash:
@@ -327,3 +329,48 @@ def test_a_large_answer_that_an_outage_meets_ends_and_is_charged_unless_its_gate
         time.sleep(LONG_OUTAGE_S)
     outage.end()
     assert within(60, lambda: shop.books() == (PRICE, 0 if is_killed else PRICE)), shop.books()
+
+
+def pause_within_an_answer(fleet: Fleet, shop: Shop, is_spent: bool) -> tuple[Call, str]:
+    """Another instance closes the call, and its payer may spend that credit. Also gives the body that came."""
+    gate, other = shop.start(0), shop.start(1)
+    (call := Call(fleet, gate)).answer(head(None), chunk(b"first"))
+    first = (answer := call.start().getresponse()).read(5).decode()
+    shop.kill(0, how=signal.SIGSTOP)
+    until("the call's end", lambda: shop.database.sql("SELECT count(instance) FROM meterline.call") == "0")
+    if is_spent:
+        call.api.parts, held = Queue(), call.api.parts
+        call.answer(head(4), b"work", None)
+        shop.sell(other, 1)
+        call.api.parts = held
+    shop.kill(0, how=signal.SIGCONT)
+    until("the instance", lambda: shop.readiness(0)[0] == 200)
+    call.answer(chunk(b"x" * MIB), chunk(b""), None)
+    return call, first + rest_of(answer)
+
+
+def test_an_answer_that_is_charged_after_a_pause_is_kept_for_its_retry(fleet: Fleet, shop: Shop) -> None:
+    call, body = pause_within_an_answer(fleet, shop, is_spent=False)
+    until("the charge", lambda: shop.books() == (PRICE, PRICE))
+    assert within(30, lambda: rest_of(call.retry()) == body)
+    assert (len(body), shop.books()) == (5 + MIB, (PRICE, PRICE))
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-paused-gateway-finishes-unpaid.md")
+def test_a_gateway_that_was_paused_gives_no_more_of_an_answer_away(fleet: Fleet, shop: Shop, trigger: bool) -> None:
+    """Trigger: the payer has spent the closed call's funds, so the one price that it has paid is for another call."""
+    _, body = pause_within_an_answer(fleet, shop, is_spent=trigger)
+    until("one charge", lambda: shop.books() == (PRICE, PRICE))
+    assert (length := len(body)) == (5 if trigger else 5 + MIB), length
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-some-calls-are-not-handed-back.md")
+@pytest.mark.parametrize("case", ["not kept", "large"])
+def test_no_answer_waits_10_s_at_an_instance_with_no_store(fleet: Fleet, shop: Shop, trigger: bool, case: str) -> None:
+    """Without its trigger, the answer is small and is kept."""
+    settings, size = (UNSTORED, 4) if case == "not kept" else ("", MIB)
+    outage = Outage(fleet, shop, "cut", settings * trigger)
+    connection = (call := Call(fleet, outage.gate)).start()
+    outage.begin()
+    call.answer(head(size := size if trigger else 4) + bytes(size), None)
+    assert select([connection.sock], [], [], 10)[0]

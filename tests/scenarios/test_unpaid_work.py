@@ -10,7 +10,7 @@ from http.client import HTTPConnection
 
 import pytest
 
-from fleet import require, until
+from fleet import FEE, require, until
 from gateways import CHAT, Api, Gateway, rest_of, settlement
 
 SETTINGS = """
@@ -121,3 +121,39 @@ def test_a_compressed_body_is_sold_unless_it_names_a_dearer_method(fleet):
     for coding, compress in ("identity", bytes), ("gzip", gzip.compress), ("deflate", zlib.compress):
         assert [status_of(compress(it), coding) for it in (b'{"_method": "PUT"}', prose)] == [400, 200]
     assert status_of(gzip.compress(b" " * (8 << 20)), "gzip") == 400
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-input-beyond-its-bound.md")
+def test_all_input_that_a_server_reports_is_paid_for(fleet, trigger):
+    """Trigger: the server's template is longer than the default of `template_tokens`."""
+
+    class LongTemplate(Api):
+        def answer(self, _):
+            self.send(json.dumps({"choices": [], "usage": {"prompt_tokens": tokens, "completion_tokens": 1}}))
+
+    fleet.launch()
+    tokens, question = 2000 if trigger else 200, {**QUESTION, "stream": False}
+    gate = Gateway(fleet, LongTemplate).start(SETTINGS.replace("input = 0", 'input = "$1 / 1M"') % 100)
+    answer = gate.send(CHAT, gate.signer(CHAT, question).header(10_000, 10_000), question)
+    require(answer.status in (200, 502))
+    assert settlement(answer)["amount"] == str((tokens + 1) * (answer.status == 200))
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-pledged-credit-never-goes-back.md")
+def test_credit_that_an_apis_crash_has_left_goes_back_whole(fleet, trigger):
+    """Trigger: the API resets the connection within its answer, which leaves the call free and in doubt."""
+    fleet.launch()
+    gate = Gateway(fleet, Model).start('refund_key_file = "other.key"' + SETTINGS % 100)
+    gate.api.hidden = 0
+    require(gate.send("/work", gate.signer("/work").header(201_000)).status == 200)
+    signer = gate.signer("/work", QUESTION)
+    if trigger:
+        gate.api.may_answer.clear()
+        answer = gate.send("/work", signer.header(201_000), QUESTION)
+        require(any(b"first" in it for it in answer))
+        gate.api.may_answer.set()
+        rest_of(answer)
+    until("the credit", lambda: gate.standing(signer)["credit"] == "200000")
+    before = fleet.balance("payer")
+    said = fleet.run(f"refund --to {gate.url} --key payer.key --account 0/0")
+    assert fleet.balance("payer") - before == 200_000 - FEE, said

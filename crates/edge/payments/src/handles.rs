@@ -109,6 +109,7 @@ pub struct RunningCall {
     is_closed: bool,
     /// Whether its payer can fetch a stored answer from another instance.
     may_hand_back: bool,
+    is_leaving: bool,
     news: Subscription,
 }
 
@@ -147,7 +148,7 @@ impl RunningCall {
         let (sender, verdicts) = watch::channel(None);
         shared.running.lock().insert(key, sender);
         let news = Subscription { shared, key, verdicts, polling: tokio::task::JoinSet::new() };
-        Self { guard, progress, is_closed: false, may_hand_back, news }
+        Self { guard, progress, is_closed: false, may_hand_back, is_leaving: false, news }
     }
 
     /// Call it before any of the work is done. The call then never runs again.
@@ -218,6 +219,11 @@ impl RunningCall {
         released.get_or_insert_with(new).clone()
     }
 
+    /// Its answer will leave whole even if the call was closed, so [`Self::finish`] charges and stores it then too.
+    pub fn note_leaving(&mut self) {
+        self.is_leaving = true;
+    }
+
     /// Whether the store can be away while this process lives, or another instance can close the call.
     pub fn has_shared_store(&self) -> bool {
         self.guard.shared.store.is_shared()
@@ -269,13 +275,15 @@ impl RunningCall {
     async fn save(self, work: Work, answer: Option<Bytes>) -> Result<Finished, Unavailable> {
         let mut guard = self.guard;
         let command = Command::Finish { call: guard.call, work, has_answer: answer.is_some() };
-        let mut reply = guard.run(command.clone(), answer).await?;
+        let whole = (self.is_leaving && answer.is_some())
+            .then_some(Command::Checkpoint { call: guard.call, charge: work.cost });
+        let mut reply = guard.run(command.clone(), answer.clone()).await?;
         if matches!(reply.verdict, Verdict::Closed { closed, .. } if closed.ending != Ending::Finished)
-            && let Some(checkpoint) = guard.last_checkpoint()
+            && let Some(checkpoint) = whole.or_else(|| guard.last_checkpoint())
         {
             guard.run(checkpoint, None).await?;
-            // The repeat changes nothing, and gives the new charge and standing.
-            reply = guard.run(command, None).await?;
+            // The repeat stores an answer that is now paid for, and gives the new charge and standing.
+            reply = guard.run(command, answer).await?;
         }
         let standing = reply.standing;
         guard.is_armed = matches!(reply.verdict, Verdict::Closed { must_confirm: true, .. });

@@ -273,6 +273,9 @@ impl PricedRequest {
         let is_shared = download.has_released() && self.funds.running.has_shared_store();
         let is_ahead = is_earned && is_shared;
         let owed_anyway = if is_shared { if_gone.amount() } else { Amount::ZERO };
+        if is_ahead && !payer.is_closed() {
+            self.funds.running.note_leaving();
+        }
         let mut charging = pin!(async move { self.charge(cost, answer.as_ref()).await });
         let charged = match timeout(MAX_STORE_DELAY, &mut charging).await {
             Ok(charged) => charged,

@@ -34,6 +34,19 @@ impl Transaction<'_> {
         self.set_state(id, state);
     }
 
+    /// An interrupted call whose late checkpoint has paid for all of its answer is finished after all.
+    pub(super) fn late_answer(&mut self, id: CallId, cost: Amount) {
+        let mut state = self.state(id);
+        if let State::Closed { closed, until_ms, .. } = &mut state
+            && (closed.ending, closed.charge) == (Ending::Interrupted, cost)
+            && cost > Amount::ZERO
+        {
+            (closed.ending, closed.has_answer) = (Ending::Finished, true);
+            *until_ms = self.retention_end();
+            self.set_state(id, state);
+        }
+    }
+
     /// A retry is about to be told this charge, and its wallet frees the rest of its budget. So no late
     /// checkpoint may raise it any more.
     pub(super) fn make_charge_final(&mut self, id: CallId) {

@@ -91,6 +91,9 @@ impl Transaction<'_> {
             Command::Take(ref take) => return self.take(take),
             Command::Read { call } => return self.outcome(call, None),
             Command::Finish { call, work, has_answer } => {
+                if has_answer {
+                    self.late_answer(call, work.cost);
+                }
                 return self.finish(call, work, has_answer);
             }
             Command::Checkpoint { call, charge } => {
