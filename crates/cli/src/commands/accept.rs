@@ -2,7 +2,7 @@
 
 use std::{fmt::Display, process::ExitCode, time::Duration};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use meterline_client::{Client, Error as ClientError, Outcome, Reason};
 use meterline_keeper::{Error, Keeper, Policy, Request, Undivided};
@@ -10,7 +10,7 @@ use meterline_protocol::{
     Amount, AttemptId, Hash, Refusal, SecretKey, Submission, Voucher, encode,
 };
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{ProviderFiles, positive, report_outcome, report_unknown};
 use crate::{
@@ -76,43 +76,98 @@ impl Args {
                 (Ok(keeper), submission)
             }
         };
-        // Once this try or an earlier one may have been charged, no error is a failure.
-        let mut may_be_charged = attempt.is_some() || request.is_some();
+        let unknown = |why: anyhow::Error| report_unknown(submission, why, options);
+        let keeper = &match keeper {
+            Ok(keeper) => keeper,
+            Err(why) => return Ok(unknown(why)),
+        };
         let interrupted = process::interrupted()?;
         let decide = async {
-            let keeper = keeper?;
-            let mut known = Request::default();
-            if request.is_some() {
-                known = keeper.begin_request(submission.attempt).await?;
-                may_be_charged = known.refusal.is_some() || keeper.has_noted(&submission).await?;
-            }
-            let outcome = match &known.refusal {
-                Some(_) if known.has_other_runs() => keeper.fetch(submission).await,
-                Some(refusal) => return Ok(serde_json::from_slice(refusal)?),
-                None if may_be_charged => keeper.submit(submission).await,
-                None => keeper.submit_new(submission).await,
+            // Once this try or an earlier one may have been charged, no error is a failure.
+            let mut may_be_charged = attempt.is_some() || request.is_some();
+            let decide =
+                decide(keeper, submission, request.is_some(), &mut may_be_charged, options);
+            let report = match decide.await {
+                Err(why) if may_be_charged => unknown(why),
+                decided => decided?,
             };
-            may_be_charged |= matches!(outcome, Ok(_) | Err(Error::Unsaved { .. }));
-            let report = conclude(&keeper, voucher, outcome?, options).await?;
-            if request.is_none() || report.code() != ExitCode::FAILURE {
-                return anyhow::Ok(report);
-            }
-            let first = keeper.refuse_request(submission.attempt, serde_json::to_vec(&report)?);
-            Ok(serde_json::from_slice(&first.await?)?)
+            Ok(match request {
+                Some(_) => report,
+                None => tell_once(keeper, submission, report).await.unwrap_or_else(unknown),
+            })
         };
         let give_up = async {
             interrupted.await;
-            sleep(SIGNAL_GRACE).await;
+            tokio::join!(sleep(SIGNAL_GRACE), keep_verdict(keeper, submission));
         };
-        let decided = tokio::select! {
+        tokio::select! {
             decided = decide => decided,
-            () = give_up => return Ok(report_unknown(submission, "it was interrupted", options)),
-        };
-        match decided {
-            Err(why) if may_be_charged => Ok(report_unknown(submission, why, options)),
-            decided => decided,
+            () = give_up => Ok(report_unknown(submission, "it was interrupted", options)),
         }
     }
+}
+
+async fn decide(
+    keeper: &Keeper,
+    submission: Submission,
+    is_named: bool,
+    may_be_charged: &mut bool,
+    options: &str,
+) -> Result<Report> {
+    let mut known = Request::default();
+    if is_named {
+        known = keeper.begin_request(submission.attempt).await?;
+        *may_be_charged = known.refusal.is_some() || keeper.has_noted(&submission).await?;
+    } else if !*may_be_charged {
+        keeper.owe_verdict(submission).await?;
+    }
+    let outcome = match &known.refusal {
+        Some(_) if known.has_other_runs() => keeper.fetch(submission).await,
+        Some(refusal) => return Ok(serde_json::from_slice(refusal)?),
+        None if *may_be_charged => keeper.submit(submission).await,
+        None => keeper.submit_new(submission).await,
+    };
+    *may_be_charged |= matches!(outcome, Ok(_) | Err(Error::Unsaved { .. }));
+    let report = conclude(keeper, submission.voucher, outcome?, options).await?;
+    if !is_named || report.code() != ExitCode::FAILURE {
+        return Ok(report);
+    }
+    let first = keeper.refuse_request(submission.attempt, serde_json::to_vec(&report)?);
+    Ok(serde_json::from_slice(&first.await?)?)
+}
+
+/// The verdict of a run with no request id, given that of its own attempt. Of all such runs with one
+/// voucher, only the first that is about to print says that it is paid, whichever of them sent it.
+async fn tell_once(keeper: &Keeper, own: Submission, report: Report) -> Result<Report> {
+    if report.code() == ExitCode::SUCCESS {
+        let why = "this voucher has bought work already, in another run of this command";
+        let receipt = json!(report)["json"]["receipt"].take();
+        return Ok(match keeper.claim_verdict(own, own.attempt).await? {
+            true => report,
+            false => report_refusal(json!({ "receipt": receipt }), "replay", why),
+        });
+    }
+    keep_verdict(keeper, own).await;
+    if report.code() != ExitCode::FAILURE {
+        return Ok(report);
+    }
+    for other in keeper.owed_verdicts(own).await? {
+        let owed = conclude(keeper, own.voucher, keeper.fetch(other).await?, "").await?;
+        if owed.code() == ExitCode::FAILURE {
+            continue;
+        }
+        ensure!(owed.code() == ExitCode::SUCCESS, "an earlier run may have taken this voucher");
+        if keeper.claim_verdict(other, own.attempt).await? {
+            return Ok(owed);
+        }
+    }
+    Ok(report)
+}
+
+/// Keeps any payment for this run's caller, who is about to be told how to ask again. If that fails,
+/// the payment still buys work only once.
+async fn keep_verdict(keeper: &Keeper, own: Submission) {
+    let _ = timeout(SIGNAL_GRACE, keeper.claim_verdict(own, own.attempt)).await;
 }
 
 /// A request's name, and an attempt for its first run. Every run makes that attempt, which the hub and
