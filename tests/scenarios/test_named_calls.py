@@ -1,17 +1,20 @@
 """A call with an `Idempotency-Key` is made once, and one that has failed is made again."""
 
+import signal
 import subprocess
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from itertools import count
 
 import httpx2
 import pytest
 
 from callers import signer_for
 from fleet import require, until, within
-from gateways import CHAT, Api, Gateway
+from gateways import CHAT, Api, Gateway, settlement
 from meterline import Wallet, new_call_id, paying_client
+from test_retention import AN_HOUR_LATER
 from test_silent_requests import start_proxy
 from test_wallet_restarts import NODE, run
 
@@ -75,6 +78,31 @@ def test_a_new_run_makes_a_failed_call_again_and_finds_the_one_that_succeeded(fl
     gate, key = begin(fleet, (503, 0), (503, 0), (200, 0)), name()
     assert [it(fleet, gate, key) for it in (python, node, python, node)] == [503, 503, 200, 200]
     assert len(gate.api.seen) == 3
+
+
+@pytest.mark.parametrize("payer, other, failures", [(python, node, 1), (python, node, 6), (node, python, 6)])
+def test_a_success_is_found_although_the_failure_before_it_is_forgotten(fleet, shop, payer, other, failures):
+    def restart_after(minutes):
+        fleet.kill("gate", how=signal.SIGTERM)
+        shop.database.sql(AN_HOUR_LATER.replace("1 hour", f"{minutes} minutes"))
+        require(gate.starts(ROUTE), gate.log())
+
+    fleet.launch()
+    gate, key = Gateway(fleet, Scripted, store=shop.database.url()).start(ROUTE), name()
+    gate.api.script = [(503, 0)] * (failures + 1)
+    require([payer(fleet, gate, key) for _ in range(failures)] == [503] * failures)
+    signer, unnamed, seqs = gate.signer("/work"), new_call_id(), count(1)
+
+    def retry_unnamed():
+        return settlement(gate.send("/work", signer.header(0, call=unnamed, seq=next(seqs)))).get("errorReason")
+
+    require(retry_unnamed() is None)
+    restart_after(5)
+    require(payer(fleet, gate, key) == 200)
+    restart_after(11)
+    until("a later failure to be forgotten", lambda: retry_unnamed() == "meterline_expired")
+    shop.database.sql("DELETE FROM meterline.answer WHERE until_ms < meterline.now_ms()")
+    assert (other(fleet, gate, key), len(gate.api.seen)) == (200, failures + 2)
 
 
 def test_another_wallets_answer_at_a_higher_price_is_no_false_bill(fleet):

@@ -29,6 +29,11 @@ export class CallName {
     return age > -AHEAD_MS ? new CallName(madeMs + spans * SPAN_MS, hash.digest("hex")) : undefined;
   }
 
+  /** A server keeps the record of this failure if an order lists it, so that a later run can pass it. */
+  previousId(): string | undefined {
+    return this.failures ? new CallName(this.unixMs, this.digest, this.failures - 1).id() : undefined;
+  }
+
   afterFailure(): CallName {
     return new CallName(this.unixMs, this.digest, this.failures + 1);
   }

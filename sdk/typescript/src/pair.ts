@@ -69,7 +69,7 @@ export class Site {
   }
 
   /** Those for one order. They go to the back, so that calls which have not ended keep none out. */
-  listUnanswered(now = performance.now()): string[] {
+  listUnanswered(now = performance.now(), also?: string): string[] {
     for (const [call, at] of this.deferred) {
       if (at > now) break;
       this.deferred.delete(call);
@@ -77,13 +77,13 @@ export class Site {
     }
     const listed = [];
     for (const call of this.unanswered) {
-      if (listed.push(call) === MAX_LISTED) break;
+      if (listed.push(call) === MAX_LISTED - (also ? 1 : 0)) break;
     }
     for (const call of listed) {
       this.unanswered.delete(call);
       this.unanswered.add(call);
     }
-    return listed;
+    return also && !listed.includes(also) ? [...listed, also] : listed;
   }
 }
 

@@ -226,7 +226,8 @@ export class Payer {
       const reply = yield* this.#sendOrder(send);
       const [{ code, settlement }, { name }] = [reply, this.purchase];
       if (code === "meterline_closed" || reply.isFreeFailure) this.purchase.noteFailure();
-      if (isNew && reply.isStored && reply.isFreeFailure && name && performance.now() < since + RETRY_FOR_MS) {
+      const hadEnded = code === "meterline_closed" || (reply.isStored && reply.isFreeFailure);
+      if (isNew && hadEnded && name && performance.now() < since + RETRY_FOR_MS) {
         this.hasBegun = false;
         this.purchase.renewId(name);
         continue;
@@ -258,7 +259,6 @@ export class Payer {
         }
         if (++tries >= MAX_TRIES && performance.now() >= deadline) return this.#giveUp(send, reply);
         if (code === "meterline_expired") this.purchase.renewId();
-        else if (code === "meterline_closed" && !isCancelling) this.purchase.renewId(this.purchase.name);
         else if (outages) yield OUTAGE_PAUSE_MS * 2 ** Math.min(outages - 1, MAX_TRIES);
         else if (code !== "meterline_replay" || tries > 1) yield BACKOFF_MS * Math.min(tries, MAX_TRIES);
       } else {
@@ -358,9 +358,7 @@ export class Payer {
 
   #canRepeat(send: Send, reply: Reply): boolean {
     // The old id may have been served and forgotten, whatever our own clock says.
-    if (reply.code === "meterline_expired" || (reply.code === "meterline_closed" && this.purchase.name)) {
-      return !this.hasBegun && !this.isInDoubt;
-    }
+    if (reply.code === "meterline_expired") return !this.hasBegun && !this.isInDoubt;
     if (reply.failure && !send.method) return this.isInDoubt && !reply.failure.isTimeout;
     return isUndecided(send, reply);
   }

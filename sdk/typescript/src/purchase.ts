@@ -288,7 +288,8 @@ export class Purchase {
   sign(pays = true): Order {
     const [pair, total] = [this.#pair, pays ? this.total : 0n];
     this.#releasesSeen = pair.releases;
-    const call = { call: this.id, seq: ++this.#seq, unanswered: this.#site.listUnanswered() };
+    const unanswered = this.#site.listUnanswered(performance.now(), this.name?.previousId());
+    const call = { call: this.id, seq: ++this.#seq, unanswered };
     const signed = this.#signer.order(this.terms.ledger, this.terms.provider, total, this.#origin, this.limit, call);
     const payload = this.mayBeQueued ? { ...signed, reserve: String(this.reserve) } : signed;
     return {

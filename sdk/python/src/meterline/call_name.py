@@ -39,6 +39,10 @@ class CallName:
     def id(self) -> str:
         return f"{self.unix_ms:012x}{hashlib.sha256(f'{self.digest} {self.failures}'.encode()).hexdigest():.20}"
 
+    def previous_id(self) -> str | None:
+        """A server keeps the record of this failure if an order lists it, so that a later run can pass it."""
+        return replace(self, failures=self.failures - 1).id() if self.failures else None
+
     def after_failure(self) -> Self:
         return replace(self, failures=self.failures + 1)
 

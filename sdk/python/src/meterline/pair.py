@@ -81,15 +81,15 @@ class Site:
         if len(self.deferred) < MAX_UNANSWERED:
             self.deferred.setdefault(call, time.monotonic() + KEPT_S)
 
-    def list_unanswered(self) -> list[str]:
+    def list_unanswered(self, also: str | None = None) -> list[str]:
         """Those for one order. They go to the back, so that calls which have not ended keep none out."""
         while self.deferred and self.deferred[call := next(iter(self.deferred))] <= time.monotonic():
             del self.deferred[call]
             self.give_up(call)
-        listed = list(islice(self.unanswered, MAX_LISTED))
+        listed = list(islice(self.unanswered, MAX_LISTED - bool(also)))
         for call in listed:
             self.unanswered[call] = self.unanswered.pop(call)
-        return listed
+        return [*listed, also] if also and also not in listed else listed
 
 
 @dataclass

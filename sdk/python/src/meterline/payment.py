@@ -222,7 +222,8 @@ class Payer:
             code, settlement, name = reply.code, reply.settlement, self.purchase.name
             if code == "meterline_closed" or reply.is_free_failure:
                 self.purchase.note_failure()
-            if is_new and reply.is_stored and reply.is_free_failure and name and time.monotonic() < since + RETRY_FOR_S:
+            had_ended = code == "meterline_closed" or (reply.is_stored and reply.is_free_failure)
+            if is_new and had_ended and name and time.monotonic() < since + RETRY_FOR_S:
                 self.has_begun = False
                 self.purchase.renew_id(name)
                 continue
@@ -258,8 +259,6 @@ class Payer:
                     return self._give_up(send, reply)
                 if code == "meterline_expired":
                     self.purchase.renew_id()
-                elif code == "meterline_closed" and not is_cancelling:
-                    self.purchase.renew_id(self.purchase.name)
                 elif outages:
                     yield OUTAGE_PAUSE_S * 2 ** min(outages - 1, MAX_TRIES)
                 elif code != "meterline_replay" or tries > 1:
@@ -349,7 +348,7 @@ class Payer:
             yield min(_poll_pause(since), POLL_PER_PLACE_S * places if report.ahead else MAX_POLL_S)
 
     def _can_repeat(self, send: Send, reply: Reply) -> bool:
-        if reply.code == "meterline_expired" or (reply.code == "meterline_closed" and self.purchase.name):
+        if reply.code == "meterline_expired":
             # The old id may have been served and forgotten, whatever our own clock says.
             return not (self.has_begun or self.is_in_doubt)
         if reply.error and not send.method:

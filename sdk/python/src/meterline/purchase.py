@@ -275,7 +275,8 @@ class Purchase:
             pair, total = self._pair, self.total if pays else 0
             self._seq += 1
             self._releases_seen = pair.releases
-            order = (self._origin, self.limit, self.id, self._seq, self._site.list_unanswered())
+            listed = self._site.list_unanswered(self.name.previous_id() if self.name else None)
+            order = (self._origin, self.limit, self.id, self._seq, listed)
             payload = self._signer.order(self.terms.ledger, self.terms.provider, total, *order)
             if self.may_be_queued:
                 payload["reserve"] = str(self.reserve)

@@ -36,6 +36,9 @@ impl Transaction<'_> {
             if self.end_unanswered(call) {
                 self.ended.push(call);
             }
+            if call != order.call && call.unix_ms() == order.call.unix_ms() {
+                self.keep_as_followed(call);
+            }
         }
         if order.asks_for_refund() {
             return self.take_refund_order(take);

@@ -2,7 +2,7 @@
 
 use meterline_protocol::Amount;
 
-use super::Transaction;
+use super::{Transaction, unused_row_ms};
 use crate::{
     CallId, Closed, Delivery, Ending, InstanceId, Job, RETENTION_MS, State, Token, Verdict, Work,
 };
@@ -11,6 +11,8 @@ use crate::{
 const DOUBT_MS: u64 = 30 * 24 * 3600 * 1000;
 /// How long a tool's call that was cut off is known to be unpaid, since its server may keep the response.
 const RESUMABLE_MS: u64 = 24 * 3600 * 1000;
+/// The age of the oldest id that a wallet tries for a named call.
+const FOLLOWED_MS: u64 = 45 * 60 * 1000;
 /// A call with more cancelled requests than this is withdrawn.
 const MAX_CANCELLED: usize = 64;
 
@@ -147,6 +149,21 @@ impl Transaction<'_> {
             State::Closed { delivery, .. } => return !matches!(delivery, Delivery::Pending(..)),
         }
         true
+    }
+
+    /// Keeps the row of a call that has ended, and that another of the same millisecond follows. A
+    /// wallet with no memory finds that one only by passing this one.
+    pub(super) fn keep_as_followed(&mut self, id: CallId) {
+        let mut state = self.state(id);
+        let has_room =
+            state.has_run() || unused_row_ms(self.rows.balance.unused_rows) == RETENTION_MS;
+        if let State::Closed { delivery: Delivery::Sent | Delivery::BrokenOff(_), until_ms, .. }
+        | State::Withdrawn { until_ms } = &mut state
+            && has_room
+        {
+            *until_ms = (id.unix_ms() + FOLLOWED_MS).max(*until_ms);
+            self.set_state(id, state);
+        }
     }
 
     /// A retry of a closed call. It takes over an answer that is in doubt. If none is stored, the

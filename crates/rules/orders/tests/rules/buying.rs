@@ -23,6 +23,22 @@ fn a_used_order_is_worth_nothing_even_after_its_row_is_dropped() {
 }
 
 #[test]
+fn a_failure_that_another_call_follows_is_kept_for_45_minutes() {
+    let mut store = Store::with_credit(100);
+    let [failed, withdrawn, last] = [1, 2, 3].map(|it| CallId::new(store.now_ms, it << 32));
+    store.buy(failed, 1, 10, wholly(10));
+    store.finish(failed, 0, true);
+    let mut take = store.order(last, 1, 10, wholly(10));
+    take.order.unanswered = [failed, withdrawn].into();
+    store.take(&take);
+    store.finish(last, 0, true);
+    for (minutes, rows) in [(44, 2), (2, 0)] {
+        store.wait(minutes * 60_000);
+        assert_eq!(store.rows.calls.len(), rows);
+    }
+}
+
+#[test]
 fn a_clock_that_was_a_day_ahead_locks_no_payer_out() {
     let mut store = Store::with_credit(100);
     let right_ms = store.now_ms;
