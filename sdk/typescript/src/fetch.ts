@@ -11,7 +11,7 @@ import { withBacklog } from "./backlog.js";
 import { type Buyer, Call } from "./call.js";
 import { checkEnd } from "./framing.js";
 import { withItems } from "./items.js";
-import { rpcError, rpcRequest } from "./mcp.js";
+import { rpcError, rpcRequest, StreamEnder } from "./mcp.js";
 import { withMcpPayments } from "./mcp-fetch.js";
 import { type Need, PaymentError } from "./messages.js";
 import { OfferCache } from "./offers.js";
@@ -65,7 +65,7 @@ export async function payFor(
       status: error.code === "meterline_closed" ? 502 : 402,
     });
   }
-  if (call.isPaidAnswer) return watchedResponse(response, call, sender, signal);
+  if (call.isPaidAnswer) return watchedResponse(response, call, sender, body, signal);
   if (!call.isMeteredStream) return response;
 
   // A payment does not take the caller's signal, so that `onPayment` is told how it ended.
@@ -78,12 +78,20 @@ export async function payFor(
 }
 
 /** A paid answer. If it breaks off it is fetched again, and if that fails its call is told. */
-function watchedResponse(response: Response, call: Call, sender: Sender, signal?: AbortSignal): Response {
+function watchedResponse(
+  response: Response,
+  call: Call,
+  sender: Sender,
+  asked: Uint8Array | null,
+  signal?: AbortSignal,
+): Response {
   // No Response can be made with a higher status, and such an answer is credit anyway.
   if (!response.body || response.status > 599) return response;
   const progress = new AnswerProgress();
   let [current, source] = [response, response.body.getReader()];
   let failure: unknown;
+  const hasEvents = response.headers.get("content-type")?.startsWith("text/event-stream");
+  const [message, ender] = [hasEvents ? rpcRequest(asked) : undefined, new StreamEnder()];
 
   /** The next bytes, of which there is at least one, or undefined at the end. */
   async function read(): Promise<Uint8Array | undefined> {
@@ -109,12 +117,20 @@ function watchedResponse(response: Response, call: Call, sender: Sender, signal?
   }
 
   async function pull(controller: ReadableByteStreamController): Promise<void> {
-    const part = await read().catch((error) => {
+    const part = await read().catch(async (error) => {
       call.noteUnanswered();
       call.noteBody();
+      const lost = new PaymentError("meterline_closed", "the answer broke off, and the provider did not repeat it");
+      const event = message && !signal?.aborted && ender.lastEvent(message, lost);
+      if (event) {
+        controller.enqueue(new TextEncoder().encode(event));
+        // A failure would overtake the event in the client's chain of streams.
+        await setImmediate();
+      }
       throw error;
     });
     call.noteBody(part);
+    if (part && message) ender.feed(part);
     // A stream of bytes takes over a chunk's buffer, which may hold other data too.
     if (part) return controller.enqueue(new Uint8Array(part));
     controller.close();

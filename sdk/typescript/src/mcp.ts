@@ -35,6 +35,23 @@ export class ReceiptFinder {
   }
 }
 
+/** Ends a broken stream of events for an MCP client, which would otherwise wait for the response until its timeout. */
+export class StreamEnder {
+  #tail = "\n";
+  #canResume = false;
+
+  feed(chunk: Uint8Array): void {
+    const seen = this.#tail + Buffer.from(chunk).toString("latin1");
+    this.#tail = seen.slice(-"\nid: ".length);
+    this.#canResume ||= /[\r\n]id: ?\S/.test(seen);
+  }
+
+  /** Undefined if the client can resume the stream, and so may yet get the response. */
+  lastEvent(request: Json, error: PaymentError): string | undefined {
+    return this.#canResume ? undefined : `\n\ndata: ${JSON.stringify(rpcError(request, error))}\n\n`;
+  }
+}
+
 /** Undefined unless the body is a JSON-RPC message. */
 export function rpcRequest(body: unknown): Json | undefined {
   if (!(body instanceof Uint8Array)) return;
