@@ -307,6 +307,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [An interrupted move left its user to work out what to deposit](bug-new-interrupted-move-leaves-money-on-the-key.md) | A move to a new account costs one more fee. One that overlaps an earlier withdrawal waits for one more root, and a partial withdrawal fails during a move. |
 | [A validator that started on a kept store with another key erased every hub that had paid out](bug-new-kept-store-erased.md) | A validator that was replaced while it was down keeps that hub's objects until its operator deletes them. |
 | [A hot key that 0.2.0 had replaced could still sell for its thief](bug-new-key-replaced-by-the-earlier-release.md) | One more lookup at a provider's start. A provider that has itself reused another's old key must replace it. |
+| [A killed `accept` with no `--request` refused its repeat](bug-new-killed-accept-refuses-its-repeat.md) | With no `--request`, `accept` syncs its store twice more, and leaves a small record for a day. A refusal reads all the attempts that the store remembers. |
 | [A gateway that was killed or stopped while it synced a charge kept that charge, though the payer got no answer](bug-new-killed-between-charge-and-answer.md) | Each call makes two small writes to a file in `/dev/shm`, and adds two records to the store's log. Not measured. |
 | [A call under way when the proxy was killed was charged again at its retry](bug-new-killed-proxy-pays-again.md) | Format 3 of the proxy's folder. Each request with a key is hashed, and each answer waits for one write to the log, with no sync. |
 | [A short lack of descriptors aborts all of a hub's replicas](bug-new-lack-of-descriptors-aborts-a-hub.md) | none |
@@ -336,6 +337,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [An adopted store sold on although it had failed to make its earlier copies old](bug-new-lost-errors-of-the-stores.md) | One more sync at an adopted store's first payment. |
 | [A lost `tools/list` cost an MCP client its paid result](bug-new-lost-listing-drops-a-result.md) | None. |
 | [A lost majority is reported as a fault of the network](bug-new-lost-majority-told-as-no-leader.md) | One more metric and alert. `waiting_for` in a status has two special values. |
+| [A wallet's first `GET` failed if its gateway was being replaced](bug-new-lost-read-is-not-repeated.md) | At an origin where the wallet may pay, a free route's own 502, 503 or 504 to a `GET` or `HEAD` comes after five tries and 2.5 s. |
 | [The benchmark counted a voucher as unserved if its refusal for want of funds was lost](bug-new-lost-refusal-counted-as-unserved.md) | None in the hub. While a short payer's top-up lands, the benchmark no longer notices that one of its resent vouchers was overtaken. |
 | [A payer whose reply was lost never got that payment's receipt](bug-new-lost-reply-loses-its-receipt.md) | A call's later order asks the hub one question, if it carries the pair's newest voucher. An attempt's id has 48 random bits, where it had 64. |
 | [If several answers for one pair are lost, `accept` cannot always tell how their sum divides](bug-new-lost-steps-divided-wrongly.md) | `accept` and `Keeper::submit` wait for the disk once more, before they send a voucher. Their callers must handle the outcome `undivided`. |
@@ -345,6 +347,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Thousands of providers that had each paid themselves once stalled an established provider on a thread](bug-new-many-names-with-a-rate-of-one.md) | An established provider's rate is looked up before each turn too, and one that waits is kept in a second map. While a queue lasts, the lightest callers may wait twice as long. The effect on speed has not been measured. |
 | [A new hot key, a freeze or `accept` left an old copy without a mark against it](bug-new-marks-go-missing.md) | `accept` waits for a round trip to a witness, and 2 s at most. A store that sells keeps three witnesses busy even if its own hubs have fewer |
 | [Marks went where no start read them, and one could condemn a sound database](bug-new-marks-that-nobody-reads.md) | A start waits the whole 2 s for a silent witness, unless it is its hub's only one and another has marks. |
+| [The TypeScript MCP clients waited a minute for a call that was lost](bug-new-mcp-client-outwaits-a-lost-call.md) | None. |
 | [A wallet called a payment unknown although its receipt came](bug-new-mcp-receipt-is-told-as-unknown.md) | The wallet searches such a result as it passes. |
 | [A member never joined a new count at a hub that it had retired, so its lost answer was never decided](bug-new-member-at-a-retired-hub.md) | None. |
 | [Far below the cap, a member left one of two parallel payments pending](bug-new-member-at-the-cap-with-room.md) | A payment may ask the holder more than once. |
@@ -379,6 +382,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [`move` did not finish if the hub's public port was out of reach and its epochs were long](bug-new-move-with-a-closed-port.md) | A repeated move that gets no answer from the hub fetches one more proof, and may read the hub's feed since the account opened, for up to 15 s. |
 | [A wallet could not follow a finished move while the old hub was down](bug-new-moved-wallet-waits-for-its-old-hub.md) | While a hub cannot be reached, a gateway asks the ledger about each of its paying accounts every 2 s. So it does for any order that gets `meterline_busy` for want of a hub. |
 | [A provider could replay an account's move for ever](bug-new-moves-signature-never-expires.md) | A wallet whose settings still name the old account after 30 days no longer follows it. |
+| [A named call that once failed could be paid twice](bug-new-named-call-forgets-its-failure.md) | The row of a failure that was tried again is kept for 45 minutes, not ten. A payer can have any of its ended calls kept so, but not their answers. |
 | [A call with an `Idempotency-Key` could be made twice, or never again](bug-new-named-call-is-made-twice.md) | A key that is over ten minutes old costs up to seven more requests. At the proxy, two requests with one key take turns, and a busy one holds up to a million calls. |
 | [After thousands of refused calls, a named call's retry was charged again](bug-new-named-call-takes-a-random-id.md) | A key that is over ten minutes old costs up to 31 more requests, and not seven. A named call fails uncharged while the provider takes none of its ids, which lasts up to a minute if it came while all 4,096 places were taken. |
 | [A mistaken `count_address` on the named store wiped its count](bug-new-named-store-joins-a-count.md) | A member looks the provider up on the ledger when it starts. |

@@ -13,9 +13,7 @@ def wallet_of(fleet):
     return Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**7)
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-unpaid-request-is-not-repeated.md")
-def test_the_request_that_learns_a_price_outlasts_a_lost_instance(fleet, trigger):
-    """Trigger: the load balancer loses the first request."""
+def outlasts_a_lost_instance(fleet, trigger, method, **options):
     errors = [httpx2.Response(502)] * trigger
 
     class Balancer(httpx2.HTTPTransport):
@@ -25,7 +23,18 @@ def test_the_request_that_learns_a_price_outlasts_a_lost_instance(fleet, trigger
     fleet.launch()
     gate = Gateway(fleet).start('route = [{ path = "/work", per_request = 250 }]')
     with httpx2.Client(transport=PayingTransport(wallet_of(fleet), Balancer()), timeout=90) as client:
-        assert client.get(f"{gate.url}/work").is_success
+        return client.request(method, f"{gate.url}/work", **options).is_success
+
+
+def test_the_request_that_learns_a_price_outlasts_a_lost_instance(fleet, trigger):
+    """Trigger: the load balancer loses the first request."""
+    assert outlasts_a_lost_instance(fleet, trigger, "GET")
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-unpaid-request-is-not-repeated.md")
+def test_a_post_that_learns_a_price_outlasts_a_lost_instance(fleet, trigger):
+    """Trigger: the load balancer loses the first request."""
+    assert outlasts_a_lost_instance(fleet, trigger, "POST", json={})
 
 
 @pytest.mark.xfail(reason="known bug: journal/bug-new-streams-queue-by-their-highest-cost.md")

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http.client import HTTPConnection
 from http.server import ThreadingHTTPServer
-from itertools import cycle
+from itertools import chain, cycle
 from threading import Barrier, Thread
 
 import httpx2
@@ -103,6 +103,21 @@ def test_a_call_that_reaches_a_hung_instance_is_served_within_10_s_or_ends_uncha
     balancer.shutdown()
     assert (len(gate.api.seen), shop.books()[1]) == (4, 3 * PRICE)
     assert gate.send("/free", headers={"meterline-copy": "1"}).status == 503
+
+
+def test_a_read_that_learns_a_price_is_repeated_but_not_for_long(fleet, buy):
+    gate, dead = Gateway(fleet).start(f'origins = ["http://{fleet.host}:8410"]\n{ROUTE}'), 8403
+
+    class Failing(Balancer):
+        def do_GET(self):
+            return self.send("", errors.pop()) if errors else super().do_GET()
+
+    balancer, errors = ThreadingHTTPServer((fleet.host, 8410), Failing), [502] + [503] * 5
+    balancer.ports = chain([dead], cycle([8402]))
+    Thread(target=balancer.serve_forever, daemon=True).start()
+    statuses = [buy(), buy()]
+    balancer.shutdown()
+    assert (statuses, len(gate.api.seen)) == ([503, 200], 1)
 
 
 def test_many_wallets_on_one_account_are_all_served(fleet):

@@ -198,12 +198,18 @@ export class Call {
     this.isPaidAnswer = this.#payer.isClosed;
   }
 
-  /** An MCP client drops a paid result if the listing that follows it fails, and a listing is safe to repeat. */
+  /**
+   * The route may be free, so only a request that changes nothing is repeated.
+   *
+   * An MCP client drops a paid result if the listing that follows it fails.
+   */
   async *#sendUnpaid(): Flow<Reply> {
+    const isRead = /^(GET|HEAD) /.test(this.#route) && this.#wallet.allowsOrigin(this.#url.origin);
     for (let tries = 1; ; tries++) {
       const reply = yield {};
-      const isLost = isUndecided({}, reply) && !reply.failure?.isTimeout && tries < MAX_TRIES;
-      if (!(isLost && String(rpcRequest(this.#body)?.method).endsWith("/list"))) return reply;
+      if (reply.failure?.isTimeout || !isUndecided({}, reply) || tries >= MAX_TRIES) return reply;
+      const isListing = String(rpcRequest(this.#body)?.method).endsWith("/list");
+      if (!((isRead && !reply.failure?.isUnsent) || isListing)) return reply;
       yield BACKOFF_MS * tries;
     }
   }

@@ -138,14 +138,18 @@ export class Wallet implements Limits {
 
   /** Throws if the wallet will not pay at this origin. */
   checkOrigin(origin: string): void {
-    const isListed = this.origins?.has(origin) ?? /^(localhost|\[::1\]|127(\.\d+){3})$/.test(new URL(origin).hostname);
-    if (!isListed && !this.#paysAnywhere) {
+    if (!this.allowsOrigin(origin)) {
       throw new PaymentError("origin_not_allowed", `${origin} asks for payment, and is not in the wallet's origins`);
     }
     const fault = this.#blocked.get(origin);
     if (fault) {
       throw new PaymentError("false_bill", `the wallet no longer pays ${origin}, which sent a false bill: ${fault}`);
     }
+  }
+
+  allowsOrigin(origin: string): boolean {
+    const isListed = this.origins?.has(origin) ?? /^(localhost|\[::1\]|127(\.\d+){3})$/.test(new URL(origin).hostname);
+    return isListed || this.#paysAnywhere;
   }
 
   /** Stops paying an origin that sent a false bill, for as long as this wallet lasts. */

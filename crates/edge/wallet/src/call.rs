@@ -14,7 +14,8 @@ use parking_lot::Mutex;
 use serde_json::Value;
 
 use crate::{
-    Content, Entry, Fingerprint, Need, PaymentError, Response, Spender, Target, Transport, Wallet,
+    Content, Entry, Fingerprint, Lost, Need, PaymentError, Response, Spender, Target, Transport,
+    Wallet,
     messages::{Offer, Terms},
     names_terms,
     payment::{BACKOFF, MAX_TRIES, POLL, Payer, RETRY_FOR},
@@ -289,15 +290,21 @@ impl<T: Transport> Call<T> {
         }
     }
 
-    /// An MCP client drops a paid result if the listing that follows it fails, and a listing is safe to repeat.
+    /// The route may be free, so only a request that changes nothing is repeated.
+    ///
+    /// An MCP client drops a paid result if the listing that follows it fails.
     async fn send_unpaid(&self) -> Reply<T::Body> {
+        let is_read = matches!(self.request.method, Method::GET | Method::HEAD)
+            && self.wallet.check_origin(&self.request.origin).is_ok();
         let is_listing =
             RpcRequest::of(&self.request.body).is_some_and(|it| it.item().ends_with("/list "));
         let mut tries = 0;
         loop {
             let reply = Reply::new(self.transport.send(Target::Call, None).await);
             tries += 1;
-            if !(is_listing && reply.is_lost(Target::Call) && tries < MAX_TRIES) {
+            let was_dropped = !matches!(reply.response, Err(Lost::Unsent(_) | Lost::TimedOut));
+            let may_repeat = is_listing || (is_read && was_dropped);
+            if !(may_repeat && reply.is_lost(Target::Call) && tries < MAX_TRIES) {
                 return reply;
             }
             self.transport.pause(BACKOFF * tries).await;

@@ -229,11 +229,16 @@ class Call:
             raise
 
     def _send_unpaid(self) -> Flow[Reply]:
-        """An MCP client drops a paid result if the listing that follows it fails, and a listing is safe to repeat."""
+        """The route may be free, so only a request that changes nothing is repeated.
+
+        An MCP client drops a paid result if the listing that follows it fails.
+        """
+        is_read = self._route[0] in ("GET", "HEAD") and self._wallet.allows_origin(self._origin)
         reply = yield Send()
         for tries in range(1, MAX_TRIES):
-            is_lost = is_undecided(Send(), reply) and not reply.is_timeout
-            if not (is_lost and str(rpc_request(self._body).get("method")).endswith("/list")):
+            if reply.is_timeout or not is_undecided(Send(), reply):
+                break
+            if not ((is_read and not reply.is_unsent) or str(rpc_request(self._body).get("method")).endswith("/list")):
                 break
             yield BACKOFF_S * tries
             reply = yield Send()

@@ -127,10 +127,12 @@ class Wallet(Limits):
     def can_pay(self, terms: Terms) -> bool:
         return (self.network or self.paid_on) in (None, terms.network)
 
+    def allows_origin(self, origin: str) -> bool:
+        return self._pays_anywhere or (_is_loopback(origin) if self.origins is None else origin in self.origins)
+
     def check_origin(self, origin: str) -> None:
         """Raises if the wallet will not pay at this origin."""
-        is_listed = _is_loopback(origin) if self.origins is None else origin in self.origins
-        if not (is_listed or self._pays_anywhere):
+        if not self.allows_origin(origin):
             raise PaymentError("origin_not_allowed", f"{origin} asks for payment, and is not in the wallet's origins")
         if fault := self._blocked.get(origin):
             raise PaymentError("false_bill", f"the wallet no longer pays {origin}, which sent a false bill: {fault}")
