@@ -305,6 +305,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [An interrupted `accept` took the payment, printed nothing, and refused the repeat](bug-new-interrupted-accept.md) | `accept` takes up to 3 s to obey a signal. With `--request` it reads all the attempts that its store remembers. |
 | [After an interrupted migration, neither the file nor the database could be the store](bug-new-interrupted-migration-strands-the-store.md) | The file that stays behind can no longer be read by `sales`, as is true of other old copies. |
 | [An interrupted move left its user to work out what to deposit](bug-new-interrupted-move-leaves-money-on-the-key.md) | A move to a new account costs one more fee. One that overlaps an earlier withdrawal waits for one more root, and a partial withdrawal fails during a move. |
+| [A priced route whose path had an invisible character gave its work away](bug-new-invisible-character-frees-a-route.md) | Marks, symbols and punctuation beyond ASCII must be percent-encoded in a path. |
 | [A validator that started on a kept store with another key erased every hub that had paid out](bug-new-kept-store-erased.md) | A validator that was replaced while it was down keeps that hub's objects until its operator deletes them. |
 | [A hot key that 0.2.0 had replaced could still sell for its thief](bug-new-key-replaced-by-the-earlier-release.md) | One more lookup at a provider's start. A provider that has itself reused another's old key must replace it. |
 | [A killed `accept` with no `--request` refused its repeat](bug-new-killed-accept-refuses-its-repeat.md) | With no `--request`, `accept` syncs its store twice more, and leaves a small record for a day. A refusal reads all the attempts that the store remembers. |
@@ -449,6 +450,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Pledged credit that a running call held was set aside twice](bug-new-pledge-set-aside-twice.md) | None. |
 | [A tool that ended its stream for polling could not be cancelled, and its free error was charged](bug-new-polled-tool-is-out-of-reach.md) | A polled tool in `free_errors` keeps its client's request open, and must speak within `upstream_timeout_s`. |
 | [After its deposit had run out, a payer that topped up could be refused for ten minutes](bug-new-pooled-funds-are-asked-for-again.md) | A due call whose funds were pooled can free some of a later due call's funds when it ends. |
+| [Behind a pooler, a silent connection to a sound database held calls for 15 s](bug-new-pooler-hides-a-silent-connection.md) | Each connection holds one advisory lock. Only the probe of a statement that has taken 2 s reads `pg_locks`. |
 | [A wallet paid for a call whose answer a loss of power at the gateway had kept from it](bug-new-power-cut-before-the-answer.md) | After a loss of power, a dishonest payer can take back the price of an answer that left during the last sync. Each payment grows by 60 bytes, and by up to 1.7 KB at an origin where calls have failed. |
 | [The check of the promises reported three sound runs as broken](bug-new-promise-check-misreads-three-cases.md) | None. |
 | [A promotion went unnoticed for as long as the silent primary was waited for](bug-new-promotion-waits-for-the-silent-primary.md) | While one server is silent, each search connects to the others four times a second. |
@@ -460,6 +462,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [The proxy listed a call as charged in full before its answer was whole](bug-new-proxy-takes-a-head-for-the-charge.md) | None. |
 | [Python gave up a lost answer after 5 s, so the caller's retry paid again](bug-new-python-gives-up-a-lost-answer-early.md) | A call whose answer was lost can take a minute to fail, whatever its timeouts. |
 | [After a broken connection, Python ignored the caller's timeout](bug-new-python-polls-past-its-timeout.md) | A call that times out so may still be charged, like any other that times out. |
+| [After a move, a stream waited a minute and failed while another wallet's stream ran](bug-new-queued-stream-misses-a-move.md) | A queued order looks its account up in the cache of moves, and on the ledger if it is not there. |
 | [After one flipped bit, a read returned a signed receipt for a false total](bug-new-read-of-a-damaged-row.md) | Each pair and each account takes 8 more bytes of memory, which is 400 MB for 50 million pairs; an accepted voucher computes four short checksums, and the effect on speed was not measured; a replica that finds a damaged row exits. |
 | [`sales` turned a backup into a store, so its second restore was not noticed](bug-new-reading-restores-a-backup.md) | A command that reads a backup first copies it to the temporary folder. |
 | [A replica with bad memory could give a wrong answer to a read of state that had no checksum](bug-new-reads-of-state-without-a-checksum.md) | A replica of the ledger keeps its state twice, and applies every command and looks up every query twice; its leader's clients hear of a block about one round trip later; a hub takes 16 more bytes for each account and provider, and 8 more in its directory; a `Pair` query that finds nothing reads the account's whole index; the effect on speed was not measured. |
@@ -570,6 +573,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After a lagging standby was refused, instances refused the sound primary too](bug-new-sound-primary-is-refused-after-a-lagging-standby.md) | none |
 | [A split claim that ran out of fees reported only the refusal](bug-new-split-claim-hides-its-payout.md) | None. |
 | [A replica of the ledger that was behind rejected a sound transaction](bug-new-stale-rejection-by-a-follower.md) | A transaction that cannot pay its fee, or that expires too far ahead, is rejected one round trip to the leader later, and its connection waits meanwhile. |
+| [One model's stalled server held up every other model's large answers](bug-new-stalled-server-holds-all-slots.md) | A gateway reads three answers of over 64 KiB from one server at once, where it read four. |
 | [A payer that stalled its upload got the work and its money back](bug-new-stalled-upload-is-free.md) | An honest payer is charged if it is still uploading after `upstream_timeout_s`, or is a second behind 16 KiB/s when the API fails. |
 | [A watcher or a gateway that was started while the ledger was away for over 30 s exited, and did not wait for it](bug-new-start-without-the-ledger.md) | With a wrong address for the ledger they warn for ever, and do not exit. |
 | [A leader that is short of CPU keeps the lead](bug-new-starved-leader-keeps-the-lead.md) | two small reads of `/proc` each second. If the shortage follows the lead, each replica has one needless turn in ten minutes. |

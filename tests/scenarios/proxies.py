@@ -6,7 +6,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from tcp_proxy import Poller, TcpProxy
+from tcp_proxy import Connection, Poller, Stream, TcpProxy
 from web import in_background
 
 
@@ -144,6 +144,28 @@ class Delay(OnThread):
 
     def on_end(self, stream):
         pass
+
+
+class Pooler(Delay):
+    """After `stall`, each of PostgreSQL's processes is reset and kept busy, as if a pooler had handed it on."""
+
+    def __init__(self, address: str, target: str) -> None:
+        self.handed_on: set[Connection] = set()
+        super().__init__(address, target)
+
+    def stall(self) -> None:
+        super().stall()
+        self.wake()
+
+    def holds_back(self, stream: Stream) -> bool:
+        return stream.is_answer and stream.connection in self.stalled
+
+    def flow(self, connection: Connection) -> None:
+        if connection in self.stalled - self.handed_on:
+            self.handed_on.add(connection)
+            for sql in b"ROLLBACK", b"DISCARD ALL", b"SELECT pg_sleep(60)":
+                connection.streams[0].held += b"Q" + struct.pack("!I", len(sql) + 5) + sql + b"\0"
+        super().flow(connection)
 
 
 class Narrow(OnThread):

@@ -13,7 +13,7 @@ from callers import ORIGIN, Facilitator, Signer, told
 from fleet import PRICE, require, until
 from gateways import Api
 from meterline import PaymentError, Wallet, paying_client
-from proxies import Delay, MutesSome, Proxy
+from proxies import Delay, MutesSome, Pooler, Proxy
 from web import get, serve
 
 
@@ -83,6 +83,17 @@ def test_a_connection_that_falls_silent_holds_no_call_for_10_s(fleet, shop, trig
         began = time.monotonic()
         assert http.get(f"{origin}/work").text == "work"
         assert time.monotonic() - began < 10
+
+
+def test_a_silent_connection_to_a_pooler_holds_no_call_for_10_s(fleet, shop):
+    fleet.launch()
+    link = Pooler(address := fleet.address(), shop.database.address)
+    gate = shop.start(0, "", shop.database.url().replace(shop.database.address, address))
+    http = client_of(fleet)
+    assert http.get(f"{gate}/work").text == "work"
+    link.stall()
+    answer, took_s = timed(lambda: http.get(f"{gate}/work", timeout=60))
+    assert answer.text == "work" and took_s < 10
 
 
 def timed(call):

@@ -186,7 +186,7 @@ def test_accounts_open_does_not_pass_off_a_frozen_hubs_accounts_as_usable(fleet:
     fleet.freeze()
     said = fleet.run(f"{opening} 1 --json")
     assert said.code == 1 and json.loads(said.out)["frozen"] == [old], said
-    fleet.do(f"deposit 5000 --hub 1 --signer agent.key --key other.key")
+    fleet.do("deposit 5000 --hub 1 --signer agent.key --key other.key")
     assert fleet.json(f"{opening} 1")["accounts"][0]["account"] == "1/0"
 
 

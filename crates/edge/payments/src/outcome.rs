@@ -80,7 +80,9 @@ impl Refused {
     /// Whether an account that has been moved could get this.
     pub fn may_follow_a_move(&self) -> bool {
         use Refusal::{Frozen, OverLimit, Retired};
-        let Self::Voucher { reason, .. } = self else { return *self == Self::Busy };
+        let Self::Voucher { reason, .. } = self else {
+            return matches!(self, Self::Busy | Self::Queued);
+        };
         matches!(**reason, Reason::Hub(OverLimit { .. } | Retired { .. } | Frozen))
     }
 }

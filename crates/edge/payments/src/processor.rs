@@ -140,9 +140,10 @@ impl Processor {
     }
 
     /// The moves that lead from this account to the one in its place, if its owner has signed any.
-    pub async fn moved_to(&self, account: AccountId) -> Option<Vec<SignedMove>> {
-        let moves = self.0.moves.trail(self.0.provider.client(), account).await.moves;
-        (!moves.is_empty()).then_some(moves)
+    /// An order that `is_queued` gets them only from a vacant account, since any other may yet pay it.
+    pub async fn moved_to(&self, account: AccountId, is_queued: bool) -> Option<Vec<SignedMove>> {
+        let trail = self.0.moves.trail(self.0.provider.client(), account).await;
+        (!trail.moves.is_empty() && (trail.is_vacant || !is_queued)).then_some(trail.moves)
     }
 
     /// A token that nobody can guess.

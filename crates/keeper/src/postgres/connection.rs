@@ -35,18 +35,23 @@ const SETTINGS: &str = "
     SET plan_cache_mode = force_generic_plan; SET jit = off; SET enable_seqscan = off;
     SET enable_bitmapscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off";
 /// A file of the log is named after its timeline, which rises with each promotion.
+///
+/// The lock marks the session as ours. Its process's id cannot, since a pooler hands that process to
+/// another client, after releasing its locks.
 const ROLE: &str = "
     SELECT CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END,
         current_setting('fsync')::bool, extract(epoch FROM pg_postmaster_start_time())::text,
-        pg_backend_pid()";
+        mark, pg_try_advisory_lock_shared(hashtext('meterline'), mark)
+    FROM (SELECT floor(random() * 2 ^ 31)::int) AS drawn (mark)";
 const IS_AT_WORK: &str = "
-    SELECT FROM pg_stat_activity WHERE pid = $1
+    SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
+    WHERE locktype = 'advisory' AND objsubid = 2 AND objid = $1::int AND pid <> pg_backend_pid()
         AND (state <> 'idle' OR state_change > clock_timestamp() - interval '1 s') IS NOT false";
 
 pub struct Connection {
     client: Client,
     server: String,
-    backend: i32,
+    mark: i32,
     pub timeline: String,
     /// No copy of the files keeps this: to use one, a server must be started on it or be promoted.
     pub run: String,
@@ -167,7 +172,7 @@ impl Connection {
         Ok(Self {
             client,
             server,
-            backend: role[0].get(3),
+            mark: role[0].get(3),
             timeline,
             run,
             prepared: Mutex::default(),
@@ -229,7 +234,7 @@ impl Connection {
             match Box::pin(Self::search(url, |it| it.timeline > self.timeline)).await {
                 Ok(it) if (&it.server, &it.timeline) == (&self.server, &self.timeline) => {
                     let is_idle = async {
-                        it.query(IS_AT_WORK, &[&self.backend]).await.is_ok_and(|it| it.is_empty())
+                        it.query(IS_AT_WORK, &[&self.mark]).await.is_ok_and(|it| it.is_empty())
                     };
                     if is_brief && timeout(PROBE_INTERVAL, is_idle).await == Ok(true) {
                         return Ok("a connection has fallen silent".into());

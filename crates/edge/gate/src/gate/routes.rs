@@ -297,6 +297,14 @@ impl Route {
         let is_pattern = path.contains(['*', '{', '}', '<', '>', '[', ']', '(', ')', '?', '#'])
             || path.contains("/:");
         ensure!(!is_pattern, "the only pattern that a path may have is `/*` at its end");
+        // So would a path that was pasted with an invisible character or a typographic hyphen.
+        if let Some(odd) = path.chars().find(|it| !it.is_ascii() && !it.is_alphanumeric()) {
+            let escaped = String::from_iter(odd.to_string().bytes().map(|it| format!("%{it:02X}")));
+            bail!(
+                "the path has the character U+{:04X}: remove it, or write {escaped} if you mean it",
+                u32::from(odd)
+            );
+        }
         ensure!(path.parse::<Uri>().is_ok(), "the path has a character that must be escaped");
         Ok(Self { method, path: pattern.into(), segments, is_wildcard, price })
     }
@@ -473,6 +481,18 @@ mod tests {
             "$0.000005 a request"
         );
         assert_eq!(price(&[], Server::Tgi), None);
+    }
+
+    #[test]
+    fn a_path_that_only_looks_like_another_is_refused() {
+        let read = |path: &str| routes(&[&format!("ANY {path} 5"), "ANY /* 0"], None).map(drop);
+        for odd in "\u{a0}\u{200b}\u{ad}\u{feff}\u{2011}\u{2013}\u{301}".chars() {
+            let error = format!("{:#}", read(&format!("/search{odd}")).unwrap_err());
+            assert!(error.contains(&format!("U+{:04X}", u32::from(odd))), "{error}");
+        }
+        for path in ["/caf\u{e9}", "/\u{691c}\u{7d22}", "/a%E2%80%93b"] {
+            read(path).unwrap();
+        }
     }
 
     #[test]

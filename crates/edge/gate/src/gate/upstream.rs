@@ -11,12 +11,16 @@ use hyper::{
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
 use meterline_protocol::AccountId;
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs};
-use tokio::{sync::OwnedSemaphorePermit, time::timeout};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout,
+};
 
 use super::{
-    Config,
+    Config, LARGE_ANSWERS,
     base_url::BaseUrl,
     customers::Customer,
     headers::{strip_account, strip_ambiguous, strip_hop},
@@ -43,7 +47,12 @@ pub struct Upstream {
     drains_bodies: bool,
     silences: Counter,
     pub patience: Duration,
+    /// The same for all of a gateway's upstreams.
+    shares: Shares,
 }
+
+/// Each server's share of the slots for large answers, by its origin.
+type Shares = Arc<Mutex<BTreeMap<String, Arc<Semaphore>>>>;
 
 /// The API gave no answer that can be passed on.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -95,7 +104,14 @@ impl Upstream {
     pub fn for_model(self: &Arc<Self>, config: &Config, model: &Model) -> Result<Arc<Self>> {
         let Some(url) = &model.upstream else { return Ok(self.clone()) };
         let lines = |connector, origin| self.lines.sibling(connector, origin);
-        Ok(Self::at(url, &model.upstream_headers, config, lines, self.silences.clone())?.into())
+        let own = Self::at(url, &model.upstream_headers, config, lines, self.silences.clone())?;
+        Ok(Self { shares: self.shares.clone(), ..own }.into())
+    }
+
+    /// No server gets all the slots for large answers, since it may stall while it has them.
+    pub fn share_of_slots(&self) -> Arc<Semaphore> {
+        let new = || Semaphore::new(LARGE_ANSWERS - 1).into();
+        self.shares.lock().entry(self.base.origin.to_string()).or_insert_with(new).clone()
     }
 
     fn at(
@@ -132,6 +148,7 @@ impl Upstream {
             lines: lines(connector, base.origin.clone()),
             base,
             headers,
+            shares: Shares::default(),
             drains_bodies: config.upstream_drains_bodies,
             silences,
             patience,

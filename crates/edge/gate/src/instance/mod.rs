@@ -222,10 +222,10 @@ impl Instance {
             let total = standing.newest.map_or(Amount::ZERO, |it| it.total);
             available = Box::pin(self.processor.available(voucher.account, total)).await;
         }
-        let mut moved_to = None;
+        let (mut moved_to, is_queued) = (None, matches!(result, Err(Refused::Queued)));
         if available == Some(Amount::ZERO) || result.as_ref().is_err_and(Refused::may_follow_a_move)
         {
-            moved_to = Box::pin(self.processor.moved_to(voucher.account)).await;
+            moved_to = Box::pin(self.processor.moved_to(voucher.account, is_queued)).await;
         }
         let clock = now_ms.map(|now_ms| (now_ms, Instant::now()));
         let report = OrderReport {
