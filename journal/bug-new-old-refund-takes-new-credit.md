@@ -8,7 +8,7 @@ A backup had no credit for a payer, and was older than a refund of 500,000. Afte
 
 **Cause.** All that was pledged when the store caught up with the ledger was taken for the backup's credit.
 
-**Fix.** A restore notes how much it brought back, and other copies' refunds together take no more than that. Spending does not lower the note, or a call that fails could hide restored credit from the debit. A repaired row has lost the note, so nothing is debited from it, and its credit waits for the provider's word.
+**Fix.** A restore notes how much it brought back, and other copies' refunds together take no more than that. Spending does not lower the note, or a call that fails could hide restored credit from the debit. A repaired row has lost the note, so nothing is debited from it, and [as much stays pledged](bug-new-release-repeats-a-counted-refund.md).
 
 The count of 0.2.0's refunds took the older of these notes for an account, and no longer does.
 

@@ -483,6 +483,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A payment that was refused at one instance could be charged later by another that had it in flight](bug-new-refused-then-charged-by-another-instance.md) | A refusal that may pass takes one more round trip to the hub, and one void. A payment whose request has gone may now end uncharged where it became credit. Not measured. |
 | [A gateway that was killed just after a refusal sent the refused voucher again, and the payer was charged](bug-new-refused-voucher-sent-again.md) | A hub's refusal waits for one more sync before it is passed on. Not measured. |
 | [A redirect to another priced route was charged if its `Location` was relative, so one answer cost twice its price](bug-new-relative-redirect.md) | None. |
+| [After a restore and a repair, `refunds --release` repeated a refund](bug-new-release-repeats-a-counted-refund.md) | Such a payer cannot have that much refunded, even if it is new money. |
 | [After a reload, a charged call's retry got 404 or ran again](bug-new-reload-hides-an-answer.md) | A payment header on a free route now has its signature checked, and a retry there reads the store. |
 | [After a reload, a call that had accepted 250 was charged 9,000](bug-new-reload-overcharges.md) | None. |
 | [A restart ended the grace of all old prices if a model had been replaced](bug-new-removed-model-ends-all-grace.md) | None. |

@@ -125,6 +125,19 @@ def test_a_lost_stores_refund_is_not_debited_from_credit_that_was_pledged_after_
     assert shop.credit(gate) == CREDIT
 
 
+def test_a_release_after_a_repair_repeats_no_refund_of_a_lost_store(fleet, shop):
+    fleet.launch()
+    shop.sell(gate := shop.start(0, REFUNDS), CALLS)
+    shop.database.dump()
+    assert refund(fleet, gate) == CREDIT
+    shop.stop(0), shop.database.restore(), shop.do("forget-store")
+    shop.sell(shop.start(0, REFUNDS), CALLS + 11)
+    shop.database.sql(f"UPDATE meterline.signer SET {FLIP}")
+    shop.do("repair-store")
+    for released in 10 * PRICE, 0:
+        assert fleet.json(shop.line(f"refunds --release {fleet.keys['payer']}"))["released"] == released
+
+
 def test_a_repaired_signers_credit_goes_back_unasked_although_it_had_a_refund_before(fleet, shop):
     fleet.launch()
     shop.sell(gate := shop.start(0, REFUNDS), CALLS)

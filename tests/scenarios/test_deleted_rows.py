@@ -28,21 +28,23 @@ def test_instances_stop_at_lost_rows_and_a_repair_gives_each_payer_its_credit(fl
     assert within(90, lambda: shop.has_ended(0)) and "repair-store" in shop.log(0) + shop.refusal()
     assert len(fleet.json(shop.line("repair-store"))["repairs"]) == 2
     assert shop.do("repair-store") == "No row is damaged."
-    shop.start(0, REFUNDS)
+    assert refund(fleet, shop.start(0, REFUNDS)) == 0
+    shop.do(f"refunds --release {fleet.keys['payer']}")
     assert (refund(fleet, gate), shop.spend_credit(gate, "other")) == (CREDIT, 2)
 
 
-def test_a_payer_that_came_back_before_the_loss_was_noticed_gets_its_credit_too(fleet, shop):
+@pytest.mark.parametrize("buys", [False, True])
+def test_a_payer_that_came_back_before_the_loss_was_noticed_gets_its_credit_too(fleet, shop, buys):
     """The books are made to balance meanwhile, which holds off the check as a large store's pause does."""
     fleet.launch()
     shop.sell(gate := shop.start(0), 5)
     hide = f"INSERT INTO meterline.sale VALUES (0, 'pause', '', 0, 9, 0, {4 * PRICE}, 0, 0)"
     shop.database.sql(f"DELETE FROM meterline.call; DELETE FROM meterline.signer; {hide}")
-    shop.sell(gate, 7)
+    shop.sell(gate, 7) if buys else shop.credit(gate)
     shop.stop(0)
     shop.database.sql("DELETE FROM meterline.sale WHERE route = 'pause'")
     shop.do("repair-store")
-    assert shop.spend_credit(shop.start(0)) == 5
+    assert shop.spend_credit(shop.start(0)) == 4 + buys
 
 
 def test_neither_a_lost_sale_nor_a_bare_voucher_becomes_credit(fleet, shop):
@@ -57,3 +59,39 @@ def test_neither_a_lost_sale_nor_a_bare_voucher_becomes_credit(fleet, shop):
     shop.start(0)
     assert [shop.credit(gate, it) for it in ("payer", "other")] == [2 * PRICE, 0]
     fleet.do(f"books --by payer --receipts {shop.database.url()}")
+
+
+def credits_after_both_rows_are_lost(fleet, shop, bare_payers):
+    """A repair goes by the signers' keys, and those with the lowest have paid by bare vouchers too."""
+    fleet.launch()
+    fleet.do("deposit 100000 --hub 0 --key other.key")
+    gate, payers = shop.start(0), sorted(["payer", "other"], key=fleet.keys.get)
+    for payer in payers:
+        shop.sell(gate, 3, payer)
+    for payer in payers[:bare_payers]:
+        shop.do(f"accept {fleet.voucher(5 * PRICE, payer)}")
+    shop.stop(0)
+    shop.database.sql("DELETE FROM meterline.signer")
+    shop.do("repair-store")
+    shop.start(0)
+    return [shop.credit(gate, it) for it in payers]
+
+
+def test_one_payers_bare_vouchers_take_nothing_of_anothers_lost_credit(fleet, shop):
+    assert credits_after_both_rows_are_lost(fleet, shop, 1) == [2 * PRICE] * 2
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-lost-rows-of-bare-payers.md")
+def test_lost_credit_is_divided_rightly_although_both_payers_had_bare_vouchers(fleet, shop, trigger):
+    assert credits_after_both_rows_are_lost(fleet, shop, 1 + trigger) == [2 * PRICE] * 2
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-lost-rows-of-bare-payers.md")
+def test_a_lost_sale_is_no_credit_although_its_payer_has_no_row(fleet, shop, trigger):
+    """The conversion of an old store leaves no row for a payer that has no credit."""
+    fleet.launch()
+    shop.sell(shop.start(0), 1)
+    shop.stop(0)
+    shop.database.sql(";".join(f"DELETE FROM meterline.{it}" for it in ["sale"] + ["call", "signer"] * trigger))
+    shop.do("repair-store")
+    assert shop.credit(shop.start(0)) == 0

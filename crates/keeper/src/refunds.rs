@@ -171,7 +171,12 @@ impl Keeper {
         if self.catch_up(signer, &rows.refunds.unwrap_or_default(), &ancestors).await? {
             return Err(Obstacle::Undecided(signer));
         }
-        self.step(signer, RefundStep::Release).await.map(|()| Some(rows.balance.pledged))
+        self.step(signer, RefundStep::Release).await?;
+        let kept = read().await?.unwrap_or_default().balance.pledged;
+        if kept > Amount::ZERO {
+            tracing::warn!(%kept, "some credit stays pledged, since another copy may have refunded it");
+        }
+        Ok(Some(rows.balance.pledged.saturating_sub(kept)))
     }
 
     async fn request_for_idle(&self, policy: &RefundPolicy, search: &mut Search) -> Result {

@@ -25,6 +25,10 @@ pub(crate) const RESTORED: AccountId = AccountId { index: AccountIndex(u32::MAX 
 pub(crate) const RESTORED_BEFORE: AccountId =
     AccountId { index: AccountIndex(u32::MAX - 2), ..ELSEWHERE };
 
+/// Under this one is pledged credit that another copy may have refunded. No release frees it.
+pub(crate) const MAYBE_REFUNDED: AccountId =
+    AccountId { index: AccountIndex(u32::MAX - 4), ..ELSEWHERE };
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Refunds {
     /// It rises with each change, so that a step which is late or repeated does nothing.
@@ -107,7 +111,7 @@ impl Refunds {
 
     /// Those that have had a refund.
     pub fn accounts(&self) -> impl Iterator<Item = AccountId> {
-        self.paid.range(..RESTORED).map(|it| *it.0)
+        self.paid.range(..MAYBE_REFUNDED).map(|it| *it.0)
     }
 
     /// Sets [`RESTORED`] and [`RESTORED_BEFORE`].

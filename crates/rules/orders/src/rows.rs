@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, ops::Bound};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{AccountId, Amount, Epoch, Signature};
 
-use crate::{Call, CallId, Refunds, refund::RESTORED};
+use crate::{
+    Call, CallId, Refunds,
+    refund::{MAYBE_REFUNDED, RESTORED},
+};
 
 /// One signer's rows. A command needs all of them, but of `calls` only [those that it
 /// names](crate::Command::calls).
@@ -149,7 +152,13 @@ impl Rows {
         let Balance { unspent, pledged, floor_ms, .. } = self.balance;
         if unspent > Amount::ZERO || self.refunds.is_some() {
             let row = self.refunds.get_or_insert_default();
-            row.set_restored(unspent, row.paid_for(RESTORED).min(pledged));
+            // A transfer that fails becomes credit again.
+            let all = unspent + row.transfer.as_ref().map_or(Amount::ZERO, |it| it.amount);
+            // Pledged credit with no note may be an earlier backup's, whose row was repaired since.
+            if !row.paid.contains_key(&RESTORED) {
+                row.paid.insert(MAYBE_REFUNDED, pledged);
+            }
+            row.set_restored(all, row.paid_for(RESTORED).min(pledged));
         }
         let refunds = self.refunds.take().map(|it| Refunds { request: None, ..*it }.into());
         *self = Self { refunds, ..Self::with_credit(unspent) };

@@ -29,6 +29,15 @@ struct Trade {
     /// What was taken, less refunds.
     kept: i64,
     sold: i64,
+    is_bare: bool,
+}
+
+/// The credit that the books show of a signer whose row was lost.
+#[derive(Clone, Copy)]
+pub struct Lost {
+    pub credit: i64,
+    /// Whether that may include bare vouchers, and so is only the most that it can have had.
+    pub is_bound: bool,
 }
 
 impl Database {
@@ -76,8 +85,8 @@ impl Repair {
     /// The signers whose rows were lost, each with the credit that its accounts' books show.
     ///
     /// One that has come back since has a new row. A lost sale would leave the same gap in its books, so
-    /// such a row counts only if its own calls show that it is not the first.
-    pub(super) async fn lost_signers(&self) -> Result<BTreeMap<PublicKey, i64>> {
+    /// a row counts only if it may be new: it has dropped no call and had no refund, or it lacks some calls.
+    pub(super) async fn lost_signers(&self) -> Result<BTreeMap<PublicKey, Lost>> {
         if self.imbalance().await? <= 0 || !self.damaged_sales().await?.is_empty() {
             return Ok(BTreeMap::new());
         }
@@ -88,21 +97,23 @@ impl Repair {
             all.fold(Trade::default(), |sum, it| Trade {
                 kept: sum.kept.saturating_add(it.kept),
                 sold: sum.sold.saturating_add(it.sold),
+                is_bare: sum.is_bare || it.is_bare,
             })
         };
-        let credit = |it: Trade| it.kept.saturating_sub(it.sold);
+        let credit =
+            |it: Trade| Lost { credit: it.kept.saturating_sub(it.sold), is_bound: it.is_bare };
         let unlisted = self.unlisted.keys().map(|&key| (key, credit(trade_of(key, &[]))));
-        let lost = Mutex::new(BTreeMap::from_iter(unlisted.filter(|it| it.1 > 0)));
+        let lost = Mutex::new(BTreeMap::from_iter(unlisted.filter(|it| it.1.credit > 0)));
         self.visit("SELECT key, body FROM signer", |row| {
             let Some(signer) = Signer::read_unless_damaged(row.get(0), row.get(1)) else { return };
             let trade = trade_of(signer.key, &Vec::from_iter(signer.rows.pairs.into_keys()));
             let (count, charged) = calls.get(&signer.key).copied().unwrap_or_default();
-            let has_all_its_calls = signer.rows.balance.floor_ms == 0 && count > 0;
-            let credit = credit(Trade { sold: trade.sold.max(charged), ..trade });
-            if (has_all_its_calls || count > signer.calls)
-                && credit > signer.rows.balance.unspent.0.cast_signed()
+            let may_be_new = signer.rows.balance.floor_ms == 0 && signer.rows.refunds.is_none();
+            let shown = credit(Trade { sold: trade.sold.max(charged), ..trade });
+            if (may_be_new || count > signer.calls)
+                && shown.credit > signer.rows.balance.unspent.0.cast_signed()
             {
-                lost.lock().insert(signer.key, credit);
+                lost.lock().insert(signer.key, shown);
             } else {
                 lost.lock().remove(&signer.key);
             }
@@ -139,7 +150,7 @@ impl Repair {
             let is_bare =
                 bare.get(&bare_pairs_name(id.hub)).is_some_and(|it| it.contains(id.index));
             if sold.is_some() || !is_bare {
-                all.lock().insert(id, Trade { kept: row.get(2), sold: sold.unwrap_or(0) });
+                all.lock().insert(id, Trade { kept: row.get(2), sold: sold.unwrap_or(0), is_bare });
             }
         })
         .await?;

@@ -7,7 +7,7 @@ use meterline_orders::{Balance, Call, CallId, Rows, State};
 use meterline_protocol::{Amount, PublicKey};
 use tokio_postgres::Row;
 
-use super::{Repair, Result};
+use super::{Repair, Result, losses::Lost};
 use crate::postgres::{
     checksum::{decode, encode, unseal},
     signer::{self, Signer},
@@ -62,7 +62,7 @@ impl Repair {
             if Signer::read(key, 0, row.try_get(0)?).is_ok() && !lost.contains_key(&key) {
                 self.signer(key, Credit::default()).await?;
             } else {
-                columns.insert(key, lost.get(&key).copied().unwrap_or(row.try_get(1)?));
+                columns.insert(key, lost.get(&key).map(|it| it.credit).unwrap_or(row.try_get(1)?));
                 self.db.query("UPDATE signer SET unspent = 0 WHERE key = $1", &[&bytes]).await?;
             }
         }
@@ -99,16 +99,18 @@ impl Repair {
     async fn divide(
         &self,
         columns: BTreeMap<PublicKey, i64>,
-        lost: &BTreeMap<PublicKey, i64>,
+        lost: &BTreeMap<PublicKey, Lost>,
     ) -> Result<Vec<(PublicKey, Credit)>> {
         let are_sales_sound = self.damaged_sales().await?.is_empty();
         let mut left = if are_sales_sound { self.imbalance().await?.max(0) } else { i64::MAX };
         let do_add_up = columns.values().map(|it| i128::from(*it).abs()).sum::<i128>()
             == left.into()
-            && columns.keys().all(|it| self.unlisted.contains_key(it) || lost.contains_key(it));
-        let is_confirmed =
-            are_sales_sound && (do_add_up || (columns.len() == 1 && lost.is_empty()));
+            && columns.keys().all(|it| self.unlisted.contains_key(it));
+        // The books add up just the same if it is a sale that was lost.
+        let is_confirmed = are_sales_sound && lost.is_empty() && (do_add_up || columns.len() == 1);
         let mut credits = Vec::new();
+        let mut columns = Vec::from_iter(columns);
+        columns.sort_by_key(|(key, _)| lost.get(key).is_some_and(|it| it.is_bound));
         for (key, column) in columns {
             let (taken, charged) = self.trade_of(key).await?;
             let amount = match (is_confirmed, are_sales_sound) {
@@ -136,7 +138,7 @@ impl Repair {
         if !credit.is_confirmed {
             said += " The books do not confirm that, so it buys work and is not refunded.";
         } else if self.ancestors().await?.is_none_or(|it| !it.is_empty()) {
-            said += " How much of that a backup brought back, or a lost store has refunded, is \
+            said += " How much of that a backup brought back is \
                              unknown. So it buys work, and is refunded only after `meterline refunds --release`.";
         } else {
             rows.balance.pledged = Amount::ZERO;
@@ -167,8 +169,8 @@ impl Repair {
                     rows.balance.unspent += lost;
                     rows.balance.pledged += lost;
                     said = format!(
-                        " Of that, {lost} was in an earlier row that is lost, so it buys work, and is \
-                         refunded only after `meterline refunds --release`."
+                        " Of that, {lost} was in a lost row, and whether as credit or as sales is unknown. \
+                         So it buys work, and is refunded only after `meterline refunds --release`."
                     );
                 }
                 rows

@@ -9,7 +9,7 @@ use super::{Transaction, books::signed};
 use crate::{
     Balance, Finding, Item, MIN_REFUND, Payment, RefundRequest, RefundStep, Refunds, Sale, State,
     Take, Transfer, Verdict,
-    refund::{ELSEWHERE, RESTORED, RESTORED_BEFORE},
+    refund::{ELSEWHERE, MAYBE_REFUNDED, RESTORED, RESTORED_BEFORE},
 };
 
 impl Transaction<'_> {
@@ -69,7 +69,8 @@ impl Transaction<'_> {
             }
             RefundStep::CatchUp { ref counts, ref ancestors } => self.catch_up(counts, ancestors),
             RefundStep::Release => {
-                self.rows.balance.pledged = Amount::ZERO;
+                let kept = self.rows.refunds.as_ref().map(|it| it.paid_for(MAYBE_REFUNDED));
+                self.rows.balance.pledged = self.rows.balance.pledged.min(kept.unwrap_or_default());
                 if self.rows.refunds.as_ref().is_some_and(|it| it.paid.contains_key(&RESTORED)) {
                     self.refunds().set_restored(Amount::ZERO, Amount::ZERO);
                 }
@@ -107,6 +108,13 @@ impl Transaction<'_> {
                 if is_earlier { before - of_pledged } else { before },
             );
             self.note_paid_elsewhere(account, news, of_free + of_pledged);
+            // What is not debited may still be among the pledged credit, whatever the note says.
+            let is_ruled_out = is_earlier && row.paid.contains_key(&RESTORED);
+            if !ancestors.is_empty() && !is_ruled_out {
+                let (debit, kept) =
+                    (of_free + of_pledged, self.refunds().paid.entry(MAYBE_REFUNDED).or_default());
+                *kept = kept.saturating_add(news - debit).min(unspent - debit);
+            }
             in_doubt = in_doubt.saturating_add(forked.saturating_sub(of_free + of_pledged));
         }
         // Of credit from later payments, nobody knows whether it is the same money.

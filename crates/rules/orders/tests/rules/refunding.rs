@@ -297,6 +297,18 @@ fn a_lost_stores_refunds_take_no_more_than_the_backup_had() {
 }
 
 #[test]
+fn a_restored_transfer_that_failed_and_was_paid_by_another_is_not_released() {
+    let mut store = paid(200_000, 0);
+    ask(&mut store);
+    let (begin, end) = transfer(&store, 1);
+    store.run(begin);
+    store.rows.restore(store.now_ms);
+    store.run(end(false));
+    store.run(catch_up(&[(ACCOUNT, 200_000)], 200_000, vec![1]));
+    assert_eq!(store.credit(), 0);
+}
+
+#[test]
 fn a_saved_repayment_is_a_transaction_that_the_earlier_release_reads_and_cannot_send() {
     let (key, account, amount) = (SecretKey::from_seed([2; 32]), ACCOUNT, Amount(255));
     let (provider, position) =
