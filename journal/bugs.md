@@ -191,6 +191,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After the lead had left a replica with a narrow link, some vouchers still waited over 10 s](bug-new-clients-behind-a-narrow-link.md) | A follower whose commands alone wait for 3 s drops its clients' connections, and does so again if they come back to the same trouble. A client that reaches no other replica must then send its vouchers again. |
 | [After a step of the store's clock, a lost answer stayed charged and could not be fetched](bug-new-clock-step-drops-a-lost-answer.md) | After a step forward, rows stay up to ten minutes longer, and so do the funds of a call that is due and never paid. |
 | [A step of the database's clock closed live instances' calls](bug-new-clock-step-ends-leases.md) | None |
+| [After a move, `close` asked for no refund](bug-new-close-skips-a-provider.md) | None. |
 | [A wallet said `refused` of a top-up that was paid after its call had ended](bug-new-closed-call-told-as-a-refused-payment.md) | None |
 | [After `wind-up`, `exit` said only "refunded 0", and `withdraw --collect` blamed the validators](bug-new-commands-after-a-wind-up.md) | None. |
 | [After a move there and back, commands acted on the empty account](bug-new-commands-stay-with-the-empty-account.md) | None known. |
@@ -386,7 +387,9 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A named call that once failed could be paid twice](bug-new-named-call-forgets-its-failure.md) | The row of a failure that was tried again is kept for 45 minutes, not ten. A payer can have any of its ended calls kept so, but not their answers. |
 | [A call with an `Idempotency-Key` could be made twice, or never again](bug-new-named-call-is-made-twice.md) | A key that is over ten minutes old costs up to seven more requests. At the proxy, two requests with one key take turns, and a busy one holds up to a million calls. |
 | [After thousands of refused calls, a named call's retry was charged again](bug-new-named-call-takes-a-random-id.md) | A key that is over ten minutes old costs up to 31 more requests, and not seven. A named call fails uncharged while the provider takes none of its ids, which lasts up to a minute if it came while all 4,096 places were taken. |
+| [A named call's orders could all be refused as replays](bug-new-named-calls-orders-are-replays.md) | None. |
 | [A mistaken `count_address` on the named store wiped its count](bug-new-named-store-joins-a-count.md) | A member looks the provider up on the ledger when it starts. |
+| [A retried upload with an `Idempotency-Key` was charged each time](bug-new-named-upload-is-charged-again.md) | The SDKs copy a named form once, to hash it. |
 | [A leader whose link falls to 50 or 100 Mbit/s keeps the lead, although the load needs more](bug-new-narrow-leader-at-a-high-rate.md) | The messages between replicas change. |
 | [A leader with a narrow link waited 5 s in vain before it gave way, so commands could wait over 10 s](bug-new-narrow-leader-drains-in-vain.md) | If every link is too narrow for the load, the first successor sends the entries again; a burst through such links took 28 to 37 s in a test, and 14 to 31 s before. |
 | [A leader with a narrow link handed over only after 8 to 18 s, once its successor had to show a wider one](bug-new-narrow-leader-hands-over-late.md) | Followers test their links sooner and more often while a leader's entries are slow. |
@@ -417,6 +420,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A group whose disks are mostly old copies serves from them on other machines](bug-new-old-disks-on-other-machines.md) | A group needs `member adopt` when half or more of it moves at once, and after a power cut if its machines keep no `/var/tmp`. A ledger that was founded on another machine waits for a hub. Each replica syncs 40 bytes a second there, off the vouchers' way. |
 | [A group served from old disks, although its machines had just proved them old](bug-new-old-disks-on-their-own-machines.md) | Each replica has one more thread, and writes a few bytes to `/var/tmp` each second, so its service may not have a private one. A group with a majority of old disks now waits for an operator, even if the rest could have repaired it. |
 | [A restored group overwrites its newest disks when they are put back](bug-new-old-group-overwrites-its-newest-disks.md) | a replica that starts beside a contradicted peer waits until that peer serves or gives up. If an objection was false, a minority that heard it may be rebuilt needlessly. |
+| [A named call with an old key failed if one order was lost](bug-new-old-key-fails-after-a-lost-order.md) | None. |
 | [After a power cut, a ledger that is over a day old can take itself for unfounded](bug-new-old-ledger-seems-unfounded.md) | one confirmed read after a reboot. |
 | [A replica exited if a log file that it no longer needed had been removed](bug-new-old-log-file-removed.md) | None. |
 | [The requests of a move by 0.2.0 passed for withdrawals](bug-new-old-moves-pass-for-withdrawals.md) | A move makes two more lookups. |
@@ -588,6 +592,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A stranger who knew the URL of a held answer could fetch it with its payer's credit](bug-new-stranger-fetches-a-held-answer.md) | None. |
 | [One sender could use up a mirror's allowance of new accounts](bug-new-strangers-use-up-a-mirrors-rent.md) | A new instruction. Beyond the allowance, a transfer to a new key costs its sender a registration fee more. |
 | [A stream that its hub's outage stopped was charged for its whole answer](bug-new-stream-stopped-by-an-outage.md) | The provider writes off the part of such an answer that it did not release. |
+| [After a move, a stream at a second provider waited a minute and failed](bug-new-stream-waits-for-a-moved-deposit.md) | None. |
 | [A stream that would have ended within its ceiling was cut short, and charged](bug-new-stream-within-its-ceiling-is-cut.md) | The last 120 tokens under a limit can each need a payment. A wallet that ignores a second `need` now gets `payment_timeout`, and not `payment_declined`. |
 | [A stream that another gateway had closed was charged, and had no bill](bug-new-stream-without-a-bill.md) | None. |
 | [A stream that failed or was left before any text was charged for its hidden reasoning](bug-new-stream-without-text-is-charged.md) | The provider is not paid for that reasoning. |

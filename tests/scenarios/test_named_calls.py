@@ -13,9 +13,9 @@ import pytest
 from callers import signer_for
 from fleet import require, until, within
 from gateways import CHAT, Api, Gateway, settlement
-from meterline import Wallet, new_call_id, paying_client
+from meterline import PayingTransport, Wallet, new_call_id, paying_client
 from test_retention import AN_HOUR_LATER
-from test_silent_requests import start_proxy
+from test_silent_requests import start_proxy, wallet_of
 from test_wallet_restarts import NODE, run
 
 ROUTE = 'route = [{ path = "/work", most = 250, cost_header = "x-cost" }]'
@@ -31,7 +31,7 @@ class Scripted(Api):
 
 
 def name(minutes_old=0):
-    return str(uuid.UUID(f"{time.time_ns() // 10**6 - 60_000 * minutes_old:012x}70008000{0:012x}"))
+    return str(uuid.UUID(f"{time.time_ns() // 10**6 - int(60_000 * minutes_old):012x}70008000{0:012x}"))
 
 
 def begin(fleet, *script):
@@ -45,8 +45,8 @@ def python(fleet, gate, key):
     return run(fleet, gate, 1000, **{"idempotency-key": key}).status_code
 
 
-def node(fleet, gate, key):
-    command = ["node", "--input-type=module", "--eval", NODE, fleet.folder / "payer.key", f"{gate.url}/work", key]
+def node(fleet, gate, key, script=NODE):
+    command = ["node", "--input-type=module", "--eval", script, fleet.folder / "payer.key", f"{gate.url}/work", key]
     return int(subprocess.check_output(command, timeout=60))
 
 
@@ -103,6 +103,74 @@ def test_a_success_is_found_although_the_failure_before_it_is_forgotten(fleet, s
     until("a later failure to be forgotten", lambda: retry_unnamed() == "meterline_expired")
     shop.database.sql("DELETE FROM meterline.answer WHERE until_ms < meterline.now_ms()")
     assert (other(fleet, gate, key), len(gate.api.seen)) == (200, failures + 2)
+
+
+UPLOAD = NODE.replace("{ headers", '{ method: "POST", body, headers').replace(
+    "const paying", 'const body = new FormData();\nbody.append("file", new Blob(["a"]));\nconst paying'
+)
+LATER = "const now = Date.now;\nDate.now = () => now() + %d;\n"
+#: It loses its first order's reply, after a duplicate has been served.
+OVERTAKEN = """
+import { payingFetch, Wallet } from "meterline";
+const [key, url, name] = process.argv.slice(1);
+const call = (inner) => payingFetch(Wallet.fromKeyFile(key, { account: "0/0", budget: 1000 }), inner)(url, init);
+const init = { headers: { "idempotency-key": name } };
+let losses = 1;
+async function lossy(url, init) {
+  const response = await fetch(url, init);
+  if (!init.headers.has("payment-signature") || losses-- <= 0) return response;
+  await call(fetch);
+  throw new TypeError("lost");
+}
+console.log((await call(lossy)).status);
+"""
+
+
+def test_a_form_is_the_same_call_whatever_its_boundary(fleet):
+    class Uploads(Scripted):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["content-length"]))
+            self.do_GET()
+
+    fleet.launch()
+    gate, key = Gateway(fleet, Uploads).start(ROUTE), name()
+    gate.api.script = []
+    for client in paying_client(wallet_of(fleet)), start_proxy(fleet, gate.url):
+        url = "/work" if str(client.base_url) else f"{gate.url}/work"
+        gate.api.seen.clear()
+        for text in b"a", b"b", b"a":
+            answer = client.post(url, files={"file": text}, headers={"idempotency-key": key})
+            require(answer.is_success, answer.text)
+        assert len(gate.api.seen) == 2
+    assert ([node(fleet, gate, key, UPLOAD) for _ in range(2)], len(gate.api.seen)) == ([200] * 2, 3)
+
+
+def test_a_retry_fetches_its_answer_although_it_begins_at_a_later_id(fleet, monkeypatch):
+    gate, key = begin(fleet), name(44.5)
+    require(python(fleet, gate, key) == node(fleet, gate, key) == 200)
+    assert node(fleet, gate, key, LATER % 31_000 + NODE) == 200
+    monkeypatch.setattr("meterline.call_name.unix_ms", lambda: time.time_ns() // 10**6 + 31_000)
+    assert (python(fleet, gate, key), len(gate.api.seen)) == (200, 1)
+
+
+@pytest.mark.parametrize("minutes_old", [0, 12])
+@pytest.mark.parametrize("payer", ["python", "node"])
+def test_a_lost_order_is_repeated_although_a_duplicate_has_overtaken_it_or_its_id_is_old(fleet, payer, minutes_old):
+    class Lossy(httpx2.HTTPTransport):
+        def handle_request(self, request):
+            response = super().handle_request(request)
+            if "payment-signature" in request.headers and not gate.api.seen:
+                require(python(fleet, gate, key) == 200)
+                raise httpx2.ReadError("lost")
+            return response
+
+    gate, key = begin(fleet), name(minutes_old)
+    if payer == "node":
+        status = node(fleet, gate, key, OVERTAKEN)
+    else:
+        client = httpx2.Client(transport=PayingTransport(wallet_of(fleet), Lossy()), timeout=90)
+        status = client.get(f"{gate.url}/work", headers={"idempotency-key": key}).status_code
+    assert (status, len(gate.api.seen)) == (200, 1)
 
 
 def test_another_wallets_answer_at_a_higher_price_is_no_false_bill(fleet):

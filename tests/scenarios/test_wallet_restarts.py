@@ -85,3 +85,20 @@ def test_a_restarted_program_that_names_its_call_is_not_charged_again(fleet):
         assert [run(fleet, gate, PRICE, **{"idempotency-key": name}).status_code for _ in range(2)] == [200] * 2
         node = ["node", "--input-type=module", "--eval", NODE, fleet.folder / "payer.key", f"{gate.url}/work", name]
         assert (subprocess.check_output(node, timeout=60), fleet.spent()) == (b"200\n", calls * PRICE)
+
+
+def test_a_wallet_that_has_lived_on_an_old_accounts_credit_asks_for_the_rest(fleet):
+    fleet.launch(hubs=2)
+    gate, key = Gateway(fleet).start(ROUTE % PRICE), fleet.folder / "payer.key"
+    fleet.sell(gate.url, gate.signer("/work").header(10 * PRICE))
+    fleet.do("move --account 0/0 --to 1 --key payer.key")
+    wallet = Wallet.from_key_file(key, account="1/0", budget=1000)
+    paying_client(wallet).get(f"{gate.url}/work").raise_for_status()
+    script = """
+        import { payingFetch, Wallet } from "meterline";
+        const wallet = Wallet.fromKeyFile(process.argv[1], { account: "1/0", budget: 1000 });
+        await payingFetch(wallet)(process.argv[2]);
+        console.log((await wallet.close()).length);
+    """
+    asked = subprocess.check_output(["node", "--input-type=module", "--eval", script, key, f"{gate.url}/work"])
+    assert (wallet.spent, len(wallet.close()), int(asked)) == (0, 1, 1)

@@ -24,7 +24,8 @@ export class CallName {
     const [, key, high, low] = UUID_7.exec(idempotencyKey.toLowerCase()) ?? [];
     if (!key) return;
     const madeMs = parseInt(`${high}${low}`, 16);
-    const [age, hash] = [Date.now() - madeMs, createHash("sha256").update(`${key} ${method} ${url}\n`).update(body)];
+    const age = Date.now() - madeMs;
+    const hash = createHash("sha256").update(`${key} ${method} ${url}\n`).update(withoutBoundary(body));
     const spans = Math.floor(Math.max(0, age - OLDEST_MS) / SPAN_MS);
     return age > -AHEAD_MS ? new CallName(madeMs + spans * SPAN_MS, hash.digest("hex")) : undefined;
   }
@@ -48,8 +49,21 @@ export class CallName {
     return this.unixMs.toString(16).padStart(12, "0") + hash.digest("hex").slice(0, 20);
   }
 
-  /** It is above any that an earlier try has used. */
+  /** It is above any that another try has used so far with this id. */
   seq(): number {
-    return Math.max(0, Date.now() - this.unixMs + AHEAD_MS) * SEQS_PER_MS;
+    return Math.min(Math.max(0, Date.now() - this.unixMs + OLDEST_MS) * SEQS_PER_MS, 2 ** 31);
   }
+}
+
+/** An HTTP client draws a new boundary each time that it sends a form. */
+function withoutBoundary(body: Uint8Array): Uint8Array {
+  const bytes = Buffer.from(body.buffer, body.byteOffset, body.length);
+  const boundary = /^(--[ -~]{1,70})\r\n/.exec(bytes.toString("latin1", 0, 74))?.[1];
+  if (!boundary || !bytes.includes(`${boundary}--`)) return body;
+  const parts = [];
+  let from = 0;
+  for (let at; (at = bytes.indexOf(boundary, from)) >= 0; from = at + boundary.length) {
+    parts.push(bytes.subarray(from, at + "--".length));
+  }
+  return Buffer.concat([...parts, bytes.subarray(from)]);
 }

@@ -8,7 +8,7 @@ import type { Signer } from "./voucher.js";
 export const MAX_LISTED = 64;
 const MAX_UNANSWERED = 16_384;
 /** How long a gateway keeps an answer. */
-const KEPT_MS = 600_000;
+export const KEPT_MS = 600_000;
 
 /** A pair as one origin reports it. Nothing that an origin says changes another's. */
 export class Standing {
@@ -142,6 +142,11 @@ export class Pair {
   releases = 0;
   /** By origin. */
   readonly standings = new Map<string, Standing>();
+
+  /** Another account's credit can fund a call for which nothing is signed. */
+  get isUsed(): boolean {
+    return Boolean(this.allowed || this.releases);
+  }
 
   /** The total that should fund all the open calls there. */
   wanted({ base }: Standing): bigint | undefined {

@@ -16,6 +16,7 @@ import {
   type Report,
   type Settlement,
 } from "./messages.js";
+import { KEPT_MS } from "./pair.js";
 import type { Order, Purchase } from "./purchase.js";
 import type { Payment, Wallet } from "./wallet.js";
 
@@ -157,7 +158,9 @@ export class Payer {
     while (state !== "started") {
       if (state === "ask") {
         const reply = yield { path: path + QUERY, method: "POST", payment: this.#header(purchase.signInquiry()) };
-        purchase.hearDeposit(reply.settlement?.report);
+        const destination = reply.settlement && purchase.destination(reply.settlement);
+        if (destination) this.#tell(purchase.follow(destination), "unknown");
+        else purchase.hearDeposit(reply.settlement?.report);
         state = purchase.startStream();
       } else if (!(yield* this.waitUntil(isReady, since, true))) {
         const code = state === "budget" ? "budget_spent" : "insufficient_funds";
@@ -248,7 +251,8 @@ export class Payer {
       ) {
         [tries, deadline] = [0, 0];
         yield BACKOFF_MS + pollPause(since);
-      } else if (code === "meterline_expired" && name && isNew) {
+      } else if (code === "meterline_expired" && name && (isNew || this.#hasAgedUnused(reply, since))) {
+        this.isInDoubt = false;
         this.purchase.replaceExpiredId();
       } else if (this.#canRepeat(send, reply) || (isCancelling && mayBeCancelled(reply))) {
         // A service that has lost a `success` cancels it, and the call can then be settled again.
@@ -265,6 +269,12 @@ export class Payer {
         return this.#giveUp(send, reply);
       }
     }
+  }
+
+  /** Whether a name's id has expired by its age, so soon that the server would know if a lost order had run. */
+  #hasAgedUnused({ settlement }: Reply, since: number): boolean {
+    const isOld = (this.purchase.name?.unixMs ?? Infinity) + KEPT_MS <= (settlement?.nowMs ?? 0);
+    return isOld && !this.hasBegun && performance.now() < since + RETRY_FOR_MS;
   }
 
   async *#sendOrder(send: Send): Flow<Reply> {

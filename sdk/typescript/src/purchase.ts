@@ -199,7 +199,7 @@ export class Purchase {
     const known = name && this.#site.names.get(name.digest);
     this.name = known && known.unixMs >= name.unixMs ? known : name;
     this.id = this.name?.id() ?? newCallId(Date.now() + this.#site.skewMs);
-    this.#seq = Math.max(this.#seq, this.name?.seq() ?? 0);
+    if (this.name) this.#seq = 0;
     this.#site.unanswered.delete(this.id);
     this.#site.deferred.delete(this.id);
   }
@@ -289,7 +289,8 @@ export class Purchase {
     const [pair, total] = [this.#pair, pays ? this.total : 0n];
     this.#releasesSeen = pair.releases;
     const unanswered = this.#site.listUnanswered(performance.now(), this.name?.previousId());
-    const call = { call: this.id, seq: ++this.#seq, unanswered };
+    this.#seq = Math.max(this.#seq + 1, this.name?.seq() ?? 0);
+    const call = { call: this.id, seq: this.#seq, unanswered };
     const signed = this.#signer.order(this.terms.ledger, this.terms.provider, total, this.#origin, this.limit, call);
     const payload = this.mayBeQueued ? { ...signed, reserve: String(this.reserve) } : signed;
     return {

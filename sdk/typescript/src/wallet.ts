@@ -127,7 +127,7 @@ export class Wallet implements Limits {
    * It does not wait for the money. `send` is a plain `fetch`, for providers that need your headers or certificates.
    */
   close(send: typeof fetch = fetch): Promise<Refund[]> {
-    const used = [...this.providers].filter(([, { pairs }]) => [...pairs.values()].some((it) => it.allowed));
+    const used = [...this.providers].filter(([, { pairs }]) => [...pairs.values()].some((it) => it.isUsed));
     const sites = used.flatMap(([pair, { sites }]) => [...sites].map(([origin, site]) => ({ pair, origin, site })));
     return Promise.all(sites.map((it) => requestRefund({ send, signer: this.#signer, ...it })));
   }

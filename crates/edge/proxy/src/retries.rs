@@ -1,6 +1,7 @@
 //! Tells a client's retry from a new request.
 
 use hyper::http::request::Parts;
+use memchr::memmem;
 use meterline_gate::Origin;
 use meterline_wallet::{Fingerprint, Spender};
 use sha2::{Digest, Sha256};
@@ -18,6 +19,7 @@ const ABOUT_THE_TRY: [&str; 9] = [
     "x-request-id",
     "x-stainless-retry-count",
 ];
+const ABOUT_THE_BOUNDARY: [&str; 2] = ["content-length", "content-type"];
 
 pub struct Fingerprints {
     pub provider: Origin,
@@ -36,9 +38,17 @@ impl Fingerprints {
         };
         let target = format!("{} {} {}{}", spender.name, head.method, self.provider, head.uri);
         add(target.as_bytes());
-        add(body);
+        let (boundary, mut from) = (boundary_of(body), 0);
+        if let Some(boundary) = boundary {
+            for at in memmem::find_iter(body, boundary) {
+                add(&body[from..at]);
+                from = at + boundary.len();
+            }
+        }
+        add(&body[from..]);
         let headers = head.headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
         let mut headers = Vec::from_iter(headers.filter(|it| !ABOUT_THE_TRY.contains(&it.0)));
+        headers.retain(|it| boundary.is_none() || !ABOUT_THE_BOUNDARY.contains(&it.0));
         headers.sort_by_key(|it| it.0);
         for (name, value) in headers {
             add(name.as_bytes());
@@ -46,4 +56,11 @@ impl Fingerprints {
         }
         Some(hash.finalize().into())
     }
+}
+
+/// An HTTP client draws a new one each time that it sends a form. It has two dashes and up to 70 bytes.
+fn boundary_of(body: &[u8]) -> Option<&[u8]> {
+    let line = &body[..memmem::find(&body[..body.len().min(74)], b"\r\n")?];
+    let is_closed = || memmem::find(body, &[line, b"--"].concat()).is_some();
+    (line.len() > 2 && line.starts_with(b"--") && is_closed()).then_some(line)
 }

@@ -126,7 +126,7 @@ impl Payer {
             let (code, money) = match start {
                 Start::Done => return Ok(()),
                 Start::Ask => {
-                    self.ask_about_deposit(via).await;
+                    self.ask_about_deposit(via).await?;
                     start = self.purchase().start_stream()?;
                     continue;
                 }
@@ -149,11 +149,15 @@ impl Payer {
         }
     }
 
-    async fn ask_about_deposit(&self, via: &impl Transport) {
+    async fn ask_about_deposit(&self, via: &impl Transport) -> Result<(), PaymentError> {
         let inquiry = self.purchase().draft_inquiry();
         let terms = self.purchase().terms.clone();
         let reply = Reply::new(via.send(Target::Inquire, Some(self.header(inquiry, terms))).await);
-        self.purchase().hear_deposit(reply.settlement.and_then(|it| it.report).as_ref());
+        let mut purchase = self.purchase();
+        if !purchase.follow(reply.settlement.as_ref().map_or(&[], |it| &it.moves))? {
+            purchase.hear_deposit(reply.settlement.and_then(|it| it.report).as_ref());
+        }
+        Ok(())
     }
 
     /// If this is lost, the gateway ends the call at its timeout.

@@ -8,6 +8,7 @@ from typing import Self
 from .voucher import unix_ms
 
 _UUID_7 = re.compile("([0-9a-f]{8})-([0-9a-f]{4})-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}")
+_FORM = re.compile(rb"(--[ -~]{1,70})\r\n")
 #: A key may come from a clock that is this far ahead.
 _AHEAD_MS = 60_000
 #: Any id up to the present may have expired. So a name has one for each span by which an id may be ahead.
@@ -31,7 +32,7 @@ class CallName:
         if not (key := _UUID_7.fullmatch(idempotency_key.strip('"').lower())):
             return None
         made_ms = int(key[1] + key[2], 16)
-        digest = hashlib.sha256(f"{key[0]} {method} {url}\n".encode() + body).hexdigest()
+        digest = hashlib.sha256(f"{key[0]} {method} {url}\n".encode() + _without_boundary(body)).hexdigest()
         age_ms = unix_ms() - made_ms
         spans = max(0, age_ms - _OLDEST_MS) // _SPAN_MS
         return cls(made_ms + spans * _SPAN_MS, digest) if age_ms > -_AHEAD_MS else None
@@ -51,5 +52,11 @@ class CallName:
         return later if later.unix_ms <= max(unix_ms() + _AHEAD_MS, min(now_ms, unix_ms() + _OLDEST_MS)) else None
 
     def seq(self) -> int:
-        """It is above any that an earlier try has used."""
-        return max(0, unix_ms() - self.unix_ms + _AHEAD_MS) * _SEQS_PER_MS
+        """It is above any that another try has used so far with this id."""
+        return min(max(0, unix_ms() - self.unix_ms + _OLDEST_MS) * _SEQS_PER_MS, 2**31)
+
+
+def _without_boundary(body: bytes) -> bytes:
+    """An HTTP client draws a new boundary each time that it sends a form."""
+    start = _FORM.match(body)
+    return body.replace(start[1], b"--") if start and start[1] + b"--" in body else body

@@ -146,6 +146,11 @@ class Pair:
     #: By origin.
     standings: dict[str, Standing] = field(default_factory=dict)
 
+    @property
+    def is_used(self) -> bool:
+        """Another account's credit can fund a call for which nothing is signed."""
+        return bool(self.allowed or self.releases)
+
     def wanted(self, standing: Standing) -> int | None:
         """The total that should fund all the open calls there."""
         return None if standing.base is None else max(0, standing.base + self.billed + self.limits)

@@ -13,6 +13,7 @@ from typing import TypeVar
 from .inquiry import QUERY
 from .mcp import RECEIPT_FOLLOWS, ReceiptFinder
 from .messages import Json, PaymentError, Report, Settlement, decode_header, encode_header
+from .pair import KEPT_S
 from .purchase import Order, Purchase
 from .wallet import Payment, Wallet
 
@@ -161,7 +162,10 @@ class Payer:
         while state != "started":
             if state == "ask":
                 reply = yield Send(path + QUERY, "POST", self._header(purchase.sign_inquiry()))
-                purchase.hear_deposit(reply.settlement.report if reply.settlement else None)
+                if reply.settlement and (account := purchase.destination(reply.settlement)):
+                    self._tell(purchase.follow(account), "unknown")
+                else:
+                    purchase.hear_deposit(reply.settlement.report if reply.settlement else None)
                 state = purchase.start_stream()
             elif not (yield from self.wait_until(is_ready, deadline, even_alone=True)):
                 code = "budget_spent" if state == "budget" else "insufficient_funds"
@@ -244,7 +248,8 @@ class Payer:
                     raise AnswerTimeout(f"the call is still running after {self._timeout_s} s, and may be charged")
                 tries, lost_at = 0, 0.0
                 yield BACKOFF_S + _poll_pause(since)
-            elif code == "meterline_expired" and name and is_new:
+            elif code == "meterline_expired" and name and (is_new or self._has_aged_unused(reply, since)):
+                self.is_in_doubt = False
                 self.purchase.replace_expired_id()
             elif self._can_repeat(send, reply) or (is_cancelling and _may_be_cancelled(reply)):
                 # A service that has lost a `success` cancels it, and the call can then be settled again.
@@ -265,6 +270,12 @@ class Payer:
                     yield BACKOFF_S * min(tries, MAX_TRIES)
             else:
                 return self._give_up(send, reply)
+
+    def _has_aged_unused(self, refusal: Reply, since: float) -> bool:
+        """Whether a name's id has expired by its age, so soon that the server would know if a lost order had run."""
+        name, now_ms = self.purchase.name, refusal.settlement.now_ms if refusal.settlement else None
+        is_old = bool(name and now_ms and name.unix_ms + 1000 * KEPT_S <= now_ms)
+        return is_old and not self.has_begun and time.monotonic() < since + RETRY_FOR_S
 
     def _send_order(self, send: Send) -> Flow[Reply]:
         order = self.purchase.sign()

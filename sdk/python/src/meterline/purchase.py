@@ -173,7 +173,7 @@ class Purchase:
             known = self._site.names.get(name.digest) if name else None
             self.name = name = known if name and known and known.unix_ms >= name.unix_ms else name
             self.id = name.id() if name else new_call_id(unix_ms() + self._site.skew_ms)
-            self._seq = max(self._seq, name.seq() if name else 0)
+            self._seq = 0 if name else self._seq
             self._site.unanswered.pop(self.id, None)
             self._site.deferred.pop(self.id, None)
 
@@ -273,7 +273,7 @@ class Purchase:
     def sign(self, pays: bool = True) -> Order:
         with self._limits.lock:
             pair, total = self._pair, self.total if pays else 0
-            self._seq += 1
+            self._seq = max(self._seq + 1, self.name.seq() if self.name else 0)
             self._releases_seen = pair.releases
             listed = self._site.list_unanswered(self.name.previous_id() if self.name else None)
             order = (self._origin, self.limit, self.id, self._seq, listed)

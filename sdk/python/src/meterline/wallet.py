@@ -116,7 +116,7 @@ class Wallet(Limits):
         It does not wait for the money. `http` is a plain client, for providers that need your headers or certificates.
         """
         with self.lock:
-            used = [(key, it) for key, it in self.providers.items() if any(pair.allowed for pair in it.pairs.values())]
+            used = [(key, it) for key, it in self.providers.items() if any(pair.is_used for pair in it.pairs.values())]
             sites = [(key, origin, site.copy()) for key, it in used for origin, site in it.sites.items()]
         with nullcontext(http) if http else httpx2.Client(timeout=TIMEOUT_S) as client:
             return [request_refund(client, self._signer, *site) for site in sites]
