@@ -1,17 +1,17 @@
-# A gateway could not start while the ledger was away
+# A gateway cannot start while the ledger is away
 
-State: fixed
+State: open
+Symptom: A gateway that restarts while the ledger is away sells nothing until it is back, although a running one sells for an hour. `accept` waits too.
 Found by: a search of the project's own records
-Cost: a write to the store every five minutes. While the ledger is away, only the marks stop a store that was forgotten, or a machine that was restored, within the last hour
 
-A gateway that restarted during an outage of the ledger sold nothing until that ended, although a running one sells for an hour. `accept` waited too. Each process learnt its provider, its store's name and its hubs from the ledger alone.
+Each process learns its provider, its store's name and its hubs from the ledger when it starts.
 
-Now the store keeps that view, dated by when the ledger last named it. A start that gets no answer in 2 s uses up the rest of that same hour, so a successor's doubt about a forgotten store ends no later than before.
+**Tried, and undone.** The store saved that view, and a start could use up the rest of its hour if a [witness](marks.md) answered and knew of no successor. That [let a replaced store sell](bug-new-replaced-store-starts-without-the-ledger.md), which can cost money, where this bug costs only time.
 
-- **The ledger's position cannot be checked,** so a [witness](marks.md) must answer, which a usual start does not need. A later mark of another store or generation also makes it wait.
-- **Each hub's record keeps its own age.** It can be many roots old, and every new receipt would otherwise seem dated too far ahead.
-- **A database that turns out to be forgotten stops.** A running store names itself again, but this one may be a backup, and only an opening pledges a backup's credit.
+| Option | Why not |
+|---|---|
+| A successor leaves a mark when it is named | Witnesses can be away, and can lose their marks. |
+| Ask a hub for the name | A hub can lag behind the ledger, and is the party that the cap guards against. |
+| A successor waits out the hour | It is exact, but every lost store would then cost an hour of sales. |
 
-A store's first payment at a hub still needs the ledger, and so does an outcome that only a root can tell.
-
-Tests: `test_a_gateway_restarts_and_sells_while_the_ledger_is_away`, and the others in its file.
+Tests, expected to fail: `test_a_gateway_restarts_and_sells_while_the_ledger_is_away`, `test_accept_takes_a_voucher_once_while_the_ledger_is_away`, and the line `B9 G7` of the check of the promises.

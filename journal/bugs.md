@@ -405,7 +405,6 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After an MCP call, the proxy's `--refund-on-stop` asked for no refund](bug-new-no-refund-on-stop-after-mcp.md) | None. |
 | [Under load, a charged answer was not kept for its retry](bug-new-no-room-to-keep-an-answer.md) | Beyond 256 MiB, copies are written to `/var/tmp`, and read back once. |
 | [After an outage, an instance sold nothing until a backup had ended](bug-new-no-sales-during-a-backup.md) | The database's user must keep the right to create a table in its schema. |
-| [A gateway could not start while the ledger was away](bug-new-no-start-without-the-ledger.md) | a write to the store every five minutes. While the ledger is away, only the marks stop a store that was forgotten, or a machine that was restored, within the last hour |
 | [After a lost reply, a wallet whose limit the call had reached exactly could not fetch the answer that it had paid for](bug-new-no-unit-left-to-fetch-an-answer.md) | None. The fetch used to take a step of 1, and now takes no money. |
 | [Behind a reverse proxy, Node took a broken stream from the proxy for a whole one](bug-new-node-misses-a-break-in-a-stream.md) | One more copy and a checksum for each such answer to Node. |
 | [Node could miss a kill of the proxy during a stream](bug-new-node-misses-the-proxys-death.md) | Such an answer states a false length. A reverse proxy that sends `Connection: close` must pass it on unbuffered, as nginx does when it is told to. |
@@ -510,6 +509,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A gateway whose key was replaced cut off the calls that were under way](bug-new-replaced-key-cuts-calls-off.md) | Such a gateway can take 10 s longer to end. |
 | [A replaced hot key could register as a new provider](bug-new-replaced-key-registers-again.md) | The ledger keeps a row for each replaced key. |
 | [After `forget-store`, a member's replaced files could sell again](bug-new-replaced-member-returns.md) | The store's format changed. |
+| [While the ledger was away, a store that it no longer named could start and sell](bug-new-replaced-store-starts-without-the-ledger.md) | No gateway and no `accept` starts while the ledger is away. |
 | [A replay hid a link's newest receipt from a restored hub](bug-new-replay-hides-a-links-newest-receipt.md) | A link may show two receipts on a new connection. |
 | [After a member was restored from a backup, a replay of a later step took another payer's credit](bug-new-replay-of-a-lost-stores-step.md) | A member that sells replays its log once a second, or less often so as to read at most 1 MiB a second, and the holder saves the result. The store's format and the messages between instances changed. |
 | [If a store is lost, a replay of a bare voucher that only it knew of can be recovered](bug-new-replay-of-a-step-that-the-holder-never-saw.md) | In a store that follows another, each pair's first bare voucher waits for a query, a tally and a sync. |

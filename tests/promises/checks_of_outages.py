@@ -8,8 +8,20 @@ from history import OUTAGE_S, by, promise
 
 @promise("B9 G8 G26 H9 L5", "no fault of a minority, an instance, a relay, a validator or the ledger costs over 10 s")
 def outages_are_short(h):
+    waits = list(time_waits(h, Excuses(h)))
+    h.longest = max((seconds for seconds, _ in waits), default=0)
+    yield from (finding for _, finding in waits)
+
+
+@promise("B9 G7", "those 10 s hold, and no call fails, even where a gateway or `accept` starts without the ledger")
+def starts_need_no_ledger(h):
+    excuses = Excuses(h, judges_starts=True)
+    yield from (finding for _, finding in time_waits(h, excuses))
+    yield from judge_outcomes(h, excuses)
+
+
+def time_waits(h, excuses):
     """Times each call from one sign of progress to the next, and each wallet between its sales at a gateway."""
-    excuses, h.longest = Excuses(h), 0
     sales = by((it for it in h.payments if it.outcome == "paid"), lambda it: (it.wallet, it.gateway))
     for (wallet, gateway), calls in by(excuses.steady_calls(), lambda it: (it.wallet, it.gateway)).items():
         pauses, waits = excuses.pauses(calls[0].account, gateway), []
@@ -22,11 +34,9 @@ def outages_are_short(h):
         for name, times, spans in waits:
             spans = sorted(pauses + spans)
             for began, ended in (part for wait in pairwise(sorted(times)) for part in parts_outside(spans, *wait)):
-                h.longest = max(h.longest, ended - began)
-                yield (
-                    ended - began <= OUTAGE_S
-                    or f"{name} of {calls[0].account} waited {ended - began:.1f} s at {gateway}, {h.when(began, ended)}"
-                )
+                seconds = ended - began
+                wait = f"{name} of {calls[0].account} waited {seconds:.1f} s at {gateway}"
+                yield seconds, seconds <= OUTAGE_S or f"{wait}, {h.when(began, ended)}"
 
 
 def parts_outside(spans, began, ended):
@@ -55,7 +65,10 @@ def no_ledger_is_needed(h):
 
 @promise("G9 A4 A5 A11 R9", "a failover is only a pause: a wallet with money gets no error, on a shared account too")
 def failover_is_a_pause(h):
-    excuses = Excuses(h)
+    yield from judge_outcomes(h, Excuses(h))
+
+
+def judge_outcomes(h, excuses):
     for it in excuses.steady_calls():
         if not excuses.may_fail(it):
             yield (not it.error and it.status == (500 if it.kind == "fail" else 200)) or h.describe(it)

@@ -10,8 +10,9 @@ LOST_CALL = ("meterline_closed", "stream_broken")
 
 
 class Excuses:
-    def __init__(self, h):
-        self.h, self.faults_of = h, cache(self.find_faults)
+    def __init__(self, h, judges_starts=False):
+        """A start that waits for the ledger has no excuse. It has its own line, so that its bug hides no other."""
+        self.h, self.faults_of, self.judges_starts = h, cache(self.find_faults), judges_starts
 
     def steady_calls(self):
         """Those of wallets that have money and lose no message, to providers that are far from their caps."""
@@ -26,6 +27,8 @@ class Excuses:
         taken = [it for it in h.receipted if (it.pair[1], it.account[0]) == (provider, hub)]
         for new_at in h.run.at, *(it.began for name, it in h.wiped.items() if name == provider):
             needs.append((new_at, min((it.at for it in taken if it.began > new_at), default=math.inf)))
+        if not self.judges_starts:
+            needs += [(it.undone, it.at) for it in own if gateway in it.nodes] + [(0, math.inf)] * (gateway == "cli")
         away = [it for it in h.faults if is_ledger_away(it) or is_cut_from_ledger(it, gateway)]
         return own + [it for it in away if any(began < it.undone and it.began < ended for began, ended in needs)]
 

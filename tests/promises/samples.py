@@ -218,10 +218,10 @@ class CapHolds(unittest.TestCase):
 class OutagesAreShort(unittest.TestCase):
     away, wiped = fault("ledger_away", LEDGER, 20, 32), fault("lose_folder", ["single"], 5, 15)
 
-    def allows(self, ended, *events):
+    def allows(self, ended, *events, line=B9):
         """Whether a payment may wait from just before the ledger goes until then, in a run that has only that wait."""
         others = (payment(at, "paid", call="b") for at in [*range(0, 19, 6), *range(ended, 100, 5)])
-        return holds(B9, call(19, ended), *others, payment(19, "paid") | dict(at=ended), *events)
+        return holds(line, call(19, ended), *others, payment(19, "paid") | dict(at=ended), *events)
 
     def receipt(self, at):
         return payment(at, "paid", call="b", answer=dict(success=True, extra=dict(receipt="00" * 118)))
@@ -235,6 +235,13 @@ class OutagesAreShort(unittest.TestCase):
         for events in [], [self.receipt(1), self.wiped]:
             self.assertTrue(self.allows(41, self.away, *events))
             self.assertFalse(self.allows(43, self.away, *events))
+
+    def test_a_start_without_the_ledger_breaks_its_own_line_and_its_recovery_is_still_timed(self):
+        events = self.away, self.receipt(1), fault("kill", ["single"], 20, 21, excuses=["single"]) | dict(at=33)
+        self.assertTrue(self.allows(30, *events, line="B9 G7"))
+        self.assertFalse(self.allows(33, *events, line="B9 G7"))
+        self.assertTrue(self.allows(41, *events))
+        self.assertFalse(self.allows(43, *events))
 
     def test_but_no_excuse_in_the_loss_of_one_replica_of_the_ledger(self):
         self.assertFalse(self.allows(30, fault("pause", LEDGER[:1], 20, 32)))

@@ -10,7 +10,7 @@ def test_damage_to_what_a_store_can_learn_again_stops_no_sale(fleet, shop):
         shop.kill(0)
         shop.database.sql(f"UPDATE meterline.record SET {FLIP} WHERE name LIKE 'memo %'")
         if is_repaired:
-            assert "`memo ledger`" in (said := shop.do("repair-store")) and "forget-store" not in said
+            assert "`memo hot key`" in (said := shop.do("repair-store")) and "forget-store" not in said
         shop.spawn(0)
         assert shop.has_started(0), shop.log(0)
         shop.sell(f"http://{fleet.host}:8402", 0)

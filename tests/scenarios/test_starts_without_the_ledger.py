@@ -1,4 +1,4 @@
-"""A store that the ledger has named within the hour starts without it, and no other store does."""
+"""Only the ledger can say which store it names, so no other store starts while it is away."""
 
 import signal
 from pathlib import Path
@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from file_systems import preloading
-from fleet import PRICE, require, until, within
+from fleet import PRICE, until, within
 from test_witnesses import spend_credit_that_a_snapshot_has
 
 
@@ -20,8 +20,8 @@ def restarts_within(seconds, fleet, **options):
     return within(seconds, lambda: "listening on" in fleet.log("gate"))
 
 
+@pytest.mark.xfail(reason="known bug: journal/bug-new-no-start-without-the-ledger.md")
 def test_a_gateway_restarts_and_sells_while_the_ledger_is_away(fleet, trigger):
-    """The saved view is more roots behind than a receipt may be ahead."""
     fleet.launch()
     gate = fleet.gate()
     for _ in range(5):
@@ -36,6 +36,7 @@ def test_a_gateway_restarts_and_sells_while_the_ledger_is_away(fleet, trigger):
 
 
 @pytest.mark.parametrize("store", ["a file", "a database"])
+@pytest.mark.xfail(reason="known bug: journal/bug-new-no-start-without-the-ledger.md")
 def test_accept_takes_a_voucher_once_while_the_ledger_is_away(fleet, shop, trigger, store):
     fleet.launch()
     options = "--key shop.key" + f" --receipts {shop.database.url()}" * (store == "a database")
@@ -46,14 +47,29 @@ def test_accept_takes_a_voucher_once_while_the_ledger_is_away(fleet, shop, trigg
         assert (said := fleet.run(f"{line} --request {request}")).code == code, said
 
 
-def test_a_new_instance_sells_while_the_ledger_is_away_but_not_from_an_old_copy(fleet, shop):
+def test_an_old_copy_sells_nothing_while_the_ledger_is_away_and_is_refused_afterwards(fleet, shop):
     fleet.launch(relays=2)
-    gate = spend_credit_that_a_snapshot_has(shop)
-    shop.kill(0), fleet.kill(*ledger_of(fleet))
-    shop.start(0)
-    shop.sell(gate, 3)
-    shop.kill(0), shop.database.roll_back()
-    assert "a sale that it lacks" in shop.refusal()
+    spend_credit_that_a_snapshot_has(shop)
+    shop.kill(0), fleet.kill(*ledger_of(fleet)), shop.database.roll_back()
+    shop.spawn(0)
+    assert not within(8, lambda: "listening on" in shop.log(0))
+    fleet.start(*ledger_of(fleet))
+    assert not shop.has_started(0) and "a sale that it lacks" in shop.log(0)
+
+
+def test_a_store_that_the_ledger_no_longer_names_takes_nothing_while_that_is_away(fleet):
+    """Its successor has sold nothing, so no mark shows that there is one."""
+    fleet.launch()
+    fleet.sell(fleet.gate())
+    fleet.kill("gate")
+    fleet.do("forget-store --lost --key shop.key")
+    fleet.gate("next", 8403)
+    accept = f"accept {fleet.voucher(PRICE)} --key shop.key --receipts {fleet.store()}"
+    fleet.kill(*ledger_of(fleet))
+    assert not restarts_within(8, fleet) and fleet.run(accept).code != 0
+    fleet.start(*ledger_of(fleet))
+    until("its end", lambda: fleet.processes["gate"].poll())
+    assert "listening on" not in fleet.log("gate") and fleet.spent() == PRICE
 
 
 @pytest.mark.parametrize("doubt", ["a successor has sold", "no witness answers", "an hour has passed"])
@@ -69,14 +85,13 @@ def test_a_store_that_may_not_sell_waits_for_the_ledger(fleet, doubt):
     assert not restarts_within(8, fleet, env=later), fleet.log("gate")
 
 
-def test_a_forgotten_database_does_not_name_itself_again_as_if_it_were_no_backup(fleet, shop):
+def test_a_forgotten_database_waits_for_the_ledger(fleet, shop):
     fleet.launch()
     shop.sell(shop.start(0), 1)
     shop.kill(0), shop.do("forget-store")
     fleet.kill(*ledger_of(fleet), how=signal.SIGSTOP)
     shop.spawn(0)
-    require(shop.has_started(0))
+    assert not within(8, lambda: "listening on" in shop.log(0))
     fleet.kill(*ledger_of(fleet), how=signal.SIGCONT)
-    until("its end", lambda: shop.has_ended(0))
-    assert "is forgotten: start again" in shop.log(0)
-    shop.sell(shop.start(0), 2)
+    assert shop.has_started(0)
+    shop.sell(f"http://{fleet.host}:8402", 2)

@@ -7,7 +7,7 @@
 use std::{
     collections::BTreeMap,
     pin::pin,
-    sync::{Arc, OnceLock, atomic::AtomicBool},
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -33,7 +33,6 @@ use crate::{
     pace::RoundRobin,
     recovery::Recovery,
     standing::Standing,
-    startup::Startup,
     store::HubView,
     tasks::HubTasks,
 };
@@ -69,10 +68,6 @@ pub struct Hubs {
     pub named: Mutex<Option<Instant>>,
     /// Payments that need the name take turns, so that one transaction serves many.
     pub naming: tokio::sync::Mutex<()>,
-    /// It is absent if this process needs the ledger to start.
-    pub startup: Option<Startup>,
-    /// Whether this process has its store's name only from that store.
-    pub is_unconfirmed: AtomicBool,
     pub witnesses: Arc<Witnesses>,
     pub has_asked_witnesses: OnceCell<()>,
     known: RwLock<BTreeMap<HubId, Arc<Hub>>>,
@@ -96,8 +91,6 @@ impl Hubs {
             recovery: Recovery::default(),
             lines: Lines::default(),
             named: Mutex::default(),
-            startup: None,
-            is_unconfirmed: AtomicBool::default(),
             naming: tokio::sync::Mutex::default(),
             known: RwLock::default(),
             terms: OnceLock::new(),
@@ -114,10 +107,6 @@ impl Hubs {
 
     /// Adds a hub that the ledger lists, or updates it.
     pub fn learn(&self, info: HubInfo) -> Arc<Hub> {
-        self.learn_as_of(info, Instant::now())
-    }
-
-    pub fn learn_as_of(&self, info: HubInfo, read: Instant) -> Arc<Hub> {
         let new = || {
             Arc::new(Hub {
                 id: info.id,
@@ -126,10 +115,24 @@ impl Hubs {
                 looking: Arc::default(),
             })
         };
-        self.witnesses.learn(&info, read);
+        self.witnesses.learn(&info);
         let hub = self.known.write().entry(info.id).or_insert_with(new).clone();
-        hub.standing.lock().learn(info, read);
+        hub.standing.lock().learn(info);
         hub
+    }
+
+    /// Reads from the ledger what a payment needs at each live hub that the store has taken one at,
+    /// so that payments can go on if the ledger is away later.
+    pub async fn find_those_in_use(&self) -> Result<(), Error> {
+        let (stored, client) = (self.store.takings().await?, self.provider.client());
+        for info in client.ledger().hubs().await? {
+            let is_in_use = stored.get(&info.id).is_some_and(|it| it.total > Amount::ZERO);
+            if is_in_use && info.frozen.is_none() {
+                client.route_to(&info);
+                self.learn(info);
+            }
+        }
+        Ok(())
     }
 
     /// Returns a hub whose exposure has been counted.
@@ -206,7 +209,7 @@ impl Hubs {
             };
             for info in found {
                 if let Some((hub, _)) = wanted.get(&info.id) {
-                    hub.standing.lock().learn(info, Instant::now());
+                    hub.standing.lock().learn(info);
                 }
             }
             Some(())

@@ -48,7 +48,6 @@ mod retention;
 pub mod sales;
 mod selling;
 mod standing;
-mod startup;
 pub mod statement;
 mod storage;
 pub mod store;
@@ -74,8 +73,7 @@ use tokio::{
 
 pub use crate::{
     exposure::MIN_DEFAULT_CAP, location::Location, memory::MemoryStore, migration::Migration,
-    outage::despite_outages, recovery::Undivided, requests::Request, startup::Startup,
-    storage::Storage,
+    outage::despite_outages, recovery::Undivided, requests::Request, storage::Storage,
 };
 use crate::{hubs::Hubs, postgres::Access, store::Store};
 
@@ -210,7 +208,7 @@ impl Keeper {
     /// the watcher and a statement.
     pub fn open(provider: Provider, file: &Path, policy: Policy) -> Result<Self, Error> {
         let store = Storage::File(open_store(&provider, file, policy)?);
-        let (hubs, tasks) = start(provider, store, policy, None);
+        let (hubs, tasks) = start(provider, store, policy);
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
     }
 
@@ -223,31 +221,16 @@ impl Keeper {
         location: impl Into<Location>,
         policy: Policy,
     ) -> Result<Self, Error> {
-        let store =
-            open_any_copy(&provider, provider.info().await?, &location.into(), policy).await?;
-        let (hubs, tasks) = start(provider, store, policy, None);
+        let store = open_any_copy(&provider, &location.into(), policy).await?;
+        let (hubs, tasks) = start(provider, store, policy);
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
     }
 
     /// As [`Self::resume`], only for [`Self::exit`]. It writes nothing to a file that another process
     /// sells from, and so cannot hold that up.
     pub async fn resume_to_exit(provider: Provider, location: &Location) -> Result<Self, Error> {
-        let store =
-            open_any_copy(&provider, provider.info().await?, location, Policy::default()).await?;
+        let store = open_any_copy(&provider, location, Policy::default()).await?;
         Ok(Self::reading(provider, store))
-    }
-
-    /// As [`Self::resume`], for a process that only takes bare vouchers, and so can do without the ledger.
-    pub async fn resume_in(
-        startup: &Startup,
-        provider: Provider,
-        location: &Location,
-        policy: Policy,
-    ) -> Result<Self, Error> {
-        let us = startup.info(&provider, location).await?;
-        let store = open_any_copy(&provider, us, location, policy).await?;
-        let (hubs, tasks) = start(provider, store, policy, Some(startup));
-        Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
     }
 
     /// As [`Self::resume`], only for reading: a statement, or the sales. It follows no hub, and so
@@ -256,9 +239,8 @@ impl Keeper {
         let open = |file: &Path, _: &ProviderInfo| {
             Store::open_to_read(file, provider.client().ledger().id(), provider.id())
         };
-        let us = provider.info().await?;
         let store =
-            naming::open_known_store(&provider, us, &location.into(), Access::Read, open).await?;
+            naming::open_known_store(&provider, &location.into(), Access::Read, open).await?;
         Ok(Self::reading(provider, store))
     }
 
@@ -270,32 +252,20 @@ impl Keeper {
 
     /// As [`Self::open`], for a process that sells by [orders](Self::orders). Only one at a time can
     /// do that from a file. The store is named on the ledger at once, and this waits for as long as
-    /// the database is away. It waits for the ledger only if the store has not seen its name for an hour.
+    /// the ledger or the database is away.
     pub async fn open_to_sell(
         provider: Provider,
         location: &Location,
         policy: Policy,
     ) -> Result<Self, Error> {
-        Self::open_to_sell_in(&Startup::default(), provider, location, policy).await
-    }
-
-    /// As [`Self::open_to_sell`], as a later step of a start.
-    pub async fn open_to_sell_in(
-        startup: &Startup,
-        provider: Provider,
-        location: &Location,
-        policy: Policy,
-    ) -> Result<Self, Error> {
-        let open = || async {
-            let us = startup.info(&provider, location).await?;
-            naming::open_named_store(&provider, us, location, policy).await
-        };
-        let store = despite_outages(open).await?;
+        let store =
+            despite_outages(|| naming::open_named_store(&provider, location, policy)).await?;
         if let Storage::File(store) = &store {
             store.start_selling().await?;
         }
-        let (hubs, mut tasks) = start(provider, store, policy, Some(startup));
+        let (hubs, mut tasks) = start(provider, store, policy);
         despite_outages(|| hubs.become_named()).await?;
+        despite_outages(|| hubs.find_those_in_use()).await?;
         despite_outages(|| hubs.find_earlier_bare_pairs()).await?;
         if let Storage::Postgres(database) = &hubs.store {
             let pause = despite_outages(|| database.check_for_lost_rows()).await?;
@@ -352,7 +322,6 @@ impl Keeper {
 
 async fn open_any_copy(
     provider: &Provider,
-    us: ProviderInfo,
     location: &Location,
     policy: Policy,
 ) -> Result<Storage, Error> {
@@ -362,7 +331,7 @@ async fn open_any_copy(
         true => Store::open_to_read(file, ledger, provider.id()),
         false => Store::open_any_copy(file, ledger, provider.id(), policy.sync),
     };
-    naming::open_known_store(provider, us, location, Access::Write, open).await
+    naming::open_known_store(provider, location, Access::Write, open).await
 }
 
 fn open_store(provider: &Provider, file: &Path, policy: Policy) -> Result<Store, Error> {
@@ -371,16 +340,8 @@ fn open_store(provider: &Provider, file: &Path, policy: Policy) -> Result<Store,
 
 /// Starts the tasks that every keeper needs. They end if the store fails, which the next payment
 /// and the watcher report.
-fn start(
-    provider: Provider,
-    store: Storage,
-    policy: Policy,
-    startup: Option<&Startup>,
-) -> (Arc<Hubs>, JoinSet<()>) {
-    let mut hubs = Hubs::new(provider, store.clone(), policy.cap);
-    hubs.is_unconfirmed = startup.is_some_and(Startup::is_ledger_away).into();
-    hubs.startup = startup.cloned();
-    let hubs = Arc::new(hubs);
+fn start(provider: Provider, store: Storage, policy: Policy) -> (Arc<Hubs>, JoinSet<()>) {
+    let hubs = Arc::new(Hubs::new(provider, store.clone(), policy.cap));
     hubs.start_telling_witnesses();
     let mut tasks = JoinSet::new();
     let following = hubs.clone().follow();

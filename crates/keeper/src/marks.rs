@@ -99,8 +99,7 @@ impl Progress {
 pub struct Witnesses {
     provider: Provider,
     store: u64,
-    /// The live ones, each with when it was read.
-    hubs: Mutex<BTreeMap<HubId, (HubInfo, Instant)>>,
+    hubs: Mutex<BTreeMap<HubId, HubInfo>>,
     heard: Mutex<Marks>,
     /// The latest date of a call in any mark that was heard, and in those of other stores.
     latest_call_ms: AtomicU64,
@@ -138,15 +137,11 @@ impl Witnesses {
         Self { provider, store, hubs, heard, latest_call_ms, floor_ms, token, last_key, answered }
     }
 
-    pub fn learn(&self, hub: &HubInfo, read: Instant) {
+    pub fn learn(&self, hub: &HubInfo) {
         match hub.frozen {
-            None => self.hubs.lock().insert(hub.id, (hub.clone(), read)),
+            None => self.hubs.lock().insert(hub.id, hub.clone()),
             Some(_) => self.hubs.lock().remove(&hub.id),
         };
-    }
-
-    pub fn live_hubs(&self) -> Vec<(HubInfo, Instant)> {
-        self.hubs.lock().values().cloned().collect()
     }
 
     /// As [`meterline_payments::Exposure::floor_ms`].
@@ -170,7 +165,7 @@ impl Witnesses {
     }
 
     /// It must come before the first question.
-    pub async fn read_last_key(&self, store: &Storage) -> Result<(), Error> {
+    async fn read_last_key(&self, store: &Storage) -> Result<(), Error> {
         let key = store.update(|it: &mut LastKey| it.0).await?;
         self.last_key.get_or_init(|| key);
         Ok(())
@@ -178,13 +173,7 @@ impl Witnesses {
 
     /// Fails if any live hub shows the store to be an old copy, which need not know its hubs.
     pub async fn check(&self, store: &Storage) -> Result<(), Error> {
-        self.provider
-            .client()
-            .ledger()
-            .hubs()
-            .await?
-            .iter()
-            .for_each(|hub| self.learn(hub, Instant::now()));
+        self.provider.client().ledger().hubs().await?.iter().for_each(|hub| self.learn(hub));
         self.read_last_key(store).await?;
         store.check_marks(&self.ask().await.unwrap_or_default()).await
     }
@@ -198,7 +187,7 @@ impl Witnesses {
         hubs: &[HubInfo],
     ) -> Result<bool, Error> {
         let Some(token) = store.update(|it: &mut Token| it.0).await? else { return Ok(false) };
-        hubs.iter().for_each(|hub| self.learn(hub, Instant::now()));
+        hubs.iter().for_each(|hub| self.learn(hub));
         self.read_last_key(store).await?;
         match self.ask_as(key, Some(token)).await {
             Some(marks) => store.check_marks(&marks).await.map(|()| true),
@@ -212,8 +201,7 @@ impl Witnesses {
     }
 
     async fn ask_as(&self, key: PublicKey, token: Option<u64>) -> Option<Vec<Mark>> {
-        let hubs =
-            Vec::from_iter(self.hubs.lock().values().map(|it| self.provider.witnesses(&it.0)));
+        let hubs = Vec::from_iter(self.hubs.lock().values().map(|it| self.provider.witnesses(it)));
         let answers = join_all(hubs.iter().map(|it| self.ask_one_hub(it, key, token))).await;
         answers.into_iter().flatten().reduce(|all, more| [all, more].concat())
     }
@@ -299,25 +287,16 @@ impl Hubs {
     /// Asks the witnesses once in a process's life. From then on it hears only from those that it tells,
     /// and asks again if its database has restarted or been promoted.
     pub async fn check_witnesses(&self) -> Result<(), Error> {
-        let check =
-            async || self.witnesses.check(&self.store).await.map(|()| self.check_new_servers());
+        let check = async || {
+            self.witnesses.check(&self.store).await?;
+            if let Storage::Postgres(database) = &self.store {
+                database.check_new_servers_with(self.witnesses.clone());
+            }
+            Ok(())
+        };
         match self.store.progress() {
             Some(_) => self.has_asked_witnesses.get_or_try_init(check).await.copied(),
             None => Ok(()),
-        }
-    }
-
-    /// As [`Self::check_witnesses`], for a caller that has asked them.
-    pub async fn note_marks(&self, marks: &[Mark]) -> Result<(), Error> {
-        self.store.check_marks(marks).await?;
-        self.check_new_servers();
-        let _ = self.has_asked_witnesses.set(());
-        Ok(())
-    }
-
-    fn check_new_servers(&self) {
-        if let Storage::Postgres(database) = &self.store {
-            database.check_new_servers_with(self.witnesses.clone());
         }
     }
 

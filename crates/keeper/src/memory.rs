@@ -57,7 +57,7 @@ struct AtHub {
 impl Keeper {
     /// As [`Self::open`], but the store is named on the ledger at once.
     pub async fn in_memory(provider: Provider, store: MemoryStore, policy: Policy) -> Result<Self> {
-        let (hubs, tasks) = crate::start(provider, Storage::Memory(store), policy, None);
+        let (hubs, tasks) = crate::start(provider, Storage::Memory(store), policy);
         hubs.become_named().await?;
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
     }

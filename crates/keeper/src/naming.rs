@@ -7,12 +7,12 @@
 //! Receipts can be presented only from the store that took them, and any other would report that
 //! nothing is unpaid. So the watcher, a statement and an exit check the name too.
 
-use std::{path::Path, sync::atomic::Ordering::Relaxed};
+use std::path::Path;
 
 use futures_util::FutureExt;
 use meterline_client::{Provider, ledger};
 use meterline_protocol::{
-    Amount,
+    Amount, PublicKey,
     ledger::{BLOCK_INTERVAL, Failure, HubInfo, ProviderInfo},
 };
 use tokio::time::{Instant, timeout};
@@ -21,6 +21,7 @@ use crate::{
     Error, Keeper, Location, Policy, Storage,
     exposure::Takings,
     hubs::Hubs,
+    marks::Witnesses,
     open_store,
     postgres::{Access, Database},
     predecessor::{TERM, seen},
@@ -30,10 +31,10 @@ use crate::{
 /// Opens the store that the ledger names, or any store if it names none.
 pub async fn open_named_store(
     provider: &Provider,
-    us: ProviderInfo,
     location: &Location,
     policy: Policy,
 ) -> Result<Storage, Error> {
+    let us = provider.info().await?;
     let open = |file: &Path, us: &ProviderInfo| match us.store.is_some() && Store::is_backup(file) {
         true => Err(refuse_backup(file)),
         false => open_store(provider, file, policy),
@@ -54,11 +55,11 @@ pub fn refuse_backup(file: &Path) -> Error {
 /// As [`open_named_store`], but it also opens a store that has been replaced.
 pub async fn open_known_store(
     provider: &Provider,
-    us: ProviderInfo,
     location: &Location,
     access: Access,
     open_file: impl FnOnce(&Path, &ProviderInfo) -> Result<Store, Error>,
 ) -> Result<Storage, Error> {
+    let us = provider.info().await?;
     let store = open_unless_missing(provider, &us, location, access, open_file).await?;
     if store.takings().await?.values().all(|takings| takings.total == Amount::ZERO) {
         check_name(&store, &us)?;
@@ -145,6 +146,19 @@ impl Hubs {
         self.named.lock().is_some()
     }
 
+    /// Notes that the ledger named this store, under the hot `key`, at some time since `asked`.
+    pub async fn note_named(&self, key: PublicKey, asked: Instant) {
+        {
+            let mut named = self.named.lock();
+            *named = named.max(Some(asked));
+        }
+        if self.store.progress().is_some()
+            && let Err(error) = Witnesses::note_key(&self.store, key).await
+        {
+            tracing::warn!(%error, "cannot note the hot key in the store just now");
+        }
+    }
+
     /// Has the ledger name this store, unless it does already.
     pub async fn become_named(&self) -> Result<(), Error> {
         self.store.check_newest()?;
@@ -154,11 +168,7 @@ impl Hubs {
         // It is boxed, or the state of this rare step would be part of every payment.
         Box::pin(async {
             let _turn = self.naming.lock().await;
-            match &self.startup {
-                _ if self.is_named() => Ok(()),
-                Some(startup) if !self.was_named() => self.start_up(startup).boxed().await,
-                _ => self.ask_to_be_named().await,
-            }
+            if self.is_named() { Ok(()) } else { self.ask_to_be_named().boxed().await }
         })
         .await
     }
@@ -199,24 +209,9 @@ impl Hubs {
 
     pub async fn ask_to_be_named(&self) -> Result<(), Error> {
         let asked = Instant::now();
-        let us = self.provider.info().await?;
+        let mut us = self.provider.info().await?;
         self.store.check_position(us.last_store).await?;
         self.check_witnesses().await?;
-        self.be_named(us, asked).await
-    }
-
-    /// `us` was read since `asked`, and neither it nor a witness has shown the store to be old.
-    pub async fn be_named(&self, mut us: ProviderInfo, asked: Instant) -> Result<(), Error> {
-        // Only its opening makes a new store of a database that may have been restored.
-        if let Location::Postgres(url) = self.store.location()
-            && us.store.is_none()
-            && self.is_unconfirmed.load(Relaxed)
-        {
-            let why = "it was opened while the ledger was away, and is forgotten: start again";
-            let error = Error::Database { url, why: why.into() };
-            self.store.stop(error.clone());
-            return Err(error);
-        }
         let is_news = us.store.is_none() || !self.is_named();
         while us.store.is_none() {
             // The tokens come before the ledger's word, so whoever finds the name later revokes them.
@@ -239,11 +234,11 @@ impl Hubs {
         // A store that was adopted or restored while it had no name must still stop its old copies.
         let recorded = us.last_store.filter(|last| last.store == self.store.instance());
         if recorded.map_or(0, |last| last.generation) < self.store.restored() {
-            let us = ProviderInfo { last_store: recorded, ..us.clone() };
+            let us = ProviderInfo { last_store: recorded, ..us };
             record_position(&self.provider, &self.store, &us).await?;
         }
         self.witnesses.draw_token(&self.store).await?;
-        self.note_named(&us, asked).await;
+        self.note_named(us.key, asked).await;
         Ok(())
     }
 }

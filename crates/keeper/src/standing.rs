@@ -76,14 +76,14 @@ impl Standing {
     }
 
     /// Takes newer news of the hub.
-    pub fn learn(&mut self, info: HubInfo, read: Instant) {
+    pub fn learn(&mut self, info: HubInfo) {
         let progress =
             |info: &HubInfo| (info.frozen.is_some(), info.newest.map(|it| it.root.epoch));
         if progress(&info) < progress(&self.info) {
             return;
         }
         self.info = info;
-        self.learned = read;
+        self.learned = Instant::now();
         self.is_cut_off = false;
     }
 

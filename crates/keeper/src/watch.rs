@@ -6,7 +6,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::Duration,
 };
 
@@ -96,19 +96,18 @@ impl Keeper {
                 if was_named && us.store.is_none() {
                     outlast("name the store again", self.hubs.ask_to_be_named().await).await?;
                 }
-                let is_sound = match self.hubs.check_store(&us).await {
-                    Err(Error::Unavailable { .. }) => !self.hubs.is_unconfirmed.load(Relaxed),
-                    checked => checked.map(|()| true)?,
-                };
-                if was_named && is_sound && us.store == Some(self.store().instance()) {
-                    self.hubs.note_named(&us, asked).await;
+                match self.hubs.check_store(&us).await {
+                    Err(Error::Unavailable { .. }) => {}
+                    checked => checked?,
+                }
+                if was_named && us.store == Some(self.store().instance()) {
+                    self.hubs.note_named(us.key, asked).await;
                 }
                 if let Ok(balance) = self.client().ledger().balance(us.key).await {
                     *self.fee_balance.lock() = Some(balance);
                 }
             }
-            let is_urgent = self.hubs.is_unconfirmed.load(Relaxed);
-            sleep(if is_urgent { BLOCK_INTERVAL } else { BALANCE_INTERVAL }).await;
+            sleep(BALANCE_INTERVAL).await;
         }
     }
 

@@ -28,7 +28,7 @@ use std::{fmt::Display, path::PathBuf};
 use anyhow::Result;
 use meterline_client::{Client, Outcome, Provider, Reason};
 use meterline_host::keyfile;
-use meterline_keeper::{Keeper, Location, Policy, Startup};
+use meterline_keeper::{Keeper, Location, Policy};
 use meterline_protocol::{Amount, SecretKey, Statement, Submission, Voucher};
 use serde_json::json;
 
@@ -59,12 +59,9 @@ pub struct ProviderFiles {
 }
 
 impl ProviderFiles {
-    /// Opens the store to take a payment, which needs no ledger.
     async fn open(&self, client: &Client, policy: Policy) -> Result<Keeper> {
-        let (startup, keys, stores) = (Startup::default(), [self.key.read()?], [self.store()?]);
-        let from_ledger = Provider::resume(client, keys[0].clone());
-        let provider = startup.provider(client, (&keys, &stores), from_ledger).await?;
-        Ok(Keeper::resume_in(&startup, provider, &stores[0], policy).await?)
+        let provider = Provider::resume(client, self.key.read()?).await?;
+        Ok(Keeper::resume(provider, self.store()?, policy).await?)
     }
 
     async fn open_to_exit(&self, client: &Client) -> Result<Keeper> {

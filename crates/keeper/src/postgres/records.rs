@@ -8,15 +8,11 @@ use meterline_protocol::{AccountId, AccountIndex, Amount, HubId};
 use tokio_postgres::Row;
 
 use super::{
-    Database, Fault, Result, Shared, Url,
+    Database, Fault, Result, Shared,
     checksum::{check_sums, damaged, is_sealed, seal, unseal},
-    connection::Connection,
     hubs,
 };
-use crate::{
-    sales::{Day, Item, Sales, Totals},
-    storage::Memo,
-};
+use crate::sales::{Day, Item, Sales, Totals};
 
 const READ: &str = "SELECT body, version FROM record WHERE name = $1";
 /// With `$3` it adds rows that have no day: each hub's takings, and the sum of all credit.
@@ -45,13 +41,6 @@ impl Database {
         change: impl Fn(&mut R) -> T,
     ) -> std::result::Result<T, crate::Error> {
         self.shared.checked(self.shared.update_record(&memo_name(name), change)).await
-    }
-
-    /// Reads a memo of a store that is not open.
-    pub(crate) async fn peek<M: Memo>(url: &Url) -> Option<M> {
-        let (db, name) = (Connection::to_primary(url).await.ok()?, memo_name(M::NAME));
-        let rows = db.unless_lost(url, db.query(READ, &[&name])).await.ok()?;
-        unseal("record", name, rows.first()?.try_get(0).ok()?).ok()
     }
 }
 

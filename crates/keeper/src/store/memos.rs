@@ -1,13 +1,10 @@
 //! The file's [memos](Memo).
 
-use std::path::Path;
-
 use meterline_protocol::encode;
 use rusqlite::Connection;
 
 use super::{
     Store,
-    backup::is_backup,
     db::{self, Table},
 };
 use crate::{Error, storage::Memo};
@@ -24,12 +21,6 @@ fn load<M: Memo>(db: &Connection) -> db::Result<M> {
 }
 
 impl Store {
-    /// Reads a memo of a store that is not open, unless that is a backup.
-    pub(crate) fn peek<M: Memo>(file: &Path) -> Option<M> {
-        let db = file.exists().then(|| db::connect(file).ok())??;
-        (!is_backup(&db).ok()?).then(|| load(&db).ok())?
-    }
-
     /// A caller that changes nothing takes no lock.
     pub(crate) async fn update_memo<M: Memo, T: Send + 'static>(
         &self,

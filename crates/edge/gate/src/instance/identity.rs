@@ -4,7 +4,7 @@ use std::{fs, path::Path};
 
 use anyhow::{Result, bail};
 use meterline_client::{Client, Error, Provider, ledger::Error::Failed};
-use meterline_keeper::{Location, despite_outages};
+use meterline_keeper::despite_outages;
 use meterline_protocol::{LedgerId, ProviderId, SecretKey, ledger::Failure};
 
 /// The name of a store's file, in its provider's part of the folder.
@@ -57,12 +57,6 @@ pub async fn find(
         );
     }
     Ok(registered.remove(0))
-}
-
-/// The stores that a folder has for this ledger.
-pub fn stores_in(folder: &Path, ledger: LedgerId) -> Result<Vec<Location>> {
-    let file = |owner| Location::File(folder.join(owner_name(ledger, owner)).join(STORE_FILE));
-    Ok(owners_of_stores(folder, ledger)?.into_iter().map(file).collect())
 }
 
 fn owners_of_stores(folder: &Path, ledger: LedgerId) -> Result<Vec<ProviderId>> {

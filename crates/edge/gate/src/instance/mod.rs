@@ -17,7 +17,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use meterline_client::Client;
 use meterline_host::Os;
-use meterline_keeper::{Keeper, Location, Policy, Startup, refunds::RefundPolicy};
+use meterline_keeper::{Keeper, Location, Policy, refunds::RefundPolicy};
 use meterline_orders::{Order, Purpose, RETENTION_MS, Token};
 use meterline_payments::{Accepted, Outcome, Processor, Refused};
 use meterline_protocol::{Amount, HubId, LedgerId, SecretKey, ledger::BLOCK_INTERVAL};
@@ -95,14 +95,7 @@ impl Instance {
         let shared = store.map(parse_store).transpose()?;
         let folder = folder.filter(|_| shared.is_none());
         let _lock = folder.map(|it| lock(it).with_context(|| about(it))).transpose()?;
-        let stores = match folder {
-            Some(folder) => identity::stores_in(folder, client.ledger().id())?,
-            None => Vec::from_iter(shared.clone()),
-        };
-        let (startup, keys) =
-            (Startup::default(), Vec::from_iter(next_key.iter().chain([&key]).cloned()));
-        let from_ledger = identity::find(&client, (&key, next_key.as_ref()), folder);
-        let provider = startup.provider(&client, (&keys, &stores), from_ledger).await?;
+        let provider = identity::find(&client, (&key, next_key.as_ref()), folder).await?;
         provider.expect_key(next_key);
         let (ledger, id) = (client.ledger().id(), provider.id());
         let owner = identity::owner_name(ledger, id);
@@ -113,7 +106,7 @@ impl Instance {
         // If a power cut undid a charge, a used order would be served again.
         let (threshold, age) = (Amount::MAX, claim_every.unwrap_or(Policy::BY_TERMS));
         let policy = Policy { threshold, age, cap, sync: true, ..Policy::default() };
-        let keeper = Keeper::open_to_sell_in(&startup, provider.clone(), &location, policy).await?;
+        let keeper = Keeper::open_to_sell(provider.clone(), &location, policy).await?;
         let exposure = Arc::new(keeper.clone());
         let processor = Processor::new(provider, Arc::new(Os), keeper.orders(), exposure);
         let mut unsent = Unsent::default();
