@@ -368,6 +368,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A handler that failed in a way that its middleware missed was charged](bug-new-middleware-hides-a-failure.md) | The plug-ins rely on details of Starlette, of AnyIO and of the middleware for Express, which the tests pin. |
 | [A payer paid for an answer that a migration had dropped](bug-new-migration-drops-a-due-answer.md) | A migration also copies up to 1 GiB of answers. |
 | [A store with a route beyond ASCII could not move into a LATIN1 database](bug-new-migration-ignores-the-encoding.md) | none |
+| [`migrate-store --to` left a killed gateway's unsent answer charged](bug-new-migration-keeps-an-unsent-charge.md) | After such a kill, the gateway must run once before the move. |
 | [A mirror believed any one of its RPC nodes](bug-new-mirror-believes-one-node.md) | With three nodes or more, each is asked about every instruction and every round, and a mirror stops serving unless half of them agree. |
 | [A mirror dated a block by when it replayed it](bug-new-mirror-dates-blocks-by-their-replay.md) | None. |
 | [A mirror that had lost its disk could not start from a node that prunes](bug-new-mirror-needs-all-history.md) | Such a mirror takes 12 s longer at each start, and keeps the program's accounts in memory. They must fit one answer of an RPC node. |

@@ -1,13 +1,15 @@
 """A move from a file into PostgreSQL keeps everything, and never leaves two stores or none."""
 
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from fleet import FEE, PRICE, require
+from fleet import FEE, PRICE, require, until
 from gateways import Gateway
 from meterline import new_call_id
 from test_backups import on_credit, starts
+from test_gateway import charged, slow_syncs
 
 
 def migration(fleet, shop):
@@ -55,3 +57,19 @@ def test_a_name_beyond_the_databases_encoding_is_moved_as_an_instance_would_save
     shop.database.sql("CREATE DATABASE shop OWNER shop ENCODING 'LATIN1' TEMPLATE template0", "postgres")
     fleet.do(f"migrate-store --key shop.key --receipts {fleet.store()} --to {shop.database.url()}")
     assert f",{path},,0/0,1,{PRICE}," in shop.do("sales")
+
+
+def test_a_move_does_not_leave_a_killed_gateways_unsent_answer_charged(fleet, shop):
+    fleet.launch()
+    environment, delay_ms = slow_syncs(fleet)
+    fleet.sell(gate := fleet.gate(env=environment))
+    fleet.api.on_work = lambda: delay_ms.write_text("25000")
+    with ThreadPoolExecutor() as threads:
+        call = threads.submit(fleet.buy, gate, fleet.payment(gate))
+        until("the charge", lambda: charged(fleet) == 2 * PRICE)
+        fleet.kill("gate")
+        require(call.exception())
+    assert "never sent" in fleet.run(migration(fleet, shop)).err, shop.books()
+    fleet.gate(), fleet.kill("gate", how=signal.SIGTERM)
+    fleet.do(migration(fleet, shop))
+    assert shop.books() == (2 * PRICE, PRICE)

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Error, Result, bail};
 use meterline_client::{Client, Provider};
+use meterline_gate::has_unsent_answers;
 use meterline_keeper::{Keeper, Location, Migration};
 use serde_json::json;
 
@@ -37,6 +38,15 @@ impl Args {
         let database = to.map(|url| url.parse()).transpose().map_err(Error::msg)?;
         let store = database.clone().map_or((&file).into(), Location::Postgres).to_string();
         let provider = Provider::resume(client, files.key.read()?).await?;
+        if database.is_some()
+            && let Some(folder) = std::path::absolute(&file)?.parent()
+            && has_unsent_answers(folder, client.ledger().id(), provider.id())
+        {
+            bail!(
+                "the store's gateway has charges to take back, for answers that it never sent: \
+                 start it if it was killed, stop it with SIGTERM, and run this again"
+            );
+        }
         Keeper::migrate(&provider, Migration { file, members, others_are_lost, database }).await?;
         Ok(Report::new(
             format!("The store of provider {} is now {store}. Use no other.", provider.id()),

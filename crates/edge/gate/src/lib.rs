@@ -31,7 +31,7 @@ pub mod x402;
 pub use billing::{Basis, Outcome, Quote, Usage};
 pub use facilitator::Facilitator;
 pub use gate::{Config, Gate};
-pub use instance::{SHARED_COUNT_UPGRADE, SLOW_PAYMENT_MS, Settings};
+pub use instance::{SHARED_COUNT_UPGRADE, SLOW_PAYMENT_MS, Settings, has_unsent_answers};
 pub use origin::Origin;
 pub use vitals::Vitals;
 

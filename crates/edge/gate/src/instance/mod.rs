@@ -8,7 +8,6 @@ mod unsent;
 
 use std::{
     fs::{self, File},
-    os::unix::fs::MetadataExt,
     path::Path,
     sync::{Arc, atomic::AtomicBool},
     time::Duration,
@@ -28,7 +27,11 @@ use tokio::{
 };
 
 use self::{closed_hubs::ClosedHubs, slow_payments::SlowPayments, unsent::Unsent};
-pub use self::{serve::CutOff, slow_payments::SLOW_PAYMENT_MS, unsent::Delivery};
+pub use self::{
+    serve::CutOff,
+    slow_payments::SLOW_PAYMENT_MS,
+    unsent::{Delivery, has_unsent_answers},
+};
 use crate::{
     failure::Failure,
     metrics::PaymentMetrics,
@@ -111,8 +114,7 @@ impl Instance {
         let processor = Processor::new(provider, Arc::new(Os), keeper.orders(), exposure);
         let mut unsent = Unsent::default();
         if let Some(own) = folder.map(|folder| folder.join(&owner)) {
-            let name = format!("unsent-{owner}-{}", own.metadata()?.ino());
-            unsent = Unsent::recover(&own, name, &processor).await?;
+            unsent = Unsent::recover(&own, &owner, &processor).await?;
         }
         while let Err(why) = processor.recover().await {
             // Only a database comes back, and only if it has not failed for good.

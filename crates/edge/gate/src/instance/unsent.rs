@@ -6,7 +6,11 @@
 //! is in a file in the machine's memory, which outlives a process and is either current or gone. If
 //! it is gone, or the store is shared and so has no next process, the payer's word decides.
 
-use std::{os::unix::fs::FileExt, path::Path, sync::Arc};
+use std::{
+    os::unix::fs::{FileExt, MetadataExt},
+    path::Path,
+    sync::Arc,
+};
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,7 +18,7 @@ use futures_util::future::try_join_all;
 use meterline_host::memory;
 use meterline_orders::{CallId, Standing};
 use meterline_payments::{Processor, Unavailable, Unconfirmed};
-use meterline_protocol::{Amount, PublicKey};
+use meterline_protocol::{Amount, LedgerId, ProviderId, PublicKey};
 use parking_lot::Mutex;
 
 use crate::billing::Charge;
@@ -58,7 +62,8 @@ pub struct Delivery {
 
 impl Unsent {
     /// Acts on the list that the last process in `folder` left. The caller has the folder's lock.
-    pub async fn recover(folder: &Path, name: String, processor: &Processor) -> Result<Self> {
+    pub async fn recover(folder: &Path, owner: &str, processor: &Processor) -> Result<Self> {
+        let name = file_name(folder, owner)?;
         let file = match memory::open(folder, &name) {
             Ok(file) => file,
             Err(error) => {
@@ -66,10 +71,7 @@ impl Unsent {
                 return Ok(Self::default());
             }
         };
-        let mut bytes = vec![0; file.metadata()?.len().try_into()?];
-        file.read_exact_at(&mut bytes, 0)?;
-        let notes = bytes.chunks(SLOT_BYTES).map(|mut slot| Option::<Note>::deserialize(&mut slot));
-        report(processor, &notes.collect::<Result<Vec<_>, _>>()?).await?;
+        report(processor, &read_notes(&file)?).await?;
         file.set_len(0)?;
         Ok(Self { file: Some((file, name)), ..Self::default() })
     }
@@ -114,6 +116,24 @@ impl Unsent {
             let _ = memory::remove(name);
         }
     }
+}
+
+fn file_name(folder: &Path, owner: &str) -> Result<String> {
+    Ok(format!("unsent-{owner}-{}", folder.metadata()?.ino()))
+}
+
+fn read_notes(file: &memory::Record) -> Result<Vec<Option<Note>>> {
+    let mut bytes = vec![0; file.metadata()?.len().try_into()?];
+    file.read_exact_at(&mut bytes, 0)?;
+    let notes = bytes.chunks(SLOT_BYTES).map(|mut slot| Option::<Note>::deserialize(&mut slot));
+    Ok(notes.collect::<Result<_, _>>()?)
+}
+
+/// Whether a killed process has left charges for the next one in a store's `folder` to take back.
+pub fn has_unsent_answers(folder: &Path, ledger: LedgerId, provider: ProviderId) -> bool {
+    let owner = super::identity::owner_name(ledger, provider);
+    let notes = || read_notes(&memory::open(folder, &file_name(folder, &owner)?)?);
+    notes().is_ok_and(|all| all.iter().flatten().any(|it| !it.has_left))
 }
 
 /// A call is listed once for each of its requests, and one answer that left is enough for its charge.
