@@ -393,6 +393,6 @@ That left a narrower race. The commit that credits the lost payment also starts 
 |---|---|
 | `catch-up`: resumed transfers | **Restored.** Eighty seeds had only 2. Half of the episodes now also reset the follower's connections twelve times, and 40 seeds had 150 |
 | Planted `answers-wait-for-a-turn` | **Restored,** as `answers-wait-in-a-backlog`. Four of six seeds caught it |
-| Planted `row-not-saved-out-of-turn` | **Still eased.** None of 100 seeds of `faults` and 60 of `catch-up` caught it, so only the escrow's test does |
-| Planted `partial-transfer-installed` | **Still eased.** The group's test cannot yet make its cut fall within a layer |
+| Planted `row-not-saved-out-of-turn` | **Restored,** as `row-not-saved-in-a-fleet`. None of 160 seeds had caught it, since a small checkpoint fitted the queue to the disk, and was over before the next command. That queue's length is now a threshold, and 2 of 16 seeds of `busy` caught it |
+| Planted `partial-transfer-installed` | **Replaced** by `partial-transfer-in-a-catch-up`, which whole groups in the simulation must catch. Four of eight seeds did. The group's test in real time still misses it: with a connection that fell silent after 15,000 bytes it caught it once in 24 runs, and that change was not kept. No second reader has checked this replacement |
 | `backlog` | **Still eased.** `backlog-at-full-speed` has its floor, its rule on connections and its load as they first were, and is [expected to fail](bug-new-backlog-short-of-turns.md) |

@@ -90,7 +90,7 @@ impl RaftStateMachine<Types> for Applier {
 
     /// There is none while the machine has skipped ahead of Raft, or once it has stopped.
     async fn try_create_snapshot_builder(&mut self, _: bool) -> Option<Builder> {
-        let (to_disk, chunks) = mpsc::channel(CHUNKS_AHEAD);
+        let (to_disk, chunks) = mpsc::channel(self.checkpoints.host.system.threshold(CHUNKS_AHEAD));
         let (reply, begun) = oneshot::channel();
         let index = self.last.map_or(0, |last| last.index);
         self.jobs.send(Job::Checkpoint(index, reply, to_disk)).await.ok()?;

@@ -23,7 +23,7 @@ use crate::{log::DiskThreads, recover::leave_note, threads::stopping};
 
 /// This replica's checkpoints.
 pub struct Checkpoints {
-    pub(super) host: Host,
+    pub host: Host,
     pub(super) disk: DiskThreads,
     bytes_per_s: u64,
     /// The newest entry at which a majority is known to have this replica's results.
