@@ -254,6 +254,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [`exit` did not present a hidden receipt from a replaced store, and after the window said that it was paid](bug-new-exit-overlooks-a-covered-receipt.md) | After the window too, `exit`, `claim`, `statement` and `forget-store` fetch a proof for each pair with a covered receipt, until the watcher retires the hub. For that they and the watcher need a validator, even if the hub has paid out. |
 | [`exit` spent its owner's last fees on accounts that had nothing left](bug-new-exit-spends-fees-on-empty-accounts.md) | none. |
 | [On Solana, a small bid kept roots and exits out until a window ended](bug-new-exits-can-be-outbid.md) | While nothing lands, a mirror may pay up to 0.01 SOL for each root or exit. |
+| [A named call ran and was charged twice if the store's clock was put back between its tries](bug-new-expired-id-starts-after-a-clock-step.md) | An order whose id is too old is now a write, unless a later id has expired before. At a new pair it first waits for the hub, like any order. |
 | [A facilitator served anyone who could reach it](bug-new-facilitator-serves-anyone.md) | A facilitator that is not on loopback needs `--token-file`, and its service must send the token. |
 | [Each start that could not listen left a log file, until the replica could not start at all](bug-new-failed-starts-add-log-files.md) | None. |
 | [Failed starts piled up log files, until the replica could not start](bug-new-failed-starts-pile-up-log-files.md) | until the next checkpoint, each failed start takes 4 KiB of memory, as well as of disk. |
@@ -487,6 +488,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A payment that was refused at one instance could be charged later by another that had it in flight](bug-new-refused-then-charged-by-another-instance.md) | A refusal that may pass takes one more round trip to the hub, and one void. A payment whose request has gone may now end uncharged where it became credit. Not measured. |
 | [A gateway that was killed just after a refusal sent the refused voucher again, and the payer was charged](bug-new-refused-voucher-sent-again.md) | A hub's refusal waits for one more sync before it is passed on. Not measured. |
 | [A redirect to another priced route was charged if its `Location` was relative, so one answer cost twice its price](bug-new-relative-redirect.md) | None. |
+| [A relay dropped the one receipt that would have stopped a restored hub](bug-new-relay-drops-a-shown-receipt.md) | Each of a relay's links can hold 1,024 receipts, and can have its hub check 50 a second. |
 | [After a restore and a repair, `refunds --release` repeated a refund](bug-new-release-repeats-a-counted-refund.md) | Such a payer cannot have that much refunded, even if it is new money. |
 | [After a reload, a charged call's retry got 404 or ran again](bug-new-reload-hides-an-answer.md) | A payment header on a free route now has its signature checked, and a retry there reads the store. |
 | [After a reload, a call that had accepted 250 was charged 9,000](bug-new-reload-overcharges.md) | None. |

@@ -1,13 +1,18 @@
 //! The receipts that a link shows to its hub, so that a hub which has lost them stops (R7).
 
+use std::{collections::VecDeque, time::Duration};
+
 use meterline_host::frame;
 use meterline_protocol::{Receipt, hub::Request};
+use tokio::time::Instant;
 
 use super::Verified;
 
-/// How many of its providers' receipts a relay passes on over one connection. Each costs the hub a
-/// signature check, and a hub that has lost any has also lost the connection.
-const MAX_PASSED_ON: usize = 64;
+/// How many of its providers' receipts a relay passes on at once over a new connection. The hub
+/// reads nothing else there while it checks one, so the rest go at [`PACE`].
+const AT_ONCE: usize = 64;
+const PACE: Duration = Duration::from_millis(20);
+const MAX_WAITING: usize = 1024;
 
 #[derive(Default)]
 pub struct Evidence {
@@ -17,6 +22,8 @@ pub struct Evidence {
     repeated: Option<Box<Receipt>>,
     unsent: Vec<Receipt>,
     passed_on: usize,
+    waiting: VecDeque<Receipt>,
+    next_turn: Option<Instant>,
 }
 
 impl Evidence {
@@ -39,15 +46,23 @@ impl Evidence {
     }
 
     pub fn pass_on(&mut self, receipt: Receipt) {
-        if self.passed_on < MAX_PASSED_ON {
+        if self.passed_on < AT_ONCE {
             self.passed_on += 1;
             self.unsent.push(receipt);
+        } else if self.waiting.len() < MAX_WAITING {
+            self.waiting.push_back(receipt);
         }
     }
 
-    pub fn send(&mut self, out: &mut Vec<u8>) {
+    /// Returns when it has more to send.
+    pub fn send(&mut self, out: &mut Vec<u8>, now: Instant) -> Option<Instant> {
+        if !self.waiting.is_empty() && self.next_turn <= Some(now) {
+            self.unsent.extend(self.waiting.pop_front());
+            self.next_turn = Some(now + PACE);
+        }
         while let Some(receipt) = self.unsent.pop() {
             frame::put(out, &Request::Show(Box::new(receipt)));
         }
+        self.next_turn.filter(|_| !self.waiting.is_empty())
     }
 }

@@ -243,9 +243,9 @@ impl<T, Q: Access<Token = T>> Machine<Q> {
         last_write: impl FnOnce() -> Option<LastWrite>,
         now: Instant,
     ) -> Result<Option<Instant>, Trouble> {
-        self.window.evidence.send(out);
+        let next_shown = self.window.evidence.send(out, now);
         self.end_pause(out, sink, now)?;
-        let mut due = self.talk.pause_end;
+        let mut due = earlier(next_shown, self.talk.pause_end);
         let is_moving = self.talk.successor_found.is_some();
         let is_ready = sink.prepare_to_move(is_moving);
         if !(is_moving && is_ready) {

@@ -128,7 +128,7 @@ impl<T> Links<T> {
         taken
     }
 
-    /// Shows the hub a receipt that someone else got, unless this connection has carried many such.
+    /// Shows the hub a receipt that someone else got, unless too many such are waiting.
     pub fn show(&mut self, link: usize, receipt: Receipt) {
         self.links[link].driver.machine.show(receipt);
         self.schedule.add(link);

@@ -6,7 +6,7 @@ use meterline_client::{
     Identity,
     link::{Limits, Link, Links},
 };
-use meterline_protocol::{ProviderId, hub::Party};
+use meterline_protocol::{ProviderId, Receipt, hub::Party};
 use tokio::{
     sync::mpsc,
     time::{sleep, timeout},
@@ -77,4 +77,17 @@ async fn a_relays_socket_is_still_read_once_the_link_that_read_it_last_has_gone(
     sleep(Duration::from_millis(1)).await;
     links.submit(link, submission(1), 1).unwrap();
     assert_eq!(drive(&mut links, 10).await, [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_providers_receipts_are_all_shown_but_not_at_once() {
+    let (hub, mut links) = (Hub::default(), Links::default());
+    let link = links.add(hub.route(), Identity::anyone(), Limits::default());
+    drive(&mut links, 1).await;
+    let receipt: Receipt = borsh::BorshDeserialize::deserialize(&mut &[0; 512][..]).unwrap();
+    (0..500).for_each(|_| links.show(link, receipt.clone()));
+    drive(&mut links, 10).await;
+    assert_eq!(hub.0.lock().shown, 65);
+    drive(&mut links, 10_000).await;
+    assert_eq!(hub.0.lock().shown, 500);
 }

@@ -15,6 +15,9 @@ impl Transaction<'_> {
     pub(super) fn take(&mut self, take: &Take) -> Verdict {
         let (order, account) = (&take.order, take.order.voucher.account);
         self.learn(account, &take.findings);
+        if !order.is_inquiry() && !self.can_start(order.call) {
+            return self.refuse_as_expired(take);
+        }
         if !order.is_inquiry()
             && let Some(verdict) = self.screen(take)
         {
@@ -64,12 +67,25 @@ impl Transaction<'_> {
         verdict
     }
 
+    /// An id that is too old stays so if the clock is put back, since its wallet goes on to another.
+    fn refuse_as_expired(&mut self, take: &Take) -> Verdict {
+        let id_ms = take.order.call.unix_ms();
+        if (self.rows.balance.floor_ms + 1..self.context.now_ms).contains(&id_ms) {
+            // A stranger's order must leave no row.
+            if self.rows.pairs.contains_key(&take.order.voucher.account)
+                || self.rows.balance.unspent > Amount::ZERO
+            {
+                self.rows.balance.floor_ms = id_ms;
+            } else if matches!(take.payment, Payment::Unsent(_)) {
+                return Verdict::AskNewest;
+            }
+        }
+        Verdict::Expired
+    }
+
     /// The verdict on an order that can do nothing more. Its voucher is then not sent either.
     fn screen(&self, take: &Take) -> Option<Verdict> {
         let (order, call) = (&take.order, self.rows.calls.get(&take.order.call));
-        if !self.can_start(order.call) {
-            return Some(Verdict::Expired);
-        }
         // A later order can come between a commit and its repeat, which must still learn its duty.
         // An answer that broke off is no one request's duty, so only a fresh order may fetch it.
         let state = self.rows.calls.get(&take.target()).map(|call| &call.state);

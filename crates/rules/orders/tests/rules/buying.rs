@@ -39,6 +39,19 @@ fn a_failure_that_another_call_follows_is_kept_for_45_minutes() {
 }
 
 #[test]
+fn an_id_that_was_too_old_starts_nothing_after_the_clock_is_put_back() {
+    let mut store = Store::with_credit(100);
+    let old = CallId::new(store.now_ms - RETENTION_MS, 0);
+    let early = CallId::new(store.now_ms + RETENTION_MS, 0);
+    for call in [old, early] {
+        assert_eq!(store.buy(call, 1, 10, wholly(10)), Verdict::Expired);
+    }
+    store.now_ms -= 5000;
+    assert_eq!(store.buy(old, 2, 10, wholly(10)), Verdict::Expired);
+    assert!(store.start(10).is_some());
+}
+
+#[test]
 fn a_clock_that_was_a_day_ahead_locks_no_payer_out() {
     let mut store = Store::with_credit(100);
     let right_ms = store.now_ms;
