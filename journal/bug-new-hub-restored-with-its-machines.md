@@ -1,7 +1,7 @@
 # A group serves from old disks if its machines' records are as old
 
 State: open
-Symptom: If most of a hub's machines are restored from snapshots that are newer than its newest root, **it serves without the later receipts** until a running provider or relay that got one connects. A relay can delay that word by 20 s, or lose it if over 1,000 providers connect at once. A restored ledger serves if neither a hub that has caught up nor a quorum of running validators answers at its first start.
+Symptom: If most of a hub's machines are restored from snapshots that are newer than its newest root, **it serves without the later receipts** until a running provider or relay that got one connects. A relay can delay that word by 20 s, or lose it if over 1,000 providers connect at once. A restored ledger serves if neither a hub that has caught up nor a quorum of running validators answers at its first start. So do folders that a move left on running machines, if nobody objects in time.
 Found by: a review of the design
 Cost: after most of its machines restart, a hub needs the ledger or a quorum of validators, and waits up to 1 s for a silent one. The ledger waits up to 1.5 s for a silent hub or validator. A link copies one receipt for each frame of answers, and a hub checks one signature for each connection.
 

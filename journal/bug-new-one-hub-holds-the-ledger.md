@@ -1,7 +1,7 @@
 # One hub's word holds back a sound ledger
 
 State: open
-Symptom: If most of the ledger's machines restart while no quorum of validators keeps running, a hub that lies about how far it has read makes the ledger wait for `member adopt`.
+Symptom: If all of the ledger's replicas, or most of its machines, restart while no quorum of validators keeps running, a hub that lies about how far it has read makes the ledger wait for `member adopt`.
 Found by: an independent test of restored machines
 Cost: a ledger that a hub calls old asks the validators, for up to 1.5 s. A restored ledger serves if a quorum of them stopped reading just at the snapshot, and none read on.
 

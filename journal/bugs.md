@@ -199,6 +199,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A compressed body was refused wherever another method cost more](bug-new-compressed-body-is-refused.md) | Such a body is decompressed once at the gateway. |
 | [A paid request could fail because the gateway had closed the connection of its 402 without saying so](bug-new-connection-closed-unannounced.md) | A request whose body is not read before its answer, such as an unpaid `POST`, now always ends its connection. |
 | [Idle callers ended a hub whose `listener.connections` was above `ulimit -n`](bug-new-connections-above-the-limit-end-a-hub.md) | none. |
+| [A power cut soon after a move destroyed a group](bug-new-copied-folder-is-never-synced.md) | a start syncs each file in its folder, 16 at a time. |
 | [A read-only validator could not serve a copy that was mounted read-only](bug-new-copy-on-a-read-only-mount.md) | None. |
 | [In two more changes of holder, a payment whose answer was lost got no credit](bug-new-count-dropped-before-its-handover.md) | None in speed or formats. A former holder's store counts as a member's only once a holder has answered it, so until then commands treat it as a store that was replaced. |
 | [A restored store could begin its new count at an old root, and then pass its cap for good](bug-new-count-from-an-old-root.md) | The store's format changed. |
@@ -294,6 +295,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Validators call an honest root false after the limit on pairs is raised](bug-new-honest-root-called-false.md) | A root that is over the limit costs a validator one more read of the ledger. |
 | [A body that failed behind Hono's middleware was charged](bug-new-hono-hides-a-broken-body.md) | The plug-in relies on a detail of Hono, which the test pins. |
 | [Over HTTP/1.0 with keep-alive, a connection was reset after a whole answer, which could drop that answer's end](bug-new-http-1-0-keep-alive.md) | A connection of HTTP/1.0 carries one request. |
+| [A hub that had been found old served after a restart](bug-new-hub-forgets-an-objection.md) | after a false objection, a hub that restarts needs a quorum of its validators, or `member adopt`. |
 | [A hub that did not answer a payer, and went on posting roots, kept that payer's deposit](bug-new-hub-holds-a-withdrawal.md) | `withdraw` at a hub that is down pays a fee, leaves its request standing and exits with 3, where it used to exit with 1. |
 | [Calls that hung at a paused gateway made those at its sibling take up to 34 s, or fail after their first payment](bug-new-hung-calls-block-a-sibling.md) | When a hung gateway comes back, the calls that waited there may have to sign again. |
 | [While a load balancer keeps sending a wallet's calls to a hung instance, its calls at the healthy one take up to 30 s](bug-new-hung-instance-behind-one-origin.md) | Several instances need PostgreSQL, and none sells while it is down. |
@@ -323,6 +325,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A leader whose link was too narrow for the load kept the lead, and vouchers waited up to 25 s](bug-new-leader-behind-a-narrow-link.md) | The entries that are on their way at the handover are sent again. |
 | [A provider that was away for long could not learn whether a refund was paid](bug-new-ledger-forgets-outcomes.md) | None beyond the ledger's count of refunds. A transfer that release 0.2.0 began still needs the operator's word. |
 | [A restored hub served before its starting validators could object](bug-new-ledger-outruns-the-validators.md) | a rebooted hub waits up to 20 s if two of its four validators run but cannot read the ledger. |
+| [Folders that a move had left behind served again without asking](bug-new-left-machines-serve-unasked.md) | after a restart of all its replicas, a hub waits up to 1 s for a silent ledger or validator, and the ledger up to 1.5 s for a silent hub or validator. A false objection now holds a group back after such a restart, as after a reboot. |
 | [After one stream that its payer left, a lost answer cost its whole price](bug-new-left-stream-pledges-everything.md) | None. |
 | [Streams that were aborted or left unread used up a wallet's budget](bug-new-left-streams-use-up-the-budget.md) | A call beside an unread stream asks before it pays, which is one more request. |
 | [URLs that psql takes were refused](bug-new-libpq-url-is-refused.md) | None |
@@ -348,6 +351,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A gateway whose whole machine was restored to a recent snapshot served from old books](bug-new-machine-restored-with-its-store.md) | That of [the marks](marks.md) |
 | [One malformed field in a settlement hid a charge from the proxy](bug-new-malformed-field-hides-a-charge.md) | None. |
 | [Thousands of providers that had each paid themselves once stalled an established provider on a thread](bug-new-many-names-with-a-rate-of-one.md) | An established provider's rate is looked up before each turn too, and one that waits is kept in a second map. While a queue lasts, the lightest callers may wait twice as long. The effect on speed has not been measured. |
+| [One replica of a restored group overwrote the two newest disks](bug-new-marked-replica-leads-the-newest-disks.md) | that replica waits until it is given an empty folder. |
 | [A new hot key, a freeze or `accept` left an old copy without a mark against it](bug-new-marks-go-missing.md) | `accept` waits for a round trip to a witness, and 2 s at most. A store that sells keeps three witnesses busy even if its own hubs have fewer |
 | [Marks went where no start read them, and one could condemn a sound database](bug-new-marks-that-nobody-reads.md) | A start waits the whole 2 s for a silent witness, unless it is its hub's only one and another has marks. |
 | [The TypeScript MCP clients waited a minute for a call that was lost](bug-new-mcp-client-outwaits-a-lost-call.md) | None. |
@@ -647,6 +651,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A shortage of threads stopped or aborted validators and mirrors](bug-new-validators-without-threads.md) | A validator has one more thread. It tries a bucket's addresses in the name server's order, and no longer in a random one. |
 | [If one wallet's vouchers land out of order, a call that is close to its ceiling can pay for no answer](bug-new-vouchers-out-of-order-use-up-a-ceiling.md) | A call whose ceiling has no room for a wasted payment takes one more request for each payment. |
 | [A restored ledger served while its validators knew better](bug-new-waiting-hub-clears-the-ledger.md) | a rebooted ledger waits up to 1.5 s for a silent validator. |
+| [A hub that might be old sealed epochs, and took its operator's commands](bug-new-waiting-hub-seals.md) | after a start of a whole hub, its first seal waits for the same answers as its clients do. |
 | [`forget-store` and `accept` took a long epoch for a hub that posts no roots](bug-new-waits-ignore-the-epoch.md) | They may wait for up to two epochs longer, and never for more than the lease. |
 | [By default a wallet paid any site that asked](bug-new-wallet-pays-any-origin.md) | A program that pays beyond loopback must give `origins`, or `origins="any"`. |
 | [By default a wallet paid on any ledger that a site named](bug-new-wallet-pays-on-any-ledger.md) | `origins="any"` needs a `network`, and one wallet no longer pays on two ledgers. |

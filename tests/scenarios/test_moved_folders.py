@@ -2,10 +2,12 @@
 
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 
 from disks import records_of
+from file_systems import preloading
 from fleet import VALIDATORS, until, within
 from test_replaced_disks import HUB, adopt, awaits_operator, data
 from test_restored_machines import LONG_EPOCH_MS, ONE, has_stopped, lose_memory
@@ -72,3 +74,40 @@ def test_replicas_move_one_at_a_time_without_the_ledger_or_the_validators(fleet)
         stop_and_hide_var_tmp(fleet, node)
         fleet.start(node)
         assert within(30, lambda: all(map(fleet.is_ready, HUB)))
+
+
+@pytest.mark.parametrize("node", [*ONE, "ledger-0", VALIDATORS[0]])
+def test_a_node_syncs_the_files_of_a_copied_folder_before_it_is_ready(fleet, monkeypatch, node):
+    fleet.launch()
+    fleet.accept(10)
+    fleet.kill(node, how=signal.SIGTERM)
+    shutil.copytree(data(fleet, node).rename(fleet.folder / "former"), data(fleet, node))
+    copied = {file.name: file.stat().st_ino for file in data(fleet, node).iterdir() if file.stat().st_size}
+    monkeypatch.setenv("LD_PRELOAD", preloading(Path(__file__).with_name("listed_syncs.c"), fleet.folder)["LD_PRELOAD"])
+    fleet.start(node)
+    until("the node", lambda: fleet.is_ready(node))
+    log = fleet.log(node)
+    assert copied
+    assert not [name for name, inode in copied.items() if f"synced inode {inode}." not in log]
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-backup-serves-before-a-moves-root.md")
+def test_a_backup_from_before_moves_in_turn_does_not_serve(fleet, trigger):
+    """Trigger: the validators are away from before the moves."""
+    fleet.launch(replicas=3, epoch_ms=LONG_EPOCH_MS)
+    fleet.accept(10)
+    until("the hub", lambda: all(map(fleet.is_ready, HUB)))
+    fleet.kill(*(VALIDATORS if trigger else []))
+    restores = []
+    for node in HUB:
+        restores.append(stop_and_hide_var_tmp(fleet, node))
+        fleet.start(node)
+        until("the hub", lambda: all(map(fleet.is_ready, HUB)))
+    fleet.accept(90)
+    until("the move's root", lambda: trigger or fleet.metrics(HUB[0])['hub_epoch{stage="posted"}'] > 1)
+    fleet.kill(*HUB)
+    for restore in restores:
+        restore()
+    fleet.start(*HUB)
+    until("a decision", lambda: has_stopped(fleet, HUB) or any(map(fleet.is_ready, HUB)))
+    assert has_stopped(fleet, HUB) or int(fleet.spent()) == 100

@@ -49,7 +49,8 @@ pub async fn check_shown(hub: &Hub, receipt: &Receipt) -> Result<(), Goodbye> {
 pub async fn compare(hub: &Hub, ledger: &dyn Ledger) {
     let began = Instant::now();
     let mut complain_at = began + GRACE * 3;
-    let (mut heard, mut asked) = (Heard::default(), Vec::new());
+    let mut heard = Heard { was_contradicted: hub.replica.was_contradicted(), ..Heard::default() };
+    let mut asked = Vec::new();
     let (mut agreed, mut starting) = (None, 0);
     let newest = steward::admission(hub, ledger).map(|info| Answer::Ledger(info.newest_epoch()));
     let mut answers = FuturesUnordered::from_iter([newest.boxed()]);
@@ -62,6 +63,9 @@ pub async fn compare(hub: &Hub, ledger: &dyn Ledger) {
             }
         }
         let known = Known::of(&head);
+        if began.elapsed() >= GRACE && !heard.has_objection(&known) {
+            hub.replica.note_no_objection();
+        }
         match heard.judge(&known) {
             Corroboration::Given => {
                 let agreed = *agreed.get_or_insert_with(Instant::now);
@@ -205,11 +209,17 @@ impl Known {
 struct Heard {
     ledger: Option<Epoch>,
     validators: Vec<Status>,
+    /// Validators objected at an earlier start, perhaps for a root that the ledger has never seen.
+    was_contradicted: bool,
 }
 
 impl Heard {
     fn objections(&self, known: &Known) -> usize {
         self.validators.iter().filter(|it| !known.covers(it)).count()
+    }
+
+    fn has_objection(&self, known: &Known) -> bool {
+        self.ledger > Some(known.certified) || self.judge(known) == Corroboration::Contradicted
     }
 
     fn judge(&self, known: &Known) -> Corroboration {
@@ -221,6 +231,7 @@ impl Heard {
             // It gives no receipt again, and must be able to say so.
             _ if known.has_ended => Corroboration::Given,
             _ if known.is_too_many(objections) => Corroboration::Contradicted,
+            _ if self.was_contradicted && assents < known.quorum => Corroboration::Contradicted,
             Some(newest) if newest <= known.certified => Corroboration::Given,
             None if assents >= known.quorum => Corroboration::Given,
             // The feed will tell whose a later root is.
@@ -239,7 +250,11 @@ mod tests {
         let (certified, computed) = (Epoch(5), Vec::new());
         let known = Known { has_ended: false, certified, computed, validators: 4, quorum: 3 };
         let at = |newest| Status { newest: Epoch(newest), ..Status::default() };
-        let heard = Heard { ledger: Some(certified), validators: [5, 5, 99, 99].map(at).into() };
+        let heard = Heard {
+            ledger: Some(certified),
+            validators: [5, 5, 99, 99].map(at).into(),
+            ..Heard::default()
+        };
         assert_eq!(heard.judge(&known), Given);
     }
 
@@ -265,7 +280,7 @@ mod tests {
             (Some(5), vec![foreign], Given),
             (Some(5), vec![foreign, ahead], Contradicted),
         ] {
-            let heard = Heard { ledger: ledger.map(Epoch), validators };
+            let heard = Heard { ledger: ledger.map(Epoch), validators, ..Heard::default() };
             assert_eq!(heard.judge(&known), expected, "{ledger:?} {:?}", heard.validators);
         }
     }

@@ -52,6 +52,7 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
         }
         // A restored hub has forgotten receipts, so what it would say about a balance is false.
         _ if has_stopped(hub) => Err(Denied::Again),
+        _ if !hub.replica.status().borrow().is_current => Err(Denied::Again),
         Query::Balance { account } => {
             let leaf = hub.replica.read(move |machine| machine.escrow.balance(account)).await;
             Ok(Finding::Balance(leaf.map_err(|_| Denied::Again)?.ok_or(Denied::UnknownAccount)?))

@@ -58,6 +58,9 @@ pub trait File: Send + Sync {
     fn uncache(&self, _bytes: u64) {}
 }
 
+/// Even a clean file's sync can wait for a slow device, so a start does not take them in turn.
+const SYNCS_AT_ONCE: usize = 16;
+
 /// A real folder, locked against other processes.
 pub struct Folder {
     path: PathBuf,
@@ -83,6 +86,7 @@ impl Folder {
             }
             std::thread::sleep(DYING / 100);
         }
+        sync_files(path).map_err(|error| explain(error.kind(), &error))?;
         Ok(Self { path: path.into(), handle })
     }
 
@@ -98,6 +102,35 @@ impl Drop for Folder {
     fn drop(&mut self) {
         let _ = self.handle.unlock();
     }
+}
+
+/// Files that were just copied may be only in memory, and all that their node confirms will rest on them.
+fn sync_files(folder: &Path) -> io::Result<()> {
+    let sync = |path: &PathBuf| match fs::File::open(path).map(|file| file.sync_all()) {
+        // Media that cannot be written take no sync.
+        Ok(Err(error))
+            if error.kind() != io::ErrorKind::InvalidInput
+                && error.kind() != io::ErrorKind::ReadOnlyFilesystem =>
+        {
+            Err(error)
+        }
+        // A file that cannot be opened is for its reader to report.
+        _ => Ok(()),
+    };
+    let has_data = |path: &PathBuf| path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0);
+    let paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path()));
+    let mut paths = paths.collect::<io::Result<Vec<_>>>()?;
+    paths.retain(has_data);
+    paths.chunks(SYNCS_AT_ONCE).try_for_each(|paths| {
+        std::thread::scope(|scope| {
+            let start = |path| std::thread::Builder::new().spawn_scoped(scope, move || sync(path));
+            let threads = Vec::from_iter(paths.iter().map(start));
+            threads.into_iter().zip(paths).try_for_each(|(thread, path)| match thread {
+                Ok(thread) => thread.join().expect("a sync does not panic"),
+                Err(_) => sync(path),
+            })
+        })
+    })
 }
 
 #[async_trait]

@@ -21,6 +21,9 @@ pub struct Adoption {
     pub lacks_majority: bool,
     pub looks_newly_founded: bool,
     pub corroboration: Corroboration,
+    pub has_heard_no_objection: bool,
+    /// This start has been corroborated, and not only its incarnation.
+    pub has_asked: bool,
     /// An operator has waived the corroboration.
     pub is_declared_current: bool,
     /// See `contradiction`.

@@ -75,7 +75,10 @@ async fn look(node: &Node) -> Result<(), Error> {
 
 fn is_outnumbered(node: &Node) -> bool {
     let waits = |(id, it): &&(ReplicaId, Report)| {
-        node.members.is_voter(*id) && it.keeps_apart && !it.is_on_new_machine
+        node.members.is_voter(*id)
+            && it.keeps_apart
+            && !it.was_contradicted
+            && !it.is_on_new_machine
     };
     node.reports().iter().filter(waits).count() >= node.members.majority()
 }

@@ -13,6 +13,9 @@
 //!
 //! A replica that kept running may have been cut off, and be as old as the snapshots. So while a majority
 //! lacks corroboration, its own counts only if that is as recent.
+//!
+//! Machines that a whole group has left still vouch for each other's incarnations. So a start that
+//! resumes one asks too, unless a peer has. It heeds an objection, but does not need an answer.
 
 use std::io;
 
@@ -32,7 +35,8 @@ pub enum Corroboration {
 
 /// What this replica tells its peers. It never passes on their findings, which could then not end.
 pub fn to_report(node: &Node) -> Corroboration {
-    if !node.log.witness().lacks_corroboration() {
+    let has_asked = node.adoption.lock().has_asked;
+    if has_asked && !node.log.witness().lacks_corroboration() {
         return Corroboration::Given;
     }
     match node.adoption.lock().corroboration {
@@ -51,19 +55,26 @@ pub fn found(node: &Node) -> Corroboration {
 
 /// Whether this replica is corroborated now.
 pub fn update(node: &Node) -> io::Result<bool> {
-    let is_found = found(node) == Corroboration::Given
-        || node.adoption.lock().is_declared_current
+    let found = found(node);
+    let adoption = *node.adoption.lock();
+    let is_found = found == Corroboration::Given
+        || adoption.is_declared_current
         || node.config.unsafe_skip_restart_barrier;
-    if node.log.witness().lacks_corroboration() {
+    let is_lacking = node.log.witness().lacks_corroboration();
+    if is_lacking || !adoption.has_asked {
         let reports = node.reports();
         let peers = reports
             .iter()
             .filter(|(_, it)| it.is_voter && it.corroboration == Corroboration::Given)
             .count();
-        if !is_found && peers < node.members.majority() {
+        let is_in_doubt =
+            is_lacking || adoption.was_contradicted || found == Corroboration::Contradicted;
+        let is_unopposed = !is_in_doubt && (peers > 0 || adoption.has_heard_no_objection);
+        if !is_found && !is_unopposed && peers < node.members.majority() {
             return Ok(false);
         }
         node.log.witness().corroborate()?;
+        node.adoption.lock().has_asked = true;
     }
     if may_a_majority_lack_it(node) {
         return Ok(is_found);

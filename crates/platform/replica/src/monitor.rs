@@ -106,10 +106,11 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>, liveness: watch::Send
     loop {
         node.membership();
         let adoption = *node.adoption.lock();
-        let is_corroborated = node.disk.alarm.check(corroboration::update(&node)).unwrap_or(false)
-            && !moves::holds_back(&node);
+        let is_current = node.disk.alarm.check(corroboration::update(&node)).unwrap_or(false);
+        let is_corroborated = is_current && !moves::holds_back(&node);
         let mut status = Status {
             awaited: adoption.awaited(),
+            is_current,
             is_corroborated,
             has_unrecorded_move: adoption.has_unrecorded_move(),
             waiting_for: node.barrier.lock().waiting_for().to_vec(),

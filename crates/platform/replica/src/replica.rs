@@ -33,6 +33,8 @@ pub struct Status {
     /// about to elect one. Otherwise clients are better off elsewhere, though lanes still work.
     pub serving: bool,
     /// Without this, its group may have been restored from snapshots. See [`Replica::corroborate`].
+    pub is_current: bool,
+    /// It is current, and no unrecorded move holds it back.
     pub is_corroborated: bool,
     /// See [`Replica::record_move`].
     pub has_unrecorded_move: bool,
@@ -217,7 +219,7 @@ impl<M: Machine> Replica<M> {
         std::future::pending().await
     }
 
-    /// If most of the group's machines have restarted, runs `compare` once this replica has caught up.
+    /// If the whole group or most of its machines have restarted, runs `compare` once this replica has caught up.
     /// That should ask outside the group whether the state is old, and [tell](Self::note_corroboration)
     /// what it finds. It is dropped when it is no longer needed.
     pub async fn corroborate(&self, compare: impl Future<Output = ()>) -> Infallible {
@@ -236,7 +238,12 @@ impl<M: Machine> Replica<M> {
     /// If this replica's folder has come from another machine, runs `record` once it has caught up.
     /// That must leave something outside the group by which any earlier state is known to be old.
     pub async fn record_move(&self, record: impl Future<Output = ()>) -> Infallible {
-        if self.status().wait_for(|it| it.serving && it.has_unrecorded_move).await.is_ok() {
+        if self
+            .status()
+            .wait_for(|it| it.serving && it.is_current && it.has_unrecorded_move)
+            .await
+            .is_ok()
+        {
             record.await;
             self.0.adoption.lock().is_move_recorded = true;
         }
@@ -248,6 +255,16 @@ impl<M: Machine> Replica<M> {
         if *noted != Corroboration::Given {
             *noted = found;
         }
+    }
+
+    /// Those outside the group have had time to object. That is enough after a mere restart.
+    pub fn note_no_objection(&self) {
+        self.0.adoption.lock().has_heard_no_objection = true;
+    }
+
+    /// Whether this folder was found to be old, and has not served since.
+    pub fn was_contradicted(&self) -> bool {
+        self.0.adoption.lock().was_contradicted
     }
 
     /// Hands over leadership, lets commands in flight finish, and waits for every thread to end.

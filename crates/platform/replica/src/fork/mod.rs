@@ -120,9 +120,7 @@ async fn is_lacking(node: &Node, Milestone { position, checksum }: Milestone) ->
 /// Lets a `step` that would start Raft stand, unless the peers of that round may overwrite a commit.
 /// Also returns those that are known to have another history.
 pub async fn check(node: &Node, round: &Round<'_>, step: Step) -> (Step, Vec<ReplicaId>) {
-    let is_exempt = node.raft.get().is_some()
-        || node.config.unsafe_skip_restart_barrier
-        || node.adoption.lock().was_contradicted;
+    let is_exempt = node.raft.get().is_some() || node.config.unsafe_skip_restart_barrier;
     let Some(milestone) = node.milestone.lock().filter(|_| step.has_a_way() && !is_exempt) else {
         return (step, Vec::new());
     };

@@ -24,16 +24,20 @@ impl Ours<'_> {
     /// The peers that have gone on from another history, or are about to. One that only lags is not
     /// among them. `is_floor` says that these answers give the restart barrier its floor.
     pub fn forked(&self, peers: &[Compared], is_floor: bool) -> Vec<ReplicaId> {
-        let votes_without =
-            |it: &Compared| it.lacks_ours && it.report.is_voter && self.group.is_voter(it.id);
-        let most_do = peers.iter().filter(|it| votes_without(it)).count() >= self.group.majority();
+        let votes = |it: &&Compared| it.report.is_voter && self.group.is_voter(it.id);
+        let is_one_of_most = |it: &&Compared, holds: &dyn Fn(&&Compared) -> bool| {
+            let count = peers.iter().filter(votes).filter(holds).count();
+            votes(it) && holds(it) && count >= self.group.majority()
+        };
         let newest = peers.iter().filter_map(|it| it.report.last).max();
         let sets_floor =
             |it: &Compared| is_floor && it.report.last == newest && newest >= self.last;
         let has_forked = |it: &&Compared| {
+            let would_elect_us = is_one_of_most(it, &|it| it.report.last <= self.last);
             self.conflicts_with(it)
-                || most_do && votes_without(it)
+                || is_one_of_most(it, &|it| it.lacks_ours)
                 || it.lacks_ours && sets_floor(it)
+                || it.is_lacking_here && would_elect_us
         };
         peers.iter().filter(has_forked).map(|it| it.id).collect()
     }
@@ -99,5 +103,8 @@ mod tests {
             let peers = [first, Compared { id: ReplicaId(2), ..second }];
             assert_eq!(ours.forked(&peers, is_floor).len(), count, "{case}");
         }
+        let electable = Ours { last: Some(at(9, 51)), ..ours };
+        let peers = [1, 2].map(|id| Compared { id: ReplicaId(id), ..votes(ahead) });
+        assert_eq!(electable.forked(&peers, true).len(), 2);
     }
 }
