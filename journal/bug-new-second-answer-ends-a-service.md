@@ -8,4 +8,6 @@ The official middleware holds an answer back until its settlement returns. Since
 
 The first answer now stands: the plug-in puts its head back, and drops the second. To report the head as sent would not do, since Express then destroys the socket.
 
-The test is `test_a_handler_that_throws_after_its_answer_spoils_neither_that_nor_its_service`.
+An independent test broke the first version twice. The middleware read the second answer's status before the head was put back, and charged by that, so the status now stays the first's. And a middleware for sessions swallowed the second end, so now any later header also has the head put back.
+
+The tests are `test_a_handler_that_throws_after_its_answer_spoils_neither_that_nor_its_service` and `test_the_first_of_two_answers_decides_the_charge`.

@@ -105,11 +105,19 @@ def test_a_handler_that_fails_after_its_payer_has_left_is_not_charged(world, acc
 
 def test_a_handler_that_throws_after_its_answer_spoils_neither_that_nor_its_service(world, account):
     with closing(Failing(world, account)) as service:
-        for total in PRICE, 2 * PRICE:
-            answer = service.send("afterwards", total)
+        for calls, how in enumerate(["afterwards", "afterwards&once=1", "afterwards"], 1):
+            answer = service.send(how, calls * PRICE)
             assert (answer.status_code, answer.reason_phrase, answer.text) == (200, "OK", "work")
             assert "content-security-policy" not in answer.headers and "payment-response" in answer.headers
         assert service.credit() == 0
+
+
+def test_the_first_of_two_answers_decides_the_charge(world, account):
+    with closing(Failing(world, account)) as service:
+        for first, second, credit in (404, 200, PRICE), (200, 500, 0):
+            answer = service.send(f"&statuses={first},{second}", PRICE)
+            assert (answer.status_code, answer.text) == (first, str(first))
+            assert within(30, lambda credit=credit: service.credit() == credit)
 
 
 def test_a_body_that_fails_behind_hono_is_not_charged(world, account):

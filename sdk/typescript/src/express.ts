@@ -55,28 +55,52 @@ function watchExpress(response: ServerResponse): () => boolean {
  * may write a second, and the middleware would send both, which ends the process.
  */
 function keepFirstAnswer(response: ServerResponse): void {
-  let isLeaving = false;
-  const methods = response as unknown as Record<string, Method>;
-  for (const name of ["writeHead", "setHeader", "removeHeader"]) {
-    const change = methods[name]!;
-    methods[name] = (...parts) => (response.headersSent ? response : change.apply(response, parts));
-  }
-  const [write, end] = [methods.write!, methods.end!];
-  methods.write = (...parts) => isLeaving || write.apply(response, parts);
-  methods.end = (...parts) => {
-    if (!isLeaving && !response.writableEnded) end.apply(response, parts);
-    isLeaving = true;
-    queueMicrotask(() => (isLeaving = false));
-    return response;
+  let [isLeaving, hasLeft, isRestoring] = [false, false, false];
+  let restoreHead: (() => void) | undefined;
+  // The middleware may add headers or replace the answer, but then sends it at once.
+  const restoreSoon = () => {
+    if (!restoreHead || isRestoring || hasLeft) return;
+    isRestoring = true;
+    queueMicrotask(() => {
+      if (!hasLeft) restoreHead?.();
+      isRestoring = false;
+    });
   };
+
+  const methods = response as unknown as Record<string, Method>;
+  for (const name of ["setHeader", "removeHeader"]) {
+    const change = methods[name]!;
+    methods[name] = (...parts) => {
+      restoreSoon();
+      return response.headersSent ? response : change.apply(response, parts);
+    };
+  }
+  for (const name of ["writeHead", "write", "end"]) {
+    const send = methods[name]!;
+    methods[name] = (...parts) => {
+      hasLeft = true;
+      if (name === "writeHead" ? response.headersSent : isLeaving || response.writableEnded) return response;
+      const result = send.apply(response, parts);
+      if (name === "end") {
+        isLeaving = true;
+        queueMicrotask(() => (isLeaving = false));
+      }
+      return result;
+    };
+  }
 
   // The middleware's own `writeHead` leaves `statusCode` as it is.
   beforeMiddleware(response, "writeHead", (status) => (response.statusCode = Number(status)));
-  let restoreHead: (() => void) | undefined;
   beforeMiddleware(response, "end", () => {
-    // The middleware may replace the answer itself, but then sends its own at once.
-    if (restoreHead) queueMicrotask(() => isLeaving || response.headersSent || restoreHead?.());
-    restoreHead ??= saveHead(response);
+    if (!restoreHead) {
+      restoreHead = saveHead(response);
+      // The middleware decides the charge by the status, which it reads a moment later.
+      const first = response.statusCode;
+      let latest = first;
+      const status = { configurable: true, get: () => (hasLeft ? latest : first), set: (it: number) => (latest = it) };
+      Object.defineProperty(response, "statusCode", status);
+    }
+    restoreSoon();
   });
 }
 

@@ -4,6 +4,7 @@
 import { once } from "node:events";
 import { createReadStream } from "node:fs";
 import { pipeline } from "node:stream";
+import { setImmediate } from "node:timers/promises";
 
 import { HTTPFacilitatorClient } from "@x402/core/server";
 import { paymentMiddleware, x402ResourceServer } from "@x402/express";
@@ -26,6 +27,15 @@ app.get("/work", async (request, response) => {
   if (request.query.late) await Promise.all([once(response, "close"), fetch(upstream + request.url)]);
   if (request.query.fails === "destroy") return response.destroy();
   if (request.query.fails === "silently") return void setInterval(globalThis.gc, 500);
+  if (request.query.statuses) {
+    await setImmediate();
+    return request.query.statuses.split(",").forEach((it) => response.status(Number(it)).send(it));
+  }
+  if (request.query.once) {
+    // So do the middlewares for sessions.
+    const { end } = response;
+    response.end = (...parts) => end.apply(Object.assign(response, { end: () => response }), parts);
+  }
   if (request.query.fails === "afterwards") {
     response.send("work");
     throw new Error("the answer cannot be logged");
