@@ -349,6 +349,7 @@ impl Meter {
             return self.hold(&[bytes], self.cover_by_time(now), now);
         };
         let TextSize { bytes: text, words } = event.text();
+        let text = text.max((self.received_text == 0 && event.has_whole_output()).into());
         self.least_output += words.max((text > 0).into());
         self.received_text += text;
         self.most_output += if words <= 1 && text <= MAX_TOKEN_BYTES { text.min(1) } else { text };

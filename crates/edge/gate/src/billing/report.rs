@@ -114,6 +114,8 @@ pub struct Event<'a> {
     #[serde(default)]
     delta: TextSize,
     #[serde(borrow)]
+    item: Option<&'a RawValue>,
+    #[serde(borrow)]
     pub usage: Option<&'a RawValue>,
     #[serde(borrow)]
     pub timings: Option<&'a RawValue>,
@@ -160,6 +162,13 @@ impl<'a> Event<'a> {
 
     pub fn text(&self) -> TextSize {
         self.choices.iter().flatten().map(|choice| choice.delta).fold(self.delta, TextSize::and)
+    }
+
+    /// Whether it holds a whole piece of output. That mostly repeats deltas, but some servers send none.
+    pub fn has_whole_output(&self) -> bool {
+        let item_kind = || Event::parse(self.item?.get().as_bytes())?.kind;
+        self.kind.is_some_and(|it| it.ends_with(".done") || it.ends_with(".partial_image"))
+            && item_kind() != Some("reasoning")
     }
 
     /// How many of the call's answers this event says are finished.

@@ -431,3 +431,18 @@ fn only_what_the_model_wrote_proves_tokens() {
         assert_eq!(meter.outcome().usage.output, tokens, "{delta}");
     }
 }
+
+#[test]
+fn output_that_comes_with_no_delta_is_paid_for_by_a_payer_that_then_leaves() {
+    for (kind, worth) in [("function_call", 7040), ("reasoning", 40)] {
+        let mut meter = meter(Server::OpenAi, Format::Responses, "", false);
+        let item = json!({"type": "response.output_item.done", "item": {"type": kind}});
+        meter.receive(sse(item).as_bytes(), seconds(1));
+        release(&mut meter, u64::MAX);
+        meter.abandon();
+        let usage = json!({"input_tokens": 20, "output_tokens": 700});
+        let last = json!({"type": "response.completed", "response": {"usage": usage}});
+        meter.receive(sse(last).as_bytes(), seconds(2));
+        assert_eq!(meter.worth_if_left(), Amount(worth), "{kind}");
+    }
+}
