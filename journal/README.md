@@ -172,6 +172,7 @@ Each bug has an entry named `bug-*.md`. [bugs.md](bugs.md) lists the fixed ones,
 - [Trying to break the newest features](breaking-new-features.md)
 - [Bugs that the fault checks found](bugs-found.md)
 - [Tests that had been eased](eased-tests.md)
+- [How the leads of the search of 0.2.0 ended](leads.md)
 - [Planted bugs that a test caught only by chance](planted-bugs-by-chance.md)
 - [The independent check on a slow host](independent-check-on-a-slow-host.md)
 - [Drills of the operator's procedures](drills.md)

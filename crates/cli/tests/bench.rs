@@ -94,6 +94,13 @@ fn a_large_provider_at_a_new_hub_does_not_wait_for_the_epochs_end() {
 }
 
 #[test]
+#[ignore = "known bug: journal/bug-new-very-large-provider-waits-at-its-cap.md"]
+fn a_provider_that_takes_its_first_cap_each_second_waits_under_10_s() {
+    let report = settles_exactly_with("new-hub.toml", &["--scale", "8"]);
+    assert!(report["wait_ms"]["max"].as_f64().unwrap() < 10_000.0, "{report}");
+}
+
+#[test]
 fn a_wrong_request_fails_and_says_why() {
     for (file, more, why) in [
         ("nowhere.toml", &[][..], "cannot read the workload nowhere.toml"),
