@@ -508,6 +508,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A refund was lost if its signer's row was damaged before it was sent](bug-new-repair-loses-an-unsent-refund.md) | In that case `repair-store` first waits for 300 blocks, which is ten minutes. |
 | [`repair-store` never ended the damage of a commit's number, and inflated the takings](bug-new-repair-never-ends.md) | If an instance has run on the damage, the count at that hub starts again. |
 | [After `migrate-store --to`, a repaired signer's credit was not refunded](bug-new-repair-takes-a-migration-for-a-restore.md) | none |
+| [A repair gave a damaged row's credit to a payer whose row was sound](bug-new-repair-takes-a-sound-row-for-lost.md) | If such a payer did lose a row, and came back before that was noticed, its credit is booked as `unknown`. |
 | [A wallet reported a `due` as refused although it was charged, if a proxy had repeated it](bug-new-repeated-due-called-refused.md) | A `due` that is a replay of another call's voucher is reported as unknown too. |
 | [A `move` that was run again after a top-up moved only the top-up, and reported success](bug-new-repeated-move-after-a-top-up.md) | `Redeposit` has one more field, and the ledger's record of an account shows `moved` (protocol version 6, format 12). A move that overlaps a withdrawal, or follows an interrupted move, needs an answer from the hub. Without one it leaves the money on the key, and exits with 3. |
 | [A repeated `move` exited with 0 and left an earlier move's money on the key, if the old hub was frozen or unreachable](bug-new-repeated-move-without-the-hub.md) | If the old hub is frozen or unreachable, a move exits with 3 after an ordinary earlier withdrawal too, although it has deposited all that it should. It may first wait 15 s for the hub. |

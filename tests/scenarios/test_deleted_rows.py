@@ -77,6 +77,22 @@ def credits_after_both_rows_are_lost(fleet, shop, bare_payers):
     return [shop.credit(gate, it) for it in payers]
 
 
+@pytest.mark.parametrize("harm", ["DELETE FROM meterline.signer", "UPDATE meterline.signer SET body = '', unspent = 0"])
+@pytest.mark.parametrize("pick", [min, max])
+def test_a_sound_payer_with_bare_vouchers_gets_nothing_of_anothers_credit(fleet, shop, harm, pick):
+    fleet.launch()
+    fleet.do("deposit 100000 --hub 0 --key other.key")
+    gate, payers = shop.start(0), ["payer", "other"]
+    for payer in payers:
+        shop.sell(gate, 3, payer)
+        shop.do(f"accept {fleet.voucher(5 * PRICE, payer)}")
+    shop.stop(0)
+    shop.database.sql(f"{harm} WHERE key = decode('{pick(map(fleet.keys.get, payers))}', 'hex')")
+    shop.do("repair-store")
+    shop.start(0)
+    assert [shop.credit(gate, it) for it in payers] == [2 * PRICE] * 2
+
+
 def test_one_payers_bare_vouchers_take_nothing_of_anothers_lost_credit(fleet, shop):
     assert credits_after_both_rows_are_lost(fleet, shop, 1) == [2 * PRICE] * 2
 

@@ -32,7 +32,7 @@ struct Trade {
     is_bare: bool,
 }
 
-/// The credit that the books show of a signer whose row was lost.
+/// The credit that the books show of a signer whose row was lost, beyond what a new row has.
 #[derive(Clone, Copy)]
 pub struct Lost {
     pub credit: i64,
@@ -104,23 +104,24 @@ impl Repair {
             |it: Trade| Lost { credit: it.kept.saturating_sub(it.sold), is_bound: it.is_bare };
         let unlisted = self.unlisted.keys().map(|&key| (key, credit(trade_of(key, &[]))));
         let lost = Mutex::new(BTreeMap::from_iter(unlisted.filter(|it| it.1.credit > 0)));
+        let damaged = self.damaged_signers().await?;
         self.visit("SELECT key, body FROM signer", |row| {
             let Some(signer) = Signer::read_unless_damaged(row.get(0), row.get(1)) else { return };
             let trade = trade_of(signer.key, &Vec::from_iter(signer.rows.pairs.into_keys()));
             let (count, charged) = calls.get(&signer.key).copied().unwrap_or_default();
             let may_be_new = signer.rows.balance.floor_ms == 0 && signer.rows.refunds.is_none();
             let shown = credit(Trade { sold: trade.sold.max(charged), ..trade });
-            if (may_be_new || count > signer.calls)
-                && shown.credit > signer.rows.balance.unspent.0.cast_signed()
-            {
-                lost.lock().insert(signer.key, shown);
+            let rest = shown.credit.saturating_sub(signer.rows.balance.unspent.0.cast_signed());
+            let is_explained = shown.is_bound || !damaged.is_empty();
+            if (may_be_new || count > signer.calls) && rest > 0 && !is_explained {
+                lost.lock().insert(signer.key, Lost { credit: rest, ..shown });
             } else {
                 lost.lock().remove(&signer.key);
             }
         })
         .await?;
         let mut lost = lost.into_inner();
-        for row in self.damaged_signers().await? {
+        for row in damaged {
             lost.retain(|key, _| encode(key) != row.get::<_, &[u8]>(0));
         }
         Ok(lost)

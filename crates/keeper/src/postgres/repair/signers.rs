@@ -59,10 +59,13 @@ impl Repair {
             self.db.query(sql, &[&bytes]).await?;
             let sql = "SELECT body, unspent FROM signer WHERE key = $1 FOR UPDATE";
             let row = self.db.query(sql, &[&bytes]).await?.remove(0);
-            if Signer::read(key, 0, row.try_get(0)?).is_ok() && !lost.contains_key(&key) {
+            let is_sound = Signer::read(key, 0, row.try_get(0)?).is_ok();
+            if is_sound && !lost.contains_key(&key) {
                 self.signer(key, Credit::default()).await?;
             } else {
                 columns.insert(key, lost.get(&key).map(|it| it.credit).unwrap_or(row.try_get(1)?));
+            }
+            if !is_sound {
                 self.db.query("UPDATE signer SET unspent = 0 WHERE key = $1", &[&bytes]).await?;
             }
         }
@@ -164,7 +167,7 @@ impl Repair {
         let mut said = String::new();
         let mut rows = match Signer::read(key, 0, row.try_get(0)?) {
             Ok(Signer { mut rows, .. }) => {
-                let lost = credit.amount.saturating_sub(rows.balance.unspent);
+                let lost = credit.amount;
                 if lost > Amount::ZERO {
                     rows.balance.unspent += lost;
                     rows.balance.pledged += lost;
