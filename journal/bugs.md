@@ -493,6 +493,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A gateway that was killed just after a refusal sent the refused voucher again, and the payer was charged](bug-new-refused-voucher-sent-again.md) | A hub's refusal waits for one more sync before it is passed on. Not measured. |
 | [A redirect to another priced route was charged if its `Location` was relative, so one answer cost twice its price](bug-new-relative-redirect.md) | None. |
 | [A relay dropped the one receipt that would have stopped a restored hub](bug-new-relay-drops-a-shown-receipt.md) | Each of a relay's links can hold 1,024 receipts, and can have its hub check 50 a second. |
+| [`refunds --release` freed nothing although no refund had been made](bug-new-release-frees-nothing-with-no-refund.md) | none |
 | [After a restore and a repair, `refunds --release` repeated a refund](bug-new-release-repeats-a-counted-refund.md) | Such a payer cannot have that much refunded, even if it is new money. |
 | [After a reload, a charged call's retry got 404 or ran again](bug-new-reload-hides-an-answer.md) | A payment header on a free route now has its signature checked, and a retry there reads the store. |
 | [After a reload, a call that had accepted 250 was charged 9,000](bug-new-reload-overcharges.md) | None. |

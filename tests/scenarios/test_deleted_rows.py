@@ -47,6 +47,20 @@ def test_a_payer_that_came_back_before_the_loss_was_noticed_gets_its_credit_too(
     assert shop.spend_credit(shop.start(0)) == 4 + buys
 
 
+@pytest.mark.xfail(reason="known bug: journal/bug-new-lost-rows-of-bare-payers.md")
+def test_a_payer_with_bare_vouchers_that_came_back_gets_its_lost_credit_too(fleet, shop, trigger):
+    fleet.launch()
+    shop.sell(gate := shop.start(0), 5)
+    if trigger:
+        shop.do(f"accept {fleet.voucher(PRICE)}")
+    hide = f"INSERT INTO meterline.sale VALUES (0, 'pause', '', 0, 9, 0, {4 * PRICE}, 0, 0)"
+    shop.database.sql(f"DELETE FROM meterline.call; DELETE FROM meterline.signer; {hide}")
+    shop.credit(gate), shop.stop(0)
+    shop.database.sql("DELETE FROM meterline.sale WHERE route = 'pause'")
+    shop.do("repair-store")
+    assert shop.credit(shop.start(0)) == 4 * PRICE
+
+
 def test_neither_a_lost_sale_nor_a_bare_voucher_becomes_credit(fleet, shop):
     fleet.launch()
     fleet.do("deposit 100000 --hub 0 --key other.key")

@@ -104,7 +104,7 @@ impl Refunds {
     }
 
     /// All that is known to have gone back, from any copy of the store.
-    fn total(&self) -> Amount {
+    pub(crate) fn total(&self) -> Amount {
         let paid = self.accounts().chain([Repaid::OTHERS]).map(|it| self.paid_for(it));
         paid.fold(Amount::ZERO, Amount::saturating_add)
     }

@@ -69,7 +69,11 @@ impl Transaction<'_> {
             }
             RefundStep::CatchUp { ref counts, ref ancestors } => self.catch_up(counts, ancestors),
             RefundStep::Release => {
-                let kept = self.rows.refunds.as_ref().map(|it| it.paid_for(MAYBE_REFUNDED));
+                let kept = self
+                    .rows
+                    .refunds
+                    .as_ref()
+                    .map(|it| it.paid_for(MAYBE_REFUNDED).min(it.total()));
                 self.rows.balance.pledged = self.rows.balance.pledged.min(kept.unwrap_or_default());
                 if self.rows.refunds.as_ref().is_some_and(|it| it.paid.contains_key(&RESTORED)) {
                     self.refunds().set_restored(Amount::ZERO, Amount::ZERO);

@@ -309,6 +309,18 @@ fn a_restored_transfer_that_failed_and_was_paid_by_another_is_not_released() {
 }
 
 #[test]
+fn credit_that_was_pledged_before_a_backup_is_released_but_for_what_was_ever_refunded() {
+    for refunded in [0, 150_000, 200_000] {
+        let mut store = paid(200_000, 0);
+        store.rows.balance.pledged = Amount(200_000);
+        restore(&mut store, 400_000);
+        store.run(catch_up(&[(ACCOUNT, refunded)], 200_000, vec![1, 2]));
+        store.run(Command::Refund(RefundStep::Release));
+        assert_eq!((store.credit(), store.rows.balance.pledged.0), (200_000, refunded));
+    }
+}
+
+#[test]
 fn a_saved_repayment_is_a_transaction_that_the_earlier_release_reads_and_cannot_send() {
     let (key, account, amount) = (SecretKey::from_seed([2; 32]), ACCOUNT, Amount(255));
     let (provider, position) =
