@@ -126,6 +126,19 @@ async fn a_learner_makes_no_majority_and_a_command_that_would_lose_one_is_refuse
 }
 
 #[tokio::test]
+#[ignore = "known bug: journal/bug-new-learner-counts-as-a-spare.md"]
+async fn a_learner_is_no_spare_replica() {
+    let mut group = Group::serving(3).await;
+    let learner = add(&mut group, 0).await;
+    group.kill([2]).await;
+    group.start([learner]).await;
+    group.until_status(learner, "serving", |status| status.serving).await;
+    // Until it has heard from both voters, it would be right by chance.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    group.until_status(learner, "no spare", |it| it.serving && it.spare_replicas == 0).await;
+}
+
+#[tokio::test]
 async fn nobody_waits_for_a_learner_after_a_power_cut() {
     let mut group = Group::serving(3).await;
     add(&mut group, 0).await;
