@@ -64,3 +64,19 @@ def test_a_name_whose_ids_have_all_expired_takes_no_random_one():
         refusal = httpx2.Client(transport=transport).get("http://localhost/", headers={"idempotency-key": key})
         assert refusal.json()["error"]["code"] == "meterline_expired"
     assert calls[:2] == calls[2:]
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-key-from-the-future-names-no-call.md")
+def test_a_key_from_a_clock_that_is_ahead_is_paid_for_at_most_once():
+    key, calls = str(uuid.UUID(f"{time.time_ns() // 10**6 + 300_000:012x}70008000{0:012x}")), set()
+
+    def answer(request):
+        if not (payment := request.headers.get("payment-signature")):
+            return httpx2.Response(402, headers={"payment-required": encode_header({"accepts": [TERMS]})})
+        calls.add(decode_header(payment)["payload"]["order"]["call"])
+        return httpx2.Response(200, headers={"payment-response": encode_header(PAID)})
+
+    for _ in range(2):
+        transport = PayingTransport(Wallet(Signer(bytes(32), "0/0"), budget=5), httpx2.MockTransport(answer))
+        httpx2.Client(transport=transport).get("http://localhost/", headers={"idempotency-key": key})
+    assert len(calls) <= 1
