@@ -273,6 +273,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A backup from before its store became a member was counted twice, so later lost answers got no credit](bug-new-former-holders-backup-counted-twice.md) | A backup of the named store cannot join that store's count. |
 | [A relay with little room in its queue carried only that much in each round trip](bug-new-frame-cut-to-fit.md) | A link's queue at a relay can exceed its limit by one frame of 512 vouchers. |
 | [While no validator answered, the watcher began to present 22 s after a freeze](bug-new-freeze-unseen-while-fetching-proofs.md) | While it fetches proofs ahead of a freeze, the watcher looks the hub up each second. |
+| [A restored hub gives old balances again once it is frozen](bug-new-frozen-copy-gives-old-balances.md) | None. |
 | [A restored ledger asks nobody once all its hubs are frozen](bug-new-frozen-hubs-validators-are-not-asked.md) | after a reboot the ledger also waits up to 1.5 s for a frozen hub's validators, and a lying quorum of those can hold it back. |
 | [Behind a middleware, a payer was told `meterline_frozen` of a voucher that was charged](bug-new-frozen-said-of-a-charged-voucher.md) | The x402 binding has one more error code, `meterline_inconclusive`. |
 | [If somebody else froze a hub and none of its validators answered for the whole window, a provider lost the receipts that were in no root](bug-new-frozen-without-validators.md) | The ledger has two more actions and two more tables. A reserved pair's proof becomes public, and its payer's refund needs a validator and one more fee. |
@@ -323,6 +324,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A refund that 0.2.0 made over a day into a rolling upgrade could be repeated](bug-new-late-refund-of-an-old-instance.md) | Each instance on PostgreSQL that has a refund key reads the day's sales once an hour, and all signers' rows if those show a refund. |
 | [A voucher that landed after its wallet had taken it for lost used up another call's ceiling](bug-new-late-voucher-uses-up-a-ceiling.md) | In one of 40,000 random histories a hostile site got more than before, within the sum of the calls' ceilings. |
 | [A leader whose link was too narrow for the load kept the lead, and vouchers waited up to 25 s](bug-new-leader-behind-a-narrow-link.md) | The entries that are on their way at the handover are sent again. |
+| [A learner counts itself as a spare replica](bug-new-learner-counts-as-a-spare.md) | None. |
 | [A provider that was away for long could not learn whether a refund was paid](bug-new-ledger-forgets-outcomes.md) | None beyond the ledger's count of refunds. A transfer that release 0.2.0 began still needs the operator's word. |
 | [A restored hub served before its starting validators could object](bug-new-ledger-outruns-the-validators.md) | a rebooted hub waits up to 20 s if two of its four validators run but cannot read the ledger. |
 | [Folders that a move had left behind served again without asking](bug-new-left-machines-serve-unasked.md) | after a restart of all its replicas, a hub waits up to 1 s for a silent ledger or validator, and the ledger up to 1.5 s for a silent hub or validator. A false objection now holds a group back after such a restart, as after a reboot. |

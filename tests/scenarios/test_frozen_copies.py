@@ -5,7 +5,6 @@ import tomllib
 from typing import Any
 
 import protocol
-import pytest
 from borsh import a, u32
 from connection import tls_context
 
@@ -28,7 +27,6 @@ def ask_balance(fleet: Fleet) -> dict[str, Any]:
         return reply
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-frozen-copy-gives-old-balances.md")
 def test_a_restored_hub_gives_no_old_balance_once_it_is_frozen(fleet: Fleet, trigger: bool) -> None:
     """Trigger: the hub was restored, and has stopped for good."""
     fleet.launch()

@@ -52,6 +52,9 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
         }
         // A restored hub has forgotten receipts, so what it would say about a balance is false.
         _ if has_stopped(hub) => Err(Denied::Again),
+        Query::Balance { .. } | Query::Releases { .. } if is_frozen_copy(hub) => {
+            Err(Denied::Frozen)
+        }
         _ if !hub.replica.status().borrow().is_current => Err(Denied::Again),
         Query::Balance { account } => {
             let leaf = hub.replica.read(move |machine| machine.escrow.balance(account)).await;
@@ -90,6 +93,11 @@ fn rates(hub: &Hub, from: ProviderId, relay_is_overloaded: bool) -> Finding {
 fn has_stopped(hub: &Hub) -> bool {
     let head = hub.view.verified_head();
     head.foreign_root.is_some() && !head.frozen
+}
+
+fn is_frozen_copy(hub: &Hub) -> bool {
+    let head = hub.view.verified_head();
+    head.foreign_root.is_some() && head.frozen
 }
 
 /// A proposal can outlive its query, and draining cannot be undone. So a query that arrives while

@@ -255,7 +255,8 @@ impl Monitor {
         let is_replaying = is_in_touch && (is_fit || is_catching_up);
         let voters = view.reports.iter().filter(|(id, _)| node.members.is_voter(*id));
         let peers = Vec::from_iter(voters.map(|(_, report)| report.serving));
-        let serving = peers.iter().chain([&status.serving]).filter(|serves| **serves).count();
+        let counts = status.serving && node.members.is_voter(node.config.id);
+        let serving = peers.iter().chain([&counts]).filter(|serves| **serves).count();
         status.spare_replicas = serving.saturating_sub(node.members.majority());
         status.starting = self.start.look(view.now, node.members.majority(), is_replaying, &peers);
 

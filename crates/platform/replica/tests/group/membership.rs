@@ -126,7 +126,6 @@ async fn a_learner_makes_no_majority_and_a_command_that_would_lose_one_is_refuse
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-learner-counts-as-a-spare.md"]
 async fn a_learner_is_no_spare_replica() {
     let mut group = Group::serving(3).await;
     let learner = add(&mut group, 0).await;
