@@ -12,6 +12,7 @@ from fcntl import F_GETPIPE_SZ, fcntl
 import pytest
 
 from fleet import PRICE, require, until
+from test_instances import shorten_the_horizon
 
 
 def hold_after_the_charge(fleet, proxy, line):
@@ -70,6 +71,36 @@ def test_a_payment_is_kept_for_the_caller_that_was_told_to_ask_again(fleet):
     end_after_the_charge(fleet, fleet.proxy_hub(), line, signal.SIGTERM)
     attempt = json.loads(fleet.log("accept").splitlines()[-1])["submission"]["attempt"]
     assert [fleet.run(it).code for it in (line, f"{line} --attempt {attempt}")] == [1, 0]
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-killed-accept-hides-a-sum.md")
+def test_a_repeat_tells_of_a_sum_that_cannot_be_divided_among_killed_runs(fleet, trigger):
+    """Trigger: the runs have no request id."""
+
+    def attempts():
+        with closing(sqlite3.connect(fleet.folder / "shop.receipts", timeout=60)) as store:
+            return store.execute("SELECT count(*) FROM attempts").fetchone()[0]
+
+    fleet.launch()
+    shorten_the_horizon(fleet, 2)
+    proxy = fleet.proxy_hub()
+    fleet.accept(1)
+    unsent, paid = (
+        f"accept {fleet.voucher(it)} --key shop.key --json" + f" --request {it}" * (not trigger) for it in (200, PRICE)
+    )
+    fleet.kill("hub0-0"), fleet.spawn("accept", unsent)
+    until("the attempt", lambda: attempts() == 2)
+    fleet.kill("accept"), fleet.start("hub0-0")
+    until("the hub", lambda: fleet.is_ready("hub0-0"))
+    proxy.mutes_after = 3
+    fleet.spawn("accept", paid)
+    until("the charge", lambda: f"earned={PRICE + 1}" in fleet.log("hub0-0"))
+    fleet.kill("accept")
+    proxy.mutes_after = None
+    for _ in range(6):
+        fleet.accept(1), fleet.claim()
+    said = json.loads(fleet.run(paid).out)
+    assert (said["outcome"], said.get("sum")) == ("undivided", PRICE), said
 
 
 def test_a_backup_owes_no_verdict_that_was_told_since(fleet):
