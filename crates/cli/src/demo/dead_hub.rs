@@ -220,8 +220,9 @@ impl Cast {
             fs::rename(folder.with_extension("lost"), &folder)?;
             node.start()?;
         }
-        // Not the keeper, which would refuse without asking the hub.
-        let (provider, bob) = (self.sellers[0].acts.provider(), &self.agents[1]);
+        // Not the keeper or its provider, which would refuse without asking the hub.
+        let (search, bob) = (&self.sellers[0], &self.agents[1]);
+        let provider = Provider::new(&self.client, search.acts.provider().id(), search.key.clone());
         let (ledger, last) = (self.client.ledger().id(), self.served[1][0].get());
         for (name, total) in [("a new voucher", last + PRICE + PRICE), ("a replay", last)] {
             let voucher = Voucher::sign(&bob.key, ledger, bob.acts.account(), provider.id(), total);
