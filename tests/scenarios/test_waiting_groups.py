@@ -8,8 +8,8 @@ import pytest
 
 from disks import records_of
 from fleet import VALIDATORS, until, within
-from test_corroboration import LEDGER, restart, serves
-from test_newest_disks import keep_machine, transfer
+from test_corroboration import LEDGER, reboot, restart, serves
+from test_newest_disks import has_exited, keep_machine, transfer
 from test_replaced_disks import HUB, adopt, awaits_operator, data
 from test_restored_machines import LONG_EPOCH_MS, ONE, is_comparing, snapshot
 
@@ -106,7 +106,7 @@ def leads(fleet, node):
     return re.findall(r"leader=(\S+)", fleet.log(node))[-1:] == [f"Some({HUB.index(node)})"]
 
 
-def test_a_replica_of_a_group_that_waited_does_not_lead_the_newest_disks(fleet):
+def return_an_old_replica_to_the_newest_two(fleet):
     fleet.launch(replicas=3)
     restore = snapshot(fleet, HUB)
     fleet.accept(90)
@@ -129,5 +129,55 @@ def test_a_replica_of_a_group_that_waited_does_not_lead_the_newest_disks(fleet):
     (fleet.folder / f"{old}.log").write_text("")
     fleet.start(old)
     until("its decision", lambda: re.search("hold different histories|leader=Some", fleet.log(old)))
+    return old, two
+
+
+def test_a_replica_of_a_group_that_waited_does_not_lead_the_newest_disks(fleet):
+    old, _ = return_an_old_replica_to_the_newest_two(fleet)
     assert "leader=Some" not in fleet.log(old)
     assert int(fleet.spent()) == 100
+
+
+def give_an_empty_folder(fleet, node):
+    fleet.kill(node)
+    data(fleet, node).rename(fleet.folder / "set-aside")
+    fleet.start(node)
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-other-history-holds-a-rebooted-peer.md")
+def test_a_sound_replica_reboots_beside_one_of_another_history(fleet, trigger):
+    """Trigger: the old replica keeps its folder."""
+    old, two = return_an_old_replica_to_the_newest_two(fleet)
+    if not trigger:
+        give_an_empty_folder(fleet, old)
+    reboot(fleet, two[:1])
+    assert serves(fleet, two[:1])
+
+
+def test_that_replica_serves_once_the_other_has_an_empty_folder(fleet):
+    old, two = return_an_old_replica_to_the_newest_two(fleet)
+    reboot(fleet, two[:1])
+    serves(fleet, two[:1])
+    give_an_empty_folder(fleet, old)
+    assert within(60, lambda: all(map(fleet.is_ready, HUB)))
+    assert int(fleet.spent()) == 100
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-asking-machines-refuse-newest-folders.md")
+def test_a_restored_machine_that_has_only_asked_takes_the_newest_folder(fleet, trigger):
+    """Trigger: the restored hub runs before that folder is put back."""
+    fleet.launch()
+    restore = snapshot(fleet, ONE)
+    fleet.accept(90)
+    fleet.kill(*ONE, *LEDGER, *VALIDATORS)
+    newest = shutil.copytree(data(fleet, *ONE), fleet.folder / "newest")
+    restore()
+    if trigger:
+        fleet.start(*ONE)
+        until("its complaint", lambda: is_comparing(fleet, ONE))
+        fleet.kill(*ONE)
+    shutil.rmtree(data(fleet, *ONE))
+    newest.rename(data(fleet, *ONE))
+    fleet.start(*ONE, *LEDGER, *VALIDATORS)
+    until("a decision", lambda: has_exited(fleet, *ONE) or fleet.is_ready(*ONE))
+    assert "this disk is older" not in fleet.log(*ONE)
