@@ -168,3 +168,20 @@ fn a_gap_is_given_once_and_asking_again_gets_the_same_answer() {
     assert_eq!([1, 2, 1].map(|attempt| world.ask(attempt, 20)), [Some(10), Some(0), Some(10)]);
     assert_eq!(world.tally.takings.total, Amount(30), "it makes no room under the cap");
 }
+
+#[test]
+#[ignore = "known bug: journal/bug-new-recoveries-grow-for-ever.md"]
+fn recoveries_of_long_ago_are_not_kept_one_by_one() {
+    const EPOCHS_A_MONTH: u32 = 86_400;
+    let mut world = World::new(0);
+    world.limit = Amount::MAX;
+    for month in 1..=100 {
+        let leaf = 30 + 20 * u64::from(month);
+        let epoch = Epoch(EPOCHS_A_MONTH * u32::from(month));
+        world.take(leaf, epoch);
+        world.facts.root = Earnings { epoch, earned: Amount(leaf) };
+        world.facts.leaves.insert(ACCOUNT.index, Amount(leaf));
+        assert_eq!(world.ask(month, leaf - 10), Some(10));
+    }
+    assert!(world.recoveries.given.len() < 100, "all are kept");
+}
