@@ -604,7 +604,6 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [One sender could use up a mirror's allowance of new accounts](bug-new-strangers-use-up-a-mirrors-rent.md) | A new instruction. Beyond the allowance, a transfer to a new key costs its sender a registration fee more. |
 | [A stream that its hub's outage stopped was charged for its whole answer](bug-new-stream-stopped-by-an-outage.md) | The provider writes off the part of such an answer that it did not release. |
 | [After a move, a stream at a second provider waited a minute and failed](bug-new-stream-waits-for-a-moved-deposit.md) | None. |
-| [A stream that would have ended within its ceiling was cut short, and charged](bug-new-stream-within-its-ceiling-is-cut.md) | The last 120 tokens under a limit can each need a payment. A wallet that ignores a second `need` now gets `payment_timeout`, and not `payment_declined`. |
 | [A stream that another gateway had closed was charged, and had no bill](bug-new-stream-without-a-bill.md) | None. |
 | [A stream that failed or was left before any text was charged for its hidden reasoning](bug-new-stream-without-text-is-charged.md) | The provider is not paid for that reasoning. |
 | [One stuck transfer held up all refunds](bug-new-stuck-transfer-holds-up-refunds.md) | None. |

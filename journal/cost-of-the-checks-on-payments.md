@@ -59,3 +59,15 @@ The same three commands, in three alternating turns each, on 32 cores of a share
 A gateway's median rate is 14% lower. Two comparisons now agree, so that cost is probably real. The hub shows none.
 
 Not measured: PostgreSQL, the wallets' probes, and the thread that blocking Python uses for each order.
+
+## With milestones, and the check for missing rows
+
+| | `a20ee27b` | `3a750c07` |
+|---|---|---|
+| `gate_load`, requests a second | 2,699, 3,720, 4,033 | 2,922, 2,469, 3,944 |
+| `gate_load`, p99 in ms | 149, 94, 102 | 116, 141, 89 |
+| `provider_load`, p99 in ms | 1,830, 96, 60 | 2,507, 1,651, 172 |
+| `steady.toml`, the hub's µs for a receipt | 28.2, 26.6, 26.0 | 26.8, 26.3, 25.7 |
+| `steady.toml`, p99 in ms | 35, 32, 25 | 26, 53, 23 |
+
+The method is the same. A gateway's median rate is 21% lower, but all ranges overlap. In three turns the provider fell behind its load, for an unknown reason.

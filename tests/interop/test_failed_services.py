@@ -96,6 +96,9 @@ def test_a_failure_that_express_keeps_from_its_middleware_is_not_charged(world, 
 @pytest.mark.parametrize("how", ["pipeline", "destroy", "silently"])
 def test_a_handler_that_fails_after_its_payer_has_left_is_not_charged(world, account, tag, how):
     with closing(Failing(world, account)) as service:
+        # It pays ahead, since a payer that leaves gets no receipt, and the test of payouts needs them all.
+        assert service.send("head", PRICE).status_code == 503
+        until(lambda: service.credit() == PRICE, "the credit")
         headers = {"payment-signature": service.payment(PRICE, call=(call := new_call_id()))}
         with closing(HTTPConnection(service.url.removeprefix("http://"))) as link:
             link.request("GET", f"/work?fails={how}&late=1&tag={tag}", headers=headers)

@@ -82,8 +82,6 @@ pub struct Flow {
     /// Counts the events of a declined stream that are kept until its report.
     memory: Option<Reservation>,
     is_declined: bool,
-    /// A payer that has declined is asked only for the output that is waiting.
-    asks_ahead: bool,
     /// Whether the next event waits for money.
     is_paused: bool,
     /// Whether the store has been away since the payer was asked for money that has not come.
@@ -131,7 +129,6 @@ impl Flow {
             last_taken: now,
             memory: None,
             is_declined: false,
-            asks_ahead: true,
             is_paused: false,
             could_not_pay: false,
             last_tick: now,
@@ -234,9 +231,9 @@ impl Flow {
         let funds = if self.is_store_away { Amount::ZERO } else { self.progress.funded };
         if self.meter.waiting_since().is_some() {
             let cover = self.meter.cover();
-            if self.is_declined && self.knows_cost() && cover < self.asked {
-                // The payer declined more than the output has turned out to cost.
-                (self.is_declined, self.asks_ahead) = (false, false);
+            if self.is_declined && self.meter.end().is_some() && cover < self.asked {
+                // The payer declined more than the answer has turned out to cost.
+                self.is_declined = false;
                 self.asked = Amount::ZERO;
             }
             self.ask_for(cover);
@@ -256,12 +253,6 @@ impl Flow {
         }
     }
 
-    /// Whether the server has counted the output that is waiting.
-    fn knows_cost(&self) -> bool {
-        let meter = &self.meter;
-        meter.end().is_some() || (meter.has_running_counts() && meter.has_released_text())
-    }
-
     /// Finds memory for the events of a declined stream. Returns whether they are still kept.
     fn keep_until_report(&mut self) -> bool {
         if !self.awaits_report() || !self.wants_input() {
@@ -276,8 +267,8 @@ impl Flow {
     /// Asks the payer for a limit of `cover` and a little more, if the funds are about to run out.
     fn ask_for(&mut self, cover: Amount) {
         let (call, funded) = (&self.call, self.progress.funded);
-        let asks_ahead = self.asks_ahead && self.meter.end().is_none();
-        let ceiling = if asks_ahead { cover.max(call.quote.most.0) } else { cover };
+        let has_more = self.meter.end().is_none();
+        let ceiling = if has_more { cover.max(call.quote.most.0) } else { cover };
         let with_tokens = |tokens| {
             cover
                 .checked_add(call.model.price_of_output(tokens))
