@@ -612,6 +612,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After another store had held the count, a payment whose answer was lost was decided wrongly](bug-new-swapped-roles-cost-a-lost-answer.md) | After a change of holder, a payment that was open and would get less than its pair shows stays undecided until the previous holder's store joins, or for an hour. If that store never joins, the payment then gets no credit, even where the new holder's own earlier count would have given it. A member's report has one more field, in version 5 between instances and the store's format 9. |
 | [After the count had moved, a replay took another payer's credit while a member had yet to join](bug-new-tallies-not-handed-over.md) | The tallies go in the new message of version 6 between instances. A store also records its former names, in format 10. |
 | [A pair's tally can count another store's takings as untaken](bug-new-tally-counts-another-stores-takings.md) | That of [the baseline](bug-new-replay-of-a-step-that-the-holder-never-saw.md). |
+| [Two tests left without a receipt, which failed the audit of payouts](bug-new-test-drops-a-receipt.md) | None. |
 | [A test of early vouchers failed in one run of twelve, because it left out the link's backoff](bug-new-test-ignores-the-links-backoff.md) | None in the system. |
 | [A test made one payment wait through two outages of a whole hub](bug-new-test-runs-two-outages-together.md) | None. |
 | [A test that counts a relay's connections stalled its own proxy](bug-new-test-stalls-its-own-proxy.md) | None. |

@@ -42,6 +42,9 @@ class Receipts:
             earned[provider] += total - previous
         return earned
 
+    def spent(self, account):
+        return sum(total - previous for payer, _, previous, total in self.statements if payer == account.id)
+
 
 def signed(receipt):
     """The message that the hub signed for the receipt's group."""

@@ -4,6 +4,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from http.client import HTTPConnection
+from itertools import count
 
 import httpx
 import pytest
@@ -83,6 +84,18 @@ class Failing:
     def credit(self, *lost):
         return int(decode(self.send("", 0, 0, unanswered=lost).headers["payment-response"])["extra"]["credit"])
 
+    def fetch_receipt(self, call, total):
+        """No reply has held the receipt for this call's voucher. A later order gets it, and pays nothing more."""
+        seqs = count(2)
+
+        def has_receipt():
+            self.send("", total, call=call, seq=next(seqs))
+            return self.world.receipts.spent(self.account) == total
+
+        # It is left out unless the hub answers within a second.
+        until(has_receipt, "the receipt")
+        assert self.world.charged(self.account) == total
+
 
 def test_a_failure_that_express_keeps_from_its_middleware_is_not_charged(world, account):
     with closing(Failing(world, account)) as service:
@@ -96,14 +109,12 @@ def test_a_failure_that_express_keeps_from_its_middleware_is_not_charged(world, 
 @pytest.mark.parametrize("how", ["pipeline", "destroy", "silently"])
 def test_a_handler_that_fails_after_its_payer_has_left_is_not_charged(world, account, tag, how):
     with closing(Failing(world, account)) as service:
-        # It pays ahead, since a payer that leaves gets no receipt, and the test of payouts needs them all.
-        assert service.send("head", PRICE).status_code == 503
-        until(lambda: service.credit() == PRICE, "the credit")
         headers = {"payment-signature": service.payment(PRICE, call=(call := new_call_id()))}
         with closing(HTTPConnection(service.url.removeprefix("http://"))) as link:
             link.request("GET", f"/work?fails={how}&late=1&tag={tag}", headers=headers)
             until(lambda: world.work(tag)["calls"], "the work")
         until(lambda: service.credit(call) == PRICE, "the credit")
+        service.fetch_receipt(call, PRICE)
 
 
 def test_a_handler_that_throws_after_its_answer_spoils_neither_that_nor_its_service(world, account):
@@ -129,3 +140,4 @@ def test_a_body_that_fails_behind_hono_is_not_charged(world, account):
         assert service.send("", PRICE, call=served).text == "work"
         assert service.send("body", 2 * PRICE, call=lost).status_code == 402
         until(lambda: service.credit(served, lost) == PRICE, "the credit of one call")
+        service.fetch_receipt(lost, 2 * PRICE)

@@ -7,13 +7,17 @@ from processes import until
 from world import HERE, scrape
 
 
-def test_what_each_provider_is_finally_paid_equals_its_receipts(world, account, tag):
+def test_what_each_provider_is_finally_paid_equals_its_receipts(world, account, accounts, tag):
     agent = world.agents["x402-typescript"].begin(account)
     assert all(result.served for result in agent.get(*(f"{urls[0]}/work?tag={tag}" for urls in world.servers.values())))
 
     earned = world.receipts.earnings()
     with ThreadPoolExecutor(8) as threads:
-        assert sum(threads.map(world.charged, world.accounts)) == earned.total()
+        charged = dict(zip(world.accounts, threads.map(world.charged, world.accounts), strict=True))
+    tests = {it: test.name for test, it in accounts.items()}
+    unreceipted = {it: total - world.receipts.spent(it) for it, total in charged.items()}
+    assert not {tests.get(it, it.id): amount for it, amount in unreceipted.items() if amount}
+    assert sum(charged.values()) == earned.total()
     # Nobody runs `meterline claim`: the gates and facilitators do that by themselves.
     for provider, key in enumerate(world.provider_keys):
 
