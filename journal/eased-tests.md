@@ -396,3 +396,4 @@ That left a narrower race. The commit that credits the lost payment also starts 
 | Planted `row-not-saved-out-of-turn` | **Restored,** as `row-not-saved-in-a-fleet`. None of 160 seeds had caught it, since a small checkpoint fitted the queue to the disk, and was over before the next command. That queue's length is now a threshold, and 2 of 16 seeds of `busy` caught it |
 | Planted `partial-transfer-installed` | **Replaced** by `partial-transfer-in-a-catch-up`, which whole groups in the simulation must catch. Four of eight seeds did. The group's test in real time still misses it: with a connection that fell silent after 15,000 bytes it caught it once in 24 runs, and that change was not kept. No second reader has checked this replacement |
 | `backlog` | **Still eased.** `backlog-at-full-speed` has its floor, its rule on connections and its load as they first were, and is [expected to fail](bug-new-backlog-short-of-turns.md) |
+| `no_payer_fills_its_hub_and_no_hub_fills_another` | **Restored,** on the rules' table, with its first figures. It had gone with the book of attempts that it tested |

@@ -1,5 +1,5 @@
 use meterline_orders::*;
-use meterline_protocol::Amount;
+use meterline_protocol::{AccountId, AccountIndex, Amount, HubId, ProviderId, PublicKey};
 
 use crate::store::*;
 
@@ -79,6 +79,41 @@ fn one_account_cannot_fill_its_hub() {
     let mut store = Store::with_credit(0);
     let sent = (1..3000).take_while(|&total| store.offer(total) != Verdict::TooManyAttempts);
     assert_eq!(sent.count(), 2048);
+}
+
+#[test]
+fn no_payer_fills_its_hub_and_no_hub_fills_another() {
+    let (mut store, mut table) = (Store::with_credit(0), Table::default());
+    let mut flood = |table: &mut Table, hub, index: u32| {
+        let account = AccountId { hub: HubId(hub), index: AccountIndex(index) };
+        let mut signer = PublicKey([hub as u8; 32]);
+        signer.0[..4].copy_from_slice(&index.to_le_bytes());
+        let is_sent = |&total: &u64| {
+            let mut take = store.payment(total);
+            (take.order.signer, take.order.voucher.account) = (signer, account);
+            let context = Context {
+                now_ms: store.now_ms,
+                instance: InstanceId(0),
+                is_alive: &|_| true,
+                taken: Amount::ZERO,
+                hub_attempts: table.attempts_at(account.hub),
+            };
+            let (reply, _) =
+                table.run(ProviderId(0), signer, &Command::Take(take.into()), &context);
+            matches!(reply.verdict, Verdict::Send(_))
+        };
+        (1..3000).take_while(is_sent).count()
+    };
+    assert_eq!(flood(&mut table, 0, 0), 2048);
+    let mut accounts = 1;
+    while table.attempts_at(HubId(0)) < MAX_ATTEMPTS_PER_HUB {
+        assert!(flood(&mut table, 0, accounts) >= 8);
+        accounts += 1;
+    }
+    assert!(accounts > 2000, "{accounts}");
+    assert_eq!(table.attempts_at(HubId(0)), MAX_ATTEMPTS_PER_HUB);
+    assert_eq!(flood(&mut table, 0, accounts), 0);
+    assert_eq!(flood(&mut table, 1, 0), 2048);
 }
 
 #[test]

@@ -126,12 +126,18 @@ impl Store {
         self.run(Command::Sweep { calls: self.rows.calls.keys().copied().collect() });
     }
 
-    pub fn offer(&mut self, total: u64) -> Verdict {
+    /// An order whose voucher must be sent to its hub.
+    pub fn payment(&mut self, total: u64) -> Take {
         let call = self.new_call();
         let mut take = self.order(call, 0, 1 << 60, wholly(1 << 60));
         take.order.voucher = voucher(total);
         take.payment = Payment::Unsent(self.count.to_le_bytes());
         take.findings.push(Finding::NoReceipt);
+        take
+    }
+
+    pub fn offer(&mut self, total: u64) -> Verdict {
+        let take = self.payment(total);
         self.take(&take)
     }
 
