@@ -73,14 +73,20 @@ def test_a_payment_is_kept_for_the_caller_that_was_told_to_ask_again(fleet):
     assert [fleet.run(it).code for it in (line, f"{line} --attempt {attempt}")] == [1, 0]
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-killed-accept-hides-a-sum.md")
-def test_a_repeat_tells_of_a_sum_that_cannot_be_divided_among_killed_runs(fleet, trigger):
-    """Trigger: the runs have no request id."""
-
+def end_before_sending(fleet, line):
     def attempts():
         with closing(sqlite3.connect(fleet.folder / "shop.receipts", timeout=60)) as store:
             return store.execute("SELECT count(*) FROM attempts").fetchone()[0]
 
+    before = attempts()
+    fleet.kill("hub0-0"), fleet.spawn("accept", line)
+    until("the attempt", lambda: attempts() > before)
+    fleet.kill("accept"), fleet.start("hub0-0")
+    until("the hub", lambda: fleet.is_ready("hub0-0"))
+
+
+def test_a_repeat_tells_of_a_sum_that_cannot_be_divided_among_killed_runs(fleet, trigger):
+    """Trigger: the runs have no request id."""
     fleet.launch()
     shorten_the_horizon(fleet, 2)
     proxy = fleet.proxy_hub()
@@ -88,10 +94,7 @@ def test_a_repeat_tells_of_a_sum_that_cannot_be_divided_among_killed_runs(fleet,
     unsent, paid = (
         f"accept {fleet.voucher(it)} --key shop.key --json" + f" --request {it}" * (not trigger) for it in (200, PRICE)
     )
-    fleet.kill("hub0-0"), fleet.spawn("accept", unsent)
-    until("the attempt", lambda: attempts() == 2)
-    fleet.kill("accept"), fleet.start("hub0-0")
-    until("the hub", lambda: fleet.is_ready("hub0-0"))
+    end_before_sending(fleet, unsent)
     proxy.mutes_after = 3
     fleet.spawn("accept", paid)
     until("the charge", lambda: f"earned={PRICE + 1}" in fleet.log("hub0-0"))
@@ -101,6 +104,23 @@ def test_a_repeat_tells_of_a_sum_that_cannot_be_divided_among_killed_runs(fleet,
         fleet.accept(1), fleet.claim()
     said = json.loads(fleet.run(paid).out)
     assert (said["outcome"], said.get("sum")) == ("undivided", PRICE), said
+
+
+def test_one_repeat_tells_of_a_sum_that_is_short_of_a_killed_runs_price(fleet):
+    fleet.launch()
+    shorten_the_horizon(fleet, 2)
+    proxy = fleet.proxy_hub()
+    fleet.accept(100)
+    line = f"accept {fleet.voucher(PRICE - 100)} --key shop.key --json"
+    end_after_the_charge(fleet, proxy, line)
+    with closing(sqlite3.connect(fleet.folder / "shop.receipts", timeout=60)) as store:
+        # They expire in time, and only the root then shows the step whose answer was lost.
+        store.executescript("DELETE FROM attempts; DELETE FROM retries")
+    end_before_sending(fleet, line := f"{line} --price {PRICE}")
+    for _ in range(6):
+        fleet.accept(1), fleet.claim()
+    first, second = (json.loads(fleet.run(line).out) for _ in range(2))
+    assert (first["outcome"], int(first.get("owed", 0)), second["outcome"]) == ("short", PRICE - 100, "refused")
 
 
 def test_a_backup_owes_no_verdict_that_was_told_since(fleet):

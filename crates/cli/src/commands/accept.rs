@@ -139,7 +139,8 @@ async fn decide(
 /// The verdict of a run with no request id, given that of its own attempt. Of all such runs with one
 /// voucher, only the first that is about to print says that it is paid, whichever of them sent it.
 async fn tell_once(keeper: &Keeper, own: Submission, report: Report) -> Result<Report> {
-    if report.code() == ExitCode::SUCCESS {
+    let is = |report: &Report, outcome: &str| json!(report)["json"]["outcome"] == outcome;
+    if report.code() == ExitCode::SUCCESS || is(&report, "short") {
         let why = "this voucher has bought work already, in another run of this command";
         let receipt = json!(report)["json"]["receipt"].take();
         return Ok(match keeper.claim_verdict(own, own.attempt).await? {
@@ -153,10 +154,11 @@ async fn tell_once(keeper: &Keeper, own: Submission, report: Report) -> Result<R
     }
     for other in keeper.owed_verdicts(own).await? {
         let owed = conclude(keeper, own.voucher, keeper.fetch(other).await?, "").await?;
-        if owed.code() == ExitCode::FAILURE {
+        // A failure can name a sum that the payer is owed, which no other failure may hide.
+        if is(&owed, "refused") || (owed.code() == ExitCode::FAILURE && !is(&report, "refused")) {
             continue;
         }
-        ensure!(owed.code() == ExitCode::SUCCESS, "an earlier run may have taken this voucher");
+        ensure!(!is(&owed, "unknown"), "an earlier run may have taken this voucher");
         if keeper.claim_verdict(other, own.attempt).await? {
             return Ok(owed);
         }
