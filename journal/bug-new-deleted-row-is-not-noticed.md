@@ -9,7 +9,7 @@ Gateways sold on, and took that payer for a new one. Each row has a checksum, wh
 **Fix.** All that a store has received is charged or is credit. If some is neither, and no signer's damaged row explains that, the store is damaged and every instance stops.
 `repair-store` finds the accounts that have paid and are in no row, asks the ledger for their signers, and gives each what was taken from it and not charged. That is pledged: a first version called it confirmed, and an independent test turned a lost sale into cash.
 
-A payer can come back between two checks, and get a new row. A lost sale leaves the same gap in its books. So a row gets the rest only if it may be new, and its own calls do not explain the gap. [Some cases stay in doubt](bug-new-lost-rows-of-bare-payers.md). What nothing explains is booked as `unknown`, and the command says so.
+A payer can come back between two checks, and get a new row. A lost sale leaves the same gap in its books. So a signer gets the rest only with [a trace of its lost row](bug-new-repair-guesses-whose-credit.md). [Some cases stay in doubt](bug-new-lost-rows-of-bare-payers.md). What nothing explains is booked as `unknown`, and the command says so.
 
 | Option | Why not |
 |---|---|

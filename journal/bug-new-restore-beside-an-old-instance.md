@@ -1,11 +1,15 @@
-# A restore in the middle of an upgrade can repeat a refund
+# A restore in the middle of an upgrade could repeat a refund
 
-State: open
-Symptom: If an instance of 0.2.0 is the first to start on a restored database, `refunds --release` can **repeat a refund.** If it starts later, it reports restored credit as refunded. Upgrade all instances before a restore.
+State: fixed
 Found by: an independent test of the stores
+Cost: A database that this release has restored has format 2, which 0.2.0 refuses. `forget-store` connects to the database that it is given, and so can wait for one that is down.
 
-The first instance on a backup makes a new store of it. 0.2.0 records no ancestors then, so the store never finds the ledger's count of their refunds. `forget-store` could record them, but it is not always given the database, and may run before the restore.
+If an instance of 0.2.0 was the first to start on a restored database, `refunds --release` repeated a refund. If it started later, it reported restored credit as refunded.
 
-If a new instance comes first, its note of the restored credit lies among the signer's refunds, the only place where 0.2.0 can still read the row. 0.2.0 adds it to the sum that it reports, and moves no money by it.
+**Cause.** The first instance on a backup makes a new store of it. 0.2.0 records no ancestors then, so the store never found the ledger's count of their refunds. And a new instance's note of the restored credit lies among the signer's refunds, which 0.2.0 adds up.
 
-Test, expected to fail: `test_a_restore_beside_an_old_instance_repeats_no_refund_and_invents_none`.
+**Fix.** A store's own name is now in that record beforehand, and readers leave it out. Each instance adds it at its start, and so does `forget-store`, for a backup from before the upgrade. If `forget-store` is not given such a backup, nothing of this release ever sees its name, so the upgrade steps still forbid 0.2.0 there.
+
+A restore by this release, or the import of a restored file, raises the format, so 0.2.0 stops with "use a later release". The other way was to hide the note's amount in the keys of that map, which is code only for an old program.
+
+Test: `test_a_restore_beside_an_old_instance_repeats_no_refund_and_invents_none`, in `tests/upgrade`. It used to ask the later old instance for a refund's status, and now requires its refusal.

@@ -313,6 +313,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A priced route whose path had an invisible character gave its work away](bug-new-invisible-character-frees-a-route.md) | Marks, symbols and punctuation beyond ASCII must be percent-encoded in a path. |
 | [A validator that started on a kept store with another key erased every hub that had paid out](bug-new-kept-store-erased.md) | A validator that was replaced while it was down keeps that hub's objects until its operator deletes them. |
 | [A hot key that 0.2.0 had replaced could still sell for its thief](bug-new-key-replaced-by-the-earlier-release.md) | One more lookup at a provider's start. A provider that has itself reused another's old key must replace it. |
+| [The repeat of a killed `accept` hid a sum that was owed](bug-new-killed-accept-hides-a-sum.md) | None. |
 | [A killed `accept` with no `--request` refused its repeat](bug-new-killed-accept-refuses-its-repeat.md) | With no `--request`, `accept` syncs its store twice more, and leaves a small record for a day. A refusal reads all the attempts that the store remembers. |
 | [A gateway that was killed or stopped while it synced a charge kept that charge, though the payer got no answer](bug-new-killed-between-charge-and-answer.md) | Each call makes two small writes to a file in `/dev/shm`, and adds two records to the store's log. Not measured. |
 | [A call under way when the proxy was killed was charged again at its retry](bug-new-killed-proxy-pays-again.md) | Format 3 of the proxy's folder. Each request with a key is hashed, and each answer waits for one write to the log, with no sync. |
@@ -383,6 +384,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A mirror never got past 300 empty sweeps at a node that limits its rate](bug-new-mirror-stuck-behind-unnumbered-transactions.md) | While its calls fail, a mirror remembers up to 2^20 transactions for each node. |
 | [A mirror waited for a confirmation that never became final](bug-new-mirror-waits-for-a-dead-fork.md) | None. |
 | [A mistyped key stranded a deployment on Solana](bug-new-mistyped-key-strands-a-deployment.md) | None. |
+| [A mistyped `meterline.answers` let answers fill the disk](bug-new-mistyped-room-for-answers.md) | One more statement at a start, and at each look for room. |
 | [The tests could read a garbled address of the model server](bug-new-model-servers-address-garbled.md) | None. |
 | [A further `move` exited with 0 although an earlier one had left a move's money on the key](bug-new-move-forgets-skipped-money.md) | A move of an account that has been moved before exits with 3 if it had by then paid out for several moves, even if all of that was deposited. If the hub is frozen or does not answer, each earlier request and a refund count as such a payout. The move still deposits what it should. |
 | [`move` exited with 0 although a later move's money was on the key](bug-new-move-passes-over-a-later-move.md) | A move also exits with 3 if it leaves money that was paid for a later withdrawal, which takes a top-up while the move runs. |
@@ -508,6 +510,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [`repair-store` put all damaged rows of the books under one hub and one kind](bug-new-repair-falsifies-the-books.md) | None. |
 | [After `repair-store`, a signer's credit was not refunded](bug-new-repair-forgets-refunds.md) | If a signer's row is damaged, the repair asks the ledger and a hub about each account that is in no sound row. |
 | [`repair-store` turned a backup's spent credit into cash](bug-new-repair-frees-a-backups-credit.md) | In a store that was ever restored, a repaired signer's credit needs `refunds --release`. |
+| [A repair gave one payer's credit to another, and made credit of lost sales](bug-new-repair-guesses-whose-credit.md) | Where nothing proves a payer's credit, [it gets none](bug-new-lost-rows-of-bare-payers.md). Some of the earlier guesses were right. |
 | [A refund was lost if its signer's row was damaged before it was sent](bug-new-repair-loses-an-unsent-refund.md) | In that case `repair-store` first waits for 300 blocks, which is ten minutes. |
 | [`repair-store` never ended the damage of a commit's number, and inflated the takings](bug-new-repair-never-ends.md) | If an instance has run on the damage, the count at that hub starts again. |
 | [After `migrate-store --to`, a repaired signer's credit was not refunded](bug-new-repair-takes-a-migration-for-a-restore.md) | none |
@@ -532,6 +535,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A restart ended the grace of old prices](bug-new-restart-forgets-old-prices.md) | A file `replaced-prices` in the gateway's folder, or one record in the database. During the grace, an unpaid request to a model is parsed twice. |
 | [A restarted gateway said that it was ready, and then took no payment while the ledger was away](bug-new-restarted-gateway-needs-the-ledger.md) | A gateway lists the hubs once before it listens. |
 | [A program that restarted could not fetch the answer that it had paid for](bug-new-restarted-wallet-pays-again.md) | None. The program must name its call. |
+| [A restore in the middle of an upgrade could repeat a refund](bug-new-restore-beside-an-old-instance.md) | A database that this release has restored has format 2, which 0.2.0 refuses. `forget-store` connects to the database that it is given, and so can wait for one that is down. |
 | [A restored database sold work for credit that was already spent, and ran a used order again](bug-new-restored-credit-is-spent-again.md) | That of [the marks](marks.md). After a restore or a lost store, an order that is dated before the old store's latest is refused as expired, and a wallet sends it again. `books` refuses a database whose synchronous standby is away. |
 | [Converted or restored credit was not refunded once its payer had moved](bug-new-restored-credit-of-a-moved-payer.md) | A new request for a refund costs a read of the store and two lookups. It waits up to 3 s for the hubs of the owner's other accounts. |
 | [Credit from a restored backup bought no work while its payer's hub was down](bug-new-restored-credit-waits-for-its-hub.md) | None. Such a call waits 4 s for the hub first. |

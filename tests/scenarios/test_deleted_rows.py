@@ -1,8 +1,12 @@
 """A database that has lost a whole row."""
 
+import signal
+from contextlib import closing
+
 import pytest
 
 from fleet import PRICE, within
+from servers import Postgres
 from test_damaged_rows import refund
 from test_refunds_once import CALLS, CREDIT, REFUNDS
 
@@ -47,7 +51,6 @@ def test_a_payer_that_came_back_before_the_loss_was_noticed_gets_its_credit_too(
     assert shop.spend_credit(shop.start(0)) == 4 + buys
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-lost-rows-of-bare-payers.md")
 def test_a_payer_with_bare_vouchers_that_came_back_gets_its_lost_credit_too(fleet, shop, trigger):
     fleet.launch()
     shop.sell(gate := shop.start(0), 5)
@@ -75,7 +78,7 @@ def test_neither_a_lost_sale_nor_a_bare_voucher_becomes_credit(fleet, shop):
     fleet.do(f"books --by payer --receipts {shop.database.url()}")
 
 
-def credits_after_both_rows_are_lost(fleet, shop, bare_payers):
+def credits_after_both_rows_are_lost(fleet, shop, bare_payers, harm="DELETE FROM meterline.signer"):
     """A repair goes by the signers' keys, and those with the lowest have paid by bare vouchers too."""
     fleet.launch()
     fleet.do("deposit 100000 --hub 0 --key other.key")
@@ -85,8 +88,8 @@ def credits_after_both_rows_are_lost(fleet, shop, bare_payers):
     for payer in payers[:bare_payers]:
         shop.do(f"accept {fleet.voucher(5 * PRICE, payer)}")
     shop.stop(0)
-    shop.database.sql("DELETE FROM meterline.signer")
-    shop.do("repair-store")
+    shop.database.sql(harm)
+    assert ("Whether it had more is unknown" in shop.do("repair-store")) == (bare_payers > 1)
     shop.start(0)
     return [shop.credit(gate, it) for it in payers]
 
@@ -111,12 +114,17 @@ def test_one_payers_bare_vouchers_take_nothing_of_anothers_lost_credit(fleet, sh
     assert credits_after_both_rows_are_lost(fleet, shop, 1) == [2 * PRICE] * 2
 
 
+@pytest.mark.parametrize("harm", ["DELETE FROM meterline.signer", "UPDATE meterline.signer SET body = '', unspent = 0"])
+def test_credit_that_cannot_be_divided_goes_to_neither_payer(fleet, shop, harm):
+    assert credits_after_both_rows_are_lost(fleet, shop, 2, harm) == [0, 0]
+    assert shop.database.sql("SELECT charged FROM meterline.sale WHERE route = 'unknown'").split() == [str(4 * PRICE)]
+
+
 @pytest.mark.xfail(reason="known bug: journal/bug-new-lost-rows-of-bare-payers.md")
 def test_lost_credit_is_divided_rightly_although_both_payers_had_bare_vouchers(fleet, shop, trigger):
     assert credits_after_both_rows_are_lost(fleet, shop, 1 + trigger) == [2 * PRICE] * 2
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-lost-rows-of-bare-payers.md")
 def test_a_lost_sale_is_no_credit_although_its_payer_has_no_row(fleet, shop, trigger):
     """The conversion of an old store leaves no row for a payer that has no credit."""
     fleet.launch()
@@ -125,3 +133,25 @@ def test_a_lost_sale_is_no_credit_although_its_payer_has_no_row(fleet, shop, tri
     shop.database.sql(";".join(f"DELETE FROM meterline.{it}" for it in ["sale"] + ["call", "signer"] * trigger))
     shop.do("repair-store")
     assert shop.credit(shop.start(0)) == 0
+
+
+@pytest.mark.parametrize("old", ["2e0b9e42-stopped"], indirect=True)
+def test_a_lost_sale_is_no_credit_although_its_payers_converted_row_looks_new(old):
+    old.restore_records()
+    old.start("ledger-0")
+    with closing(Postgres(old.address())) as database:
+        old.do(f"migrate-store --key solo.key --receipts {old.store('lone')} --to {database.url()}")
+        before = database.sql(credits := "SELECT unspent FROM meterline.signer ORDER BY key")
+        database.sql("DELETE FROM meterline.sale WHERE hub = 0")
+        said = old.do(f"repair-store --key solo.key --receipts {database.url()}")
+        assert database.sql(credits) == before and "`unknown`" in said, said
+
+
+def test_a_migrated_payer_whose_row_and_calls_are_gone_gets_its_credit(fleet, shop):
+    fleet.launch()
+    shop.sell(fleet.gate(), 3)
+    fleet.kill("gate", how=signal.SIGTERM)
+    fleet.do(f"migrate-store --key shop.key --receipts {fleet.store()} --to {shop.database.url()}")
+    shop.database.sql("DELETE FROM meterline.call; DELETE FROM meterline.signer")
+    shop.do("repair-store")
+    assert shop.credit(shop.start(0)) == 2 * PRICE

@@ -59,3 +59,12 @@ def test_a_lost_answer_is_fetched_after_a_step_of_the_stores_clock(fleet, shop, 
         until("the step", lambda: "meterline_expired" in shop.buy(gate, 0)[1])
     time.sleep(3)  # A sweep comes every second.
     assert fleet.buy(gate, signer.header(PRICE, call=call, seq=9)) == (200, "work")
+
+
+@pytest.mark.parametrize("size", ["1G", "-1"])
+def test_a_mistyped_room_for_answers_stops_a_start(fleet, shop, size):
+    fleet.launch()
+    shop.database.sql(f"ALTER DATABASE shop SET meterline.answers = '{size}'")
+    assert f"`meterline.answers` is `{size}`" in shop.refusal()
+    shop.database.sql("ALTER DATABASE shop SET meterline.answers = '1.5 GB'")
+    shop.sell(shop.start(0), 1)

@@ -78,23 +78,27 @@ def test_an_earlier_refund_that_only_a_lost_store_knew_of_is_not_released_again(
     assert release(fleet)["released"] == 0
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-restore-beside-an-old-instance.md")
-@pytest.mark.parametrize("first", ["old", "new"])
+@pytest.mark.parametrize("first", ["old", "old, with no word to the database", "new"])
 def test_a_restore_beside_an_old_instance_repeats_no_refund_and_invents_none(fleet, first):
     with closing(Shop(fleet)) as shop:
         fleet.launch()
+        shop.sell(gate := shop.start(0, REFUNDS), CALLS)
+        if first == "old":
+            shop.database.dump()
         for group in fleet.groups():
             fleet.upgrade(group)
-        shop.sell(gate := shop.start(0, REFUNDS), CALLS)
-        shop.database.dump()
+        shop.stop(0), shop.start(0, REFUNDS)
+        if first != "old":
+            shop.database.dump()
         require(first == "new" or refund(fleet, gate) == CREDIT)
-        shop.stop(0), shop.database.restore(), shop.do("forget-store")
+        shop.stop(0), shop.database.restore()
+        fleet.do("forget-store --key shop.key") if "no word" in first else shop.do("forget-store")
         if first == "new":
             shop.start(1)
         new_program, fleet.program = fleet.program, fleet.old_program
-        shop.start(0, REFUNDS)
-        fleet.program = new_program
         if first == "new":
-            assert fleet.json(f"refund --to {gate} --key payer.key")["refunded_ever"] == 0
+            assert "use a later release" in shop.refusal()
         else:
+            shop.start(0, REFUNDS)
+            fleet.program = new_program
             assert fleet.json(shop.line(f"refunds --release {fleet.keys['payer']}"))["released"] == 0

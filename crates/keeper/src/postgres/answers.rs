@@ -18,19 +18,24 @@ use tokio::{
 use tokio_postgres::Row;
 
 use super::{
-    Result, Shared,
+    Database, Fault, Result, Shared,
     checksum::{decode, unseal},
 };
-use crate::retention::{self, MAX_ROOM, ROW_BYTES, is_answer_owed};
+use crate::{
+    Error,
+    retention::{self, MAX_ROOM, ROW_BYTES, is_answer_owed},
+};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// It looks sooner once it has written one part in so many of the room, and makes that much room at once.
 const STEPS: u64 = 8;
 const MAX_WAIT: Duration = Duration::from_secs(3);
 
-const SIZES: &str = "
-    SELECT pg_total_relation_size('answer'),
-        pg_size_bytes(nullif(current_setting('meterline.answers', true), ''))";
+/// The second column is null if the setting is missing, or is no size.
+const ROOM: &str = r"
+    SELECT given, CASE WHEN given ~* '^\+?(\d+\.?\d*|\.\d+)(e\+?\d)?\s*(bytes|[kmgt]b)?$' THEN pg_size_bytes(given) END
+    FROM nullif(trim(current_setting('meterline.answers', true)), '') given";
+const ON_DISK: &str = "SELECT pg_total_relation_size('answer')";
 const SUM: &str = "SELECT coalesce(sum(length(body) + $1::int8), 0)::int8 FROM answer";
 /// Short ones are too many to look up.
 const LONG: &str = "
@@ -104,10 +109,28 @@ pub async fn run(shared: Arc<Shared>) -> Infallible {
     }
 }
 
+impl Database {
+    /// Fails if the setting is mistyped, since answers would then fill the disk.
+    pub(crate) async fn check_room_for_answers(&self) -> Result<(), Error> {
+        let room = self.shared.checked(read_room(&self.shared.scans)).await?;
+        self.shared.answers.usage.lock().room = Some(room);
+        Ok(())
+    }
+}
+
+async fn read_room(scans: &super::Session) -> Result<u64> {
+    let row = scans.query(ROOM, &[]).await?.remove(0);
+    let Some(given) = row.try_get::<_, Option<&str>>(0)? else { return Ok(MAX_ROOM) };
+    let why = || {
+        format!("its setting `meterline.answers` is `{given}`: give a size, such as 200MB or 1GB")
+    };
+    row.try_get::<_, Option<i64>>(1)?.map(i64::cast_unsigned).ok_or_else(|| Fault::Refused(why()))
+}
+
 async fn trim(Shared { scans, answers, .. }: &Shared) -> Result<()> {
-    let sizes = scans.query(SIZES, &[]).await?.remove(0);
-    let on_disk = sizes.try_get::<_, i64>(0)?.cast_unsigned();
-    let room = sizes.try_get::<_, Option<i64>>(1)?.map_or(MAX_ROOM, i64::cast_unsigned);
+    let on_disk = scans.query(ON_DISK, &[]).await?[0].try_get::<_, i64>(0)?.cast_unsigned();
+    // A new connection can bring a mistyped setting to an instance that is running.
+    let room = read_room(scans).await.or_else(|fault| answers.usage.lock().room.ok_or(fault))?;
     answers.usage.lock().room = Some(room);
     if on_disk <= room / 2 {
         answers.usage.lock().owed = 0;

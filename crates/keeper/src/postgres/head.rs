@@ -20,13 +20,16 @@ use super::{
 
 /// The version of the schema, and of the values in it.
 const FORMAT: i32 = 1;
+/// The same, after a restore. Release 0.2.0 would take the notes in its signers' rows for refunds.
+const RESTORED_FORMAT: i32 = 2;
 
 /// A standby and a backup of the files keep these. A dump that is restored does not.
 const PLACE: &str = "
     SELECT format('%s/%s/%s', system_identifier, d.oid, 'store'::regclass::oid)
     FROM pg_control_system(), pg_database d WHERE datname = current_database()";
 
-/// The record of the names that the store had before each restore, oldest first.
+/// The record of the names that the store has had, oldest first. It can have the present one too,
+/// since release 0.2.0 adds none when it restores a backup.
 pub const ANCESTORS: &str = "ancestors";
 pub const READ_ANCESTORS: &str = "SELECT body FROM record WHERE name = 'ancestors'";
 
@@ -132,12 +135,12 @@ impl Head {
         let damaged = || Fault::Refused(beyond_repair("the table `store` fails its check"));
         let [row] = &rows[..] else { return Err(damaged()) };
         let format: i32 = row.try_get(0)?;
-        if format != FORMAT {
+        if !(FORMAT..=RESTORED_FORMAT).contains(&format) {
             return Err(Fault::Refused(format!(
-                "it has format {format}, and this release reads only {FORMAT}: use a later release"
+                "it has format {format}, and this release reads none above {RESTORED_FORMAT}: use a later release"
             )));
         }
-        let (owner, home) = unseal("store", format, row.try_get(1)?).map_err(|_| damaged())?;
+        let (owner, home) = unseal("store", FORMAT, row.try_get(1)?).map_err(|_| damaged())?;
         Ok(Some(Self {
             owner,
             home,
@@ -244,18 +247,26 @@ async fn is_original(db: &Connection) -> Result<bool> {
     Ok(!db.query(sql, &[&db.run.as_bytes()]).await?.is_empty())
 }
 
-/// What [`READ_ANCESTORS`] has found.
-pub fn ancestors(rows: &[tokio_postgres::Row]) -> Result<Vec<u64>> {
-    rows.first().map_or(Ok(Vec::new()), |row| unseal("record", ANCESTORS, row.try_get(0)?))
+/// What [`READ_ANCESTORS`] has found, without the store's `own` name.
+pub fn ancestors(rows: &[tokio_postgres::Row], own: u64) -> Result<Vec<u64>> {
+    let read = |row: &tokio_postgres::Row| unseal("record", ANCESTORS, row.try_get(0)?);
+    let names: Vec<u64> = rows.first().map_or(Ok(Vec::new()), read)?;
+    Ok(names.into_iter().filter(|name| *name != own).collect())
+}
+
+pub async fn mark_restored(db: &Connection) -> Result<()> {
+    db.query("UPDATE store SET format = $1", &[&RESTORED_FORMAT]).await.map(drop)
 }
 
 /// Makes a new store of an old copy.
 async fn restore(db: &Connection, old_name: u64, owner: &Owner) -> Result<()> {
     tracing::warn!("restoring a backup, without its calls and its undecided payments");
     db.script("DELETE FROM session; DELETE FROM lease; TRUNCATE call, answer").await?;
-    let names = [ancestors(&db.query(READ_ANCESTORS, &[]).await?)?, vec![old_name]].concat();
+    let earlier = ancestors(&db.query(READ_ANCESTORS, &[]).await?, old_name)?;
+    let names = [earlier, vec![old_name]].concat();
     let sql = "INSERT INTO record VALUES ($1, 1, $2) ON CONFLICT (name) DO UPDATE SET body = $2";
     db.query(sql, &[&ANCESTORS, &seal(ANCESTORS, &names)]).await?;
+    mark_restored(db).await?;
     let page = "SELECT key, body, now_ms() FROM signer WHERE key > $1 ORDER BY key LIMIT 4096";
     let mut last = Vec::<u8>::new();
     loop {

@@ -29,6 +29,13 @@ use crate::{
 const UNFINISHED: &str = "its migration was not finished: run `meterline migrate-store` again";
 /// The record that says which file, at which position, the database was filled from.
 const SOURCE: &str = "imported from";
+/// This record says that every account with a sale was in a signer's row then. A conversion from
+/// format 10 leaves no row for a payer with no credit.
+const ALL_ROWS: &str = "imported all rows";
+/// From this day on, every sale has had a signer's row. It finds nothing if that was always so.
+pub const FIRST_DAY_WITH_ROWS: &str = "
+    SELECT floor(extract(epoch FROM written) / 86400) + 1 FROM record
+    WHERE name = 'imported from' AND NOT EXISTS (SELECT FROM record WHERE name = 'imported all rows')";
 const ROWS_PER_STATEMENT: usize = 4096;
 const STEP_RETENTION_MS: u64 = 24 * 3600 * 1000;
 
@@ -66,6 +73,9 @@ impl Import {
             head::begin_alone(db).await?;
             head::create(db, &owner, position.records).await?;
             head::refuse(db, UNFINISHED).await?;
+            if !contents.ancestors.is_empty() {
+                head::mark_restored(db).await?;
+            }
             write_records(db, &contents).await?;
             write_evidence(db, &contents).await?;
             write_bare_vouchers(db, &contents).await?;
@@ -121,6 +131,12 @@ async fn write_records(db: &Connection, contents: &Export) -> Result<()> {
     records.extend(contents.requests.iter().map(|(id, it)| record(&request_name(*id), it)));
     records.extend(contents.bare_pairs.iter().map(|(hub, it)| record(&bare_pairs_name(*hub), it)));
     records.extend(contents.pair_records.iter().map(|(id, it)| record(&pair_name(*id), it)));
+    let signers = contents.accounts.signers.values();
+    let listed = BTreeSet::from_iter(signers.flat_map(|it| it.pairs.keys()));
+    let mut payers = contents.sales.values().flat_map(|it| it.sold.values());
+    if payers.all(|it| it.keys().all(|account| listed.contains(account))) {
+        records.push(record(ALL_ROWS, &()));
+    }
     for (name, body) in records {
         db.query("INSERT INTO record VALUES ($1, 1, $2)", &[&name, &body]).await?;
     }

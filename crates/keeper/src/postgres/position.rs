@@ -40,9 +40,18 @@ impl Database {
     }
 
     pub(crate) async fn ancestors(&self) -> Result<Vec<u64>, Error> {
-        let read =
-            async { head::ancestors(&self.shared.records.query(head::READ_ANCESTORS, &[]).await?) };
+        let read = async {
+            let rows = self.shared.records.query(head::READ_ANCESTORS, &[]).await?;
+            head::ancestors(&rows, self.instance())
+        };
         self.shared.checked(read).await
+    }
+
+    /// Whichever release then restores this copy, the new store finds the count of this one's refunds.
+    pub(crate) async fn note_name(&self) -> Result<(), Error> {
+        let name = self.instance();
+        let add = |names: &mut Vec<u64>| names.extend((!names.contains(&name)).then_some(name));
+        self.shared.checked(self.shared.update_record(head::ANCESTORS, add)).await
     }
 
     /// Fails if some copy of this store has come further than this one.

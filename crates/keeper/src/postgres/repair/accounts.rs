@@ -38,19 +38,15 @@ impl Repair {
         self.db.script("COMMIT").await.map(|()| accounts)
     }
 
-    /// All that was taken from a damaged signer's accounts, and all that they were charged.
-    pub(super) async fn trade_of(&self, signer: PublicKey) -> Result<(i64, i64)> {
-        let sql = "
-            SELECT (SELECT coalesce(sum(taken), 0)::int8 FROM pair WHERE (hub, account) = ($1, $2)),
-                (SELECT coalesce(sum(charged), 0)::int8 FROM sale WHERE (hub, account) = ($1, $2))";
-        let (mut taken, mut charged) = (0_i64, 0_i64);
+    /// All that was taken from a damaged signer's accounts.
+    pub(super) async fn taken_from(&self, signer: PublicKey) -> Result<i64> {
+        let sql = "SELECT coalesce(sum(taken), 0)::int8 FROM pair WHERE (hub, account) = ($1, $2)";
+        let mut taken = 0_i64;
         for (account, _) in self.unlisted.get(&signer).into_iter().flatten() {
             let (hub, index) = (i32::from(account.hub.0), i64::from(account.index.0));
-            let row = self.db.query(sql, &[&hub, &index]).await?.remove(0);
-            taken = taken.saturating_add(row.try_get(0)?);
-            charged = charged.saturating_add(row.try_get(1)?);
+            taken = taken.saturating_add(self.db.query(sql, &[&hub, &index]).await?[0].try_get(0)?);
         }
-        Ok((taken, charged))
+        Ok(taken)
     }
 
     /// Gives rebuilt rows their pairs, and the refunds that the books show.

@@ -59,7 +59,7 @@ impl Database {
             .explain(self.url())
         };
         let db = self.shared.target.connect().await.map_err(explain)?;
-        let mut repair = Repair::new(db);
+        let mut repair = Repair::new(db, self.instance());
         let unlisted = repair.unlisted_accounts().await.map_err(explain)?;
         repair.unlisted = accounts::look_up(provider, unlisted).await?;
         if let Some(ancestors) = repair.ancestors().await.map_err(explain)? {
@@ -73,15 +73,18 @@ impl Database {
 
 struct Repair {
     db: Connection,
+    /// The store's.
+    name: u64,
     done: Vec<String>,
     unlisted: accounts::Unlisted,
     unsent: refunds::Refunded,
 }
 
 impl Repair {
-    fn new(db: Connection) -> Self {
+    fn new(db: Connection, name: u64) -> Self {
         Self {
             db,
+            name,
             done: Vec::new(),
             unlisted: accounts::Unlisted::new(),
             unsent: refunds::Refunded::new(),
@@ -131,7 +134,7 @@ impl Repair {
 
     /// It is `None` if their record is damaged.
     async fn ancestors(&self) -> Result<Option<Vec<u64>>> {
-        Ok(head::ancestors(&self.db.query(head::READ_ANCESTORS, &[]).await?).ok())
+        Ok(head::ancestors(&self.db.query(head::READ_ANCESTORS, &[]).await?, self.name).ok())
     }
 
     async fn imbalance(&self) -> Result<i64> {

@@ -7,7 +7,10 @@ use meterline_orders::{Balance, Call, CallId, Rows, State};
 use meterline_protocol::{Amount, PublicKey};
 use tokio_postgres::Row;
 
-use super::{Repair, Result, losses::Lost};
+use super::{
+    Repair, Result,
+    losses::{Losses, least_shares},
+};
 use crate::postgres::{
     checksum::{decode, encode, unseal},
     signer::{self, Signer},
@@ -18,6 +21,8 @@ use crate::postgres::{
 struct Credit {
     amount: Amount,
     is_confirmed: bool,
+    /// Whether it may have had some of the money that nobody gets.
+    is_least: bool,
 }
 
 impl Repair {
@@ -31,7 +36,8 @@ impl Repair {
 
     pub(super) async fn signers(&mut self) -> Result<()> {
         let mut keys = self.rekey().await?;
-        let lost = self.lost_signers().await?;
+        let losses = self.losses().await?;
+        let lost = &losses.signers;
         keys.extend(lost.keys());
         let mut rows = self.damaged_signers().await?;
         let calls = "SELECT signer, id, c.body, key FROM call c LEFT JOIN signer ON key = signer";
@@ -63,13 +69,13 @@ impl Repair {
             if is_sound && !lost.contains_key(&key) {
                 self.signer(key, Credit::default()).await?;
             } else {
-                columns.insert(key, lost.get(&key).map(|it| it.credit).unwrap_or(row.try_get(1)?));
+                columns.insert(key, row.try_get(1)?);
             }
             if !is_sound {
                 self.db.query("UPDATE signer SET unspent = 0 WHERE key = $1", &[&bytes]).await?;
             }
         }
-        for (key, credit) in self.divide(columns, &lost).await? {
+        for (key, credit) in self.divide(columns, &losses).await? {
             self.signer(key, credit).await?;
         }
         Ok(())
@@ -98,11 +104,11 @@ impl Repair {
     }
 
     /// The books' balance shows what these signers have together. If their columns `unspent` do not
-    /// add up to that, each gets what was taken from its accounts and not charged, while that lasts.
+    /// add up to that, each gets only as much as cannot have been another's.
     async fn divide(
         &self,
         columns: BTreeMap<PublicKey, i64>,
-        lost: &BTreeMap<PublicKey, Lost>,
+        Losses { signers: lost, unexplained }: &Losses,
     ) -> Result<Vec<(PublicKey, Credit)>> {
         let are_sales_sound = self.damaged_sales().await?.is_empty();
         let mut left = if are_sales_sound { self.imbalance().await?.max(0) } else { i64::MAX };
@@ -110,22 +116,28 @@ impl Repair {
             == left.into()
             && columns.keys().all(|it| self.unlisted.contains_key(it));
         // The books add up just the same if it is a sale that was lost.
-        let is_confirmed = are_sales_sound && lost.is_empty() && (do_add_up || columns.len() == 1);
+        let is_alone = lost.is_empty() && *unexplained == 0;
+        let is_confirmed = are_sales_sound && is_alone && (do_add_up || columns.len() == 1);
+        let mut gaps = Vec::new();
+        if are_sales_sound && !is_confirmed && !columns.is_empty() {
+            let trades = self.trades().await?;
+            let of_damaged = |key| self.trade_of(&trades, key, &[]).gap();
+            gaps.extend(columns.keys().map(|it| lost.get(it).copied().unwrap_or(of_damaged(*it))));
+        }
+        let shares = least_shares(&gaps, *unexplained, left);
+        let has_rest = shares.iter().sum::<i64>() < left;
         let mut credits = Vec::new();
-        let mut columns = Vec::from_iter(columns);
-        columns.sort_by_key(|(key, _)| lost.get(key).is_some_and(|it| it.is_bound));
-        for (key, column) in columns {
-            let (taken, charged) = self.trade_of(key).await?;
-            let amount = match (is_confirmed, are_sales_sound) {
-                (true, _) if do_add_up => column,
-                (true, _) => left,
-                _ if lost.contains_key(&key) => column,
-                (false, true) => taken.saturating_sub(charged),
-                (false, false) => column.min(taken),
+        for (n, (key, column)) in columns.into_iter().enumerate() {
+            let (amount, is_least) = match (is_confirmed, are_sales_sound) {
+                (true, _) if do_add_up => (column, false),
+                (true, _) => (left, false),
+                (false, true) => (shares[n], has_rest && shares[n] < gaps[n].amount),
+                (false, false) => (column.min(self.taken_from(key).await?), false),
             };
             let amount = amount.clamp(0, left);
             left -= amount;
-            credits.push((key, Credit { amount: Amount(amount.cast_unsigned()), is_confirmed }));
+            let amount = Amount(amount.cast_unsigned());
+            credits.push((key, Credit { amount, is_confirmed, is_least }));
         }
         Ok(credits)
     }
@@ -168,6 +180,10 @@ impl Repair {
         let mut rows = match Signer::read(key, 0, row.try_get(0)?) {
             Ok(Signer { mut rows, .. }) => {
                 let lost = credit.amount;
+                if lost > Amount::ZERO || credit.is_least {
+                    // So no later repair takes it for a new row again.
+                    rows.balance.floor_ms = rows.balance.floor_ms.max(now_ms);
+                }
                 if lost > Amount::ZERO {
                     rows.balance.unspent += lost;
                     rows.balance.pledged += lost;
@@ -188,6 +204,9 @@ impl Repair {
                 rows
             }
         };
+        if credit.is_least {
+            said += " Whether it had more is unknown.";
+        }
         let Balance { unspent, pledged, floor_ms, changed_s, .. } = rows.balance;
         rows.balance = Balance { unspent, pledged, floor_ms, changed_s, ..Balance::default() };
         rows.queue.clear();
