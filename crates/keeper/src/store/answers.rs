@@ -14,6 +14,9 @@ use crate::retention::ROW_BYTES;
 /// They take at most one part in so many of the room that the disk has for them, since a full
 /// disk stops all selling. SQLite's log holds a second copy for a while.
 const DISK_PARTS: u64 = 4;
+/// A gateway sells a small answer without asking for room. So it is saved even on a disk that is
+/// nearly full, or else its commit fails, and its charge with it.
+const MIN_ROOM: u64 = 1 << 20;
 const PAGE_BYTES: u64 = 4 << 20;
 
 pub type Key = (PublicKey, CallId);
@@ -66,7 +69,12 @@ impl Answers {
     }
 
     pub fn measure_room(&mut self, file: &Path) {
-        self.room = self.max_bytes.min(free_bytes(file).saturating_add(self.total()) / DISK_PARTS);
+        self.fit_room_to(free_bytes(file));
+    }
+
+    fn fit_room_to(&mut self, free_bytes: u64) {
+        let share = free_bytes.saturating_add(self.total()) / DISK_PARTS;
+        self.room = self.max_bytes.min(share.max(MIN_ROOM));
     }
 
     /// Saves one commit's answers, each until its time. They count as owed until [noted](Self::note).
@@ -195,6 +203,17 @@ mod tests {
         assert_eq!(kept(), [3, 4]);
         db.execute("UPDATE answers SET body = x'05' WHERE until_ms = 40", []).unwrap();
         assert_eq!(kept(), [3]);
+    }
+
+    #[test]
+    fn a_small_answer_is_saved_although_the_disk_is_nearly_full() {
+        let db = Connection::open_in_memory().unwrap();
+        db.execute_batch(db::ANSWERS_SCHEMA).unwrap();
+        let key = (PublicKey([1; 32]), CallId::new(0, 0));
+        let mut answers = Answers::load(&db, u64::MAX, |_| false).unwrap();
+        answers.fit_room_to(200_000);
+        answers.insert(&db, key, &vec![0; 64 << 10], 0).unwrap();
+        assert!(answers.id(key).is_some());
     }
 
     #[test]
