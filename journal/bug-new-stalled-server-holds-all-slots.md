@@ -2,10 +2,12 @@
 
 State: fixed
 Found by: an independent test of the gateway
-Cost: A gateway reads three answers of over 64 KiB from one server at once, where it read four.
+Cost: Each model server after the first can add 64 MiB to a gateway's memory.
 
 Four slots bound the memory of whole answers. Each is held while its server sends, so a server that stalled within four answers had them all, for up to `upstream_timeout_s`.
 
-One origin may now have at most three, however many models it serves. Four slots for each server were rejected, since the bound on memory would have grown with their number. So two servers that stall together can still hold up a third.
+Each origin now has one slot of its own, however many models it serves, and three more are common to all.
 
-Test: `test_a_stalled_server_does_not_hold_up_another_servers_large_answer`.
+**Tried first.** One origin could have at most three of the four. That kept the bound on memory, but two servers that stalled together still held up a third.
+
+Test: `test_a_stalled_server_does_not_hold_up_another_servers_large_answer`, with one stalled server and with two.

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import httpx2
+import pytest
 
 from fleet import Fleet, until, within
 from gateways import CHAT, Api, Gateway
@@ -34,7 +35,8 @@ def test_a_stream_follows_a_move_while_another_wallets_stream_runs(fleet: Fleet)
             assert b"[DONE]" in second.read()
 
 
-def test_a_stalled_server_does_not_hold_up_another_servers_large_answer(fleet: Fleet) -> None:
+@pytest.mark.parametrize("stalling", [["stalls"], ["stalls", "too"]], ids=["one", "two"])
+def test_a_stalled_server_does_not_hold_up_another_servers_large_answer(fleet: Fleet, stalling: list[str]) -> None:
     stalled = []
 
     class Large(Api):
@@ -46,23 +48,26 @@ def test_a_stalled_server_does_not_hold_up_another_servers_large_answer(fleet: F
             self.send(body[:-1], **{"content-length": len(body)})
             if asked["model"] != "sound":
                 stalled.append(self)
-                self.server.may_answer.wait()
+                gate.api.may_answer.wait()
             self.wfile.write(body[-1:].encode())
 
     fleet.launch()
     sound = serve(Large, address := fleet.address(), seen=[])
+    second = serve(Large, second_address := fleet.address(), seen=[])
     prices = 'input = 0, output = "$1 / 1M", max_output = 100'
     models = f'{{ name = "stalls", {prices} }}, {{ name = "sound", {prices}, upstream = "http://{address}" }}'
+    models += f', {{ name = "too", {prices}, upstream = "http://{second_address}" }}'
     gate = Gateway(fleet, Large).start(f'server = "vllm"\nmodel = [{models}]')
     gate.api.may_answer.clear()
     http = client_of(fleet)
-    with ThreadPoolExecutor(4) as threads:
+    with ThreadPoolExecutor(8) as threads:
         try:
-            for _ in range(4):
-                threads.submit(http.post, gate.url + CHAT, **question("stalls", False))
-            until("the stall", lambda: len(gate.api.seen) == 4 and len(stalled) >= 3)
-            within(2, lambda: len(stalled) == 4)
+            for model in 4 * stalling:
+                threads.submit(http.post, gate.url + CHAT, **question(model, False))
+            until("the stall", lambda: len(gate.api.seen + second.seen) == 4 * len(stalling) and len(stalled) >= 3)
+            within(2, lambda: len(stalled) == 3 + len(stalling))
             assert http.post(gate.url + CHAT, **question("sound", False) | {"timeout": 30}).is_success
         finally:
             gate.api.may_answer.set()
             sound.shutdown()
+            second.shutdown()

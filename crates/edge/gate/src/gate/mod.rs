@@ -93,8 +93,8 @@ use crate::{
 
 /// How often a call checks its timeouts.
 const TICK: Duration = Duration::from_millis(250);
-/// How many large answers are read at once. Each may take 64 MiB.
-const LARGE_ANSWERS: usize = 4;
+/// How many large answers are read at once, besides one for each server. Each may take 64 MiB.
+const LARGE_ANSWERS: usize = 3;
 /// The memory for large requests that are not paid for yet, and the same again for such events.
 const UNPAID_BYTES: usize = 256 << 20;
 /// The memory for whole answers that are paid for and are being read.
@@ -135,7 +135,7 @@ pub struct Gate {
     download_spools: SpoolBudget,
     /// For the answers that are stored once they have been passed on.
     copy_room: CopyRoom,
-    /// One permit for each large answer that may be read from the model server at once.
+    /// One permit for each large answer that may be read at once, beyond each server's own.
     large_answer_slots: Semaphore,
     turns: Turns,
     unsold: Unsold,

@@ -144,9 +144,9 @@ impl ModelCall {
             let body = stream::start(gate, self.call, self.funds, place, body, began);
             return Served::new(Response::from_parts(head, body), funded);
         }
-        let share = self.upstream.share_of_slots();
-        let Some((body, _slots)) =
-            read_answer(body, gate.upstream.patience, &[&share, &gate.large_answer_slots]).await
+        let own = self.upstream.own_slot();
+        let Some((body, _slot)) =
+            read_answer(body, gate.upstream.patience, [&own, &gate.large_answer_slots]).await
         else {
             return self.fail(StatusCode::BAD_GATEWAY, "its answer broke off").await;
         };
@@ -251,20 +251,24 @@ fn is_plain_event_stream(headers: &HeaderMap) -> bool {
 
 /// Returns `None` if the answer breaks off. It stops reading once the answer is too long.
 ///
-/// A payer chooses how long its answers are, so large ones take turns in each of `slots`, which bounds
+/// A payer chooses how long its answers are, so large ones take turns in either kind of slot, which bounds
 /// their memory. The server has the whole answer ready by then, and so a turn is short. The caller
 /// keeps the slot until another budget counts the answer.
 async fn read_answer<'a>(
     mut body: impl Body<Data = Bytes> + Unpin,
     silence_timeout: Duration,
-    slots: &[&'a Semaphore],
-) -> Option<(Bytes, Vec<SemaphorePermit<'a>>)> {
+    [own, common]: [&'a Semaphore; 2],
+) -> Option<(Bytes, Option<SemaphorePermit<'a>>)> {
     let mut answer = BytesMut::new();
-    let mut held = Vec::new();
+    let mut held = None;
     while let Some(frame) = timeout(silence_timeout, body.frame()).await.ok()? {
         answer.extend_from_slice(&frame.ok()?.into_data().unwrap_or_default());
-        while answer.len() > SMALL_BODY && held.len() < slots.len() {
-            held.push(slots[held.len()].acquire().await.ok()?);
+        if answer.len() > SMALL_BODY && held.is_none() {
+            held = Some(tokio::select! {
+                biased;
+                slot = own.acquire() => slot.ok()?,
+                slot = common.acquire() => slot.ok()?,
+            });
         }
         if answer.len() > MAX_ANSWER_BYTES {
             break;
@@ -281,13 +285,17 @@ mod tests {
 
     #[tokio::test]
     async fn a_large_answer_waits_for_a_slot_and_a_small_one_does_not() {
-        for (size, free_slots, is_read) in
-            [(SMALL_BODY, 0, true), (SMALL_BODY + 1, 0, false), (SMALL_BODY + 1, 1, true)]
-        {
-            let slots = [&Semaphore::new(free_slots)];
-            let read = read_answer(http::full(vec![0; size]), Duration::from_secs(1), &slots);
+        for (size, free_slots, is_read) in [
+            (SMALL_BODY, [0, 0], true),
+            (SMALL_BODY + 1, [0, 0], false),
+            (SMALL_BODY + 1, [0, 1], true),
+            (SMALL_BODY + 1, [1, 0], true),
+        ] {
+            let slots = free_slots.map(Semaphore::new);
+            let read =
+                read_answer(http::full(vec![0; size]), Duration::from_secs(1), slots.each_ref());
             assert_eq!(read.now_or_never().flatten().is_some(), is_read, "{size}");
-            assert_eq!(slots[0].available_permits(), free_slots);
+            assert_eq!(slots.each_ref().map(Semaphore::available_permits), free_slots);
         }
     }
 }

@@ -20,7 +20,7 @@ use tokio::{
 };
 
 use super::{
-    Config, LARGE_ANSWERS,
+    Config,
     base_url::BaseUrl,
     customers::Customer,
     headers::{strip_account, strip_ambiguous, strip_hop},
@@ -51,7 +51,7 @@ pub struct Upstream {
     shares: Shares,
 }
 
-/// Each server's share of the slots for large answers, by its origin.
+/// Each server's own slot for a large answer, by its origin.
 type Shares = Arc<Mutex<BTreeMap<String, Arc<Semaphore>>>>;
 
 /// The API gave no answer that can be passed on.
@@ -108,9 +108,9 @@ impl Upstream {
         Ok(Self { shares: self.shares.clone(), ..own }.into())
     }
 
-    /// No server gets all the slots for large answers, since it may stall while it has them.
-    pub fn share_of_slots(&self) -> Arc<Semaphore> {
-        let new = || Semaphore::new(LARGE_ANSWERS - 1).into();
+    /// Other servers may stall while they have all the common slots for large answers.
+    pub fn own_slot(&self) -> Arc<Semaphore> {
+        let new = || Semaphore::new(1).into();
         self.shares.lock().entry(self.base.origin.to_string()).or_insert_with(new).clone()
     }
 
