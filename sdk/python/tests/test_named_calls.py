@@ -66,7 +66,6 @@ def test_a_name_whose_ids_have_all_expired_takes_no_random_one():
     assert calls[:2] == calls[2:]
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-key-from-the-future-names-no-call.md")
 def test_a_key_from_a_clock_that_is_ahead_is_paid_for_at_most_once():
     key, calls = str(uuid.UUID(f"{time.time_ns() // 10**6 + 300_000:012x}70008000{0:012x}")), set()
 

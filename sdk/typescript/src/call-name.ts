@@ -3,7 +3,7 @@
 import { createHash } from "node:crypto";
 
 const UUID_7 = /^"?(([0-9a-f]{8})-([0-9a-f]{4})-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12})"?$/;
-/** A key may come from a clock that is this far ahead. */
+/** A server starts an id that is this far ahead of its clock. */
 const AHEAD_MS = 60_000;
 /** Any id up to the present may have expired. So a name has one for each span by which an id may be ahead. */
 const SPAN_MS = AHEAD_MS;
@@ -27,7 +27,7 @@ export class CallName {
     const age = Date.now() - madeMs;
     const hash = createHash("sha256").update(`${key} ${method} ${url}\n`).update(withoutBoundary(body));
     const spans = Math.floor(Math.max(0, age - OLDEST_MS) / SPAN_MS);
-    return age > -AHEAD_MS ? new CallName(madeMs + spans * SPAN_MS, hash.digest("hex")) : undefined;
+    return new CallName(madeMs + spans * SPAN_MS, hash.digest("hex"));
   }
 
   /** A server keeps the record of this failure if an order lists it, so that a later run can pass it. */

@@ -229,3 +229,24 @@ for (const ending of ["aborted unread", "aborted between reads", "left unread"])
     assert.equal(Number(wallet.spent), 119);
   });
 }
+
+test("a key from a clock that is ahead names its call", async () => {
+  const time = (Date.now() + 300_000).toString(16).padStart(12, "0");
+  const request = { headers: { "idempotency-key": `${time.slice(0, 8)}-${time.slice(8)}-7000-8000-000000000000` } };
+  const calls: unknown[] = [];
+  async function refuse(_: unknown, init?: RequestInit) {
+    const payment = new Headers(init?.headers).get("payment-signature");
+    if (payment) calls.push(JSON.parse(atob(payment)).payload.order.call);
+    const headers = new Headers({ "payment-required": encodeHeader({ accepts: [{ ...TERMS, extra: {} }] }) });
+    if (payment) headers.set("payment-response", encodeHeader({ success: false, errorReason: "meterline_expired" }));
+    return new Response("{}", { status: 402, headers });
+  }
+  for (let tries = 0; tries < 2; tries++) {
+    const wallet = new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 1000 });
+    assert.match(
+      await (await payingFetch(wallet, refuse)("http://localhost", request)).text(),
+      /meterline_expired.*clock/,
+    );
+  }
+  assert.deepEqual(calls, [calls[0], calls[0]]);
+});

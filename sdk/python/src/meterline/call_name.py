@@ -9,7 +9,7 @@ from .voucher import unix_ms
 
 _UUID_7 = re.compile("([0-9a-f]{8})-([0-9a-f]{4})-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}")
 _FORM = re.compile(rb"(--[ -~]{1,70})\r\n")
-#: A key may come from a clock that is this far ahead.
+#: A server starts an id that is this far ahead of its clock.
 _AHEAD_MS = 60_000
 #: Any id up to the present may have expired. So a name has one for each span by which an id may be ahead.
 _SPAN_MS = _AHEAD_MS
@@ -33,9 +33,8 @@ class CallName:
             return None
         made_ms = int(key[1] + key[2], 16)
         digest = hashlib.sha256(f"{key[0]} {method} {url}\n".encode() + _without_boundary(body)).hexdigest()
-        age_ms = unix_ms() - made_ms
-        spans = max(0, age_ms - _OLDEST_MS) // _SPAN_MS
-        return cls(made_ms + spans * _SPAN_MS, digest) if age_ms > -_AHEAD_MS else None
+        spans = max(0, unix_ms() - made_ms - _OLDEST_MS) // _SPAN_MS
+        return cls(made_ms + spans * _SPAN_MS, digest)
 
     def id(self) -> str:
         return f"{self.unix_ms:012x}{hashlib.sha256(f'{self.digest} {self.failures}'.encode()).hexdigest():.20}"
