@@ -312,6 +312,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [An interrupted move left its user to work out what to deposit](bug-new-interrupted-move-leaves-money-on-the-key.md) | A move to a new account costs one more fee. One that overlaps an earlier withdrawal waits for one more root, and a partial withdrawal fails during a move. |
 | [A priced route whose path had an invisible character gave its work away](bug-new-invisible-character-frees-a-route.md) | Marks, symbols and punctuation beyond ASCII must be percent-encoded in a path. |
 | [A validator that started on a kept store with another key erased every hub that had paid out](bug-new-kept-store-erased.md) | A validator that was replaced while it was down keeps that hub's objects until its operator deletes them. |
+| [A key from a clock that was ahead named no call](bug-new-key-from-the-future-names-no-call.md) | A call whose key is over a minute ahead of the provider's clock fails until it no longer is. |
 | [A hot key that 0.2.0 had replaced could still sell for its thief](bug-new-key-replaced-by-the-earlier-release.md) | One more lookup at a provider's start. A provider that has itself reused another's old key must replace it. |
 | [The repeat of a killed `accept` hid a sum that was owed](bug-new-killed-accept-hides-a-sum.md) | None. |
 | [A killed `accept` with no `--request` refused its repeat](bug-new-killed-accept-refuses-its-repeat.md) | With no `--request`, `accept` syncs its store twice more, and leaves a small record for a day. A refusal reads all the attempts that the store remembers. |
@@ -403,6 +404,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A leader whose link falls to 50 or 100 Mbit/s keeps the lead, although the load needs more](bug-new-narrow-leader-at-a-high-rate.md) | The messages between replicas change. |
 | [A leader with a narrow link waited 5 s in vain before it gave way, so commands could wait over 10 s](bug-new-narrow-leader-drains-in-vain.md) | If every link is too narrow for the load, the first successor sends the entries again; a burst through such links took 28 to 37 s in a test, and 14 to 31 s before. |
 | [A leader with a narrow link handed over only after 8 to 18 s, once its successor had to show a wider one](bug-new-narrow-leader-hands-over-late.md) | Followers test their links sooner and more often while a leader's entries are slow. |
+| [On a nearly full disk, each retry of a named call was charged again](bug-new-nearly-full-disk-keeps-no-answers.md) | Answers may take the last 1 MiB of a disk, so a gateway whose disk is filling up exits a little sooner. |
 | [One lost reply ended a stream that was within its ceiling, and it was charged in full](bug-new-need-paid-twice.md) | A call's payments are decided one at a time. |
 | [A stream of new connections could keep all waiting ones from their turns, so one validator stopped a hub's roots](bug-new-new-connections-overtake-the-woken.md) | A class may spend up to twice its credit in one round, and repays that in the next. The effect on speed has not been measured. |
 | [A new count forgot a stopped member's open receipts, and `exit` said that nothing was unpaid](bug-new-new-count-forgets-a-members-receipts.md) | The store's format changed. If that member's store is lost, the holder's `exit`, `claim` and `statement` go on reporting the loss at that hub. |
@@ -593,7 +595,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After a lagging standby was refused, instances refused the sound primary too](bug-new-sound-primary-is-refused-after-a-lagging-standby.md) | none |
 | [A split claim that ran out of fees reported only the refusal](bug-new-split-claim-hides-its-payout.md) | None. |
 | [A replica of the ledger that was behind rejected a sound transaction](bug-new-stale-rejection-by-a-follower.md) | A transaction that cannot pay its fee, or that expires too far ahead, is rejected one round trip to the leader later, and its connection waits meanwhile. |
-| [One model's stalled server held up every other model's large answers](bug-new-stalled-server-holds-all-slots.md) | A gateway reads three answers of over 64 KiB from one server at once, where it read four. |
+| [One model's stalled server held up every other model's large answers](bug-new-stalled-server-holds-all-slots.md) | Each model server after the first can add 64 MiB to a gateway's memory. |
 | [A payer that stalled its upload got the work and its money back](bug-new-stalled-upload-is-free.md) | An honest payer is charged if it is still uploading after `upstream_timeout_s`, or is a second behind 16 KiB/s when the API fails. |
 | [A watcher or a gateway that was started while the ledger was away for over 30 s exited, and did not wait for it](bug-new-start-without-the-ledger.md) | With a wrong address for the ledger they warn for ever, and do not exit. |
 | [A leader that is short of CPU keeps the lead](bug-new-starved-leader-keeps-the-lead.md) | two small reads of `/proc` each second. If the shortage follows the lead, each replica has one needless turn in ten minutes. |
@@ -608,6 +610,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [One sender could use up a mirror's allowance of new accounts](bug-new-strangers-use-up-a-mirrors-rent.md) | A new instruction. Beyond the allowance, a transfer to a new key costs its sender a registration fee more. |
 | [A stream that its hub's outage stopped was charged for its whole answer](bug-new-stream-stopped-by-an-outage.md) | The provider writes off the part of such an answer that it did not release. |
 | [After a move, a stream at a second provider waited a minute and failed](bug-new-stream-waits-for-a-moved-deposit.md) | None. |
+| [A stream that would have ended within its ceiling was cut short, and charged](bug-new-stream-within-its-ceiling-is-cut.md) | A `need` has one more field. A stream that does pass its limit is now cut at that limit, and so is charged for up to 120 tokens more, which it gets. |
 | [A stream that another gateway had closed was charged, and had no bill](bug-new-stream-without-a-bill.md) | None. |
 | [A stream that failed or was left before any text was charged for its hidden reasoning](bug-new-stream-without-text-is-charged.md) | The provider is not paid for that reasoning. |
 | [One stuck transfer held up all refunds](bug-new-stuck-transfer-holds-up-refunds.md) | None. |

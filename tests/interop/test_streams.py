@@ -46,9 +46,14 @@ def test_a_stream_ends_at_the_last_paid_token(world, streamer, account, tag, lim
 
 
 @pytest.mark.parametrize("limit", ["per_call", "budget"])
-@pytest.mark.xfail(reason="known bug: journal/bug-new-stream-within-its-ceiling-is-cut.md")
 def test_a_stream_that_ends_just_within_its_limit_is_whole(world, streamer, account, tag, limit):
     streamer.begin(account, **{limit: 299})
+    assert streamer.stream(world.gate, tag, 1000, script="tokens=295") == [Result(numbered(295))]
+    assert 295 <= world.charged(account) <= 299
+
+
+@pytest.mark.deposit(299)
+def test_a_stream_that_ends_just_within_its_deposit_is_whole(world, streamer, account, tag):
     assert streamer.stream(world.gate, tag, 1000, script="tokens=295") == [Result(numbered(295))]
     assert 295 <= world.charged(account) <= 299
 

@@ -142,7 +142,7 @@ def test_rules(case, monkeypatch):
             case [name, "dated", date]:
                 assert int(calls[name].orders[-1]["call"][:12], 16) == 1000 * int(date)
             case [name, "needs", limit]:
-                calls[name].flow = calls[name].call.top_up(Need(FOLLOW_UP, int(limit)))
+                calls[name].flow = calls[name].call.top_up(Need(FOLLOW_UP, int(limit), int(options.get("least", 0))))
                 result = calls[name].go_on()
             case [name, "billed", charge]:
                 calls[name].call.check_bill(bill(charge))

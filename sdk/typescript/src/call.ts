@@ -12,7 +12,6 @@ import {
   fields,
   items,
   type Json,
-  max,
   type Need,
   parseJson,
   parseNeed,
@@ -81,7 +80,8 @@ export class Call {
   /** Pays what the gateway asks for during the call. If that fails it tells the gateway, and throws. */
   async *topUp(need: Need): Flow<Reply> {
     const payer = this.#payer!;
-    const { limit, most } = payer.purchase;
+    const { most } = payer.purchase;
+    let { limit } = payer.purchase;
     payer.hasNextNeed = false;
     try {
       // A stream's first need may be far above its true price, which the gateway then asks for once.
@@ -94,15 +94,16 @@ export class Call {
       this.declined = undefined;
       this.#wallet.checkOrigin(this.#url.origin);
       await payer.approve(need.limit - limit);
-      payer.purchase.setLimit(max(limit, need.limit));
-      const reply = yield* payer.pay({ path: need.path, method: "POST" });
+      const [reply, obstacle] = yield* payer.payNeed(need);
       if (this.isMeteredStream && (payer.isClosed || payer.hasNextNeed)) return reply;
       if (!reply.settlement) {
         const message = `a payment to ${need.path} got status ${reply.status}, and no settlement`;
         throw new PaymentError("bad_response", message);
       }
       if (reply.settlement.error && reply.code !== "meterline_closed") throw reply.settlement.error;
-      return reply;
+      if (!obstacle) return reply;
+      limit = payer.purchase.limit;
+      throw obstacle;
     } catch (error) {
       if (!(error instanceof PaymentError)) throw error;
       this.declined = error;

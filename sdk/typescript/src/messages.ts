@@ -15,12 +15,21 @@ const OUR_CODES =
 /** A payment was not made. `code` is an `errorReason` of the binding, or one of docs/agents.md. */
 export class PaymentError extends Error {
   override readonly name = "PaymentError";
+  /** It is private, since a logger that copies an error's fields into JSON throws at a bigint. */
+  readonly #excess: bigint;
 
   constructor(
     readonly code: string,
     readonly detail: string,
+    excess = 0n,
   ) {
     super(`${code}: ${detail}`);
+    this.#excess = excess;
+  }
+
+  /** By how much the payment would have passed a ceiling, a budget or the deposit. */
+  get excess(): bigint {
+    return this.#excess;
   }
 
   /** In OpenAI's shape, which its clients raise as their own errors. */
@@ -63,13 +72,15 @@ export function withPrice(terms: Terms, price: bigint): Terms {
 export interface Need {
   readonly path: string;
   readonly limit: bigint;
+  /** The limit that covers a stream's output so far, if `limit` also asks for tokens ahead. */
+  readonly least?: bigint;
 }
 
 /** Only the query is the site's to choose, so a payment cannot be led to another path or origin. */
 export function parseNeed(body: Json, callPath: string): Need {
   const query = /^\/[^?]*(\?meterline-call=[0-9a-f]{32})$/.exec(text(body.url))?.[1];
   const limit = whole(body.limit);
-  if (query && limit) return { path: callPath + query, limit };
+  if (query && limit) return { path: callPath + query, limit, least: whole(body.least) };
   throw new PaymentError("bad_response", "the provider asks for more money, without a valid path and limit");
 }
 

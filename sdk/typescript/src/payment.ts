@@ -10,6 +10,7 @@ import {
   encodeHeader,
   type Json,
   max,
+  type Need,
   paidBy,
   parseSettlement,
   PaymentError,
@@ -220,6 +221,25 @@ export class Payer {
     }
   }
 
+  /** Pays the need. If only its tokens ahead are beyond reach, it pays as far as it may, and also returns why. */
+  async *payNeed(need: Need): Flow<[Reply, PaymentError | undefined]> {
+    const before = this.purchase.limit;
+    let limit = max(before, need.limit);
+    let obstacle: PaymentError | undefined;
+    for (let tries = 1; ; tries++) {
+      try {
+        this.purchase.setLimit(limit);
+        return [yield* this.pay({ path: need.path, method: "POST" }), obstacle];
+      } catch (error) {
+        if (!(error instanceof PaymentError)) throw error;
+        [limit, obstacle] = [limit - error.excess, error];
+        const isOfUse = error.excess && limit > before && limit >= (need.least || need.limit);
+        if (!isOfUse || this.isClosed || tries > MAX_TRIES) throw error;
+        this.purchase.setLimit(before);
+      }
+    }
+  }
+
   async *#pay(send: Send): Flow<Reply> {
     const since = performance.now();
     let runningSince: number | undefined;
@@ -331,11 +351,13 @@ export class Payer {
 
     // `available` may be from after a payment that `total` lacks. So a stream stops only at a total that is refused.
     const unrefused = this.hasBegun && purchase.reserve ? purchase.total - 1n : 0n;
-    const highest = max(report.total + (report.available ?? 0n), unrefused);
+    const payable = report.total + (report.available ?? 0n);
 
     function obstacleTo(total: bigint): PaymentError | undefined {
-      const isOverDeposit = refusal.code === "insufficient_funds" && total > highest;
-      return isOverDeposit ? refusal : purchase.obstacleTo(total);
+      const isOverDeposit = refusal.code === "insufficient_funds" && total > max(payable, unrefused);
+      return isOverDeposit
+        ? new PaymentError(refusal.code, refusal.detail, total - payable)
+        : purchase.obstacleTo(total);
     }
 
     const obstacle = obstacleTo(need - ahead);

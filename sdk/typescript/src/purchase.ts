@@ -185,7 +185,7 @@ export class Purchase {
   /** A named call never takes a random id, which its retry could not find. */
   replaceExpiredId(): void {
     const later = this.name?.afterExpiry(Date.now() + this.#site.skewMs);
-    const why = "the provider takes none of this Idempotency-Key's ids: check the clock, and try again in a minute";
+    const why = "the provider takes no id of this Idempotency-Key: check the clock that made it, and retry in a minute";
     if (!later) throw new PaymentError("meterline_expired", why);
     this.renewId(later);
   }
@@ -493,7 +493,7 @@ export class Purchase {
     ] as const) {
       if (rise > 0n && spent + rise > limit) {
         const message = `paying ${rise} more would pass the ${name}, with ${spent} of ${limit} spent`;
-        return new PaymentError("budget_spent", message);
+        return new PaymentError("budget_spent", message, min(rise, spent + rise - limit));
       }
     }
     if (this.#pair.allowed + rise < 2n ** 64n) return undefined;
@@ -503,6 +503,6 @@ export class Purchase {
   #overCeiling(amount: bigint): PaymentError | undefined {
     const [inAll, ceiling] = [this.#usedElsewhere + this.#extra + amount, this.#limits.perCall];
     const message = `this call would take ${inAll} in all, and the wallet's ceiling on one call is ${ceiling}`;
-    return inAll > ceiling ? new PaymentError("over_ceiling", message) : undefined;
+    return inAll > ceiling ? new PaymentError("over_ceiling", message, inAll - ceiling) : undefined;
   }
 }

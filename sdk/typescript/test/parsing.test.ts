@@ -41,7 +41,7 @@ test("events are the same wherever a stream is cut", () => {
       const { output, needs, bills } = read(stream.slice(0, cut), stream.slice(cut));
       // The stream's very last LF is not waited for, if it comes apart from its CR.
       assert.equal(output.trimEnd(), `${token}: comment\n\ndata: [DONE]`);
-      assert.deepEqual(needs, [{ path: PATH, limit: 9n }]);
+      assert.deepEqual(needs, [{ path: PATH, limit: 9n, least: undefined }]);
       assert.deepEqual(bills, [{ charged: "7" }]);
     }
   }

@@ -169,7 +169,11 @@ for (const rules of CASES.trim().split("\n\n").slice(1)) {
         const ids = new Set(caller.orders.map((it) => it.call));
         assert.deepEqual([ids.size, caller.orders.at(-1)!.seq], rest.map(Number));
       } else if (verb === "needs") {
-        caller.flow = caller.call.topUp({ path: FOLLOW_UP, limit: BigInt(rest[0]!) });
+        caller.flow = caller.call.topUp({
+          path: FOLLOW_UP,
+          limit: BigInt(rest[0]!),
+          least: BigInt(options.least ?? 0),
+        });
         result = await caller.goOn();
       } else if (verb === "billed") caller.call.checkBill(bill(rest[0]!));
       else if (verb === "resumes") result = await caller.goOn();

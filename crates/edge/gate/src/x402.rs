@@ -297,12 +297,15 @@ pub struct Need {
     pub amount: Text<Amount>,
     /// The limit that the next order must have.
     pub limit: Text<Amount>,
+    /// The limit that covers a stream's output so far, if `limit` also asks for tokens ahead.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub least: Option<Text<Amount>>,
 }
 
 impl Need {
     pub(crate) fn new(path: &str, call: CallId, funded: Amount, limit: Amount) -> Self {
         let url = format!("{path}?{CALL_QUERY}{call}");
-        Self { url, amount: Text(limit - funded), limit: Text(limit) }
+        Self { url, amount: Text(limit - funded), limit: Text(limit), least: None }
     }
 }
 

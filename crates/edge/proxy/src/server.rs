@@ -220,7 +220,7 @@ impl Handler {
 }
 
 /// Clients try a new call after a 502, and report a 402.
-fn refusal(PaymentError { code, message }: &PaymentError, request: &[u8]) -> Response {
+fn refusal(PaymentError { code, message, .. }: &PaymentError, request: &[u8]) -> Response {
     let is_fault = matches!(&**code, "connection_failed" | "meterline_closed");
     let status = if is_fault { StatusCode::BAD_GATEWAY } else { StatusCode::PAYMENT_REQUIRED };
     match RpcRequest::of(request) {

@@ -359,10 +359,11 @@ impl<T: Transport> Call<T> {
     }
 
     async fn pay_more(&self, need: Need) -> Result<Reply<T::Body>, PaymentError> {
-        let limit = self.payer().purchase().limit;
-        let error = match self.meet(need).await {
-            Ok(reply) => return Ok(reply),
-            Err(error) => error,
+        let before = self.payer().purchase().limit;
+        let (error, limit) = match self.meet(need).await {
+            Ok((reply, None)) => return Ok(reply),
+            Ok((_, Some(obstacle))) => (obstacle, self.payer().purchase().limit),
+            Err(error) => (error, before),
         };
         {
             let mut declined = self.declined.lock();
@@ -375,12 +376,16 @@ impl<T: Transport> Call<T> {
         Err(error)
     }
 
-    async fn meet(&self, need: Need) -> Result<Reply<T::Body>, PaymentError> {
+    /// If it has paid only a part, it also returns why.
+    async fn meet(
+        &self,
+        need: Need,
+    ) -> Result<(Reply<T::Body>, Option<PaymentError>), PaymentError> {
         let (payer, asked) = (self.payer(), units(need.limit));
-        let (limit, most) = {
+        let most = {
             let mut purchase = payer.purchase();
             purchase.has_next_need = false;
-            (purchase.limit, purchase.most)
+            purchase.most
         };
         {
             // A stream's first need may be far above its true price, which the gateway then asks for once.
@@ -396,17 +401,16 @@ impl<T: Transport> Call<T> {
             return Err(PaymentError::new("overcharged", message));
         }
         self.wallet.check_origin(&self.request.origin)?;
-        payer.set_limit(&self.transport, limit.max(asked)).await?;
-        let reply = payer.pay(&self.transport, Target::Pay(need.call)).await?;
+        let (reply, obstacle) = payer.pay_need(&self.transport, need).await?;
         let purchase = payer.purchase();
         match reply.settlement.as_ref().map(|it| &it.error) {
-            _ if purchase.has_ended || purchase.has_next_need => Ok(reply),
+            _ if purchase.has_ended || purchase.has_next_need => Ok((reply, None)),
             None => {
                 let message = format!("a payment got status {}, and no settlement", reply.status());
                 Err(PaymentError::new("bad_response", message))
             }
             Some(Some(error)) if error.code != "meterline_closed" => Err(error.clone()),
-            Some(_) => Ok(reply),
+            Some(_) => Ok((reply, obstacle)),
         }
     }
 }

@@ -26,11 +26,17 @@ const MAX_WAIT_S: u64 = 86_400;
 pub struct PaymentError {
     pub code: String,
     pub message: String,
+    /// By how much the payment would have passed a ceiling, a budget or the deposit.
+    pub(crate) excess: Units,
 }
 
 impl PaymentError {
     pub fn new(code: impl Into<String>, message: impl Into<String>) -> Self {
-        Self { code: code.into(), message: message.into() }
+        Self { code: code.into(), message: message.into(), excess: 0 }
+    }
+
+    pub(crate) fn with_excess(self, excess: Units) -> Self {
+        Self { excess, ..self }
     }
 }
 
@@ -96,6 +102,8 @@ pub(crate) struct Offer {
 pub struct Need {
     pub call: CallId,
     pub limit: Amount,
+    /// The limit that covers a stream's output so far, if `limit` also asks for tokens ahead.
+    pub least: Option<Amount>,
 }
 
 impl Need {
@@ -104,7 +112,8 @@ impl Need {
         let parsed = need.filter(|it| it.limit.0 > Amount::ZERO).and_then(|need| {
             let query = need.url.strip_prefix('/')?.split_once('?')?.1;
             let call = query.strip_prefix(x402::CALL_QUERY)?;
-            Some(Self { call: call.parse().ok()?, limit: need.limit.0 })
+            let least = need.least.map(|it| it.0).filter(|it| *it > Amount::ZERO);
+            Some(Self { call: call.parse().ok()?, limit: need.limit.0, least })
         });
         let message = "the provider asks for more money, without a valid path and limit";
         parsed.ok_or_else(|| PaymentError::new("bad_response", message))
@@ -208,7 +217,7 @@ fn refusal(code: String, message: Option<String>) -> PaymentError {
     ];
     let message = message.unwrap_or_else(|| "no reason given".into());
     if code.starts_with("meterline_") || OURS.contains(&&*code) {
-        return PaymentError { code, message };
+        return PaymentError::new(code, message);
     }
     let why = if code.is_empty() { message } else { code };
     PaymentError::new(

@@ -11,12 +11,13 @@ use serde::Serialize;
 use serde_json::Value;
 
 use crate::{
-    Lost, PaymentError, Request, Target, Transport, Units, Wallet,
+    Lost, Need, PaymentError, Request, Target, Transport, Units, Wallet,
     call_state::Sent,
     messages::{Report, Settlement, Terms},
     pair::Turn,
     purchase::{Author, Purchase, Start},
     transport::Reply,
+    units,
 };
 
 /// How many replies may decide nothing, before a call that has not begun fails.
@@ -210,6 +211,34 @@ impl Payer {
         result
     }
 
+    /// Raises the limit to the need's, or as far as it may if only tokens ahead are left out. It then
+    /// returns why.
+    pub async fn pay_need<T: Transport>(
+        &self,
+        via: &T,
+        need: Need,
+    ) -> Result<(Reply<T::Body>, Option<PaymentError>), PaymentError> {
+        let (before, least) = (self.purchase().limit, units(need.least.unwrap_or(need.limit)));
+        let (mut limit, mut obstacle, mut tries) = (before.max(units(need.limit)), None, 0);
+        loop {
+            let pay = async {
+                self.set_limit(via, limit).await?;
+                self.pay(via, Target::Pay(need.call)).await
+            };
+            let error = match pay.await {
+                Ok(reply) => return Ok((reply, obstacle)),
+                Err(error) => error,
+            };
+            (limit, tries) = (limit - error.excess, tries + 1);
+            let is_of_use = error.excess > 0 && limit > before && limit >= least;
+            if !is_of_use || self.purchase().has_ended || tries > MAX_TRIES {
+                return Err(error);
+            }
+            self.purchase().set_limit(before)?;
+            obstacle = Some(error);
+        }
+    }
+
     async fn send_orders<T: Transport>(
         &self,
         via: &T,
@@ -383,9 +412,11 @@ impl Payer {
         // that is refused.
         let is_streaming = purchase.has_begun && purchase.reserve() > 0;
         let unrefused = if is_streaming { purchase.total - 1 } else { 0 };
-        let highest = unrefused.max(report.total + report.available.unwrap_or(0));
+        let payable = report.total + report.available.unwrap_or(0);
         let check = |total| match &*refusal.code {
-            "insufficient_funds" if total > highest => Err(refusal.clone()),
+            "insufficient_funds" if total > payable.max(unrefused) => {
+                Err(refusal.clone().with_excess(total - payable))
+            }
             _ => purchase.check_total(total),
         };
         if let Err(obstacle) = check(need - report.ahead) {

@@ -360,7 +360,8 @@ impl<'a> Case<'a> {
             }
             [name, "terms"] => self.caller(name).name_terms(&options),
             [name, "needs", limit] => {
-                let need = Need { call: CallId([0; 16]), limit: parse(limit) };
+                let least = options.get("least").map(|it| parse(it));
+                let need = Need { call: CallId([0; 16]), limit: parse(limit), least };
                 let call = self.calls[name].started.clone();
                 self.caller(name).flow =
                     Box::pin(async move { call.get().unwrap().top_up(need).await });

@@ -94,8 +94,7 @@ class Call:
             self.declined = None
             self._wallet.check_origin(self._origin)
             self._payer.approve(need.limit - limit)
-            purchase.set_limit(max(limit, need.limit))
-            reply = yield from self._payer.pay(Send(need.path, "POST"))
+            reply, obstacle = yield from self._payer.pay_need(need)
             if self.is_metered_stream and (self._payer.is_closed or self._payer.has_next_need):
                 return reply
             if not reply.settlement:
@@ -103,6 +102,9 @@ class Call:
                 raise PaymentError("bad_response", message)
             if reply.settlement.error and reply.code != "meterline_closed":
                 raise reply.settlement.error
+            if obstacle:
+                limit = purchase.limit
+                raise obstacle
         except PaymentError as error:
             self.declined = error
             self._declined_limits = [*self._declined_limits[:1], need.limit]

@@ -26,10 +26,12 @@ _OUR_CODES = re.compile(
 class PaymentError(Exception):
     """A payment was not made. `code` is an `errorReason` of the binding, or one of docs/agents.md."""
 
-    def __init__(self, code: str, message: str) -> None:
+    def __init__(self, code: str, message: str, excess: int = 0) -> None:
         super().__init__(code, message)
         self.code = code
         self.message = message
+        #: By how much the payment would have passed a ceiling, a budget or the deposit.
+        self.excess = excess
 
     def __str__(self) -> str:
         return f"{self.code}: {self.message}"
@@ -83,6 +85,8 @@ class Need:
 
     path: str
     limit: int
+    #: The limit that covers a stream's output so far, if `limit` also asks for tokens ahead.
+    least: int | None = None
 
     @classmethod
     def parse(cls, body: Json, call_path: str) -> Self:
@@ -90,7 +94,7 @@ class Need:
         query = re.fullmatch(r"/[^?]*(\?meterline-call=[0-9a-f]{32})", text(body.get("url")))
         if not query or not (limit := whole(body.get("limit"))):
             raise PaymentError("bad_response", "the provider asks for more money, without a valid path and limit")
-        return cls(call_path + query[1], limit)
+        return cls(call_path + query[1], limit, whole(body.get("least")))
 
 
 @dataclass(frozen=True)

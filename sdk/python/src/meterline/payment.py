@@ -12,7 +12,7 @@ from typing import TypeVar
 
 from .inquiry import QUERY
 from .mcp import RECEIPT_FOLLOWS, ReceiptFinder
-from .messages import Json, PaymentError, Report, Settlement, decode_header, encode_header
+from .messages import Json, Need, PaymentError, Report, Settlement, decode_header, encode_header
 from .pair import KEPT_S
 from .purchase import Order, Purchase
 from .wallet import Payment, Wallet
@@ -217,6 +217,21 @@ class Payer:
         finally:
             self._tell_unknown()
 
+    def pay_need(self, need: Need) -> Flow[tuple[Reply, PaymentError | None]]:
+        """Pays the need. If only its tokens ahead are beyond reach, it pays as far as it may, and also returns why."""
+        before = self.purchase.limit
+        limit, obstacle, tries = max(before, need.limit), None, 0
+        while True:
+            try:
+                self.purchase.set_limit(limit)
+                return (yield from self.pay(Send(need.path, "POST"))), obstacle
+            except PaymentError as error:
+                limit, obstacle, tries = limit - error.excess, error, tries + 1
+                is_of_use = error.excess and limit > before and limit >= (need.least or need.limit)
+                if not is_of_use or self.is_closed or tries > MAX_TRIES:
+                    raise
+                self.purchase.set_limit(before)
+
     def _pay(self, send: Send) -> Flow[Reply]:
         since, tries, shorts = time.monotonic(), 0, 0
         lost_at, running_since, is_cancelling, outages = 0.0, 0.0, False, 0
@@ -326,11 +341,12 @@ class Payer:
 
         # `available` may be from after a payment that `total` lacks. So a stream stops only at a total that is refused.
         unrefused = purchase.total - 1 if self.has_begun and purchase.reserve else 0
-        highest = max(report.total + (report.available or 0), unrefused)
+        payable = report.total + (report.available or 0)
 
         def obstacle_to(total: int) -> PaymentError | None:
-            is_over_deposit = refusal.code == "insufficient_funds" and total > highest
-            return refusal if is_over_deposit else purchase.obstacle_to(total)
+            if refusal.code == "insufficient_funds" and total > max(payable, unrefused):
+                return PaymentError(refusal.code, refusal.message, total - payable)
+            return purchase.obstacle_to(total)
 
         if obstacle := obstacle_to(report.need - report.ahead):
             # Pledged credit starts only a call that is funded in full.

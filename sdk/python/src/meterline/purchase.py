@@ -180,7 +180,9 @@ class Purchase:
     def replace_expired_id(self) -> None:
         """A named call never takes a random id, which its retry could not find."""
         if not (later := self.name.after_expiry(unix_ms() + self._site.skew_ms) if self.name else None):
-            why = "the provider takes none of this Idempotency-Key's ids: check the clock, and try again in a minute"
+            why = (
+                "the provider takes no id of this Idempotency-Key: check the clock that made it, and retry in a minute"
+            )
             raise PaymentError("meterline_expired", why)
         self.renew_id(later)
 
@@ -467,7 +469,7 @@ class Purchase:
         ):
             if rise > 0 and spent + rise > limit:
                 message = f"paying {rise} more would pass the {name}, with {spent} of {limit} spent"
-                return PaymentError("budget_spent", message)
+                return PaymentError("budget_spent", message, min(rise, spent + rise - limit))
         if self._pair.allowed + rise >= 2**64:
             return PaymentError("unsupported_terms", "the price would take the pair's total past 64 bits")
         return None
@@ -475,4 +477,4 @@ class Purchase:
     def _over_ceiling(self, amount: int) -> PaymentError | None:
         in_all, ceiling = self._used_elsewhere + self._extra + amount, self._limits.per_call
         message = f"this call would take {in_all} in all, and the wallet's ceiling on one call is {ceiling}"
-        return PaymentError("over_ceiling", message) if in_all > ceiling else None
+        return PaymentError("over_ceiling", message, in_all - ceiling) if in_all > ceiling else None

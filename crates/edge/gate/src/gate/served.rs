@@ -28,7 +28,7 @@ impl Served {
     }
 
     pub fn due(due: Need) -> Self {
-        let Need { url, amount, limit } = &due;
+        let Need { url, amount, limit, .. } = &due;
         let message = format!("the answer is ready, and costs {} more: pay at {url}", amount.0);
         let response = http::error(StatusCode::PAYMENT_REQUIRED, "payment_due", &message);
         let funded = limit.0 - amount.0;

@@ -62,7 +62,7 @@ impl Purchase<'_> {
         }
         let message =
             format!("this call would take {all}, and the ceiling on one call is {ceiling}");
-        Err(PaymentError::new("over_ceiling", message))
+        Err(PaymentError::new("over_ceiling", message).with_excess(all - ceiling))
     }
 
     /// Counts the limit against the spender's budget.
@@ -141,5 +141,5 @@ impl Purchase<'_> {
 fn budget_spent(rise: Units, name: &str, budget: Units, spent: Units) -> PaymentError {
     let message =
         format!("paying {rise} more would pass the {name}, with {spent} of {budget} spent");
-    PaymentError::new("budget_spent", message)
+    PaymentError::new("budget_spent", message).with_excess(rise.min(spent + rise - budget))
 }

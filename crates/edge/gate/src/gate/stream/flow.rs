@@ -25,7 +25,7 @@ use crate::{
     billing::{Call, MAX_BUFFERED, Meter, STEP_TOKENS},
     gate::{Gate, TICK, charge::FundedCall, lines::Answer, memory::Reservation},
     http,
-    x402::{Need, Note, StreamError},
+    x402::{Need, Note, StreamError, Text},
 };
 
 /// The most that is kept of a declined stream until its report. It is some 100,000 events.
@@ -280,7 +280,9 @@ impl Flow {
         }
         self.asked = with_tokens(ahead + STEP_TOKENS);
         self.asked_at = self.began.elapsed();
-        Note::Need(Need::new(&self.path, self.id, funded, self.asked)).write(&mut self.out);
+        let need = Need::new(&self.path, self.id, funded, self.asked);
+        let least = (cover < self.asked).then_some(Text(cover));
+        Note::Need(Need { least, ..need }).write(&mut self.out);
         self.needs_store.notify_one();
     }
 
