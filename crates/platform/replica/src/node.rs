@@ -366,7 +366,7 @@ async fn assemble<M: Machine>(
     let saved = checkpoints.current().and_then(|checkpoint| checkpoint.header.last);
     let milestone = fork::recall(&*host.disk, &log, saved).await.into();
 
-    let (applier, jobs) = Applier::new(checkpoints.clone());
+    let (applier, jobs) = Applier::new(checkpoints.clone(), log.clone());
     let mut worker = Worker::new(machine, log.clone(), lanes.clone(), progress.clone(), peeks);
     worker.may_lose_data = config.may_lose_data();
     worker.start_from(&checkpoints);

@@ -24,6 +24,8 @@ use self::worker::{Begun, Job};
 pub use self::worker::{Peek, Progress, Worker};
 use crate::{
     checkpoint::{CHUNKS_AHEAD, Checkpoint, Checkpoints, Chunks, Completer, Header, Layers},
+    fork::lineage::Lineage,
+    log::Log,
     raft::{self, LogId, Types},
     threads::stopping,
 };
@@ -35,6 +37,7 @@ type Snapshot = SnapshotOf<Types, Arc<Checkpoint>>;
 pub struct Applier {
     jobs: mpsc::Sender<Job>,
     checkpoints: Arc<Checkpoints>,
+    log: Log,
     last: Option<LogId>,
     members: StoredMembershipOf<Types>,
 }
@@ -44,11 +47,11 @@ pub struct Jobs(mpsc::Receiver<Job>);
 
 impl Applier {
     /// The machine must have restored the current checkpoint, if there is one.
-    pub fn new(checkpoints: Arc<Checkpoints>) -> (Self, Jobs) {
+    pub fn new(checkpoints: Arc<Checkpoints>, log: Log) -> (Self, Jobs) {
         let (jobs, queue) = mpsc::channel(JOBS_WAITING);
         let meta = checkpoints.current().map(|it| it.snapshot().meta).unwrap_or_default();
         let (last, members) = (meta.last_log_id, meta.last_membership);
-        (Self { jobs, checkpoints, last, members }, Jobs(queue))
+        (Self { jobs, checkpoints, log, last, members }, Jobs(queue))
     }
 }
 
@@ -101,9 +104,10 @@ impl RaftStateMachine<Types> for Applier {
             members_since: self.members.log_id().map(Into::into),
             sessions,
             digest: Some(digest),
+            lineage: Lineage::default(),
         };
         let parts = Some(Parts { header, kept, chunks, completer, on_saved });
-        Some(Builder { checkpoints: self.checkpoints.clone(), parts })
+        Some(Builder { checkpoints: self.checkpoints.clone(), log: self.log.clone(), parts })
     }
 
     /// The checkpoint was made durable as it was received.
@@ -126,6 +130,7 @@ impl RaftStateMachine<Types> for Applier {
 
 pub struct Builder {
     checkpoints: Arc<Checkpoints>,
+    log: Log,
     parts: Option<Parts>,
 }
 
@@ -141,9 +146,13 @@ impl RaftSnapshotBuilder<Types> for Builder {
     type SnapshotData = Arc<Checkpoint>;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let Parts { header, kept, chunks, completer, on_saved } =
+        let Parts { mut header, kept, chunks, completer, on_saved } =
             self.parts.take().expect("a builder is used once");
         self.checkpoints.is_building.store(true, Ordering::Relaxed);
+        if let (Some(last), before) = (header.last, self.checkpoints.current()) {
+            let before = before.as_ref().map(|it| &it.header);
+            header.lineage = Lineage::up_to(last, before, &self.log).await;
+        }
         let saved = self.checkpoints.save(header, kept, chunks, completer).await?;
         if let Some(saved) = &saved {
             let _ = on_saved.send(saved.clone());

@@ -8,6 +8,7 @@ use meterline_host::Disk;
 use super::{FIRST_ON_DEMAND_LABEL, NAME};
 use crate::{
     error::invalid,
+    fork::lineage::Lineage,
     format,
     lanes::Sessions,
     membership::Membership,
@@ -29,6 +30,9 @@ pub struct Header {
     pub sessions: Sessions,
     /// The machine's. It is unknown only in a checkpoint of an older format.
     pub digest: Option<u64>,
+    /// A [`Manifest`] stores it.
+    #[borsh(skip)]
+    pub lineage: Lineage,
 }
 
 impl Header {
@@ -39,10 +43,31 @@ impl Header {
 }
 
 /// On disk, this is one checksummed record.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+///
+/// The lineage comes last, and only if there is one, since earlier releases wrote none. So nothing
+/// may follow a manifest.
+#[derive(Clone, Debug)]
 pub struct Manifest {
     pub header: Header,
     pub layers: Stack<Listed>,
+}
+
+impl BorshSerialize for Manifest {
+    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+        (&self.header, &self.layers).serialize(out)?;
+        if self.header.lineage.is_empty() { Ok(()) } else { self.header.lineage.serialize(out) }
+    }
+}
+
+impl BorshDeserialize for Manifest {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (mut header, layers) = <(Header, _)>::deserialize_reader(reader)?;
+        let mut rest = Vec::new();
+        if reader.read_to_end(&mut rest)? > 0 {
+            header.lineage = borsh::from_slice(&rest)?;
+        }
+        Ok(Self { header, layers })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

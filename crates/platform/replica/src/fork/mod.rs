@@ -5,17 +5,21 @@
 //! replica notes its newest committed entry as a **milestone**, and at the restart barrier compares
 //! milestones with its peers. It starts no Raft beside another history, which to the barrier is a delay.
 
+pub mod lineage;
 pub mod rule;
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::join_all;
 use meterline_host::{Disk, File};
 use openraft::async_runtime::watch::WatchReceiver;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use self::rule::{Compared, Ours};
+use self::{
+    lineage::{Lineage, Stamp},
+    rule::{Compared, Ours},
+};
 use crate::{
     ReplicaId,
     barrier::{Round, Step},
@@ -26,8 +30,9 @@ use crate::{
     record,
 };
 
-/// It is never synced. An earlier milestone is as true, and only shows less.
 const NAME: &str = "milestone";
+/// An earlier milestone is as true, and only shows less.
+const SYNC_AFTER: Duration = Duration::from_secs(1);
 
 /// A committed entry that this replica's log holds, or that its checkpoint covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,11 +42,18 @@ pub struct Milestone {
     checksum: Option<u32>,
 }
 
+/// A milestone as a peer is shown it, which may have purged that entry.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Claim {
+    milestone: Milestone,
+    stamp: Option<Stamp>,
+}
+
 /// A replica's answer to a peer's milestone.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Comparison {
     report: Report,
-    milestone: Option<Milestone>,
+    claim: Option<Claim>,
     lacks: bool,
 }
 
@@ -60,7 +72,7 @@ pub async fn recall(disk: &dyn Disk, log: &Log, checkpoint: Option<Position>) ->
 
 /// Keeps the milestone and its note up to date.
 pub async fn run(node: Arc<Node>, raft: Raft) {
-    let mut file = None;
+    let (mut file, mut sync_at) = (None, None);
     while !node.config.is_alone() {
         sleep(node.config.tuning.heartbeats(1)).await;
         let before = node.milestone.lock().map(|it| it.position);
@@ -73,7 +85,14 @@ pub async fn run(node: Arc<Node>, raft: Raft) {
             *node.milestone.lock() = Some(milestone);
             let disk = node.host.disk.clone();
             // A disk that fails is the log's to report.
-            file = node.disk.chores.run(async move { note(&*disk, file, milestone) }).await.ok();
+            file =
+                node.disk.chores.run(async move { note(&*disk, file, milestone).await }).await.ok();
+            sync_at.get_or_insert(Instant::now() + SYNC_AFTER);
+        }
+        if sync_at.take_if(|at| *at <= Instant::now()).is_some()
+            && let Some(file) = file.clone()
+        {
+            let _ = node.disk.chores.run(async move { file.sync().await }).await;
         }
     }
 }
@@ -86,24 +105,42 @@ fn synced_commit(node: &Node, raft: &Raft) -> Option<Position> {
     is_in_log.then(|| applied.min(synced))
 }
 
-fn note(
+async fn note(
     disk: &dyn Disk,
     file: Option<Arc<dyn File>>,
     milestone: Milestone,
 ) -> io::Result<Arc<dyn File>> {
-    let file = file.map_or_else(|| disk.open(NAME).or_else(|_| disk.create(NAME)), Ok)?;
+    let file = match file.map_or_else(|| disk.open(NAME), Ok) {
+        Ok(file) => file,
+        Err(_) => {
+            let file = disk.create(NAME)?;
+            disk.sync().await?;
+            file
+        }
+    };
     let mut bytes = Vec::new();
     record::put(&mut bytes, 0, &milestone, &[]);
     file.write_at(&bytes, 0)?;
     Ok(file)
 }
 
-pub async fn answer(node: &Node, theirs: Milestone) -> Comparison {
+pub async fn answer(node: &Node, theirs: Claim) -> Comparison {
     let (report, milestone) = (node.report(), *node.milestone.lock());
-    Comparison { report, milestone, lacks: is_lacking(node, theirs).await }
+    let claim = match milestone {
+        Some(milestone) => Some(claim(node, milestone).await),
+        None => None,
+    };
+    Comparison { report, claim, lacks: is_lacking(node, theirs).await }
 }
 
-/// An entry that has been purged is not known to be absent.
+async fn claim(node: &Node, milestone: Milestone) -> Claim {
+    let (position, checkpoint) = (milestone.position, node.checkpoints.current());
+    let lineage = Lineage::up_to(position, checkpoint.as_ref().map(|it| &it.header), &node.log);
+    let lineage = timeout(node.peers.timeouts().lease(), lineage).await.unwrap_or_default();
+    Claim { milestone, stamp: lineage.stamp_at(position.index) }
+}
+
+/// The log does not show an entry that it has purged to be absent.
 fn is_absent(log: &Log, position: Position) -> bool {
     log.with_index(|log| {
         position.index >= next_index(log.purged()) && log.position(position.index) != Some(position)
@@ -111,10 +148,16 @@ fn is_absent(log: &Log, position: Position) -> bool {
 }
 
 /// An entry that cannot be read counts by its position.
-async fn is_lacking(node: &Node, Milestone { position, checksum }: Milestone) -> bool {
+async fn is_lacking(node: &Node, Claim { milestone, stamp }: Claim) -> bool {
+    let Milestone { position, checksum } = milestone;
+    let is_excluded = || {
+        let covering = node.checkpoints.current().filter(|it| position.index <= it.header.index());
+        covering.is_some_and(|it| it.header.lineage.excludes(position, stamp))
+    };
     let read = timeout(node.peers.timeouts().lease(), node.log.checksum(position));
     is_absent(&node.log, position)
         || read.await.ok().flatten().zip(checksum).is_some_and(|(ours, theirs)| ours != theirs)
+        || is_excluded()
 }
 
 /// Lets a `step` that would start Raft stand, unless the peers of that round may overwrite a commit.
@@ -124,7 +167,8 @@ pub async fn check(node: &Node, round: &Round<'_>, step: Step) -> (Step, Vec<Rep
     let Some(milestone) = node.milestone.lock().filter(|_| step.has_a_way() && !is_exempt) else {
         return (step, Vec::new());
     };
-    let asked = round.answers.iter().map(|(id, report)| compare(node, *id, report.boot, milestone));
+    let claim = claim(node, milestone).await;
+    let asked = round.answers.iter().map(|(id, report)| compare(node, *id, report.boot, claim));
     let peers = Vec::from_iter(join_all(asked).await.into_iter().flatten());
     let (is_floor, is_cleared) = match step {
         Step::AskLeader(id) => (false, peers.iter().any(|it| it.id == id && !it.lacks_ours)),
@@ -135,15 +179,15 @@ pub async fn check(node: &Node, round: &Round<'_>, step: Step) -> (Step, Vec<Rep
     (if is_cleared && forked.is_empty() { step } else { Step::Wait }, forked)
 }
 
-async fn compare(node: &Node, id: ReplicaId, boot: u64, ours: Milestone) -> Option<Compared> {
+async fn compare(node: &Node, id: ReplicaId, boot: u64, ours: Claim) -> Option<Compared> {
     let Ok(Reply::Compared(answer)) = node.peers.call(id, &Call::Compare(ours)).await else {
         return None;
     };
-    let Comparison { report, milestone, lacks: lacks_ours } = *answer;
-    let is_lacking_here = match milestone {
+    let Comparison { report, claim, lacks: lacks_ours } = *answer;
+    let is_lacking_here = match claim {
         Some(theirs) => is_lacking(node, theirs).await,
         None => false,
     };
-    let milestone = milestone.map(|it| it.position);
+    let milestone = claim.map(|it| it.milestone.position);
     (report.boot == boot).then_some(Compared { id, report, milestone, lacks_ours, is_lacking_here })
 }

@@ -17,7 +17,7 @@ pub const MANIFEST_SALT: u64 = 0;
 pub fn manifest(mut body: Bytes) -> io::Result<Manifest> {
     let (last, members, members_since, sessions): (_, Vec<_>, _, _) = raft::take(&mut body)?;
     let members = Membership::of_founders(&members);
-    let header = Header { last, members, members_since, sessions, digest: None };
+    let header = Header { last, members, members_since, sessions, ..Header::default() };
     let layers: BTreeMap<u64, (u64, u64)> = raft::take(&mut body)?;
     let written_at = header.index();
     let listed = |(label, (id, bytes))| (label, Listed { id, bytes, written_at });

@@ -85,7 +85,7 @@ impl StoreBuilder<Types, Log, Applier, Rig> for Stores {
         let agreed = watch::channel(u64::MAX).1;
         let checkpoints =
             Checkpoints::new(rig.host.clone(), log.disk.clone(), u64::MAX, agreed, None);
-        let (applier, mut jobs) = Applier::new(Arc::new(checkpoints));
+        let (applier, mut jobs) = Applier::new(Arc::new(checkpoints), log.clone());
         let lanes = Arc::new(Lanes::new(Origin { replica: ReplicaId(0), boot: 0 }, |_| true));
         let mut worker =
             Worker::new(Recorder(vec![]), log.clone(), lanes, Arc::default(), mpsc::channel(1).1);

@@ -11,7 +11,7 @@ use openraft::raft::{
 use crate::{
     Config, Corroboration, ReplicaId,
     error::invalid,
-    fork::{Comparison, Milestone},
+    fork::{Claim, Comparison},
     incarnation::{Incarnations, Introduction},
     lanes::{CommandCheck, check_batch},
     leadership::{duty::DutySet, latency::Latency},
@@ -33,7 +33,7 @@ pub struct Hello {
 }
 
 impl Hello {
-    pub const VERSION: u8 = 25;
+    pub const VERSION: u8 = 26;
     pub const BYTES: usize = 20;
 
     /// The greeting for a link of one stream.
@@ -100,7 +100,7 @@ pub enum Call {
         lost: Vec<ReplicaId>,
     },
     /// See `fork`.
-    Compare(Milestone),
+    Compare(Claim),
 }
 
 impl Call {

@@ -203,8 +203,8 @@ async fn answer_calls(node: &Node, peer: ReplicaId, mut link: Link) -> io::Resul
                 node.disk.alarm.check(accepted)?;
                 Some(Reply::Report(node.report()))
             }
-            (Call::Compare(milestone), _) => {
-                Some(Reply::Compared(Box::new(fork::answer(node, milestone).await)))
+            (Call::Compare(claim), _) => {
+                Some(Reply::Compared(Box::new(fork::answer(node, claim).await)))
             }
             (Call::Probe, _) => Some(Reply::Probed),
             (call, Some(raft)) => answer(node, raft, peer, call).await,

@@ -3,9 +3,10 @@
 use std::fs;
 
 use meterline_protocol::Awaited;
+use tokio::time::timeout;
 
 use crate::{
-    harness::until,
+    harness::{A_WHILE, Group, until},
     restart::{save_watermark, stopped_with_backups},
 };
 
@@ -62,13 +63,29 @@ async fn a_disk_with_commands_that_its_group_has_lost_does_not_join_it() {
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-long-served-restore-overwrites-a-disk.md"]
 async fn nor_does_it_once_that_group_has_confirmed_a_few_more() {
     assert!(is_spared_after(30).await);
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-long-served-restore-overwrites-a-disk.md"]
 async fn nor_does_it_once_that_group_has_purged_its_log() {
     assert!(is_spared_after(2000).await);
+}
+
+#[tokio::test]
+async fn a_milestone_is_made_durable() {
+    let group = Group::keeping_its_log(3).await;
+    let (node, mut count) = (&group.nodes[0], 0);
+    *node.faults.last_synced.lock() = Some(Vec::new());
+    let is_synced = async || {
+        let note = fs::read(node.folder.join("milestone")).ok().filter(|it| !it.is_empty())?;
+        (*node.faults.last_synced.lock() == Some(note)).then_some(())
+    };
+    // Only the last sync is seen, and that may be the log's.
+    until("a synced milestone", async || {
+        group.write(0, 1, count..count + 1).await;
+        count += 1;
+        timeout(2 * A_WHILE, until("its sync", is_synced)).await.ok()
+    })
+    .await;
 }

@@ -1,0 +1,189 @@
+//! What a checkpoint remembers of the entries that it covers, so that a history can still be told from
+//! another once the log is purged.
+//!
+//! A **run** is one leader's entries. After a restore the same replica may lead in the same term again,
+//! so a run also has a **stamp**: the checksum of its first batch, which names a random boot.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    checkpoint::Header,
+    log::{Index, Log},
+    raft::{Position, next_index},
+};
+
+/// Earlier runs are forgotten. Each takes 30 bytes of every manifest.
+const MOST_RUNS: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stamp {
+    index: u64,
+    checksum: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Run {
+    first: Position,
+    stamp: Option<Stamp>,
+}
+
+/// The newest runs, with no gap. Nothing is known of the entries before the first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lineage(Vec<Run>);
+
+impl Lineage {
+    /// That of a committed entry, by a checkpoint and the log after it.
+    pub async fn up_to(last: Position, checkpoint: Option<&Header>, log: &Log) -> Self {
+        let mut this = checkpoint.map(|it| it.lineage.clone()).unwrap_or_default();
+        let from = next_index(checkpoint.and_then(|it| it.last));
+        let Some(later) = log.with_index(|log| runs_in(log, from, last)) else {
+            return Self::default();
+        };
+        this.0.retain(|run| run.first.index <= last.index);
+        for (first, batch) in later {
+            this.begin(first);
+            if let Some((run @ Run { stamp: None, .. }, batch)) = this.0.last_mut().zip(batch) {
+                let checksum = log.checksum(batch).await;
+                run.stamp = checksum.map(|checksum| Stamp { index: batch.index, checksum });
+            }
+        }
+        this
+    }
+
+    fn begin(&mut self, first: Position) {
+        if self.0.last().is_none_or(|run| run.first.leader != first.leader) {
+            self.0.push(Run { first, stamp: None });
+            self.0.drain(..self.0.len().saturating_sub(MOST_RUNS));
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// That of this entry's run, unless the run had no batch by then.
+    pub fn stamp_at(&self, index: u64) -> Option<Stamp> {
+        self.run_at(index)?.stamp.filter(|stamp| stamp.index <= index)
+    }
+
+    /// Whether this history is known to have another entry there. The index must be one that it reaches.
+    pub fn excludes(&self, position: Position, stamp: Option<Stamp>) -> bool {
+        self.run_at(position.index).is_some_and(|run| {
+            // A batch that could not be read leaves the stamp to a later one.
+            let differs =
+                |(ours, theirs): (Stamp, Stamp)| ours.index == theirs.index && ours != theirs;
+            run.first.leader != position.leader || run.stamp.zip(stamp).is_some_and(differs)
+        })
+    }
+
+    fn run_at(&self, index: u64) -> Option<&Run> {
+        self.0.iter().rfind(|run| run.first.index <= index)
+    }
+}
+
+/// Each run's first entry and first batch, from an index up to `last`. `None` if the log lacks any of those.
+fn runs_in(
+    log: &Index,
+    mut from: u64,
+    last: Position,
+) -> Option<Vec<(Position, Option<Position>)>> {
+    let mut runs = Vec::new();
+    while from <= last.index {
+        let first = log.position(from).filter(|_| log.position(last.index) == Some(last))?;
+        let (mut end, mut high) = (from + 1, last.index + 1);
+        while end < high {
+            let middle = end.midpoint(high);
+            if log.position(middle)?.leader == first.leader {
+                end = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        let batch = log.slots(from..end).find(|slot| slot.head.batch_bytes() > 0);
+        runs.push((first, batch.map(|slot| slot.head.position)));
+        from = end;
+    }
+    Some(runs)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use bytes::Bytes;
+    use meterline_host::Host;
+    use openraft::storage::{IOFlushed, RaftLogStorage};
+
+    use super::*;
+    use crate::{
+        ReplicaId, Tuning,
+        checkpoint::{Manifest, Stack},
+        log::{DiskThreads, Found},
+        raft::{Ballot, Head, Kind},
+        threads::Threads,
+    };
+
+    fn at(term: u64, index: u64) -> Position {
+        Position { leader: Ballot { term, candidate: ReplicaId(1) }, index }
+    }
+
+    /// Of a log with these terms, after checkpoints at these indexes. A run begins with a blank entry.
+    async fn lineage(folder: &Path, terms: &[u64], batch: &'static str, saved: &[u64]) -> Lineage {
+        let host = Host::os(folder).unwrap();
+        let threads = Threads::new(host.clone());
+        let disk = DiskThreads::start(&threads, Default::default());
+        let tuning = Tuning::default();
+        let log = Log::open(&host, &tuning, &threads, disk, Found::default(), None, false).await;
+        let mut log = log.unwrap();
+        let entries = (0..terms.len()).map(|index| {
+            let is_first = index == 0 || terms[index - 1] != terms[index];
+            let kind = if is_first { Kind::Blank } else { Kind::Batch { bytes: batch.len() as _ } };
+            Head { position: at(terms[index], index as u64), kind }.join(Bytes::from(batch))
+        });
+        log.append(Vec::from_iter(entries), IOFlushed::noop()).await.unwrap();
+        let mut header = Header::default();
+        for last in saved.iter().map(|index| at(terms[*index as usize], *index)) {
+            let lineage = Lineage::up_to(last, Some(&header), &log).await;
+            header = Header { last: Some(last), lineage, ..header };
+            log.purge(last.into()).await.unwrap();
+        }
+        threads.join().await;
+        header.lineage
+    }
+
+    #[tokio::test]
+    async fn it_excludes_only_the_entries_of_other_histories_wherever_the_checkpoints_were() {
+        let terms = [1, 1, 1, 2, 4, 4, 4, 4, 4, 5, 5];
+        let of = async |batch, saved: &[u64]| {
+            lineage(tempfile::tempdir().unwrap().path(), &terms, batch, saved).await
+        };
+        let (ours, other) = (of("ours", &[10]).await, of("other", &[10]).await);
+        for index in 0..=10 {
+            assert_eq!(of("ours", &[index, 10]).await, ours, "a checkpoint at {index}");
+            let term = terms[index as usize];
+            assert!(!ours.excludes(at(term, index), ours.stamp_at(index)));
+            assert!(ours.excludes(at(term + 1, index), None));
+            let is_blank = [0, 3, 4, 9].contains(&index);
+            assert_eq!(ours.excludes(at(term, index), other.stamp_at(index)), !is_blank);
+        }
+    }
+
+    #[test]
+    fn it_is_bounded_and_excludes_nothing_that_it_has_forgotten() {
+        let mut lineage = Lineage::default();
+        (0..=MOST_RUNS as u64).for_each(|term| lineage.begin(at(term, 10 * term)));
+        assert_eq!(lineage.0.len(), MOST_RUNS);
+        assert_eq!([9, 10].map(|index| lineage.excludes(at(0, index), None)), [false, true]);
+    }
+
+    #[test]
+    fn a_manifest_keeps_it_and_one_of_an_earlier_release_has_none() {
+        let lineage = Lineage(vec![Run { first: at(1, 2), stamp: None }]);
+        let layers = Stack::whole([].into());
+        let manifest = Manifest { header: Header { lineage, ..Header::default() }, layers };
+        let earlier = borsh::to_vec(&(&manifest.header, &manifest.layers)).unwrap();
+        let present = borsh::to_vec(&manifest).unwrap();
+        let read = |bytes| borsh::from_slice::<Manifest>(bytes).unwrap().header.lineage;
+        assert_eq!([read(&earlier), read(&present)], [Lineage::default(), manifest.header.lineage]);
+    }
+}
