@@ -19,3 +19,4 @@ A run elsewhere may have given its signature to the hub alone. So only the hub k
 Each of the last two delays real roots to clear a flag, so neither was built. `test_validators_that_count_as_faulty_still_prove_and_sign` bounds the harm: with all four restarted and no hub, claims are paid, and the hub's first root clears the flag.
 
 Test, expected to fail: `test_a_validator_that_restarts_on_its_own_store_is_not_faulty`.
+It used to pass on busy machines, where the hub was often stopped between a signature and its root's posting. The validator then has that root's leaves, and is in no doubt: 4 of 24 loaded runs passed, and just those had such a root. The test now stops the hub between roots.

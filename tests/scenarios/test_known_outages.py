@@ -1,6 +1,7 @@
 """Open bugs of gateways and nodes, most of which stop sound sales."""
 
 import json
+import re
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, nullcontext
@@ -16,6 +17,7 @@ from meterline import PayingTransport, Wallet, new_call_id
 from test_backups import starts
 from test_copies import other_machine
 from test_known_losses import ROUTE
+from test_restored_machines import LONG_EPOCH_MS
 from test_stream_outages import MODEL, QUESTION, read_words
 
 
@@ -30,6 +32,22 @@ def test_a_gateway_starts_on_its_newest_store_in_a_new_container(fleet, trigger)
     assert has_started, fleet.log("gate")
 
 
+def stop_the_hub_between_roots(fleet, validator):
+    """A validator whose store has the leaves of a root that has yet to land is not in doubt."""
+    fleet.kill("hub0-0")
+    config = fleet.folder / "out/hub0-0/node.toml"
+    config.write_text(re.sub(r"epoch_ms = \d+", f"epoch_ms = {LONG_EPOCH_MS}", config.read_text()))
+    fleet.start("hub0-0")
+    until("the hub", lambda: fleet.is_ready("hub0-0"))
+
+    def holds_the_last_seal():
+        held = fleet.metrics(validator)['validator_held_epoch{hub="0"}']
+        return [epoch for name, epoch in fleet.metrics("hub0-0").items() if 'stage="open"' in name] == [held + 1]
+
+    until("the last root", holds_the_last_seal)
+    fleet.kill("hub0-0")
+
+
 @pytest.mark.xfail(reason="known bug: journal/bug-new-restarted-validator-counts-as-faulty.md")
 def test_a_validator_that_restarts_on_its_own_store_is_not_faulty(fleet, trigger):
     """Trigger: the hub is stopped too, so no root comes."""
@@ -37,8 +55,9 @@ def test_a_validator_that_restarts_on_its_own_store_is_not_faulty(fleet, trigger
     fleet.accept(PRICE)
     fleet.claim()
     validator = VALIDATORS[0]
-    fleet.kill(*["hub0-0"] * trigger, validator, how=signal.SIGTERM)
-    fleet.reach(fleet.height() + 2)  # A root that was signed has then landed.
+    if trigger:
+        stop_the_hub_between_roots(fleet, validator)
+    fleet.kill(validator, how=signal.SIGTERM)
     fleet.start(validator)
     fleet.reach(fleet.height() + 2)
     is_sound = within(6, lambda: fleet.metrics(validator).get('validator_faulty{hub="0"}') == 0)
