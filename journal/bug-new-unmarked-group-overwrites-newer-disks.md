@@ -2,7 +2,7 @@
 
 State: fixed
 Found by: a review of [an earlier fix](bug-new-old-group-overwrites-its-newest-disks.md), and an independent test of the core
-Cost: the protocol between replicas has one more call, which adds a round trip at the restart barrier. While entries are committed, each replica checksums one and writes 30 unsynced bytes once a heartbeat, off the vouchers' way. While a disk of another history runs, a sound replica that reboots waits too.
+Cost: the protocol between replicas has one more call, which adds a round trip at the restart barrier. While entries are committed, each replica checksums one and writes 30 unsynced bytes once a heartbeat, off the vouchers' way.
 
 **How it showed.** A hub was restored with its machines, and its newest ones were put back one at a time. Each log was cut back to the snapshot. That happened whether the hub had stopped for good, was still asking, or served.
 If only the newest folders were put back, all at once, the machines of a stopped hub took them for old.
@@ -15,6 +15,6 @@ The barrier's model now checks that none of those holds in a group that has lost
 
 **Weighed and not built.** To let the majority's history win by itself: both may hold receipts. To compare digests: a replica behind its barrier has none.
 
-[A group that has served for long](bug-new-long-served-restore-overwrites-a-disk.md) can still overwrite such a disk.
+It missed [a group that had purged its log](bug-new-long-served-restore-overwrites-a-disk.md), and [held back sound replicas](bug-new-other-history-holds-a-rebooted-peer.md).
 
 **The tests.** `test_the_newest_disks_of_a_restored_hub_can_be_put_back_one_at_a_time`, the two tests after it, and `a_disk_with_commands_that_its_group_has_lost_does_not_join_it`.

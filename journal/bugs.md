@@ -341,6 +341,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A long error of a `free_errors` tool was charged](bug-new-long-free-error-is-charged.md) | Each byte of a tool's answer is scanned, and a first message of up to 32 MiB is read before the head leaves. |
 | [An unfinished handshake held more memory than the documents said](bug-new-long-hello.md) | A node closes a caller that sends more than 8 KiB in its TLS handshake. |
 | [While one of three instances had no store, some calls took over 10 s](bug-new-long-pauses-after-one-instances-outage.md) | When the whole store goes down, each call sends two or three more requests in its first seconds. |
+| [A restored group that had purged its log overwrote a disk from before the restore](bug-new-long-served-restore-overwrites-a-disk.md) | each manifest has 30 more bytes for each leader that the group has had, up to 1,024 of them, and a checkpoint reads one entry of each new leader. Each replica syncs one more small file, at most once a second and off the vouchers' way. The protocol between replicas is version 26. |
 | [A lost answer hid a stopped member's receipt, and the holder's `exit` said that nothing was unpaid](bug-new-lost-answer-hides-a-members-receipt.md) | At a frozen hub, the holder fetches a proof for each pair of a member that has open receipts. If a member was killed between a report and its next tally, those sales count as not reported there. |
 | [A step whose answer was lost could hide a root that left another receipt out](bug-new-lost-answer-hides-a-short-root.md) | A store keeps one more receipt for each pair, about 500 bytes, which each compaction rewrites. Compaction also rebuilds every receipt in the log; that was not measured. An instance fetches a proof for each pair that has paid since its last comparison: when a sum is short, before it answers in a round of recovery, and during a frozen hub's window, where the holder does so for its members' pairs too. While a member is away without having left, or was stopped with open attempts, the others compare with each root. The store's format is 9. |
 | [A lost answer gets no credit for as long as a member has an open attempt for another payer's replay](bug-new-lost-answer-waits-for-a-replay.md) | Several instances need PostgreSQL, and none sells while it is down. |
@@ -441,6 +442,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [One replica with another genesis or hub number made up to half of all calls fail](bug-new-one-misconfigured-replica.md) | A client with a wrong network file hears so only after most replicas have said it. If most are down, it waits out its patience first. |
 | [`OPTIONS` got a priced answer through a free wildcard](bug-new-options-takes-a-free-wildcard.md) | On a path that a route prices, other methods get 404 unless a route names them or that exact path. |
 | [After an orderly restart, a sound majority waits for a dead peer](bug-new-orderly-stop-forgets-a-peer.md) | None. |
+| [A replica of another history held back a sound peer that rebooted](bug-new-other-history-holds-a-rebooted-peer.md) | such a reboot takes one more round of polls. A restored group that serves now also outlasts a reboot beside the one newest disk, which it leaves untouched. |
 | [An outage of the database made a prepaid stream's credit unrefundable](bug-new-outage-pledges-a-stream.md) | A stream now waits out an outage of any length, unless its reader leaves. |
 | [An outdated record let backups serve on their own machines](bug-new-outdated-watermark-vouches.md) | a start with an empty or unusable `/var/tmp` syncs its folder once more |
 | [Overlapping withdrawals from a converted account each reported only their sum](bug-new-overlapping-withdrawals-report-their-sum.md) | A withdrawal reads its account twice more. |
@@ -647,7 +649,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A payer that got only a part of an answer was charged for all of it](bug-new-unfinished-answer-costs-all.md) | A provider gives credit for work that a payer left, up to ten times what that payer has used. An answer is read for up to a minute after a hang-up, where it was 10 s. An answer of known length to a request with a body is read whole before its first byte leaves. |
 | [If a member was killed before it heard a decision, and the count then moved, that payment got no credit](bug-new-unheard-decision-lost-in-a-swap.md) | A former holder sends its decisions and its saved tallies before it joins the next count, in a new message of version 6 between instances. |
 | [`refund` said "Nothing to refund" while it could not know](bug-new-unknown-refund-is-called-nothing.md) | none |
-| [A restored group that had stopped, or met no objection, overwrote newer disks](bug-new-unmarked-group-overwrites-newer-disks.md) | the protocol between replicas has one more call, which adds a round trip at the restart barrier. While entries are committed, each replica checksums one and writes 30 unsynced bytes once a heartbeat, off the vouchers' way. While a disk of another history runs, a sound replica that reboots waits too. |
+| [A restored group that had stopped, or met no objection, overwrote newer disks](bug-new-unmarked-group-overwrites-newer-disks.md) | the protocol between replicas has one more call, which adds a round trip at the restart barrier. While entries are committed, each replica checksums one and writes 30 unsynced bytes once a heartbeat, off the vouchers' way. |
 | [A copy of a store that nobody had noticed refunded the same credit again](bug-new-unnoticed-copy-refunds-twice.md) | Refunds need a ledger of this release. |
 | [Refunds that could never be paid kept other idle credit from going back](bug-new-unpayable-refunds-stop-others.md) | None |
 | [`accept --attempt` with no price reported 30 for a step of 10, and refused the next step](bug-new-unpriced-step-takes-a-later-one.md) | None. |

@@ -144,14 +144,17 @@ def give_an_empty_folder(fleet, node):
     fleet.start(node)
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-other-history-holds-a-rebooted-peer.md")
 def test_a_sound_replica_reboots_beside_one_of_another_history(fleet, trigger):
     """Trigger: the old replica keeps its folder."""
     old, two = return_an_old_replica_to_the_newest_two(fleet)
     if not trigger:
         give_an_empty_folder(fleet, old)
-    reboot(fleet, two[:1])
-    assert serves(fleet, two[:1])
+        until("its repair", lambda: fleet.is_ready(old))
+    for node in two:
+        reboot(fleet, [node])
+        assert within(60, lambda: all(map(fleet.is_ready, two)))
+    assert int(fleet.spent()) == 100
+    assert not trigger or "leader=Some" not in fleet.log(old)
 
 
 def test_that_replica_serves_once_the_other_has_an_empty_folder(fleet):

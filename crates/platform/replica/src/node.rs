@@ -71,6 +71,8 @@ pub struct Node {
     pub watermark: Option<Extent>,
     pub copier: Copier,
     pub milestone: Mutex<Option<Milestone>>,
+    /// See `fork`. In the order of their ids.
+    pub outsiders: Mutex<Vec<ReplicaId>>,
     pub adoption: Arc<Mutex<Adoption>>,
     pub checkpoints: Arc<Checkpoints>,
     pub progress: Arc<Progress>,
@@ -404,6 +406,7 @@ async fn assemble<M: Machine>(
         last_reports: Mutex::default(),
         agreed,
         milestone,
+        outsiders: Mutex::default(),
         watermark: recalled,
         copier: Copier::start(watermark, threads, log.clone()),
         adoption: parts.adoption,
@@ -415,7 +418,6 @@ async fn assemble<M: Machine>(
         progress,
         status,
     });
-    node.membership();
     start_tasks(tasks, &node, listener, lanes, applier, barriers, liveness);
     Ok(node)
 }
@@ -516,6 +518,7 @@ fn start_tasks<O: Send + 'static>(
     barriers: mpsc::Receiver<Barrier>,
     liveness: watch::Sender<()>,
 ) {
+    node.membership();
     tasks.spawn(server::run(node.clone(), listener));
     tasks.spawn(monitor::run(node.clone(), lanes.clone(), liveness));
     tasks.spawn(monitor::probe_reader(node.clone()));

@@ -139,6 +139,7 @@ async fn survey(node: &Node, peer: ReplicaId) -> Option<Survey> {
     let later = introduce(node, peer, survey.report).await?;
     // The rest of the report stays, since it must describe the same log as the membership does.
     survey.report.incarnations = later.incarnations;
+    survey.report = fork::as_counted(node, peer, survey.report);
     (later.boot == survey.report.boot).then_some(survey)
 }
 

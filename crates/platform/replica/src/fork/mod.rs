@@ -4,6 +4,9 @@
 //! is false, and the two histories may even use the same positions for different entries. So each
 //! replica notes its newest committed entry as a **milestone**, and at the restart barrier compares
 //! milestones with its peers. It starts no Raft beside another history, which to the barrier is a delay.
+//!
+//! A peer that waits like that must not hold up a majority which goes on without it. It is then an
+//! **outsider**, and the barrier takes it for an empty disk.
 
 pub mod lineage;
 pub mod rule;
@@ -26,7 +29,7 @@ use crate::{
     log::Log,
     net::{Call, Reply, Report},
     node::Node,
-    raft::{Position, Raft, next_index},
+    raft::{Ballot, Position, Raft, next_index},
     record,
 };
 
@@ -160,11 +163,25 @@ async fn is_lacking(node: &Node, Claim { milestone, stamp }: Claim) -> bool {
         || is_excluded()
 }
 
+/// A peer's report as the barrier is to see it. [`check`] confirms each outsider in that same round.
+pub fn as_counted(node: &Node, peer: ReplicaId, report: Report) -> Report {
+    match node.outsiders.lock().contains(&peer) {
+        true => Report { lost_data: true, last: None, ballot: Ballot::default(), ..report },
+        false => report,
+    }
+}
+
 /// Lets a `step` that would start Raft stand, unless the peers of that round may overwrite a commit.
 /// Also returns those that are known to have another history.
 pub async fn check(node: &Node, round: &Round<'_>, step: Step) -> (Step, Vec<ReplicaId>) {
     let is_exempt = node.raft.get().is_some() || node.config.unsafe_skip_restart_barrier;
-    let Some(milestone) = node.milestone.lock().filter(|_| step.has_a_way() && !is_exempt) else {
+    let counted_out = node.outsiders.lock().clone();
+    let must_compare = step.has_a_way() && !(is_exempt && counted_out.is_empty());
+    let Some(milestone) = node.milestone.lock().filter(|_| must_compare) else {
+        if step == Step::MajorityLost && !counted_out.is_empty() {
+            node.outsiders.lock().clear();
+            return (Step::Wait, counted_out);
+        }
         return (step, Vec::new());
     };
     let claim = claim(node, milestone).await;
@@ -175,8 +192,22 @@ pub async fn check(node: &Node, round: &Round<'_>, step: Step) -> (Step, Vec<Rep
         _ => (peers.len() == round.answers.len(), peers.len() == round.answers.len()),
     };
     let ours = Ours { milestone: milestone.position, last: node.log.last(), group: round.group };
-    let forked = ours.forked(&peers, is_floor);
-    (if is_cleared && forked.is_empty() { step } else { Step::Wait }, forked)
+    let own = node.report();
+    let is_intact =
+        round.group.is_voter(node.config.id) && !own.lost_data && !own.is_on_new_machine;
+    let mut outsiders = ours.outsiders(&peers, is_floor, is_intact);
+    // An outsider that is restarting still has its disk.
+    outsiders.extend(counted_out.iter().filter(|id| round.report_of(**id).is_none()));
+    outsiders.sort();
+    let mut forked = ours.forked(&peers, is_floor);
+    forked.retain(|id| !outsiders.contains(id));
+    // Once Raft runs, nothing else keeps another history from setting the next floor.
+    forked.retain(|id| !is_exempt || counted_out.contains(id));
+    let may_go_on = is_cleared && forked.is_empty() && outsiders == counted_out;
+    if !is_exempt || is_cleared && forked.is_empty() {
+        *node.outsiders.lock() = outsiders;
+    }
+    (if may_go_on { step } else { Step::Wait }, if is_exempt { Vec::new() } else { forked })
 }
 
 async fn compare(node: &Node, id: ReplicaId, boot: u64, ours: Claim) -> Option<Compared> {

@@ -1,7 +1,7 @@
 //! When two histories of one group are known to differ. This module does no I/O, and `model` checks
 //! that it holds back no replica of a group that has lost nothing.
 
-use crate::{ReplicaId, membership::Membership, net::Report, raft::Position};
+use crate::{Corroboration, ReplicaId, membership::Membership, net::Report, raft::Position};
 
 /// How a peer's log and this replica's compare, at each one's milestone.
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +40,22 @@ impl Ours<'_> {
                 || it.is_lacking_here && would_elect_us
         };
         peers.iter().filter(has_forked).map(|it| it.id).collect()
+    }
+
+    /// The forked peers that may count as empty disks. Each has kept itself from starting Raft, and
+    /// this history is one that a majority is going on with: the others that hold our milestone are
+    /// past their barriers, and corroborated. This replica is one of that majority if it `is_intact`.
+    pub fn outsiders(&self, peers: &[Compared], is_floor: bool, is_intact: bool) -> Vec<ReplicaId> {
+        let forked = self.forked(peers, is_floor);
+        let (others, ours): (Vec<&Compared>, Vec<_>) =
+            peers.iter().partition(|it| forked.contains(&it.id));
+        let goes_on = |it: &&Compared| {
+            let is_given = it.report.corroboration == Corroboration::Given;
+            it.report.is_voter && self.group.is_voter(it.id) && is_given && !it.lacks_ours
+        };
+        let count = usize::from(is_intact) + ours.into_iter().filter(goes_on).count();
+        let waits = others.into_iter().filter(|it| it.report.keeps_apart && !it.report.is_voter);
+        waits.filter(|_| count >= self.group.majority()).map(|it| it.id).collect()
     }
 
     fn conflicts_with(&self, peer: &Compared) -> bool {
@@ -106,5 +122,36 @@ mod tests {
         let electable = Ours { last: Some(at(9, 51)), ..ours };
         let peers = [1, 2].map(|id| Compared { id: ReplicaId(id), ..votes(ahead) });
         assert_eq!(electable.forked(&peers, true).len(), 2);
+    }
+
+    #[test]
+    fn a_forked_peer_is_an_outsider_only_if_it_waits_and_a_majority_goes_on_without_it() {
+        let peer = |id, end: Position, lacks_ours, report| Compared {
+            id: ReplicaId(id),
+            report: Report { last: Some(end), ..report },
+            milestone: Some(end),
+            lacks_ours,
+            is_lacking_here: end.leader.term > 3,
+        };
+        let asks = Report { is_voter: true, ..Report::default() };
+        let serves = Report { corroboration: Corroboration::Given, ..asks };
+        let waits = Report { keeps_apart: true, ..Report::default() };
+        let sound = |report| peer(1, at(3, 50), false, report);
+        let other = |report| peer(2, at(7, 20), true, report);
+        let cases = [
+            ("a majority goes on", [sound(serves), other(waits)], true, 1),
+            ("this disk does not count", [sound(serves), other(waits)], false, 0),
+            ("the other votes", [sound(serves), other(serves)], true, 0),
+            ("it may be starting Raft", [sound(serves), other(Report::default())], true, 0),
+            ("our peer may be old", [sound(asks), other(waits)], true, 0),
+            ("our peer waits too", [sound(waits), other(waits)], true, 0),
+            ("our peer fits both", [peer(1, at(3, 10), true, serves), other(waits)], true, 0),
+            ("nobody has forked", [sound(serves), peer(2, at(3, 20), true, waits)], true, 0),
+        ];
+        let group = Membership::of_founders(&[0, 1, 2].map(ReplicaId));
+        let ours = Ours { milestone: at(3, 50), last: Some(at(3, 50)), group: &group };
+        for (case, peers, is_intact, count) in cases {
+            assert_eq!(ours.outsiders(&peers, true, is_intact), [ReplicaId(2)][..count], "{case}");
+        }
     }
 }

@@ -1,12 +1,12 @@
 //! A newest disk that is put back into a group which was restored with its machines.
 
-use std::fs;
+use std::{fs, sync::atomic::Ordering::Relaxed};
 
 use meterline_protocol::Awaited;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{
-    harness::{A_WHILE, Group, until},
+    harness::{A_WHILE, Group, PROMISED, until},
     restart::{save_watermark, stopped_with_backups},
 };
 
@@ -88,4 +88,40 @@ async fn a_milestone_is_made_durable() {
         timeout(2 * A_WHILE, until("its sync", is_synced)).await.ok()
     })
     .await;
+}
+
+#[tokio::test]
+#[ignore = "known bug: journal/bug-new-running-replica-overwrites-a-returned-majority.md"]
+async fn a_restored_replica_that_kept_running_does_not_overwrite_machines_that_were_left_on() {
+    let mut group = stopped_with_backups(3, false).await;
+    let kept = |group: &Group, id: usize| group.nodes[id].folder.with_extension("kept");
+    for id in group.all() {
+        fs::rename(&group.nodes[id].folder, kept(&group, id)).unwrap();
+        fs::create_dir(&group.nodes[id].folder).unwrap();
+        group.rewind(id);
+        group.nodes[id].faults.machine.store(1, Relaxed);
+        group.nodes[id].config.unsafe_skip_restart_barrier = true;
+    }
+    for _ in 0..4 {
+        group.kill(group.all()).await;
+        group = group.started().await;
+        group.nodes.iter_mut().for_each(|it| it.config.unsafe_skip_restart_barrier = false);
+    }
+    let leader = group.leader().await;
+    let two = [(leader + 1) % 3, (leader + 2) % 3];
+    group.nodes[leader].faults.toggle_network();
+    group.kill(two).await;
+    for id in two {
+        fs::remove_dir_all(&group.nodes[id].folder).unwrap();
+        fs::rename(kept(&group, id), &group.nodes[id].folder).unwrap();
+        group.nodes[id].faults.machine.store(0, Relaxed);
+    }
+    group.start(two).await;
+    group.write(two[0], 1, 5..6).await;
+    group.nodes[leader].faults.toggle_network();
+    sleep(3 * A_WHILE).await;
+    for id in two {
+        let read = timeout(PROMISED, group.replica(id).read(|tape| tape.of(1).len())).await;
+        assert_eq!(read, Ok(Ok(6)));
+    }
 }
