@@ -125,7 +125,7 @@ impl Deposit {
         };
         ensure!(
             client.hub(hub).await?.frozen.is_none(),
-            "hub {hub} is frozen: name another --hub, and get the old deposit back with `exit`"
+            "hub {hub} is frozen: name another --hub, and get any deposit there back with `exit`"
         );
         let (account, leaf, which) = match found {
             None => {
