@@ -25,8 +25,9 @@ const FORMAT: u32 = 3;
 /// Its books end after the spenders' sums, and it has only the first four kinds of entry.
 const OLDEST_FORMAT: u32 = 2;
 const HEAD: &str = "head";
-/// How many segments are kept for the list of calls. The budgets need only the newest.
+/// The most segments that are kept for the list of calls. The budgets need only the newest.
 pub const SEGMENTS_KEPT: u64 = 64;
+/// A segment is full once its entries take this much, and as much as its books.
 pub const SEGMENT_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -91,6 +92,8 @@ pub struct Segment {
     pub books: Books,
     pub entries: Vec<Entry>,
     pub length: u64,
+    /// Where its entries begin.
+    books_length: u64,
     /// Whether the file has nothing after that.
     pub is_whole: bool,
 }
@@ -101,11 +104,12 @@ impl Segment {
         let Some(file) = read_if_present(&segment_path(folder, number))? else { return Ok(None) };
         let mut rest = &file[..];
         let Some(mut books) = take_books(&mut rest) else { return Ok(None) };
+        let books_length = (file.len() - rest.len()) as u64;
         let batches = std::iter::from_fn(|| take_frame::<Vec<Entry>>(&mut rest));
         let entries = Vec::from_iter(batches.flatten());
         entries.iter().for_each(|entry| books.apply(entry));
         let length = (file.len() - rest.len()) as u64;
-        Ok(Some(Self { number, books, entries, length, is_whole: rest.is_empty() }))
+        Ok(Some(Self { number, books, entries, length, books_length, is_whole: rest.is_empty() }))
     }
 
     /// The newest, unless the folder is new. It fails if any of it that was synced is gone.
@@ -191,6 +195,7 @@ pub struct Appender {
     file: File,
     number: u64,
     length: u64,
+    books_length: u64,
     segment_bytes: u64,
     pub books: Books,
 }
@@ -203,8 +208,8 @@ impl Appender {
         let id = read_head(folder)?.map_or_else(|| Os.random(), |head| head.id);
         let end = newest.as_ref().map(|it| log_end(it.number, it.length));
         let copy = NewestCopy::check(folder, signer, id, end)?;
-        let (number, books, length, file) = match newest {
-            Some(Segment { number, mut books, length, .. }) => {
+        let (number, books, length, books_length, file) = match newest {
+            Some(Segment { number, mut books, length, books_length, .. }) => {
                 check_not_outdated(&books)?;
                 if books.mark == [0; 32] {
                     books.mark = place(folder, signer)?;
@@ -217,26 +222,37 @@ impl Appender {
                 file.write_all_at(&bytes, 0)?;
                 file.set_len(length)?;
                 File::open(folder)?.sync_all()?;
-                (number, books, length, file)
+                (number, books, length, books_length, file)
             }
             None => {
                 create(&folder.join(HEAD), &Head { format: FORMAT, id, segment: 0, synced: 0 })?;
                 let books = Books { mark: place(folder, signer)?, ..Books::default() };
                 let (file, length) = create(&segment_path(folder, 1), &books)?;
-                (1, books, length, file)
+                (1, books, length, length, file)
             }
         };
         let head = File::options().write(true).open(folder.join(HEAD)).context("`head`")?;
         let folder = folder.into();
-        let mut this =
-            Self { folder, _lock, id, copy, head, file, number, length, segment_bytes, books };
+        let mut this = Self {
+            folder,
+            _lock,
+            id,
+            copy,
+            head,
+            file,
+            number,
+            length,
+            books_length,
+            segment_bytes,
+            books,
+        };
         this.sync_with_head()?;
         Ok(this)
     }
 
     pub fn append(&mut self, entries: &[Entry]) -> io::Result<()> {
         self.copy.check_alone()?;
-        if self.length >= self.segment_bytes {
+        if self.length - self.books_length >= self.segment_bytes.max(self.books_length) {
             self.start_segment()?;
         }
         let bytes = frame(&entries);
@@ -262,10 +278,25 @@ impl Appender {
         self.sync()?;
         self.number += 1;
         (self.file, self.length) = create(&segment_path(&self.folder, self.number), &self.books)?;
+        self.books_length = self.length;
         self.sync_with_head()?;
-        let old = segment_numbers(&self.folder)?.into_iter();
-        (old.filter(|it| it + SEGMENTS_KEPT <= self.number))
-            .try_for_each(|it| fs::remove_file(segment_path(&self.folder, it)))
+        self.remove_old_segments()
+    }
+
+    /// Entries are at least half of each full segment. So where the books are large, fewer segments
+    /// hold as many calls as [`SEGMENTS_KEPT`] do otherwise.
+    fn remove_old_segments(&self) -> io::Result<()> {
+        let (mut kept, enough) = (0, 2 * SEGMENTS_KEPT * self.segment_bytes);
+        let full = segment_numbers(&self.folder)?.into_iter().filter(|it| *it < self.number);
+        for number in full.rev() {
+            let path = segment_path(&self.folder, number);
+            if kept >= enough || number + SEGMENTS_KEPT <= self.number {
+                fs::remove_file(path)?;
+            } else {
+                kept += fs::metadata(path)?.len();
+            }
+        }
+        Ok(())
     }
 }
 

@@ -1,7 +1,8 @@
 use std::{fs, path::Path};
 
+use borsh::BorshDeserialize;
 use meterline_protocol::{Amount, ProviderId, PublicKey};
-use meterline_wallet::{Day, Entry, Environment, PairId};
+use meterline_wallet::{Day, Entry, Environment, PairId, SentCall};
 use tempfile::tempdir;
 
 use super::{
@@ -88,14 +89,40 @@ fn a_loss_of_power_costs_only_a_torn_write() {
 #[test]
 fn old_segments_are_removed_and_their_sums_stay() {
     let folder = tempdir().unwrap();
-    let (folder, calls) = (folder.path(), SEGMENTS_KEPT + 2);
-    drop(save(folder, 1..=calls, 1));
-    assert_eq!(segment_numbers(folder).unwrap().len() as u64, SEGMENTS_KEPT);
-    fs::write(segment_path(folder, 9), "x").unwrap();
+    let (folder, calls) = (folder.path(), 10 * SEGMENTS_KEPT);
+    drop(save(folder, 1..=calls, 1000));
+    let numbers = segment_numbers(folder).unwrap();
+    assert!(numbers[0] > 1 && numbers.len() as u64 == SEGMENTS_KEPT, "{numbers:?}");
+    fs::write(segment_path(folder, numbers[9]), "x").unwrap();
     let history = History::read(folder, 2).unwrap();
     assert_eq!(history.books.spenders["a"].total, Amount(10 * calls));
     assert_eq!(Vec::from_iter(history.calls.iter().map(|it| it.unix_ms)), [calls - 1, calls]);
-    assert_eq!(history.damaged, [segment_path(folder, 9)]);
+    assert_eq!(history.damaged, [segment_path(folder, numbers[9])]);
+}
+
+#[test]
+fn books_that_are_larger_than_a_segment_neither_push_calls_out_nor_fill_the_disk() {
+    let folder = tempdir().unwrap();
+    let (folder, room) = (folder.path(), SEGMENTS_KEPT * 1000);
+    let sent = SentCall::deserialize(&mut &[0; 256][..]).unwrap();
+    let mut log = Appender::open(folder, SIGNER, 1000).unwrap();
+    let large = (1..=100).map(|call| Entry::Sent { call, sent: sent.clone().into() });
+    log.append(&Vec::from_iter(large)).unwrap();
+    let books = borsh::to_vec(&log.books).unwrap().len() as u64;
+    assert!(books > 5000, "{books}");
+    for number in 101..=2000 {
+        log.append(&call(number)).unwrap();
+        if number % 300 == 0 {
+            drop(log);
+            log = Appender::open(folder, SIGNER, 1000).unwrap();
+        }
+    }
+    log.sync().unwrap();
+    let calls_in_room = room / (8 + borsh::to_vec(&call(1)[..]).unwrap().len() as u64);
+    let listed = History::read(folder, 2000).unwrap().calls.len() as u64;
+    assert!((calls_in_room..1900).contains(&listed), "{listed} of {calls_in_room}");
+    let files = fs::read_dir(folder).unwrap().map(|it| it.unwrap().metadata().unwrap().len());
+    assert!(files.sum::<u64>() < 2 * room + 5 * books);
 }
 
 #[tokio::test]
