@@ -166,6 +166,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [The books guessed at what lay in blocks that the ledger had forgotten](bug-new-books-miss-forgotten-blocks.md) | the books can have a row `unknown`. A payout makes an instance read all blocks since its last change, and not only the last ten seconds' |
 | [`books` printed an old copy's figures as current](bug-new-books-of-an-old-copy.md) | eight more bytes in a mark, and `books` waits 2 s for a silent hub |
 | [A wallet said that a payment was not taken, although an earlier try had left it pending](bug-new-busy-after-pending.md) | None. |
+| [A proxy with many named calls deleted its list of payments](bug-new-busy-proxy-deletes-its-payments.md) | With a million named calls in its books, the folder can take 2.6 GiB. |
 | [A byte order mark hid the first customer in `api_key_file`](bug-new-byte-order-mark-hides-a-customer.md) | None. |
 | [After a step of the store's clock, a wallet paid twice for a call whose answer was lost](bug-new-call-in-doubt-takes-a-new-id.md) | A wallet whose clock is far off fails a call if its very first order is lost. |
 | [A call inside a hung instance waited for the whole fault](bug-new-call-inside-a-hung-instance.md) | At gateways that share a store, a silent request causes a probe every 2 s, and Python's blocking transport uses a thread for each order. The TypeScript SDK needs Node 20.3. |
@@ -415,6 +416,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Once a restored ledger has waited, its newest folders count as old](bug-new-newest-folders-count-as-old.md) | while a group is contradicted, an even older folder is not known as lost. It still needs `member adopt`. |
 | [A newest log file that was emptied or overwritten passed for an unused one, and its receipts were lost](bug-new-newest-log-file-destroyed.md) | One more small write and sync for each log file; a group of one waits for that sync, at its start and once in each 64 MiB of log; the folder's format is now 11, and the replicas' version 15. |
 | [The shipped nginx file dropped a tool's header with an underscore](bug-new-nginx-drops-a-tools-header.md) | none |
+| [New payers found no hub once hub 0 was retired and a validator replaced](bug-new-no-hub-after-the-first-retires.md) | None. If hub 0 was frozen with no successor, and no open hub has its validators, a payer must still name `--hub`. |
 | [After an MCP call, the proxy's `--refund-on-stop` asked for no refund](bug-new-no-refund-on-stop-after-mcp.md) | None. |
 | [Under load, a charged answer was not kept for its retry](bug-new-no-room-to-keep-an-answer.md) | Beyond 256 MiB, copies are written to `/var/tmp`, and read back once. |
 | [After an outage, an instance sold nothing until a backup had ended](bug-new-no-sales-during-a-backup.md) | The database's user must keep the right to create a table in its schema. |
@@ -635,6 +637,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [An MCP tool whose header had an underscore could not be called](bug-new-tools-header-is-dropped.md) | None. |
 | [A top-up of the hot key hid fees in the books, and payouts were put on the wrong day](bug-new-top-up-hides-fees.md) | After each change of the hot key's balance, an instance reads the blocks since its last look. At its start, and in `books`, that can be all that the ledger keeps. |
 | [A top-up refilled an agent that had been cut off](bug-new-top-up-refills-a-withdrawn-account.md) | A new action on the ledger. |
+| [At the proxy, a retry with a new tracing header was charged again](bug-new-tracing-header-makes-a-new-call.md) | Users who are told apart by a header other than the four usual ones cannot share an `Idempotency-Key` for the same request. The second is refused. |
 | [A trial of a member's backup gave one payer's credit to a replay](bug-new-trial-of-a-members-backup.md) | If a member was killed and its backup is started, lost answers wait until that backup has had a payment, or until `forget-store`. |
 | [A trial of a member's backup destroyed that member's list of unsent answers](bug-new-trial-takes-the-unsent-list.md) | None. |
 | [After `forget-store` was run twice, a payment whose answer was lost got no credit](bug-new-two-forget-stores.md) | None. |

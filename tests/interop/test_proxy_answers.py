@@ -235,6 +235,25 @@ def test_an_idempotency_key_gives_no_user_anothers_answer(proxy, site):
     assert first == again != other
 
 
+def test_a_retry_with_other_headers_is_never_a_second_call(proxy, site):
+    calls = []
+
+    def answer(request, order):
+        calls.append(order["call"])
+        request.reply(b"work", payment_response=PAID)
+
+    def send(**headers):
+        return proxy.get("/paid", **{"idempotency-key": "1"}, **headers)
+
+    sell(site, answer)
+    proxy.start()
+    for name in "x-datadog-parent-id", "x-b3-spanid", "uber-trace-id", "x-cloud-trace-context":
+        assert send(**{name: name}).text == "work"
+    orders, refused = len(calls), send(**{"x-tenant": "other"})
+    assert (refused.status_code, refused.json()["error"]["code"]) == (402, "idempotency_key_reused")
+    assert (len(calls), send().text, len(set(calls))) == (orders, "work", 1)
+
+
 def test_a_folder_keeps_to_the_first_ledger_that_took_a_payment(proxy, site):
     network, totals = TERMS["network"], []
 

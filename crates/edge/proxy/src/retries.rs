@@ -7,15 +7,30 @@ use meterline_wallet::{Fingerprint, Spender};
 use sha2::{Digest, Sha256};
 
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
-/// These may differ between the tries of one request, and do not change its answer.
-const ABOUT_THE_TRY: [&str; 9] = [
+/// These tell one client's users apart, and each user has keys of its own.
+const ABOUT_THE_USER: [&str; 4] = ["api-key", "authorization", "cookie", "x-api-key"];
+/// These may differ between the tries of one request, and do not change its answer. A name that
+/// ends with a dash stands for all that begin with it.
+const ABOUT_THE_TRY: [&str; 21] = [
+    "amz-sdk-request",
+    "b3",
     "baggage",
+    "cf-ray",
     "date",
+    "elastic-apm-traceparent",
+    "newrelic",
+    "request-id",
     "sentry-trace",
     "traceparent",
     "tracestate",
+    "uber-trace-id",
     "x-amzn-trace-id",
+    "x-b3-",
     "x-client-request-id",
+    "x-cloud-trace-context",
+    "x-datadog-",
+    "x-envoy-attempt-count",
+    "x-envoy-expected-rq-timeout-ms",
     "x-request-id",
     "x-stainless-retry-count",
 ];
@@ -31,31 +46,40 @@ impl Fingerprints {
     /// Only a client's word makes a retry. The same bytes with no key may mean a new call.
     pub fn of(&self, spender: &Spender, head: &Parts, body: &[u8]) -> Option<Fingerprint> {
         head.headers.get(IDEMPOTENCY_KEY).filter(|it| !it.is_empty())?;
-        let mut hash = Sha256::new_with_prefix(self.secret);
-        let mut add = |part: &[u8]| {
-            hash.update((part.len() as u64).to_le_bytes());
-            hash.update(part);
-        };
+        let [mut call, mut details] = [self.secret; 2].map(Sha256::new_with_prefix);
         let target = format!("{} {} {}{}", spender.name, head.method, self.provider, head.uri);
-        add(target.as_bytes());
+        add(&mut call, target.as_bytes());
         let (boundary, mut from) = (boundary_of(body), 0);
         if let Some(boundary) = boundary {
             for at in memmem::find_iter(body, boundary) {
-                add(&body[from..at]);
+                add(&mut call, &body[from..at]);
                 from = at + boundary.len();
             }
         }
-        add(&body[from..]);
+        add(&mut call, &body[from..]);
         let headers = head.headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
-        let mut headers = Vec::from_iter(headers.filter(|it| !ABOUT_THE_TRY.contains(&it.0)));
+        let mut headers = Vec::from_iter(headers.filter(|it| !is_about_the_try(it.0)));
         headers.retain(|it| boundary.is_none() || !ABOUT_THE_BOUNDARY.contains(&it.0));
         headers.sort_by_key(|it| it.0);
         for (name, value) in headers {
-            add(name.as_bytes());
-            add(value);
+            let names_the_call = name == IDEMPOTENCY_KEY || ABOUT_THE_USER.contains(&name);
+            let hash = if names_the_call { &mut call } else { &mut details };
+            add(hash, name.as_bytes());
+            add(hash, value);
         }
-        Some(hash.finalize().into())
+        let [call, details] = [call, details]
+            .map(|hash| *hash.finalize().first_chunk().expect("a hash has 32 bytes"));
+        Some(Fingerprint { call, details })
     }
+}
+
+fn add(hash: &mut Sha256, part: &[u8]) {
+    hash.update((part.len() as u64).to_le_bytes());
+    hash.update(part);
+}
+
+fn is_about_the_try(name: &str) -> bool {
+    ABOUT_THE_TRY.iter().any(|&it| name == it || it.ends_with('-') && name.starts_with(it))
 }
 
 /// An HTTP client draws a new one each time that it sends a form. It has two dashes and up to 70 bytes.

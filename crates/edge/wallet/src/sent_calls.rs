@@ -17,8 +17,14 @@ const MAX_CALLS: usize = 1 << 20;
 /// How many calls pass between two searches for those.
 const SWEEP_EVERY: u64 = 256;
 
-/// The hash of a request that has an idempotency key, and of who makes it.
-pub type Fingerprint = [u8; 32];
+/// The hashes of a request that has an idempotency key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Fingerprint {
+    /// Of what names a call: the key, who uses it, and what is asked for.
+    pub call: [u8; 16],
+    /// Of whatever else may change its answer. A retry must have the same.
+    pub details: [u8; 16],
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SentCall {
@@ -37,10 +43,10 @@ pub struct SentCall {
     pub(crate) has_ended: bool,
 }
 
-/// By a call's number, with an index of the newest call that has each fingerprint.
+/// By a call's number, with an index of the newest call that has each [name](Fingerprint::call).
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 #[borsh(init = index)]
-pub struct SentCalls(pub(crate) BTreeMap<u64, SentCall>, #[borsh(skip)] BTreeMap<Fingerprint, u64>);
+pub struct SentCalls(pub(crate) BTreeMap<u64, SentCall>, #[borsh(skip)] BTreeMap<[u8; 16], u64>);
 
 impl PartialEq for SentCalls {
     fn eq(&self, other: &Self) -> bool {
@@ -52,11 +58,12 @@ impl Eq for SentCalls {}
 
 impl SentCalls {
     fn index(&mut self) {
-        self.1 = self.0.iter().filter_map(|(call, it)| Some((it.fingerprint?, *call))).collect();
+        self.1 =
+            self.0.iter().filter_map(|(call, it)| Some((it.fingerprint?.call, *call))).collect();
     }
 
     pub(crate) fn named(&self, fingerprint: Fingerprint) -> Option<(u64, &SentCall)> {
-        let call = *self.1.get(&fingerprint)?;
+        let call = *self.1.get(&fingerprint.call)?;
         Some((call, self.0.get(&call)?))
     }
 
@@ -67,7 +74,7 @@ impl SentCalls {
             let old = ended.take_while(|it| it.1.id.unix_ms() + kept_ms <= sent.id.unix_ms());
             Vec::from_iter(old.map(|it| *it.0)).into_iter().for_each(|it| self.remove(it));
         }
-        self.1.extend(sent.fingerprint.map(|it| (it, call)));
+        self.1.extend(sent.fingerprint.map(|it| (it.call, call)));
         if self.0.insert(call, sent.clone()).is_none() && self.0.len() > MAX_CALLS {
             let ended = self.0.iter().take(MAX_REMEMBERED).find(|it| it.1.has_ended);
             let oldest = ended.or(self.0.first_key_value()).map_or(call, |it| *it.0);
@@ -76,9 +83,9 @@ impl SentCalls {
     }
 
     pub(crate) fn remove(&mut self, call: u64) {
-        let fingerprint = self.0.remove(&call).and_then(|it| it.fingerprint);
-        if let Some(fingerprint) = fingerprint.filter(|it| self.1.get(it) == Some(&call)) {
-            self.1.remove(&fingerprint);
+        let name = self.0.remove(&call).and_then(|it| Some(it.fingerprint?.call));
+        if let Some(name) = name.filter(|it| self.1.get(it) == Some(&call)) {
+            self.1.remove(&name);
         }
     }
 
@@ -104,7 +111,8 @@ mod tests {
     fn a_busy_wallet_knows_each_named_call_for_as_long_as_a_gateway_keeps_its_answer() {
         let (mut calls, zeros) = (SentCalls::default(), [0; 256]);
         let blank = SentCall::deserialize(&mut &zeros[..]).unwrap();
-        let name = |call: u64| [call.to_le_bytes(); 4].concat().try_into().unwrap();
+        let name =
+            |call: u64| Fingerprint { call: u128::from(call).to_le_bytes(), details: [0; 16] };
         for call in 1..=100_000 {
             let (id, fingerprint) = (CallId::new(20 * call, 0), Some(name(call)));
             calls.put(call, &SentCall { id, fingerprint, has_ended: true, ..blank.clone() });

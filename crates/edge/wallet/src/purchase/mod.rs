@@ -67,12 +67,10 @@ impl<'a> Purchase<'a> {
         let (spender, route) = (request.spender.name.clone(), format!("{:.200}", request.route()));
         let (origin, mut shared) = (request.origin.to_string(), wallet.shared.lock());
         let site = shared.place_of_site(terms.payee(), &origin)?;
-        let earlier = shared.earlier_call(request, terms.payee());
-        if request.fingerprint.is_some()
-            && shared.calls.values().any(|it| it.fingerprint == request.fingerprint)
-        {
+        if shared.has_open_call(request) {
             return Ok(None);
         }
+        let earlier = shared.earlier_call(request, terms.payee())?;
         let account = shared.sites[site].account.unwrap_or(wallet.account);
         let pair = shared.place_of_pair(terms.pair(account))?;
         let spent_at_start = shared.spending.entry(terms.payee()).or_default().total;

@@ -4,7 +4,7 @@ use meterline_orders::CallId;
 
 use super::Purchase;
 use crate::{
-    Entry, Request, SentCall, Units, amount, units,
+    Entry, PaymentError, Request, SentCall, Units, amount, units,
     wallet::{Payee, Shared},
 };
 
@@ -12,10 +12,27 @@ use crate::{
 const SEQS_PER_RESUMPTION: u32 = 1 << 20;
 
 impl Shared {
-    /// The oldest call of which this request is a retry.
-    pub(super) fn earlier_call(&self, request: &Request, payee: Payee) -> Option<(u64, SentCall)> {
-        let (call, sent) = self.books.sent.named(request.fingerprint?)?;
-        (sent.payee == payee && sent.resumptions < u8::MAX).then(|| (call, sent.clone()))
+    /// Whether a call is under way that has this request's name.
+    pub(super) fn has_open_call(&self, request: &Request) -> bool {
+        let name = request.fingerprint.map(|it| it.call);
+        name.is_some() && self.calls.values().any(|it| it.fingerprint.map(|it| it.call) == name)
+    }
+
+    /// The call of which this request is a retry. If it has that call's name and other details, the
+    /// earlier answer may not be its own, and a new call may be a second charge. So it is refused.
+    pub(super) fn earlier_call(
+        &self,
+        request: &Request,
+        payee: Payee,
+    ) -> Result<Option<(u64, SentCall)>, PaymentError> {
+        let named = request.fingerprint.and_then(|it| self.books.sent.named(it));
+        let Some((call, sent)) = named.filter(|it| it.1.payee == payee) else { return Ok(None) };
+        if sent.fingerprint != request.fingerprint {
+            let message = "an earlier request had this Idempotency-Key and other headers: \
+                send the same headers for a retry, or a new key for a new call";
+            return Err(PaymentError::new("idempotency_key_reused", message));
+        }
+        Ok((sent.resumptions < u8::MAX).then(|| (call, sent.clone())))
     }
 }
 
