@@ -16,6 +16,7 @@ mod lengths;
 mod redirects;
 mod refund;
 mod retries;
+mod rpc_streams;
 mod server;
 mod silence;
 mod state;

@@ -21,6 +21,7 @@ use crate::{
     access::Access,
     bodies, lengths, redirects,
     retries::Fingerprints,
+    rpc_streams,
     state::{Log, Writer},
     upstream::{Forwarder, Upstream},
 };
@@ -206,8 +207,10 @@ impl Handler {
             Delivery::Paid | Delivery::Unpaid => delivery,
         };
         self.log.flush().await;
+        let request = call.transport().body.clone();
         let mut body = bodies::deliver(call, content, delivery);
         if delivery == Delivery::Paid {
+            body = rpc_streams::with_last_event(&head.headers, body, &request);
             body = client.frame(&mut head.headers, body, &self.held_bytes).await?;
         }
         Ok(Response::from_parts(head, body))
