@@ -91,7 +91,12 @@ impl<T: Transport> Call<T> {
     /// Makes the caller's request, and pays for it.
     pub async fn start(&mut self) -> Result<(Response<T::Body>, Delivery), PaymentError> {
         let mut result = self.fetch().await;
-        while result.is_err() && self.payer.take_if(|it| it.purchase().end_if_stale()).is_some() {
+        // After a retry that has been asked to pay, a new call would have the ceiling a second time.
+        let is_stale = |payer: &mut Payer| {
+            let mut purchase = payer.purchase();
+            purchase.highest_need == 0 && purchase.end_if_stale()
+        };
+        while result.is_err() && self.payer.take_if(is_stale).is_some() {
             result = self.fetch().await;
         }
         if !matches!(result, Ok((_, Delivery::Metered))) {

@@ -166,7 +166,13 @@ impl Wallet {
                 units(signed.amount);
         }
         for sent in books.sent.0.values().filter(|it| !it.has_ended) {
-            if let Ok(site) = shared.place_of_site(sent.payee, &sent.origin) {
+            let Ok(site) = shared.place_of_site(sent.payee, &sent.origin) else { continue };
+            // To list a model's call would drop its due answer, which a retry would have made again.
+            let is_recent =
+                environment.unix_ms() < sent.id.unix_ms() + 2 * meterline_orders::RETENTION_MS;
+            if sent.fingerprint.is_some() && is_recent {
+                shared.sites[site].give_up_later(sent.id, environment.now());
+            } else {
                 shared.sites[site].give_up(sent.id);
             }
         }
