@@ -479,6 +479,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A restart made the proxy pay a provider that had sent a false bill](bug-new-proxy-forgets-a-false-bill.md) | To pay that provider again takes `--forgive`. |
 | [The proxy counted charged calls as free, and free ones as charged](bug-new-proxy-guesses-a-keys-charge.md) | A call that a balancer turns away after its order has left counts against its key, as does the first call of a route that has become free. |
 | [The proxy listed a call as charged in full before its answer was whole](bug-new-proxy-takes-a-head-for-the-charge.md) | None. |
+| [After a kill of the proxy, any other call dropped a named call's due answer](bug-new-proxys-kill-drops-a-due-answer.md) | If a named call was lost with both the proxy and its gateway, and no retry comes, its charge becomes credit ten minutes later than before. |
 | [Python gave up a lost answer after 5 s, so the caller's retry paid again](bug-new-python-gives-up-a-lost-answer-early.md) | A call whose answer was lost can take a minute to fail, whatever its timeouts. |
 | [After a broken connection, Python ignored the caller's timeout](bug-new-python-polls-past-its-timeout.md) | A call that times out so may still be charged, like any other that times out. |
 | [After a move, a stream waited a minute and failed while another wallet's stream ran](bug-new-queued-stream-misses-a-move.md) | A queued order looks its account up in the cache of moves, and on the ledger if it is not there. |
@@ -550,6 +551,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After a hub's retirement, its former payers never got a refund](bug-new-retired-hub-stops-refunds.md) | If such a hub left a sum unpaid and has no validator, each of its payers keeps that much as credit. |
 | [A payer that retried a tool's call could then fetch its result unpaid](bug-new-retry-frees-a-resumed-result.md) | Each event of a resumed stream is held until it is whole, and a response waits for the store. The row of a call that was cut off uncharged is kept for a day. |
 | [After a lost reply, a wallet signed a whole `due` again, and could pass its ceiling with the answer paid for](bug-new-retry-signs-the-due-again.md) | One more request if the lost payment turns out not to have been made. |
+| [A lying provider got twice the proxy's `--per-call` from each retry](bug-new-retry-signs-two-ceilings.md) | If an honest provider ends a call just after its retry has paid, that retry fails, and the next one makes a new call. |
 | [A change to the voids came with no new version, so an upgraded replica replayed its log differently](bug-new-rule-changed-without-a-version.md) | The folders' format becomes 10, the version between replicas 14, and the protocol's 5. |
 | [A running call's payment was turned away at the bound on undecided payments](bug-new-running-call-has-no-spare-place.md) | 256 of the 16,384 places that a hub keeps for accounts' first payments can go to calls under way. |
 | [After `forget-store`, `exit` said that nothing was unpaid while another store had a receipt](bug-new-sales-that-a-new-count-never-hears-of.md) | A holder stops selling after an hour without the ledger, and a member after an hour without its holder. If a hub's frozen root is older than three hours after a change of store, `exit` exits with 1 there, and so do `claim` and `statement` during its window. A lost member's allowance counts as not reported at such a hub for good. The store's format changed. |

@@ -37,6 +37,7 @@ The independent tests of 0.2.0 ended with suspicions that came from reading. "Re
 | A gateway behind a relay counts a dead hub as connected | [Fixed](bug-new-idle-gateway-behind-a-relay.md) |
 | `payments` lists less than a key's sum | [Fixed](bug-new-payments-omits-a-retried-call.md) |
 | A nearly full disk keeps no small answers | [Fixed](bug-new-nearly-full-disk-keeps-no-answers.md) |
+| Behind a facilitator, a duplicate of a running call runs too | [Open](bug-new-facilitator-runs-a-duplicate.md) |
 
 ## The others
 
@@ -48,7 +49,6 @@ The independent tests of 0.2.0 ended with suspicions that came from reading. "Re
 | The Kubernetes file names an old image, and no authority for its database | True. It now says what to give for both. It has never run in a cluster |
 | A failed clean-up in PostgreSQL is silent, and skips later steps | Read: it now warns, and skips nothing |
 | Lamports at the program's or the buffer's address block `deploy` | Read: it still uses `CreateAccount`, so this probably holds. It comes before any token moves, and a new folder has new addresses |
-| Behind a facilitator, a duplicate of a named call that is still running runs again | True, in one try with FastAPI: both got an answer, and both were charged. So was a third, after they had ended. A facilitator keeps no answers, so a duplicate that waited would still have to run. The page for agents now says so |
 
 ## Never tried
 

@@ -1,0 +1,63 @@
+"""Open bugs in which a payer is charged for more than it asked for or got."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from callers import Facilitator
+from fleet import PRICE, Fleet, require, until, within
+from gateways import Api, Gateway, rest_of
+from meterline import Wallet, paying_client
+from meterline.messages import decode_header, encode_header
+from test_named_calls import name
+from test_tool_charges import SETTINGS, Tools, call
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-facilitator-runs-a-duplicate.md")
+def test_a_duplicate_of_a_call_that_runs_behind_a_facilitator_does_not_run(fleet: Fleet) -> None:
+    class Service(Api):
+        def do_GET(self) -> None:
+            headers = {"payment_required": encode_header({"accepts": [facilitator.terms]})}
+            if not (payment := self.headers["payment-signature"]):
+                return self.send("{}", 402, **headers)
+            settlement = facilitator.settle(decode_header(payment))
+            if settlement["success"]:
+                runs.append(payment)
+                until("the test's end", lambda: has_ended, 120)
+            self.send("{}", 200 if settlement["success"] else 402, payment_response=encode_header(settlement))
+
+    def ask() -> None:
+        wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10 * PRICE)
+        with paying_client(wallet) as client:
+            client.get(origin, headers={"idempotency-key": key}, timeout=90)
+
+    fleet.launch()
+    origin, key, runs, has_ended = f"http://{fleet.host}:8000", name(), [], False
+    facilitator = Facilitator(fleet, options=f"--origin {origin}")
+    facilitator.terms |= {"maxTimeoutSeconds": 300, "extra": {"paymentFlow": "escrow"}}
+    fleet.start_api(Service)
+    with ThreadPoolExecutor(2) as threads:
+        try:
+            threads.submit(ask)
+            until("the first run", lambda: runs)
+            threads.submit(ask)
+            assert not within(10, lambda: len(runs) > 1)
+        finally:
+            has_ended = True
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-polled-tool-is-charged-for-a-crash.md")
+def test_a_polled_tool_whose_server_then_loses_its_session_is_free(fleet: Fleet) -> None:
+    class Forgetful(Tools):
+        def do_GET(self) -> None:
+            self.send(json.dumps({"error": "session not found"}), 404)
+
+    fleet.launch()
+    gate = Gateway(fleet, Forgetful).start(SETTINGS % [])
+    gate.api.sessions, signer = {}, gate.signer("/mcp", call("a"))
+    session = {"mcp-session-id": "events id end"}
+    require("id: " in rest_of(gate.send("/mcp", signer.header(100), call("a"), session)))
+    gate.api.sessions["events id end"] = 404
+    require(gate.send("/mcp", headers={**session, "last-event-id": "1"}).status == 404)
+    assert within(3, lambda: gate.standing(signer)["standing"] == "0")
