@@ -176,3 +176,21 @@ def test_a_header_with_an_underscore_reaches_the_gateway(fleet, shop):
         client.get(f"{shop.nginx(1)}/mcp", headers={"Mcp-Param-tenant_id": "7"})
     server.shutdown()
     assert server.seen[-1]["Mcp-Param-tenant_id"] == "7"
+
+
+def test_no_answer_is_charged_whose_headers_nginx_drops(fleet, shop):
+    class Verbose(Api):
+        def do_GET(self):
+            with suppress(OSError):
+                self.send("work", **{f"x_{it}": "x" * 4000 for it in range(self.server.fields)})
+
+    fleet.launch()
+    origin, api, served = shop.nginx(1), shop.serve(Verbose), []
+    shop.start(0, f'origins = ["{origin}"]')
+    api.fields = 0
+    shop.sell(origin, 1)
+    for api.fields in 2, 15, 17, 24, 31, 40:
+        answer = get(f"{origin}/work", shop.signer(origin).header((2 + len(served)) * PRICE))
+        served += [api.fields] * (answer.status == 200 and answer.read() == b"work")
+    assert served[:2] == [2, 15] and 40 not in served
+    until("the last call's price to be credit", lambda: shop.credit(origin) == PRICE)
