@@ -416,6 +416,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Once a restored ledger has waited, its newest folders count as old](bug-new-newest-folders-count-as-old.md) | while a group is contradicted, an even older folder is not known as lost. It still needs `member adopt`. |
 | [A newest log file that was emptied or overwritten passed for an unused one, and its receipts were lost](bug-new-newest-log-file-destroyed.md) | One more small write and sync for each log file; a group of one waits for that sync, at its start and once in each 64 MiB of log; the folder's format is now 11, and the replicas' version 15. |
 | [The shipped nginx file dropped a tool's header with an underscore](bug-new-nginx-drops-a-tools-header.md) | none |
+| [The shipped nginx file dropped a charged answer with 8 kB of headers](bug-new-nginx-drops-large-headers.md) | nginx may hold 136 KiB for each answer under way, where it held 8. |
 | [New payers found no hub once hub 0 was retired and a validator replaced](bug-new-no-hub-after-the-first-retires.md) | None. If hub 0 was frozen with no successor, and no open hub has its validators, a payer must still name `--hub`. |
 | [After an MCP call, the proxy's `--refund-on-stop` asked for no refund](bug-new-no-refund-on-stop-after-mcp.md) | None. |
 | [Under load, a charged answer was not kept for its retry](bug-new-no-room-to-keep-an-answer.md) | Beyond 256 MiB, copies are written to `/var/tmp`, and read back once. |
@@ -506,6 +507,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A relay dropped the one receipt that would have stopped a restored hub](bug-new-relay-drops-a-shown-receipt.md) | Each of a relay's links can hold 1,024 receipts, and can have its hub check 50 a second. |
 | [`refunds --release` freed nothing although no refund had been made](bug-new-release-frees-nothing-with-no-refund.md) | none |
 | [After a restore and a repair, `refunds --release` repeated a refund](bug-new-release-repeats-a-counted-refund.md) | Such a payer cannot have that much refunded, even if it is new money. |
+| [A reload accepted keys with which the gateway could not start](bug-new-reload-drops-the-key-in-use.md) | A reload reads `key_file` again. |
 | [After a reload, a charged call's retry got 404 or ran again](bug-new-reload-hides-an-answer.md) | A payment header on a free route now has its signature checked, and a retry there reads the store. |
 | [After a reload, a call that had accepted 250 was charged 9,000](bug-new-reload-overcharges.md) | None. |
 | [A restart ended the grace of all old prices if a model had been replaced](bug-new-removed-model-ends-all-grace.md) | None. |

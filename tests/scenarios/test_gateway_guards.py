@@ -38,6 +38,21 @@ def test_a_gateway_sells_only_for_the_provider_whose_store_its_folder_holds(flee
     assert len([*fleet.folder.glob("gate-data/*/")]) == 1
 
 
+def test_a_reload_keeps_the_hot_key_that_is_in_use(fleet):
+    fleet.launch()
+    second, _ = fleet.new_key("second"), fleet.new_key("third")
+    for key in second, fleet.keys["payee"]:
+        fleet.do(f"transfer 50000000 --to {key} --key other.key")
+    gate = Gateway(fleet).start(f'next_key_file = "second.key"\n{WORK}')
+    fleet.do("replace-key --provider 0 --new-key second.key --key payee.key")
+    until("the change", lambda: "next hot key is in use" in gate.log())
+    gate.reload(f'next_key_file = "second.key"\n{WORK}')
+    (fleet.folder / "gate.toml").write_text(f'{gate.head}next_key_file = "third.key"\n{WORK}')
+    fleet.kill("gate", how=signal.SIGHUP)
+    until("its verdict", lambda: "cannot reload" in gate.log() or gate.log().count("reloaded the prices") > 1)
+    assert f"the hot key that is in use, {second}" in gate.log()
+
+
 def test_a_customers_answer_is_private_and_does_not_show_the_providers_key(fleet):
     fleet.launch()
     (fleet.folder / "keys").write_text(f"\ufeff{KEY} name=acme\r\n")
