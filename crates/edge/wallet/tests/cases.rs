@@ -268,7 +268,9 @@ impl<'a> Case<'a> {
             path: format!("/{}", self.world.random()),
             body: body.to_string().into(),
             spender: Spender { name: spender.to_string(), budget }.into(),
-            fingerprint: options.get("request").map(|it| [parse(it); 32]),
+            fingerprint: options
+                .get("request")
+                .map(|it| Fingerprint { call: [parse(it); 16], details: [0; 16] }),
         };
         let (wire, started) = (Wire::default(), Arc::new(OnceLock::new()));
         let mut call = Call::new(self.wallet.clone().unwrap(), request, wire.clone());
@@ -421,4 +423,11 @@ fn it_follows_the_rules_of_all_wallets() {
 #[test]
 fn its_books_hold_each_budget() {
     run(include_str!("books-cases.txt"));
+}
+
+#[test]
+fn a_call_that_can_be_retried_no_more_is_not_made_again() {
+    let tries = "a costs 10 request=1 -> 0/10\na paid -> done\nrestart\n".repeat(256);
+    run(format!("#\n\n#\nwallet 1000\n{tries}a costs 10 request=1 -> idempotency_key_reused")
+        .leak());
 }

@@ -32,7 +32,12 @@ impl Shared {
                 send the same headers for a retry, or a new key for a new call";
             return Err(PaymentError::new("idempotency_key_reused", message));
         }
-        Ok((sent.resumptions < u8::MAX).then(|| (call, sent.clone())))
+        if sent.resumptions == u8::MAX {
+            let message = "the call with this Idempotency-Key has had 255 retries, and can have no \
+                more: a new key makes a new call, which is charged";
+            return Err(PaymentError::new("idempotency_key_reused", message));
+        }
+        Ok(Some((call, sent.clone())))
     }
 }
 
