@@ -136,6 +136,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A validator that could not read its store at its start never read it again, so a frozen hub paid nobody](bug-m6-store-unreadable-at-the-start.md) | None. |
 | [`withdraw --collect` could not collect while the hub was down](bug-m7-collect-needs-the-hub.md) | None. |
 | [A provider's `exit` failed at a hub that had paid it everything, and the hub's leaves went three days early](bug-m8-exit-at-an-empty-hub.md) | `HubInfo` has one more field, and validators keep an empty hub's leaves until its window has closed. |
+| [At the proxy, a named call's 256th retry was charged again](bug-new-256th-retry-is-a-new-call.md) | That key is refused for as long as the proxy remembers its call, which can be over an hour. |
 | [A voucher that one call had given up on could use up the ceiling of the next](bug-new-abandoned-voucher-uses-a-ceiling.md) | None. |
 | [After `forget-store`, `accept` said that a step was never paid although it was](bug-new-accept-after-forget-store.md) | None. |
 | [`accept --attempt` paid for a voucher that the hub never saw, out of another step](bug-new-accept-pays-a-voucher-never-accepted.md) | The store's format changed. |

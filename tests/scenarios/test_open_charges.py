@@ -1,8 +1,11 @@
 """Open bugs in which a payer is charged for more than it asked for or got."""
 
 import json
+import signal
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
+import httpx2
 import pytest
 
 from callers import Facilitator
@@ -11,6 +14,7 @@ from gateways import Api, Gateway, rest_of
 from meterline import Wallet, paying_client
 from meterline.messages import decode_header, encode_header
 from test_named_calls import name
+from test_silent_requests import start_proxy
 from test_tool_charges import SETTINGS, Tools, call
 
 
@@ -61,3 +65,26 @@ def test_a_polled_tool_whose_server_then_loses_its_session_is_free(fleet: Fleet)
     gate.api.sessions["events id end"] = 404
     require(gate.send("/mcp", headers={**session, "last-event-id": "1"}).status == 404)
     assert within(3, lambda: gate.standing(signer)["standing"] == "0")
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-stopping-proxy-loses-a-polled-result.md")
+def test_a_stopping_proxy_gives_a_polled_tools_response_to_its_client(fleet: Fleet) -> None:
+    def resume() -> str:
+        try:
+            return proxy.get("/mcp", headers={**session, "last-event-id": "1"}).text
+        except httpx2.TransportError as error:
+            return repr(error)
+
+    fleet.launch()
+    gate = Gateway(fleet, Tools).start(SETTINGS.replace("= 5", "= 300") % [])
+    gate.api.sessions, proxy = {}, start_proxy(fleet, gate.url)
+    session = {"mcp-session-id": "events id progress deaf end"}
+    require('"result"' in resume())
+    gate.api.may_answer.clear()
+    with proxy.stream("POST", "/mcp", json=call("a"), headers=session) as answer:
+        fleet.processes["proxy"].send_signal(signal.SIGTERM)
+        within(2, lambda: '"result"' not in resume())
+        gate.api.may_answer.set()
+        with suppress(httpx2.TransportError):
+            answer.read()
+    assert '"result"' in resume()
