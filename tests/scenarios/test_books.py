@@ -38,6 +38,30 @@ def test_a_top_up_of_the_hot_key_hides_no_fee(fleet):
     assert fees() == before + FEE + 7
 
 
+def test_fees_are_counted_across_a_new_hot_key(fleet):
+    """Each key pays once while it is hot, and once while it is not."""
+
+    def fees():
+        books = fleet.json(f"books --receipts {fleet.store()}")
+        return int(books["period"]["fees"]), [it for it in books["unknown"] if "fees" in it]
+
+    def pay(**amounts):
+        for key, amount in amounts.items():
+            fleet.do(f"transfer {amount} --to {fleet.keys['owner']} --key {key}.key")
+
+    fleet.launch()
+    for key in fleet.new_key("new"), fleet.keys["payee"]:
+        fleet.do(f"transfer 50000000 --to {key} --key other.key")
+    fleet.sell(fleet.gate())
+    fleet.claim()
+    fleet.kill("gate", how=signal.SIGTERM)
+    before, _ = fees()
+    pay(shop=1, new=20)
+    fleet.do("replace-key --provider 0 --new-key new.key --key payee.key")
+    pay(shop=300, new=4)
+    assert fees() == (before + 2 * FEE + 5, [])
+
+
 def fees_shown_of_two_that_a_top_up_makes_good(fleet, does_the_gateway_run):
     def fees():
         return int(fleet.json(f"books --receipts {fleet.store()}")["period"]["fees"])

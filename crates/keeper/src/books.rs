@@ -5,16 +5,13 @@ use std::{collections::BTreeMap, time::Duration};
 use futures_util::future::try_join_all;
 use meterline_client::{Client, Provider};
 use meterline_host::keyfile;
-use meterline_protocol::{
-    Amount, Height, HubId, PublicKey,
-    ledger::{HubInfo, ProviderInfo},
-};
+use meterline_protocol::{Amount, Height, HubId, PublicKey, ledger::HubInfo};
 use tokio::time::{Instant, sleep};
 
 use crate::{
     Error, Keeper, Location, Storage,
     hubs::Hubs,
-    payouts::{Movement, Payouts, Reading},
+    payouts::{Movement, Payouts, Reading, Trail},
     postgres::Database,
     sales::{Day, Trading},
     store::{HubView, Store},
@@ -69,7 +66,7 @@ impl Books {
         for &hub in takings.keys() {
             views.extend(store.view(hub).await?.map(|view| (hub, view)));
         }
-        let reading = hubs.read_payouts(&payouts, Height(0)).await?;
+        let reading = hubs.read_payouts(&payouts, None).await?;
         let us = keeper.provider().info().await?;
         let infos = client.ledger().hubs().await?;
         let is_witnessed = hubs.witnesses.check_by_token(store, us.key, &infos).await?;
@@ -114,6 +111,7 @@ impl Hubs {
     async fn note_payouts(&self, last: &mut Option<(Reading, Instant)>) -> Result<(), Error> {
         if let Some((last, at)) = last
             && at.elapsed() < PAYOUTS_INTERVAL
+            && last.key == self.provider.key().public()
             && let (height, balance) = self.balance_of(last.key).await?
             && balance == last.balance
             && height.0 <= last.heights.1.0 + MAX_UNREAD_BLOCKS
@@ -121,15 +119,19 @@ impl Hubs {
             last.heights.1 = height;
             return Ok(());
         }
-        let unchanged_at = last.as_ref().map_or(Height(0), |(last, _)| last.heights.1);
-        let reading = self.read_payouts(&self.store.payouts().await?, unchanged_at).await?;
+        let unchanged = last.as_ref().map(|(last, _)| last);
+        let reading = self.read_payouts(&self.store.payouts().await?, unchanged).await?;
         self.store.note_payouts(Day::today(), reading.clone()).await?;
         *last = Some((reading, Instant::now()));
         Ok(())
     }
 
-    /// It reads the blocks since what is `noted`. Up to `unchanged_at`, every look found the same balance.
-    async fn read_payouts(&self, noted: &Payouts, unchanged_at: Height) -> Result<Reading, Error> {
+    /// It reads the blocks since what is `noted`. Up to `unchanged`, every look found the same balance.
+    async fn read_payouts(
+        &self,
+        noted: &Payouts,
+        unchanged: Option<&Reading>,
+    ) -> Result<Reading, Error> {
         let ledger = self.provider.client().ledger();
         let first = ledger.reach(Height(0)).await?;
         let us = self.provider.info().await?;
@@ -143,11 +145,14 @@ impl Hubs {
         let mut reading = Reading { heights, key: us.key, balance, paid, movements, lacks_blocks };
         if let Some(last) = noted.last().filter(|last| first >= last.heights.1) {
             // Somebody else's claim leaves the hot key's balance as it is.
-            let after = match reading.paid_since(last) {
-                Amount::ZERO => last.heights.1.max(unchanged_at),
+            let unchanged = unchanged.filter(|it| [it.key, last.key] == [us.key; 2]);
+            let after = match (reading.paid_since(last), unchanged) {
+                (Amount::ZERO, Some(unchanged)) => last.heights.1.max(unchanged.heights.1),
                 _ => last.heights.1,
             };
-            (reading.movements, reading.lacks_blocks) = self.movements(&us, after, height).await?;
+            let trail = Trail::new(&us, last.key);
+            (reading.movements, reading.lacks_blocks) =
+                self.movements(trail, after, height).await?;
         }
         Ok(reading)
     }
@@ -165,29 +170,31 @@ impl Hubs {
         Ok((height, balance))
     }
 
-    /// Ours in the blocks `(after, last]`, and whether the ledger has forgotten any of those.
+    /// Ours in the blocks `(after, last]`, and whether some may be missing.
     async fn movements(
         &self,
-        us: &ProviderInfo,
+        mut trail: Trail,
         after: Height,
         mut last: Height,
     ) -> Result<(Vec<Movement>, bool), Error> {
         let client = self.provider.client();
-        let (fee, mut movements) = (client.terms().await?.fee, Vec::new());
+        let (terms, mut movements) = (client.terms().await?, Vec::new());
         while last > after {
             let before = last.0.saturating_sub(BLOCKS_AT_ONCE).max(after.0);
             let reads = (before + 1..=last.0).map(|it| client.ledger().block(Height(it)));
             let blocks = try_join_all(Vec::from_iter(reads)).await?;
-            for block in blocks.iter().flatten() {
-                let ours = |entry| Movement::of(entry, &block.header, us, fee);
-                movements.extend(block.entries.iter().filter_map(ours));
+            let newer = movements.len();
+            for block in blocks.iter().flatten().rev() {
+                let ours = |entry| trail.read(entry, &block.header, &terms);
+                movements.extend(block.entries.iter().rev().filter_map(ours));
             }
+            movements[newer..].reverse();
             if blocks[0].is_none() {
                 return Ok((movements, true));
             }
             last = Height(before);
         }
-        Ok((movements, false))
+        Ok((movements, trail.may_hide_fees()))
     }
 
     /// What our presented receipts have been paid.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
     Amount, Height, HubId, PublicKey,
-    ledger::{Effect, Entry, Header, ProviderInfo},
+    ledger::{Effect, Entry, Header, ProviderInfo, Terms},
 };
 
 use crate::sales::Day;
@@ -35,7 +35,7 @@ pub struct Gap {
     pub first: Day,
     pub last: Day,
     pub sums: OnLedger,
-    /// Whether the fees may be higher, by a top-up in a forgotten block.
+    /// Whether the fees may be higher, as by a top-up in a forgotten block.
     pub may_hide_fees: bool,
 }
 
@@ -56,6 +56,7 @@ pub struct Reading {
     /// What led to it, as far as the ledger remembers.
     #[borsh(skip)]
     pub movements: Vec<Movement>,
+    /// Whether the movements may lack fees that no balance shows.
     #[borsh(skip)]
     pub lacks_blocks: bool,
 }
@@ -71,7 +72,7 @@ pub struct Movement {
 }
 
 impl Movement {
-    pub fn of(entry: &Entry, block: &Header, us: &ProviderInfo, fee: Amount) -> Option<Self> {
+    fn of(entry: &Entry, block: &Header, us: &ProviderInfo, terms: &Terms) -> Option<Self> {
         let nothing = Self { height: block.height, day: Day::of(block.unix_ms), ..Self::default() };
         let (mut this, mut sent) = (nothing, Amount::ZERO);
         let if_ours = |key, amount| if key == us.key { amount } else { Amount::ZERO };
@@ -84,10 +85,54 @@ impl Movement {
             ) if provider == us.id => {
                 (this.payout, this.to_hot_key) = (paid, if_ours(us.payee, paid));
             }
+            Ok(Effect::ProviderKeyReplaced { .. }) => sent = terms.registration_fee,
             _ => {}
         }
-        this.from_hot_key = if_ours(entry.sender, fee.saturating_add(sent));
+        this.from_hot_key = if_ours(entry.sender, terms.fee.saturating_add(sent));
         (this != nothing).then_some(this)
+    }
+}
+
+/// Follows the hot key back through the ledger's entries, to the last reading. No two balances span a
+/// change of the key, so then only the entries show what has left it.
+pub struct Trail {
+    /// It has the key that was hot at the entry to be read next.
+    us: ProviderInfo,
+    last_key: PublicKey,
+    has_new_key: bool,
+    replacements: usize,
+    /// Whether a hot key has sent a transaction whose entry need not show all that it cost.
+    has_unknown_cost: bool,
+}
+
+impl Trail {
+    pub fn new(us: &ProviderInfo, last_key: PublicKey) -> Self {
+        let (us, has_new_key) = (us.clone(), us.key != last_key);
+        Self { us, last_key, has_new_key, replacements: 0, has_unknown_cost: false }
+    }
+
+    /// The newest entry comes first.
+    pub fn read(&mut self, entry: &Entry, block: &Header, terms: &Terms) -> Option<Movement> {
+        if entry.outcome == Ok(Effect::ProviderKeyReplaced { provider: self.us.id }) {
+            (self.us.key, self.replacements) = (self.last_key, self.replacements + 1);
+        }
+        let shows_its_cost = matches!(
+            entry.outcome,
+            Err(_)
+                | Ok(Effect::Transferred { .. }
+                    | Effect::Claimed { .. }
+                    | Effect::Presented { .. }
+                    | Effect::Frozen { .. }
+                    | Effect::StoreNamed { .. }
+                    | Effect::ProviderKeyReplaced { .. })
+        );
+        self.has_unknown_cost |= entry.sender == self.us.key && !shows_its_cost;
+        Movement::of(entry, block, &self.us, terms)
+    }
+
+    /// No entry names a key that was hot only between two replacements.
+    pub fn may_hide_fees(&self) -> bool {
+        self.has_new_key && (self.replacements != 1 || self.has_unknown_cost)
     }
 }
 
@@ -120,7 +165,7 @@ impl Payouts {
             if now.key == last.key {
                 left.fees = had.saturating_sub(now.balance);
             }
-            if now.lacks_blocks {
+            if now.key != last.key || now.lacks_blocks {
                 left.fees = left.fees.max(spent);
             }
             for it in since {
@@ -210,6 +255,39 @@ mod tests {
                 payouts.gaps,
                 [Gap { first: Day(0), last: Day(0), sums, may_hide_fees: true }]
             );
+        }
+    }
+
+    #[test]
+    fn across_a_new_key_each_key_counts_while_it_is_hot_or_the_fees_are_unknown() {
+        fn zeroed<T: BorshDeserialize>() -> T {
+            T::deserialize(&mut &[0; 1024][..]).unwrap()
+        }
+        let [old, new, payee] = [1, 2, 3].map(|it| PublicKey([it; 32]));
+        let us = ProviderInfo { key: new, payee, ..zeroed() };
+        let terms = Terms { fee: Amount(1), registration_fee: Amount(1000), ..zeroed() };
+        let send = |amount| Effect::Transferred { to: payee, amount: Amount(amount) };
+        let replace = || Effect::ProviderKeyReplaced { provider: us.id };
+        let [early, late] = [[(old, send(10)), (new, send(7))], [(old, send(7)), (new, send(100))]];
+        for (between, fees, is_unknown) in [
+            (vec![(payee, replace())], 112, false),
+            (vec![(old, replace())], 1113, false),
+            (vec![(payee, replace()), (payee, replace())], 112, true),
+            (vec![(payee, replace()), (new, Effect::ValidatorRegistered)], 113, true),
+        ] {
+            let (mut trail, block) =
+                (Trail::new(&us, old), Header { height: Height(2), ..zeroed() });
+            let entries = [&early[..], &between, &late].concat().into_iter().rev();
+            let movements = Vec::from_iter(entries.filter_map(|(sender, effect)| {
+                trail.read(&Entry { id: zeroed(), sender, outcome: Ok(effect) }, &block, &terms)
+            }));
+            let (heights, lacks_blocks) = ((Height(2), Height(2)), trail.may_hide_fees());
+            let mut payouts = Payouts::default();
+            payouts.note(Day(0), &Reading { key: old, ..zeroed() });
+            payouts
+                .note(Day(0), &Reading { heights, key: new, movements, lacks_blocks, ..zeroed() });
+            assert_eq!(payouts.days[&Day(0)].fees, Amount(fees), "{between:?}");
+            assert_eq!(payouts.gaps.iter().any(|it| it.may_hide_fees), is_unknown, "{between:?}");
         }
     }
 

@@ -263,8 +263,9 @@ fn unknowns(books: &Books, days: &RangeInclusive<Day>) -> Vec<String> {
         }
         if gap.may_hide_fees {
             all.push(format!(
-                "the fees {when} are unknown, since the ledger had forgotten some blocks: add any \
-                 top-up of the hot key that was made while no instance ran"
+                "the fees {when} are unknown, since the ledger had forgotten some blocks or the hot \
+                 key was replaced: add any top-up of the hot key that was made while no instance \
+                 ran, and whatever else it paid around a replacement"
             ));
         }
     }
