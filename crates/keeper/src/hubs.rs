@@ -1,7 +1,7 @@
 //! Keeps each hub's [`Standing`] up to date, from the ledger and the store.
 //!
-//! Only hubs at which we have open receipts or unanswered payments are followed, and of each root
-//! only our own leaf is read. Those hubs take [turns](crate::pace), unless one is
+//! Only hubs at which we have open receipts, unanswered payments or a broken link are followed. Of each
+//! root only our own leaf is read. Those hubs take [turns](crate::pace), unless one is
 //! [urgent](Standing::is_urgent). Only the first payment at a hub waits for a leaf.
 
 use std::{
@@ -261,6 +261,9 @@ impl Hubs {
                         true => standing.want_news(),
                         false => waiting[usize::from(standing.has_failed)].push(id),
                     }
+                } else if standing.info.frozen.is_none() && self.provider.is_unreachable(id) {
+                    // No payment waits, but until it is known to be frozen it passes for an outage.
+                    waiting[usize::from(standing.has_failed)].push(id);
                 }
             }
             if standing.is_wanted || has_changed {

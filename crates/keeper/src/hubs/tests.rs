@@ -19,6 +19,9 @@ use meterline_protocol::{
 use super::*;
 use crate::MemoryStore;
 
+/// An address at which nothing listens.
+const DEAD: &str = "dead";
+
 fn zeroed<T: BorshDeserialize>() -> T {
     T::deserialize(&mut &[0; 1024][..]).unwrap()
 }
@@ -39,7 +42,10 @@ impl Net for SlowLedger {
         Err(io::ErrorKind::Unsupported.into())
     }
 
-    async fn dial(&self, _: &str, _: PublicKey, _: Option<&SecretKey>) -> io::Result<Stream> {
+    async fn dial(&self, to: &str, _: PublicKey, _: Option<&SecretKey>) -> io::Result<Stream> {
+        if to == DEAD {
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
         let ((near, mut far), lookups) = (tokio::io::duplex(1 << 16), self.lookups.clone());
         tokio::spawn(async move {
             let (mut frames, height) = (frame::Reader::new(MAX_REQUEST), Height(1));
@@ -57,15 +63,19 @@ impl Net for SlowLedger {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn payments_at_sixteen_hubs_share_one_lookup_even_if_they_cannot_wait_for_it() {
-    let lookups = Arc::<AtomicU32>::default();
+fn hubs_on_a_slow_ledger(lookups: &Arc<AtomicU32>) -> Hubs {
     let (net, addresses) = (Arc::new(SlowLedger { lookups: lookups.clone() }), vec!["a".into()]);
     let network = Network { ledger: zeroed(), key: zeroed(), addresses, proof_sources: vec![] };
     let ledger = Remote::connect(net.clone(), Arc::new(Os), &network);
     let client = Client::new(net, Arc::new(Os), Arc::new(ledger));
     let provider = Provider::new(&client, ProviderId(0), SecretKey::from_seed([1; 32]));
-    let hubs = Hubs::new(provider, Storage::Memory(MemoryStore::new(|_, _| {})), None);
+    Hubs::new(provider, Storage::Memory(MemoryStore::new(|_, _| {})), None)
+}
+
+#[tokio::test(start_paused = true)]
+async fn payments_at_sixteen_hubs_share_one_lookup_even_if_they_cannot_wait_for_it() {
+    let lookups = Arc::<AtomicU32>::default();
+    let hubs = hubs_on_a_slow_ledger(&lookups);
     let all = Vec::from_iter(page(Epoch(1)).into_iter().map(|info| hubs.learn(info)));
     all.iter().for_each(|hub| hub.standing.lock().takings.total = Amount(1));
     for has_heard in [false, true] {
@@ -74,4 +84,24 @@ async fn payments_at_sixteen_hubs_share_one_lookup_even_if_they_cannot_wait_for_
     }
     sleep(LOOKUP_TIMEOUT).await;
     assert_eq!(lookups.load(Relaxed), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_hub_that_cannot_be_reached_is_looked_up_until_it_is_known_to_be_frozen() {
+    let hubs = hubs_on_a_slow_ledger(&Arc::default());
+    let info = HubInfo { addresses: vec![DEAD.into()], ..zeroed() };
+    let hub = hubs.learn(info.clone());
+    hub.standing.lock().earnings = Some(Earnings { epoch: Epoch(0), earned: Amount::ZERO });
+    let mut turns = [(); 2].map(|()| RoundRobin::new(Instant::now()));
+    let mut is_looked_up = async || {
+        sleep(Duration::from_secs(10)).await;
+        hubs.due(&BTreeMap::new(), &mut turns);
+        std::mem::take(&mut hub.standing.lock().is_wanted)
+    };
+    assert!(!is_looked_up().await);
+    hubs.provider.client().route_to(&info);
+    hubs.provider.connect(info.id).await.unwrap_err();
+    assert!(hubs.provider.is_unreachable(info.id) && is_looked_up().await);
+    hubs.learn(HubInfo { frozen: Some(zeroed()), ..info });
+    assert!(!is_looked_up().await);
 }
