@@ -15,10 +15,12 @@ use rustls::{
 use tokio_postgres::config::SslMode;
 use tokio_postgres_rustls::MakeRustlsConnect;
 use x509_cert::{
-    Certificate,
-    der::{Decode, oid::db::rfc4519::COMMON_NAME},
+    Certificate, Version,
+    der::{Decode, Encode, oid::db::rfc4519::COMMON_NAME},
     ext::pkix::{SubjectAltName, name::GeneralName},
 };
+
+const VERSION_1: &str = "is of X.509 version 1: have it signed again with a `subjectAltName`";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Mode {
@@ -91,8 +93,11 @@ impl TlsOptions {
             Some((certificate, file)) => {
                 let key =
                     PrivateKeyDer::from_pem_file(file).map_err(|why| unreadable(file, why))?;
-                let config = builder.with_client_auth_cert(certificates(certificate)?, key);
-                config.map_err(|why| unreadable(file, why))?
+                let chain = certificates(certificate)?;
+                if version_1(&chain[0]).is_some() {
+                    return Err(unreadable(certificate, format!("it {VERSION_1}")));
+                }
+                builder.with_client_auth_cert(chain, key).map_err(|why| unreadable(file, why))?
             }
             None => builder.with_no_client_auth(),
         };
@@ -110,6 +115,11 @@ fn certificates(file: &str) -> Result<Vec<CertificateDer<'static>>, String> {
 
 fn unreadable(file: &str, why: impl std::fmt::Display) -> String {
     format!("cannot use {file}: {why}")
+}
+
+/// PostgreSQL's manual makes such certificates, and rustls cannot read them.
+fn version_1(certificate: &CertificateDer<'_>) -> Option<Certificate> {
+    Certificate::from_der(certificate).ok().filter(|it| it.tbs_certificate.version == Version::V1)
 }
 
 fn check_dates(certificate: &Certificate, now: UnixTime) -> Result<(), CertificateError> {
@@ -155,7 +165,7 @@ impl ServerCertVerifier for Verifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
         let Some(trusted) = &self.trusted else { return Ok(ServerCertVerified::assertion()) };
-        let (parsed, all) = (ParsedCertificate::try_from(certificate)?, self.algorithms.all);
+        let (parse, all) = (|| ParsedCertificate::try_from(certificate), self.algorithms.all);
         let mut needs_name = self.checks_name;
         // PostgreSQL's manual makes a certificate that is its own root, and has only a common name.
         // rustls would refuse both.
@@ -163,11 +173,20 @@ impl ServerCertVerifier for Verifier {
             let own = Certificate::from_der(certificate).or(Err(CertificateError::BadEncoding))?;
             check_dates(&own, now)?;
             needs_name &= !has_common_name(&own, name);
+            if own.tbs_certificate.version == Version::V1 {
+                let named = (!needs_name).then(ServerCertVerified::assertion);
+                return Ok(named.ok_or(CertificateError::NotValidForName)?);
+            }
+        } else if version_1(certificate).is_some() {
+            return Err(rustls::Error::General(format!(
+                "the server's certificate {VERSION_1}, or give that certificate itself as `sslrootcert`"
+            )));
         } else {
             let mut roots = RootCertStore::empty();
             roots.add_parsable_certificates(trusted.iter().cloned());
-            verify_server_cert_signed_by_trust_anchor(&parsed, &roots, chain, now, all)?;
+            verify_server_cert_signed_by_trust_anchor(&parse()?, &roots, chain, now, all)?;
         }
+        let parsed = parse()?;
         if needs_name {
             verify_server_name(&parsed, name)?;
         }
@@ -180,7 +199,26 @@ impl ServerCertVerifier for Verifier {
         certificate: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        crypto::verify_tls12_signature(message, certificate, signature, &self.algorithms)
+        let Some(old) = version_1(certificate) else {
+            return crypto::verify_tls12_signature(
+                message,
+                certificate,
+                signature,
+                &self.algorithms,
+            );
+        };
+        let key = old.tbs_certificate.subject_public_key_info;
+        let kind = key.algorithm.to_der().or(Err(CertificateError::BadEncoding))?;
+        let bytes = key.subject_public_key.as_bytes().ok_or(CertificateError::BadEncoding)?;
+        let of_scheme = self.algorithms.mapping.iter().filter(|it| it.0 == signature.scheme);
+        // rustls names a kind of key without its tag and length.
+        let is_signed = of_scheme.flat_map(|it| it.1).any(|it| {
+            kind.get(2..) == Some(it.public_key_alg_id().as_ref())
+                && it.verify_signature(bytes, message, signature.signature()).is_ok()
+        });
+        Ok(is_signed
+            .then(HandshakeSignatureValid::assertion)
+            .ok_or(CertificateError::BadSignature)?)
     }
 
     fn verify_tls13_signature(
@@ -189,7 +227,17 @@ impl ServerCertVerifier for Verifier {
         certificate: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        crypto::verify_tls13_signature(message, certificate, signature, &self.algorithms)
+        let Some(old) = version_1(certificate) else {
+            return crypto::verify_tls13_signature(
+                message,
+                certificate,
+                signature,
+                &self.algorithms,
+            );
+        };
+        let key = old.tbs_certificate.subject_public_key_info.to_der();
+        let key = key.or(Err(CertificateError::BadEncoding))?.into();
+        crypto::verify_tls13_signature_with_raw_key(message, &key, signature, &self.algorithms)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {

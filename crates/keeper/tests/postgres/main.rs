@@ -287,3 +287,46 @@ async fn tls_checks_what_libpq_would() {
         assert!(!opens(&other_file).await);
     }
 }
+
+/// Writes a certificate of X.509 version 1 to `file`, and returns it in PEM. Nothing checks its signature.
+fn write_version_1(file: &std::path::Path, common_name: &str, key: &KeyPair) -> String {
+    use x509_cert::der::{Decode, Encode};
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(rcgen::DnType::CommonName, common_name);
+    let mut old = x509_cert::Certificate::from_der(params.self_signed(key).unwrap().der()).unwrap();
+    (old.tbs_certificate.version, old.tbs_certificate.extensions) = (x509_cert::Version::V1, None);
+    std::fs::write(file, old.to_der().unwrap()).unwrap();
+    let lines = std::process::Command::new("base64").arg("-w64").arg(file).output().unwrap().stdout;
+    let lines = String::from_utf8(lines).unwrap();
+    let pem = format!("-----BEGIN CERTIFICATE-----\n{lines}-----END CERTIFICATE-----\n");
+    std::fs::write(file, &pem).unwrap();
+    pem
+}
+
+#[tokio::test]
+async fn a_certificate_of_version_1_is_used_wherever_no_authority_must_vouch_for_it() {
+    let mut server = Server::start();
+    let (url, folder) = (server.url.clone(), tempfile::tempdir().unwrap());
+    let refusal = async |options: &str| {
+        open(&format!("{url}?{options}")).await.err().map(|it| it.to_string()).unwrap_or_default()
+    };
+    let host = server.address().split(':').next().unwrap().to_owned();
+    let [own, other, key_file] = ["own", "other", "key"].map(|it| folder.path().join(it));
+    let [own_file, other_file] = [&own, &other].map(|it| format!("sslrootcert={}", it.display()));
+    let key = KeyPair::generate().unwrap();
+    write_version_1(&other, &host, &KeyPair::generate().unwrap());
+    for (name, version) in [(&*host, "TLSv1.3"), ("elsewhere.example", "TLSv1.2")] {
+        server.call(&["configure", &format!("ssl_max_protocol_version = '{version}'")]);
+        server.call(&["use_tls", &write_version_1(&own, name, &key), &key.serialize_pem()]);
+        for options in ["", "sslmode=require", &format!("sslmode=verify-ca&{own_file}")] {
+            assert_eq!(refusal(options).await, "", "{options} in {version}");
+        }
+        assert_eq!(refusal(&own_file).await.is_empty(), name == host);
+        for options in ["sslmode=verify-full", &format!("sslmode=require&{other_file}")] {
+            assert!(refusal(options).await.contains("X.509 version 1"), "{options}");
+        }
+    }
+    std::fs::write(&key_file, key.serialize_pem()).unwrap();
+    let said = refusal(&format!("sslcert={}&sslkey={}", own.display(), key_file.display())).await;
+    assert!(said.contains("own: it is of X.509 version 1"), "{said}");
+}
