@@ -248,6 +248,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Opening a store whose main file was empty deleted its write-ahead log](bug-new-emptied-store-loses-its-log.md) | None. |
 | [A read-only validator with nothing in its store said that it was ready](bug-new-empty-copy-is-ready.md) | None. |
 | [A `move` that had nothing to move said that money was waiting to be deposited](bug-new-empty-move-loses-a-race.md) | None. |
+| [An old copy sold spent credit, because a new or restarted relay hid its replicas' marks](bug-new-empty-relay-hides-a-mark.md) | If none of a hub's relays has a mark of the store, a start also greets that hub's replicas. It waits for silent ones for up to 2 s if the store has been paid there, and otherwise 250 ms. |
 | [Half of a paid answer was returned as a whole one](bug-new-end-of-connection-ends-an-answer.md) | A paid answer with neither a length nor chunks is fetched again, and fails if it was not kept. The proxy holds back an answer of unknown length from a Node client whose connection may close. |
 | [In an overload with a failover, an established provider can wait a little over a second](bug-new-established-waits-in-an-overload.md) | None was measured. |
 | [A stream that was cut off was charged ten times its whole price, if its prompt was cached](bug-new-estimate-ignores-the-cache.md) | For a call that ends with no report, the provider earns only the cached price of its input. |
@@ -412,6 +413,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A stream of new connections could keep all waiting ones from their turns, so one validator stopped a hub's roots](bug-new-new-connections-overtake-the-woken.md) | A class may spend up to twice its credit in one round, and repays that in the next. The effect on speed has not been measured. |
 | [A new count forgot a stopped member's open receipts, and `exit` said that nothing was unpaid](bug-new-new-count-forgets-a-members-receipts.md) | The store's format changed. If that member's store is lost, the holder's `exit`, `claim` and `statement` go on reporting the loss at that hub. |
 | [A change of the hot key made a cut-off tool's result free](bug-new-new-hot-key-frees-results.md) | The payer of such a call gets an error, and must call again. |
+| [`books` lost the fees around a new hot key, and said nothing](bug-new-new-hot-key-hides-fees.md) | None. |
 | [An instance that started during an outage of PostgreSQL closed the other instances' calls](bug-new-new-instance-closes-live-calls.md) | If every instance is replaced at once, the dead ones' calls stay open for the first six seconds of the new ones. |
 | [A new hot key changed the verdicts of `accept --request`](bug-new-new-key-forgets-requests.md) | One more sync for each run with `--request`. |
 | [Once a restored ledger has waited, its newest folders count as old](bug-new-newest-folders-count-as-old.md) | while a group is contradicted, an even older folder is not known as lost. It still needs `member adopt`. |
@@ -551,6 +553,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Credit from a restored backup bought no work while its payer's hub was down](bug-new-restored-credit-waits-for-its-hub.md) | None. Such a call waits 4 s for the hub first. |
 | [A database that was restored by the documented steps refunded twice, and served a used header](bug-new-restored-database-refunds-twice.md) | After `forget-store`, a sound database whose server has restarted needs `adopt-store`, or it counts as a backup. |
 | [After a gateway's restart, a tool's result could be fetched for nothing](bug-new-resumed-result-is-free.md) | A paid call's `id` at the server has about 170 characters. |
+| [A hub that was retired as documented paged its providers](bug-new-retired-hub-pages-its-providers.md) | While a hub that it has used cannot be reached and is not frozen, an idle provider asks the ledger about it every 3 s, as one with open receipts does. |
 | [After a hub's retirement, its former payers never got a refund](bug-new-retired-hub-stops-refunds.md) | If such a hub left a sum unpaid and has no validator, each of its payers keeps that much as credit. |
 | [A payer that retried a tool's call could then fetch its result unpaid](bug-new-retry-frees-a-resumed-result.md) | Each event of a resumed stream is held until it is whole, and a response waits for the store. The row of a call that was cut off uncharged is kept for a day. |
 | [After a lost reply, a wallet signed a whole `due` again, and could pass its ceiling with the answer paid for](bug-new-retry-signs-the-due-again.md) | One more request if the lost payment turns out not to have been made. |
@@ -670,6 +673,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Validators that restarted behind a lagging mirror overlooked their own leaves](bug-new-validator-overlooks-its-own-leaves.md) | none. |
 | [`hub freeze` advised stopping validators that providers still need, and `status` left them out](bug-new-validators-of-a-paid-out-hub-hidden.md) | None. |
 | [A shortage of threads stopped or aborted validators and mirrors](bug-new-validators-without-threads.md) | A validator has one more thread. It tries a bucket's addresses in the name server's order, and no longer in a random one. |
+| [A PostgreSQL server with a certificate of X.509 version 1 could not be used with TLS](bug-new-version-1-certificate-is-refused.md) | None. |
 | [If one wallet's vouchers land out of order, a call that is close to its ceiling can pay for no answer](bug-new-vouchers-out-of-order-use-up-a-ceiling.md) | A call whose ceiling has no room for a wasted payment takes one more request for each payment. |
 | [A restored ledger served while its validators knew better](bug-new-waiting-hub-clears-the-ledger.md) | a rebooted ledger waits up to 1.5 s for a silent validator. |
 | [A hub that might be old sealed epochs, and took its operator's commands](bug-new-waiting-hub-seals.md) | after a start of a whole hub, its first seal waits for the same answers as its clients do. |

@@ -17,4 +17,4 @@ A store that went back in time together with its machine was noticed only by its
 - **A start asks every live hub,** since an old copy need not know at which hubs its store went on to sell.
 
 It costs each process three more connections, and a signature and a frame of about 160 bytes on each for every commit that sells. A witness keeps at most 2.3 kB for each provider.
-Each start and each command shakes hands with every replica and relay, and waits up to 2 s for a hub that is wholly silent. None of that has been measured under load.
+Each start and each command shakes hands with every relay, and with a hub's replicas [unless its relays have a mark](bug-new-empty-relay-hides-a-mark.md). It waits up to 2 s for a hub that is wholly silent. None of that has been measured under load.

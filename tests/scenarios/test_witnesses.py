@@ -252,6 +252,38 @@ def test_marks_outlast_a_freeze_of_the_only_hub_that_has_paid(fleet, shop, freez
     assert "a sale that it lacks" in shop.refusal()
 
 
+def sell_while_the_relay_is_away(fleet, shop, how):
+    """Returns once a replica has the sale's mark, and the database has lost the sale."""
+    fleet.launch(relays=1)
+    shop.sell(gate := shop.start(0), 2)
+    shop.database.snapshot()
+    url = copy_of(shop).url()
+    fleet.kill("relay-0", how=how)
+    marks = fleet.folder / "out/hub0-0/data/provider-marks"
+    until("the gateway to turn to the replica", lambda: marks.exists() and marks.read_bytes())
+    shop.sell(gate, 0)
+    until("the mark", lambda: "old copy" in fleet.run(f"sales --key shop.key --receipts {url}").err)
+    shop.kill(0), shop.database.roll_back()
+
+
+def test_a_relay_that_has_no_marks_does_not_hide_those_of_its_replicas(fleet, shop):
+    sell_while_the_relay_is_away(fleet, shop, signal.SIGKILL)
+    fleet.start("relay-0")
+    until("the relay", lambda: fleet.is_ready("relay-0"))
+    assert "a sale that it lacks" in fleet.run(f"books --receipts {shop.database.url()}").err
+    assert "a sale that it lacks" in shop.refusal()
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-stale-relay-hides-a-mark.md")
+def test_a_relay_that_has_older_marks_does_not_hide_those_of_its_replicas(fleet, shop, trigger):
+    sell_while_the_relay_is_away(fleet, shop, signal.SIGSTOP)
+    if trigger:
+        fleet.kill("relay-0", how=signal.SIGCONT)
+        until("the relay", lambda: fleet.is_ready("relay-0"))
+    shop.spawn(0)
+    assert not shop.has_started(0)
+
+
 def test_accept_leaves_a_mark(fleet, shop):
     fleet.launch()
     shop.do(f"accept {fleet.voucher(PRICE)}"), shop.database.snapshot()

@@ -175,7 +175,8 @@ impl Witnesses {
     pub async fn check(&self, store: &Storage) -> Result<(), Error> {
         self.provider.client().ledger().hubs().await?.iter().for_each(|hub| self.learn(hub));
         self.read_last_key(store).await?;
-        store.check_marks(&self.ask().await.unwrap_or_default()).await
+        let marks = self.ask_as(self.provider.key().public(), None, Some(store)).await;
+        store.check_marks(&marks.unwrap_or_default()).await
     }
 
     /// As [`Self::check`], for a reader that has only the public half of the hot `key`. Returns whether
@@ -189,7 +190,7 @@ impl Witnesses {
         let Some(token) = store.update(|it: &mut Token| it.0).await? else { return Ok(false) };
         hubs.iter().for_each(|hub| self.learn(hub));
         self.read_last_key(store).await?;
-        match self.ask_as(key, Some(token)).await {
+        match self.ask_as(key, Some(token), Some(store)).await {
             Some(marks) => store.check_marks(&marks).await.map(|()| true),
             None => Ok(self.hubs.lock().is_empty()),
         }
@@ -197,24 +198,67 @@ impl Witnesses {
 
     /// It is `None` if no witness has answered.
     pub async fn ask(&self) -> Option<Vec<Mark>> {
-        self.ask_as(self.provider.key().public(), None).await
+        self.ask_as(self.provider.key().public(), None, None).await
     }
 
-    async fn ask_as(&self, key: PublicKey, token: Option<u64>) -> Option<Vec<Mark>> {
-        let hubs = Vec::from_iter(self.hubs.lock().values().map(|it| self.provider.witnesses(it)));
-        let answers = join_all(hubs.iter().map(|it| self.ask_one_hub(it, key, token))).await;
-        answers.into_iter().flatten().reduce(|all, more| [all, more].concat())
-    }
-
-    async fn ask_one_hub(
+    /// A hub's replicas may be closed to providers that have relays. So those behind a relay are given only
+    /// a moment, where the `store` shows that it has never been paid and so has no credit.
+    async fn ask_as(
         &self,
-        witnesses: &[Witness],
         key: PublicKey,
         token: Option<u64>,
+        store: Option<&Storage>,
     ) -> Option<Vec<Mark>> {
+        let hubs = Vec::from_iter(self.hubs.lock().values().cloned());
+        let takings = match store.filter(|_| hubs.iter().any(|it| !it.relays.is_empty())) {
+            Some(store) => store.takings().await.ok(),
+            None => None,
+        };
+        let patience = |hub| match takings.as_ref().map(|all| all.get(&hub)) {
+            Some(taken) if taken.is_none_or(|it| it.total == Amount::ZERO) => STRAGGLERS,
+            _ => PATIENCE,
+        };
+        let asked = hubs.iter().map(|hub| self.ask_one_hub(hub, key, token, patience(hub.id)));
+        joined(join_all(asked).await)
+    }
+
+    /// A relay that is new or has restarted knows nothing of the marks that its hub's replicas took
+    /// meanwhile. So unless a relay has a mark of this store, they are asked too.
+    async fn ask_one_hub(
+        &self,
+        hub: &HubInfo,
+        key: PublicKey,
+        token: Option<u64>,
+        patience: Duration,
+    ) -> Option<Vec<Mark>> {
+        if hub.relays.is_empty() {
+            return self.ask_all(hub, key, token, 2 * PATIENCE).await;
+        }
+        let bare = HubInfo { relays: Vec::new(), ..hub.clone() };
+        let (mut at_relays, mut at_replicas) = (None, None);
+        let relays = async {
+            at_relays = self.ask_all(hub, key, token, 2 * PATIENCE).await;
+            at_relays.iter().flatten().any(|it| it.store == self.store).then_some(())
+        };
+        let replicas = async {
+            at_replicas = self.ask_all(&bare, key, token, patience).await;
+            None
+        };
+        or_else(relays, replicas).await;
+        joined([at_relays, at_replicas])
+    }
+
+    async fn ask_all(
+        &self,
+        hub: &HubInfo,
+        key: PublicKey,
+        token: Option<u64>,
+        limit: Duration,
+    ) -> Option<Vec<Mark>> {
+        let witnesses = self.provider.witnesses(hub);
         let mut answers =
             FuturesUnordered::from_iter(witnesses.iter().map(|it| ask_with_fallback(it, token)));
-        let (mut deadline, mut marks) = (Instant::now() + 2 * PATIENCE, None::<Vec<_>>);
+        let (mut deadline, mut marks) = (Instant::now() + limit, None::<Vec<_>>);
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
             if let Some(answer) = answer {
                 marks.get_or_insert_default().extend(self.believe(answer, key));
@@ -250,6 +294,11 @@ impl Witnesses {
         Mark { latest_call_ms, token: self.token.load(Relaxed), ..mark }
             .sign(&self.provider.key(), self.provider.client().ledger().id())
     }
+}
+
+/// It is `None` if nobody has answered.
+fn joined(answers: impl IntoIterator<Item = Option<Vec<Mark>>>) -> Option<Vec<Mark>> {
+    answers.into_iter().flatten().reduce(|all, more| [all, more].concat())
 }
 
 async fn ask_with_fallback(witness: &Witness, token: Option<u64>) -> Option<Vec<SignedMark>> {
