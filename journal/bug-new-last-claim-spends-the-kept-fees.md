@@ -6,6 +6,6 @@ Cost: A frozen hub is not retired while its last claim waits for fees.
 
 With one fee left, the watcher claimed 7 units at a hub whose window had closed, and could then not present a receipt of 500,000 at another. On Solana, a claim at five hubs took two fees where it had checked for one.
 
-Both now go through one function, which gives a claim only the fees beyond the kept ones, however it is split. Instances that claim in the same block can still each count the same spare fee.
+Both now go through one function, which gives a claim only the fees beyond the kept ones, however it is split. Instances [take turns](bug-new-instances-pay-for-the-same-receipts.md) at it.
 
 Test: `test_the_last_claim_at_a_frozen_hub_waits_for_spare_fees`.

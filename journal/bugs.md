@@ -147,6 +147,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [`hub set-addresses` and `validator register` accepted `0.0.0.0`, `*` and mistyped hosts](bug-new-address-that-is-no-host.md) | A fleet file can no longer give `0.0.0.0` as an address that is dialled, which worked on one machine. Its `listen` setting is for that. Short forms of IPv4 addresses, such as `127.1`, are refused too. |
 | [`hub set-addresses` and `validator register` put an address without a port on the ledger](bug-new-address-without-a-port.md) | None. |
 | [`adopt-store` on a store in use locked out its gateway](bug-new-adopt-store-beside-its-gateway.md) | An open store takes one more file descriptor. |
+| [`adopt-store` left the source selling, if the machine knew the store](bug-new-adopt-store-changes-nothing.md) | Every `adopt-store` on a file now costs a fee, and is refused beside a running gateway. |
 | [`adopt-store` gave wrong answers for a store that the ledger did not name](bug-new-adopt-store-without-the-name.md) | A store that was adopted while it had no name pays one more fee when it is named. |
 | [After a killed member's store was adopted, the holder's `exit` said that not all might be paid](bug-new-adopted-member-raises-a-false-alarm.md) | The holder relies on the provider's word. If the files that stayed behind are still selling and cannot reach it, its commands do not count what they had in hand. The store's format is 9, and the version between instances is 5. |
 | [Two advised retries left out an option, and so exited with 0 after doing the wrong thing](bug-new-advice-drops-options.md) | None. |
@@ -310,6 +311,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [An idle relay whose link had fallen silent said that it served](bug-new-idle-relay-misses-a-silent-link.md) | None. |
 | [An incoming validator stayed unready if a freeze cancelled its replacement while it was behind](bug-new-incoming-validator-after-a-freeze.md) | None. |
 | [A hub's outage of over 4 s made a restarted wallet's first dear call fail as `over_ceiling`](bug-new-inquiry-in-a-failover.md) | None. |
+| [Instances each paid to present the same receipts, and ran out of fees](bug-new-instances-pay-for-the-same-receipts.md) | Two small commits for each claim and each try at presenting. If an instance dies meanwhile, the others wait up to 15 s. |
 | [An interrupted `accept` took the payment, printed nothing, and refused the repeat](bug-new-interrupted-accept.md) | `accept` takes up to 3 s to obey a signal. With `--request` it reads all the attempts that its store remembers. |
 | [After an interrupted migration, neither the file nor the database could be the store](bug-new-interrupted-migration-strands-the-store.md) | The file that stays behind can no longer be read by `sales`, as is true of other old copies. |
 | [An interrupted move left its user to work out what to deposit](bug-new-interrupted-move-leaves-money-on-the-key.md) | A move to a new account costs one more fee. One that overlaps an earlier withdrawal waits for one more root, and a partial withdrawal fails during a move. |
@@ -609,6 +611,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A replica of the ledger that was behind rejected a sound transaction](bug-new-stale-rejection-by-a-follower.md) | A transaction that cannot pay its fee, or that expires too far ahead, is rejected one round trip to the leader later, and its connection waits meanwhile. |
 | [One model's stalled server held up every other model's large answers](bug-new-stalled-server-holds-all-slots.md) | Each model server after the first can add 64 MiB to a gateway's memory. |
 | [A payer that stalled its upload got the work and its money back](bug-new-stalled-upload-is-free.md) | An honest payer is charged if it is still uploading after `upstream_timeout_s`, or is a second behind 16 KiB/s when the API fails. |
+| [An instance that started beside a full database exited](bug-new-start-beside-a-full-database.md) | An instance waits for a server with a lasting internal error too, and logs why. |
 | [A watcher or a gateway that was started while the ledger was away for over 30 s exited, and did not wait for it](bug-new-start-without-the-ledger.md) | With a wrong address for the ledger they warn for ever, and do not exit. |
 | [A leader that is short of CPU keeps the lead](bug-new-starved-leader-keeps-the-lead.md) | two small reads of `/proc` each second. If the shortage follows the lead, each replica has one needless turn in ten minutes. |
 | [A payer that read steadily at 3 or 8 MiB/s paid for an answer that the API broke off](bug-new-steady-reader-blamed.md) | The kernel holds less for each slow reader, so the server wakes more often for it. Not measured. |

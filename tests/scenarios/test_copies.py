@@ -58,6 +58,18 @@ def test_files_left_behind_are_old_after_forget_store_and_adopt_store(fleet, tri
         raise AssertionError(f"the old files start; the spent credit gets {fleet.buy(gate, on_credit(fleet, gate))[0]}")
 
 
+def test_files_left_behind_are_old_although_the_machine_knew_the_adopted_copy(fleet):
+    fleet.launch()
+    gate = fleet.gate()
+    fleet.sell(gate, fleet.payment(gate, step=2 * PRICE))
+    fleet.kill("gate", **TERM)
+    shutil.copytree(fleet.folder / "gate-data", fleet.folder / "moved-data")
+    fleet.do(f"adopt-store --key shop.key --receipts {fleet.store('moved')}")
+    assert not starts(fleet, "gate") and "old copy" in fleet.log("gate"), fleet.log("gate")
+    moved = fleet.gate("moved", 8403)
+    assert [fleet.buy(moved, on_credit(fleet, moved))[0] for _ in range(2)] == [200, 402]
+
+
 def test_adopt_store_does_not_vouch_for_a_backup(fleet, trigger):
     """Trigger: the new machine gets a backup. Else the folder."""
     fleet.launch()

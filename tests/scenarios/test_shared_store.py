@@ -2,6 +2,8 @@
 
 import os
 import shutil
+import socket
+import struct
 import subprocess
 import time
 from contextlib import suppress
@@ -240,6 +242,18 @@ def test_an_empty_database_is_refused_and_after_forget_store_doubts_no_hub_that_
     shop.start(0)
     said = [shop.run(command) for command in ("statement", "claim --wait")]
     assert [it.code for it in said] == [0, 0], [*map(str, said)]
+
+
+def test_an_instance_waits_for_a_server_that_fails_each_login_as_on_a_full_disk(fleet, shop):
+    fleet.launch()
+    error = b"SFATAL\0CXX000\0Mcould not write init file\0\0"
+    with socket.create_server((fleet.host, 8499)) as server:
+        server.settimeout(60)
+        shop.spawn(0, url=f"postgres://shop@{fleet.host}:8499/shop?sslmode=disable")
+        for _ in range(3):
+            with server.accept()[0] as link, suppress(OSError):
+                link.recv(4096), link.sendall(b"E" + struct.pack(">I", 4 + len(error)) + error), link.recv(4096)
+        assert not shop.has_ended(0), shop.log(0)
 
 
 def test_a_store_of_a_later_format_is_refused(fleet, shop):

@@ -1,7 +1,7 @@
 //! The hot key's money for fees. Receipts at a frozen hub have a deadline, so whatever can wait leaves
 //! them [`KEPT_FEES`], and a key that has run dry gets some from another.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, time::Duration};
 
 use meterline_client::{Claim, KEPT_FEES};
 use meterline_protocol::{
@@ -12,9 +12,16 @@ use tokio::time::sleep;
 
 use crate::{Error, Keeper, hubs::Hubs};
 
+/// How long a claim waits for other instances' claims.
+const CLAIM_PATIENCE: Duration = Duration::from_secs(120);
+
 impl Hubs {
     /// Every claim that nobody has asked for is made here. It is `None` if it must wait for fees.
     pub async fn claim_with_spare_fees(&self, hubs: &[HubInfo]) -> Result<Option<Claim>, Error> {
+        Box::pin(self.store.in_turn("claim", CLAIM_PATIENCE, Box::pin(self.claim_now(hubs)))).await
+    }
+
+    async fn claim_now(&self, hubs: &[HubInfo]) -> Result<Option<Claim>, Error> {
         let client = self.provider.client();
         let balance = client.ledger().balance(self.provider.key().public()).await?;
         let fees = balance.0.checked_div(client.terms().await?.fee.0).unwrap_or(u64::MAX);

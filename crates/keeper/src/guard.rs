@@ -235,6 +235,17 @@ impl Guard {
         self.present_from = Height(now.0 + self.present_backoff.min((freeze.closes.0 - now.0) / 2));
         self.present_backoff = self.present_backoff.saturating_mul(2);
 
+        // Half of the window stays ours, whatever the instance whose turn it is does.
+        let patience =
+            BLOCK_INTERVAL * u32::try_from(freeze.closes.0 - now.0).unwrap_or(u32::MAX) / 2;
+        let name = format!("present at {}", self.hub.id);
+        let present = Box::pin(self.present(standing, freeze));
+        Box::pin(self.hubs.store.in_turn(&name, patience, present)).await?;
+        self.presented = Some(standing.takings.total);
+        Ok(())
+    }
+
+    async fn present(&self, standing: &Standing, freeze: Freeze) -> Result<(), Error> {
         let Hubs { provider, store, .. } = &*self.hubs;
         let hub = self.hub.id;
         let receipts = store.receipts(hub).await?;
@@ -248,7 +259,6 @@ impl Guard {
         if !receipts.is_empty() || !left_out.is_empty() {
             tracing::warn!(%hub, %paid, "the hub is frozen, as {}: presented", freeze.cause);
         }
-        self.presented = Some(standing.takings.total);
         Ok(())
     }
 

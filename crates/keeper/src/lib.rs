@@ -53,6 +53,7 @@ mod storage;
 pub mod store;
 mod take;
 mod tasks;
+mod turn;
 mod watch;
 
 use std::{

@@ -69,8 +69,12 @@ struct Failure {
 impl From<tokio_postgres::Error> for Failure {
     fn from(error: tokio_postgres::Error) -> Self {
         let why = describe(&error);
-        // These classes are for a server that is short of resources, starting or stopping.
-        let is_passing = |state: &SqlState| matches!(&state.code()[..2], "08" | "53" | "57");
+        // These classes are for a server that is short of resources, starting or stopping. With a full
+        // disk, a login can also end in an internal error.
+        let is_passing = |state: &SqlState| {
+            matches!(&state.code()[..2], "08" | "53" | "57" | "58")
+                || *state == SqlState::INTERNAL_ERROR
+        };
         let is_mistake = why.contains("TLS") || why.contains("invalid configuration");
         Self { may_pass: error.code().map_or(!is_mistake, is_passing), why }
     }

@@ -62,11 +62,11 @@ impl Store {
         self.synced().await
     }
 
-    /// Gives a store from another machine a new generation, and a witness here. It must then be
-    /// opened again. Any other store is left as it is.
+    /// Gives the store a new generation, and a witness here. It must then be opened again. Even one
+    /// that this machine knows may have a twin, since a disk's image has the witness too.
     pub(crate) async fn adopt(self) -> Result<(), Error> {
         if !self.shared.witness.needs_word() {
-            return Ok(());
+            self.check_newest()?;
         }
         self.blocking(|shared| {
             // The new generation would make an old copy of the store for whoever is using it.

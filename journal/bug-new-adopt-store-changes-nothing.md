@@ -1,0 +1,15 @@
+# `adopt-store` left the source selling, if the machine knew the store
+
+State: fixed
+Found by: an independent test of the operator's procedures
+Cost: Every `adopt-store` on a file now costs a fee, and is refused beside a running gateway.
+
+A gateway was moved by an image of its disk, or to another folder. The command said that it had worked, but the source still started and sold, and its marks then stopped the adopted copy. Credit for ten calls bought eleven.
+
+**Cause.** `Store::adopt` did nothing unless the machine lacked a record of the store, and an image has that record too.
+
+**Fix.** It always begins a new generation, unless the copy is known to be old.
+
+A copy of a PostgreSQL server's files still keeps its generation, since instances may be running on it. Move such a store by a dump.
+
+Test: `test_files_left_behind_are_old_although_the_machine_knew_the_adopted_copy`.
