@@ -648,7 +648,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [An MCP tool whose header had an underscore could not be called](bug-new-tools-header-is-dropped.md) | None. |
 | [A top-up of the hot key hid fees in the books, and payouts were put on the wrong day](bug-new-top-up-hides-fees.md) | After each change of the hot key's balance, an instance reads the blocks since its last look. At its start, and in `books`, that can be all that the ledger keeps. |
 | [A top-up refilled an agent that had been cut off](bug-new-top-up-refills-a-withdrawn-account.md) | A new action on the ledger. |
-| [At the proxy, a retry with a new tracing header was charged again](bug-new-tracing-header-makes-a-new-call.md) | Users who are told apart by a header other than the four usual ones cannot share an `Idempotency-Key` for the same request. The second is refused. |
+| [At the proxy, a retry with a new tracing header was charged again](bug-new-tracing-header-makes-a-new-call.md) | Two users of one API key cannot share an `Idempotency-Key` for the same request, and a retry cannot change its cookies. Either is refused. The hashes differ from those of unreleased builds, so a retry across an upgrade from one is a new call. 0.2.0 has none. |
 | [A trial of a member's backup gave one payer's credit to a replay](bug-new-trial-of-a-members-backup.md) | If a member was killed and its backup is started, lost answers wait until that backup has had a payment, or until `forget-store`. |
 | [A trial of a member's backup destroyed that member's list of unsent answers](bug-new-trial-takes-the-unsent-list.md) | None. |
 | [After `forget-store` was run twice, a payment whose answer was lost got no credit](bug-new-two-forget-stores.md) | None. |

@@ -249,8 +249,10 @@ def test_a_retry_with_other_headers_is_never_a_second_call(proxy, site):
     proxy.start()
     for name in "x-datadog-parent-id", "x-b3-spanid", "uber-trace-id", "x-cloud-trace-context":
         assert send(**{name: name}).text == "work"
-    orders, refused = len(calls), send(**{"x-tenant": "other"})
-    assert (refused.status_code, refused.json()["error"]["code"]) == (402, "idempotency_key_reused")
+    orders = len(calls)
+    for name in "x-tenant", "cookie":
+        refused = send(**{name: "other"})
+        assert (refused.status_code, refused.json()["error"]["code"]) == (402, "idempotency_key_reused")
     assert (len(calls), send().text, len(set(calls))) == (orders, "work", 1)
 
 

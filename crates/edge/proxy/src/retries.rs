@@ -7,8 +7,6 @@ use meterline_wallet::{Fingerprint, Spender};
 use sha2::{Digest, Sha256};
 
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
-/// These tell one client's users apart, and each user has keys of its own.
-const ABOUT_THE_USER: [&str; 4] = ["api-key", "authorization", "cookie", "x-api-key"];
 /// These may differ between the tries of one request, and do not change its answer. A name that
 /// ends with a dash stands for all that begin with it.
 const ABOUT_THE_TRY: [&str; 21] = [
@@ -62,8 +60,7 @@ impl Fingerprints {
         headers.retain(|it| boundary.is_none() || !ABOUT_THE_BOUNDARY.contains(&it.0));
         headers.sort_by_key(|it| it.0);
         for (name, value) in headers {
-            let names_the_call = name == IDEMPOTENCY_KEY || ABOUT_THE_USER.contains(&name);
-            let hash = if names_the_call { &mut call } else { &mut details };
+            let hash = if name == IDEMPOTENCY_KEY { &mut call } else { &mut details };
             add(hash, name.as_bytes());
             add(hash, value);
         }
