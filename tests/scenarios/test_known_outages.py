@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, nullcontext
@@ -11,7 +12,7 @@ import httpx2
 import pytest
 
 from callers import ORIGIN
-from fleet import PRICE, VALIDATORS, until, within
+from fleet import PRICE, SHORT_WINDOW, VALIDATORS, until, within
 from gateways import CHAT, Gateway, settlement
 from meterline import PayingTransport, Wallet, new_call_id
 from test_backups import starts
@@ -30,6 +31,24 @@ def test_a_gateway_starts_on_its_newest_store_in_a_new_container(fleet, trigger)
     with other_machine(fleet) if trigger else nullcontext():
         has_started = starts(fleet, "gate")
     assert has_started, fleet.log("gate")
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-deleted-leaves-fail-a-paid-providers-claim.md")
+def test_a_provider_that_was_paid_needs_no_leaves_of_a_retired_hub(fleet, trigger):
+    """Trigger: every validator's store is emptied, as an earlier release did."""
+    fleet.launch(SHORT_WINDOW)
+    fleet.sell(fleet.gate())
+    fleet.kill("gate", how=signal.SIGTERM)
+    fleet.claim()
+    fleet.freeze()
+    fleet.kill("hub0-0")
+    fleet.do(f"hub wind-up {fleet.as_owner()}")
+    fleet.kill(*VALIDATORS)
+    for validator in VALIDATORS[: 4 * trigger]:
+        shutil.rmtree(fleet.folder / "out" / validator / "data")
+    fleet.start(*VALIDATORS)
+    said = fleet.run(f"claim --wait --key shop.key --receipts {fleet.store()}")
+    assert said.code == 0, said
 
 
 def stop_the_hub_between_roots(fleet, validator):

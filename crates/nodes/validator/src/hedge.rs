@@ -6,7 +6,10 @@
 //! still behind after [`HEDGE_DELAY`], it keeps one more source sending than may be faulty. One of
 //! those is then honest.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use meterline_protocol::PublicKey;
 use tokio::time::Instant;
@@ -35,6 +38,8 @@ pub(crate) struct Hedge {
     peers: BTreeMap<PublicKey, Progress>,
     /// Whether each peer has been asked in vain.
     have_all_failed: bool,
+    /// The peers whose last answer was that they hold no newer root.
+    pub as_far_behind: BTreeSet<PublicKey>,
 }
 
 impl Progress {
@@ -59,7 +64,8 @@ impl Hedge {
     pub fn new(now: Instant, may_be_faulty: usize) -> Self {
         // A hub that needs every validator's signature can still have one that lies to its peers.
         let may_be_faulty = may_be_faulty.max(1);
-        Self { began: now, may_be_faulty, peers: BTreeMap::new(), have_all_failed: false }
+        let (peers, as_far_behind) = Default::default();
+        Self { began: now, may_be_faulty, peers, have_all_failed: false, as_far_behind }
     }
 
     pub fn note(&mut self, peer: PublicKey, progress: Progress) {

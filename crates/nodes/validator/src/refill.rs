@@ -63,6 +63,14 @@ async fn keep_asking(node: &Node, hub: &ServedHub, favourite: &mut usize) -> Inf
     let ask = async |(place, peer): (usize, ValidatorInfo), limit: Duration| {
         let fetched = timeout(limit, fetch(node, hub, &peer)).await;
         note(hub, &peer, Progress::Ended(Instant::now()));
+        if let Some(hedge) = hub.hedge.lock().as_mut() {
+            match fetched {
+                Ok(Err(Failure::Refused(Refusal::Refilling { .. }))) => {
+                    hedge.as_far_behind.insert(peer.key)
+                }
+                _ => hedge.as_far_behind.remove(&peer.key),
+            };
+        }
         if let Ok(Err(failure)) = &fetched {
             tracing::info!("{} cannot refill hub {}: {failure}", peer.address, hub.id);
         }
@@ -135,6 +143,14 @@ async fn fetch(node: &Node, hub: &ServedHub, peer: &ValidatorInfo) -> Result<(),
         // A peer that floods this validator with frames must not keep the others from being read.
         tokio::task::yield_now().await;
     }
+}
+
+/// Whether the hub has paid out, and each peer has said that it has no refill to give.
+pub(crate) fn is_in_vain(node: &Node, hub: &ServedHub) -> bool {
+    let info = hub.info.borrow();
+    let mut peers = hub::validators(&info).filter(|it| it.key != node.key.public());
+    let have_none = |hedge: &Hedge| peers.all(|it| hedge.as_far_behind.contains(&it.key));
+    info.has_paid_out() && hub.hedge.lock().as_ref().is_some_and(have_none)
 }
 
 fn needs_hub(hub: &ServedHub) -> bool {

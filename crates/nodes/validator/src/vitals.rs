@@ -41,6 +41,8 @@ pub struct HubVitals {
     pub is_passed_over: bool,
     /// Whether the hub was frozen without this validator, so that it need not hold the last root.
     pub is_left_out: bool,
+    /// Whether the hub has paid out, and no validator has its last root. An earlier release deleted those.
+    pub is_beyond_refill: bool,
     pub counters: HubCounters,
 }
 
@@ -107,6 +109,7 @@ impl HubVitals {
         let call_due_by = *hub.call_due_by.lock();
         let is_signer = !node.config.read_only && hub.is_validator(node.key.public());
         let is_left_out = is_left_out(node, &hub.info.borrow());
+        let is_beyond_refill = crate::refill::is_in_vain(node, hub);
         let state = hub.state.borrow();
         let Status { newest, frozen, .. } = state.status();
         Self {
@@ -118,6 +121,7 @@ impl HubVitals {
             has_unread: hub.storage.has_unread(),
             is_passed_over: is_signer && !frozen && newest > call_due_by,
             is_left_out,
+            is_beyond_refill,
             counters: *hub.counters.lock(),
         }
     }
@@ -135,7 +139,7 @@ impl HubVitals {
             )
         } else if let Some(error) = &self.store_error {
             Some(format!("it cannot write to its store, or read that back: {error}"))
-        } else if self.is_left_out {
+        } else if self.is_left_out || self.is_beyond_refill {
             None
         } else if newest.0.saturating_sub(held.0) > allowed_lag {
             Some(format!("it holds the root of epoch {held}, and is refilling to epoch {newest}"))

@@ -44,6 +44,30 @@ async fn the_store_stays_within_a_few_checkpoints() {
 }
 
 #[tokio::test]
+async fn leaves_that_no_peer_has_are_no_fault_once_the_hub_has_paid_out() {
+    let mut fleet = Fleet::started(2).await;
+    fleet.land(&[0, 1]).await;
+    fleet.land(&[0, 1]).await;
+    fleet.freeze();
+    fleet.ledger.block(HUB, |info, _| {
+        (info.pool, info.window_closed) = (Amount::ZERO, true);
+        Vec::new()
+    });
+    for validator in &mut fleet.validators {
+        validator.kill().await;
+        validator.wipe();
+    }
+    let is_refilling = |hub: &HubVitals| hub.problem().is_some_and(|it| it.contains("refilling"));
+    // The peer that is away may have them.
+    fleet.start(0).await;
+    fleet.validators[0].until("it lacks them", is_refilling).await;
+    fleet.start(1).await;
+    fleet.validators[0].until("it is sound", |hub| hub.problem().is_none()).await;
+    fleet.validators[1].kill().await;
+    fleet.validators[0].until("it cannot tell", is_refilling).await;
+}
+
+#[tokio::test]
 async fn a_frozen_hub_is_kept_even_after_it_has_paid_out() {
     let mut fleet = Fleet::started(2).await;
     let root = fleet.land(&[0, 1]).await;
