@@ -6,6 +6,6 @@ Found by: an independent test of [a related fix](bug-new-unmarked-group-overwrit
 
 **The cause.** A machine's watermark follows the restored log until that is contradicted.
 
-**Weighed, and not built.** To keep the earlier watermark valid while a replica lacks corroboration. Every reboot would then pass through a state in which the machine vouches for an older disk, although the replica votes meanwhile. That needs the barrier's model first.
+**Weighed, and not built.** To keep the earlier watermark valid while a replica lacks corroboration. Every reboot would then pass through a state in which the machine vouches for an older disk, although the replica votes meanwhile. That state can last: a replica that reaches neither the ledger nor the validators still acknowledges the receipts of a peer that does. It would trade a stop that has a way on for a possible loss, and needs the barrier's model first.
 
 **The test.** `test_a_restored_machine_that_has_only_asked_takes_the_newest_folder`.

@@ -226,6 +226,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [One payer's damaged row forced the restore of a whole database](bug-new-damaged-row-needs-a-restore.md) | A new command, `repair-store` |
 | [A name that the database's encoding lacked stopped its sales](bug-new-database-encoding-stops-sales.md) | In such a database, new sales have percent-encoded names beyond ASCII. |
 | [`accounts open` printed a frozen hub's accounts, and exited with 0](bug-new-dead-accounts-pass-for-open.md) | A list that names a signer with only such an account now ends with exit code 1. |
+| [Leaves that an earlier release had deleted kept every validator unready](bug-new-deleted-leaves-keep-validators-unready.md) | None. |
 | [A row that was deleted from PostgreSQL cost its payer the credit](bug-new-deleted-row-is-not-noticed.md) | Each instance adds up the tables `signer`, `sale` and `received` when it starts, and then again and again, paced to 20,000 rows a second. A lost row of `sale` now stops the instances too. |
 | [Delisted relays said that they served, and held their providers for a minute](bug-new-delisted-relays-hold-their-providers.md) | While one of its hubs does not answer, a relay reads the ledger's list every 2 s. A provider reads its hub's entry once each time that a relay keeps it waiting. |
 | [`solana deploy` accepted blocks of 1.2 s](bug-new-deploy-accepts-short-blocks.md) | A deployment times the slots for 24 s, and not for 2 s. |
@@ -506,6 +507,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [An API worked without bound for answers that were refused for want of room](bug-new-refusal-for-room-is-unbounded.md) | Such a refusal pledges a tenth of its price. |
 | [After 4,096 refused calls, a funded payer's parallel calls expired](bug-new-refused-calls-lock-a-payer-out.md) | After 2,048 refused calls within ten minutes, a signer's unused ids expire sooner than before. Wallets then take a new id, at no charge. |
 | [After a refused promotion and a power cut, the voters wait for a dead learner](bug-new-refused-promotion-blocks-a-restart.md) | none |
+| [A refused provider could not fetch a receipt that it had missed](bug-new-refused-provider-gets-no-earlier-receipt.md) | a refused provider can now have vouchers with a price of 0 checked and logged, in the class of strangers. |
 | [A payment that was refused at one instance could be charged later by another that had it in flight](bug-new-refused-then-charged-by-another-instance.md) | A refusal that may pass takes one more round trip to the hub, and one void. A payment whose request has gone may now end uncharged where it became credit. Not measured. |
 | [A gateway that was killed just after a refusal sent the refused voucher again, and the payer was charged](bug-new-refused-voucher-sent-again.md) | A hub's refusal waits for one more sync before it is passed on. Not measured. |
 | [A redirect to another priced route was charged if its `Location` was relative, so one answer cost twice its price](bug-new-relative-redirect.md) | None. |
@@ -613,6 +615,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A payer that stalled its upload got the work and its money back](bug-new-stalled-upload-is-free.md) | An honest payer is charged if it is still uploading after `upstream_timeout_s`, or is a second behind 16 KiB/s when the API fails. |
 | [An instance that started beside a full database exited](bug-new-start-beside-a-full-database.md) | An instance waits for a server with a lasting internal error too, and logs why. |
 | [A watcher or a gateway that was started while the ledger was away for over 30 s exited, and did not wait for it](bug-new-start-without-the-ledger.md) | With a wrong address for the ledger they warn for ever, and do not exit. |
+| [A relay that had just started passed a refused provider's vouchers](bug-new-starting-relay-passes-a-refused-provider.md) | a relay serves a hub up to half a second later after its start, or some seconds if it first asks a replica that is paused. Providers go another way meanwhile. |
 | [A leader that is short of CPU keeps the lead](bug-new-starved-leader-keeps-the-lead.md) | two small reads of `/proc` each second. If the shortage follows the lead, each replica has one needless turn in ten minutes. |
 | [A payer that read steadily at 3 or 8 MiB/s paid for an answer that the API broke off](bug-new-steady-reader-blamed.md) | The kernel holds less for each slow reader, so the server wakes more often for it. Not measured. |
 | [A gateway that was stopped charged a stream that had released nothing](bug-new-stop-charges-a-silent-stream.md) | None. |

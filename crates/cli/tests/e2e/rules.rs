@@ -3,8 +3,9 @@
 use meterline_client::{Error, Outcome, Reason, Trouble};
 use meterline_cluster::{Group, Launch, Node, Plan};
 use meterline_fixture::metrics;
+use meterline_host::{Net, Tls};
 use meterline_protocol::{
-    AttemptId, ProviderId, Refusal, Submission,
+    Amount, AttemptId, ProviderId, Refusal, Submission,
     hub::{Finding, Goodbye, Party, Query, Reply, Request},
     relay::Envelope,
 };
@@ -69,6 +70,55 @@ async fn is_established_at(rig: &Rig, group: Group) -> bool {
     let Some(_open) = request(rig, group, Request::Ping).await else { return false };
     let series = r#"listener_connections{port="public",class="established"}"#;
     metrics::value(first(rig, group).http().unwrap(), series).await != 0.0
+}
+
+#[tokio::test]
+async fn a_refused_provider_still_learns_the_outcomes_of_its_attempts() {
+    let rig = start().await;
+    let provider = rig.provider(0);
+    rig.payer(0).await;
+    let attempt = |total| provider.attempt(rig.sign(account(0), 0, total), None);
+    let (paid, unpaid) = (attempt(10), attempt(20));
+    let Outcome::Paid(receipt) = provider.submit(paid).await else { panic!() };
+    as_operator(&rig, "refuse --provider 0");
+    for group in [HUB, Group::Relays] {
+        eventually("refused", async || is_refused_at(&rig, group).await == Some(true)).await;
+    }
+    let repeat = |submission| Submission { price: Some(Amount::ZERO), ..submission };
+    let outcome = provider.submit(repeat(paid)).await;
+    assert!(
+        matches!(&outcome, Outcome::Refused(Reason::Replay(it)) if it.statement == receipt.statement),
+        "{outcome:?}"
+    );
+    let outcome = provider.submit(repeat(unpaid)).await;
+    assert!(matches!(outcome, Outcome::Refused(Reason::Hub(_))), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn a_relay_that_starts_passes_no_voucher_of_a_refused_provider() {
+    let rig = start().await;
+    rig.payer(0).await;
+    let provider = rig.provider(0);
+    let paid = provider.accept(rig.sign(account(0), 0, 10), None).await;
+    assert!(matches!(paid, Outcome::Paid(_)), "{paid:?}");
+    as_operator(&rig, "refuse --provider 0");
+    let (relay, (address, key)) = (first(&rig, Group::Relays), rig.door(Group::Relays));
+    let submit = Request::submit(vec![provider.attempt(rig.sign(account(0), 0, 500), None)]);
+    let refused = Reply::Goodbye(Goodbye::Refused { provider: PROVIDER });
+    for replica in rig.fleet.members(HUB) {
+        relay.kill();
+        // The relay may ask this one for the rules, while its links go to the others.
+        replica.pause().unwrap();
+        relay.start().unwrap();
+        eventually("listening", async || Tls::default().dial(address, key, None).await.is_ok())
+            .await;
+        eventually("refused", async || {
+            request(&rig, Group::Relays, submit.clone()).await.is_some_and(|it| it.0 == refused)
+        })
+        .await;
+        replica.resume().unwrap();
+    }
+    rig.assert_paid(Amount(10)).await;
 }
 
 #[tokio::test]

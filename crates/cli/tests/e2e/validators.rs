@@ -1,10 +1,13 @@
 //! Validators that fail, are wiped, are replaced, or survive only as a copy of a store (S1, S2, S4).
 
-use std::{fs, process::Command, time::Duration};
+use std::{fs, process::Command, sync::Arc, time::Duration};
 
-use meterline_client::{Client, Network, Outcome, Provider, ledger::ProofSource};
+use meterline_client::{
+    Client, Network, Outcome, Provider,
+    ledger::{Ledger, ProofSource, Remote},
+};
 use meterline_cluster::{Group, Launch, Node, NodeId, Plan};
-use meterline_host::keyfile;
+use meterline_host::{Os, Tls, keyfile};
 use meterline_protocol::{
     Amount, Epoch, Height, HubId,
     ledger::{Action, Terms, ValidatorInfo},
@@ -113,6 +116,16 @@ async fn a_frozen_hubs_leaves_outlive_every_validators_disk_and_a_copy_is_enough
 
 #[tokio::test]
 async fn a_lost_validator_is_replaced_while_the_hub_serves() {
+    replace_a_validator(false).await;
+}
+
+#[tokio::test]
+#[ignore = "known bug: journal/bug-new-replaced-validator-keeps-its-connection.md"]
+async fn a_replaced_validators_open_connection_to_the_ledger_ends() {
+    replace_a_validator(true).await;
+}
+
+async fn replace_a_validator(stays_connected: bool) {
     let mut plan = Plan::local(1, 1).unwrap();
     plan.terms = Terms { lease_s: 20, silence: 10, ..plan.terms };
     let mut changed = plan.clone();
@@ -124,6 +137,10 @@ async fn a_lost_validator_is_replaced_while_the_hub_serves() {
     buy(&payer, &provider).await;
     let validators = validators(&rig);
     validators[0].kill();
+    let connection = stays_connected.then(|| connect_as(validators[0]));
+    if let Some(ledger) = &connection {
+        ledger.hubs().await.unwrap();
+    }
 
     let key = keyfile::generate();
     let node = NodeId { group: Group::Validators, replica: 0 };
@@ -164,4 +181,13 @@ async fn a_lost_validator_is_replaced_while_the_hub_serves() {
     // Now no quorum can do without the newcomer.
     validators[1].kill();
     rig.assert_paid(buy(&payer, &provider).await.statement.total).await;
+    if let Some(ledger) = connection {
+        assert!(ledger.hubs().await.is_err(), "the admitted port still answers the old key");
+    }
+}
+
+fn connect_as(validator: &Node) -> Remote {
+    let network = config_of(validator)["network"].clone().try_into().unwrap();
+    let key = keyfile::read(&validator.folder.join("validator.key")).unwrap();
+    Remote::connect_admitted(Arc::new(Tls::default()), Arc::new(Os), &network, &key, EVER)
 }

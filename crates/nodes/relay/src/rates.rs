@@ -37,13 +37,17 @@ pub async fn follow(
     let mut from = ProviderId(0);
     let mut has_all_pages = false;
     let mut is_overloaded = false;
+    // A rule holds only for a provider that has a rate.
+    let mut knows_providers = false;
     loop {
+        knows_providers |= directory.is_current();
         rates.grow_to(directory.provider_count());
         let decided = upstream.upgrade()?.decided();
         let copied = copy(&mut inquirer, &rates, from, is_overloaded).await;
         let has_failed = matches!(copied, Err(Trouble::Silent | Trouble::Unreachable(_)));
         note_silence(&*upstream.upgrade()?, has_failed, decided);
         if let Ok(next) = copied {
+            upstream.upgrade()?.has_rules.store(knows_providers, Relaxed);
             from = next.unwrap_or_default();
             has_all_pages |= next.is_none() && directory.is_current();
             if next.is_some() && !has_all_pages {

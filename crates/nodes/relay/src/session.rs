@@ -291,7 +291,7 @@ impl Session {
             loop {
                 let upstream = relay.hubs.read().get(&hello.hub).cloned();
                 match upstream {
-                    Some(upstream) if upstream.is_connected() && !upstream.is_unreachable() => {
+                    Some(upstream) if upstream.may_welcome() => {
                         return upstream;
                     }
                     Some(_) => {}
@@ -381,7 +381,7 @@ impl Session {
             let provider = run[0].0.voucher.provider;
             self.check_provider(provider, keys)?;
             check_with_hub(provider, upstream, keys)?;
-            self.place.check_not_refused(provider, &upstream.rates)?;
+            self.place.check_not_refused(provider, run, &upstream.rates)?;
         }
         let links = worker.links.get_mut(&upstream.id).expect("a channel keeps its hub's links");
         if self.channels.len() + self.opening.len() > 1 {

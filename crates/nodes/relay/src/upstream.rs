@@ -44,6 +44,8 @@ pub struct Upstream {
     pub queries: Queries,
     /// The providers' rates at this hub, and its operator's rules.
     pub rates: Arc<Rates>,
+    /// Whether those rules have been read since this was opened.
+    pub has_rules: AtomicBool,
     pub keys: Arc<HubKeys>,
     pub absence: Absence,
     /// Whether the hub has answered nothing during the last query for rates, although links are open.
@@ -100,9 +102,20 @@ impl Upstream {
         workers.spawn(first_thread % workers.count(), route.prefer_near_replicas());
         let (queries, asking) = Queries::start(Inquirer::new(route, relay.identity.clone()));
         workers.spawn(first_thread % workers.count(), asking);
-        let (keys, absence, is_silent, queue_seen_at) = Default::default();
+        let (has_rules, keys, absence, is_silent, queue_seen_at) = Default::default();
         let marks = relay.marks.clone();
-        Self { id, threads, queries, rates, keys, absence, is_silent, marks, queue_seen_at }
+        Self {
+            id,
+            threads,
+            queries,
+            rates,
+            has_rules,
+            keys,
+            absence,
+            is_silent,
+            marks,
+            queue_seen_at,
+        }
     }
 
     pub async fn answer(&self, query: Query, is_covered: bool) -> Result<Finding, Denied> {
@@ -136,6 +149,11 @@ impl Upstream {
 
     pub fn is_connected(&self) -> bool {
         self.statuses().any(|status| status.connected_links > 0)
+    }
+
+    /// The hub leaves it to its relays to turn a refused provider away.
+    pub fn may_welcome(&self) -> bool {
+        self.has_rules.load(Relaxed) && self.is_connected() && !self.is_unreachable()
     }
 
     pub fn hears_hub(&self) -> bool {

@@ -1,5 +1,7 @@
 //! What a relay reports about itself, for its health check and its metrics.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use meterline_protocol::HubId;
 
 use crate::Relay;
@@ -44,9 +46,10 @@ pub(crate) fn read(relay: &Relay) -> Vitals {
     for (&hub, upstream) in relay.hubs.read().iter() {
         let counters = || upstream.statuses().map(|status| status.counters);
         let links = upstream.statuses().map(|status| status.connected_links).sum();
+        let is_usable = upstream.hears_hub() && upstream.has_rules.load(Relaxed);
         hubs.push(HubVitals {
             hub,
-            connected_links: if upstream.hears_hub() { links } else { 0 },
+            connected_links: if is_usable { links } else { 0 },
             backlog: upstream.statuses().map(|status| status.backlog).sum(),
             receipted: counters().map(|it| it.receipted).sum(),
             refused: counters().map(|it| it.refused).sum(),

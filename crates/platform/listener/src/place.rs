@@ -14,8 +14,8 @@ use borsh::BorshDeserialize;
 use futures_util::task::AtomicWaker;
 use meterline_host::{frame, prefetch};
 use meterline_protocol::{
-    AccountIndex, ProviderId,
-    hub::{Goodbye, Reply},
+    AccountIndex, Amount, ProviderId, Submission,
+    hub::{Goodbye, Reply, Stamp},
 };
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
@@ -111,8 +111,14 @@ impl Place {
     }
 
     /// Fails if the operator refuses the vouchers of `provider`, which this connection has sent.
-    pub fn check_not_refused(&self, provider: ProviderId, rates: &Rates) -> Result<(), Goodbye> {
-        if rates.is_refused(provider) {
+    /// A price of 0 passes, since it can only fetch an earlier receipt or void the voucher.
+    pub fn check_not_refused(
+        &self,
+        provider: ProviderId,
+        sent: &[(Submission, Stamp)],
+        rates: &Rates,
+    ) -> Result<(), Goodbye> {
+        if rates.is_refused(provider) && sent.iter().any(|(it, _)| it.price != Some(Amount::ZERO)) {
             self.note_throttled_for(Caller::Provider(provider), Reason::Refused);
             return Err(Goodbye::Refused { provider });
         }

@@ -223,7 +223,7 @@ fn check_submissions(
     for run in submissions.chunk_by(|(a, _), (b, _)| a.voucher.provider == b.voucher.provider) {
         let provider = run[0].0.voucher.provider;
         checked.check(provider, proven, &hub.view.directory)?;
-        place.check_not_refused(provider, &hub.view.load.rates)?;
+        place.check_not_refused(provider, run, &hub.view.load.rates)?;
     }
     Ok(())
 }
