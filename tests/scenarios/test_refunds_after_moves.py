@@ -120,3 +120,9 @@ def test_a_sum_that_a_hub_left_unpaid_does_not_count_against_its_other_payers(fl
 @pytest.mark.xfail(reason="known bug: journal/bug-new-unpaid-sum-holds-back-refunds.md")
 def test_an_unpaid_sum_spares_other_payers_although_the_validators_went_first(fleet, trigger):
     assert refund_after_a_hub_has_left_another_payers_sum_unpaid(fleet, trigger) == CREDIT
+
+
+def test_a_payer_with_no_credit_is_not_told_that_the_provider_keeps_it(fleet):
+    fleet.launch()
+    fleet.sell(gate := fleet.gate(settings=REFUNDS))
+    assert fleet.do(f"refund --to {gate} --key payer.key") == f"Nothing to refund: no credit is left at {gate}."

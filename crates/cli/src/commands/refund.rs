@@ -76,6 +76,9 @@ impl Request {
                 "{origin} has refunded {refunded} to the account's owner, less the ledger's fee. \
                  {credit} of credit is left."
             ),
+            false if state.credit == Amount::ZERO => {
+                format!("Nothing to refund: no credit is left at {origin}.")
+            }
             false => format!(
                 "Nothing to refund: {credit} of credit is left at {origin}, which does not pay that back. It still buys work there."
             ),
