@@ -167,6 +167,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [The books said that nothing was missing, because other earnings made up for it](bug-new-books-hide-missing-money.md) | None |
 | [The books guessed at what lay in blocks that the ledger had forgotten](bug-new-books-miss-forgotten-blocks.md) | the books can have a row `unknown`. A payout makes an instance read all blocks since its last change, and not only the last ten seconds' |
 | [`books` printed an old copy's figures as current](bug-new-books-of-an-old-copy.md) | eight more bytes in a mark, and `books` waits 2 s for a silent hub |
+| [A starting gateway exited if its database broke off a TLS handshake](bug-new-broken-handshake-ends-a-start.md) | A server that always hangs up in the handshake is waited for, as one that is down is. |
 | [A wallet said that a payment was not taken, although an earlier try had left it pending](bug-new-busy-after-pending.md) | None. |
 | [A proxy with many named calls deleted its list of payments](bug-new-busy-proxy-deletes-its-payments.md) | With a million named calls in its books, the folder can take 2.6 GiB. |
 | [A byte order mark hid the first customer in `api_key_file`](bug-new-byte-order-mark-hides-a-customer.md) | None. |
@@ -423,6 +424,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A newest log file that was emptied or overwritten passed for an unused one, and its receipts were lost](bug-new-newest-log-file-destroyed.md) | One more small write and sync for each log file; a group of one waits for that sync, at its start and once in each 64 MiB of log; the folder's format is now 11, and the replicas' version 15. |
 | [The shipped nginx file dropped a tool's header with an underscore](bug-new-nginx-drops-a-tools-header.md) | none |
 | [The shipped nginx file dropped a charged answer with 8 kB of headers](bug-new-nginx-drops-large-headers.md) | nginx may hold 136 KiB for each answer under way, where it held 8. |
+| [`refund` told a payer with no credit that its provider does not pay credit back](bug-new-no-credit-is-called-kept.md) | None. |
 | [New payers found no hub once hub 0 was retired and a validator replaced](bug-new-no-hub-after-the-first-retires.md) | None. If hub 0 was frozen with no successor, and no open hub has its validators, a payer must still name `--hub`. |
 | [After an MCP call, the proxy's `--refund-on-stop` asked for no refund](bug-new-no-refund-on-stop-after-mcp.md) | None. |
 | [Under load, a charged answer was not kept for its retry](bug-new-no-room-to-keep-an-answer.md) | Beyond 256 MiB, copies are written to `/var/tmp`, and read back once. |
@@ -461,6 +463,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Commands passed over an owner's deposit in an abandoned move's account](bug-new-own-deposit-is-passed-over.md) | None. `accounts top-up` still leaves such an account out. |
 | [Paid prompts that the model server had not read were in no memory budget](bug-new-paid-prompts-unbounded.md) | While 256 MiB of large prompts are unread, another gets 503 and its payment is credit. |
 | [A new fleet does not start while one hub has only some of its replicas running](bug-new-partial-hub-holds-a-new-fleet.md) | None. |
+| [A changed password file was never read again](bug-new-password-file-is-read-once.md) | Each new connection to PostgreSQL reads the password file. |
 | [A typing mistake in gate.toml printed the database's password](bug-new-password-in-an-error.md) | An error names a wrong value's place, and no longer shows it. |
 | [One pause of the gateway lengthened all of a stream's later waits for money](bug-new-pause-lengthens-later-waits.md) | None. |
 | [A paused `exit` could stop a gateway's payments](bug-new-paused-exit-stops-a-gateway.md) | beside a gateway, an `exit` that is run again fetches its proofs again |

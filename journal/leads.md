@@ -38,6 +38,8 @@ The independent tests of 0.2.0 ended with suspicions that came from reading. "Re
 | `payments` lists less than a key's sum | [Fixed](bug-new-payments-omits-a-retried-call.md) |
 | A nearly full disk keeps no small answers | [Fixed](bug-new-nearly-full-disk-keeps-no-answers.md) |
 | Behind a facilitator, a duplicate of a running call runs too | [Open](bug-new-facilitator-runs-a-duplicate.md) |
+| A reset in a TLS handshake ends a gateway's start | [Fixed](bug-new-broken-handshake-ends-a-start.md) |
+| `refund` gives a wrong reason where no credit is left | [Fixed](bug-new-no-credit-is-called-kept.md) |
 
 ## The others
 
@@ -49,6 +51,7 @@ The independent tests of 0.2.0 ended with suspicions that came from reading. "Re
 | The Kubernetes file names an old image, and no authority for its database | True. It now says what to give for both. It has never run in a cluster |
 | A failed clean-up in PostgreSQL is silent, and skips later steps | Read: it now warns, and skips nothing |
 | Lamports at the program's or the buffer's address block `deploy` | Read: it still uses `CreateAccount`, so this probably holds. It comes before any token moves, and a new folder has new addresses |
+| `migrate-store --to` drops the note of whose receipts a frozen hub's root lacks | Read: true. It can only hold a refund back, and is part of [an open bug](bug-new-unpaid-sum-holds-back-refunds.md) |
 
 ## Never tried
 

@@ -1,6 +1,6 @@
 //! A connection to whichever of a URL's servers is the primary.
 
-use std::{collections::BTreeMap, future::poll_fn, time::Duration};
+use std::{collections::BTreeMap, error::Error, future::poll_fn, io, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -75,9 +75,19 @@ impl From<tokio_postgres::Error> for Failure {
             matches!(&state.code()[..2], "08" | "53" | "57" | "58")
                 || *state == SqlState::INTERNAL_ERROR
         };
-        let is_mistake = why.contains("TLS") || why.contains("invalid configuration");
+        let is_mistake = (why.contains("TLS") && !is_broken_off(&error))
+            || why.contains("invalid configuration");
         Self { may_pass: error.code().map_or(!is_mistake, is_passing), why }
     }
+}
+
+fn is_broken_off(error: &tokio_postgres::Error) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionAborted, ConnectionReset, TimedOut, UnexpectedEof};
+    let kind = error.source().and_then(|it| it.downcast_ref()).map(io::Error::kind);
+    matches!(
+        kind,
+        Some(BrokenPipe | ConnectionAborted | ConnectionReset | TimedOut | UnexpectedEof)
+    )
 }
 
 impl Connection {
@@ -144,7 +154,8 @@ impl Connection {
         let limit = *server.config.get_connect_timeout().unwrap_or(&CONNECT_TIMEOUT);
         let silence = |_| Failure { why: format!("no answer within {limit:?}"), may_pass: true };
         timeout(limit, Self::to(server)).await.map_err(silence).flatten().map_err(|failure| {
-            let is_by_default = server.tls.mode.is_none() && failure.why.contains("TLS");
+            let is_by_default =
+                server.tls.mode.is_none() && !failure.may_pass && failure.why.contains("TLS");
             let hint =
                 if is_by_default { ". Give the URL an `sslrootcert` or an `sslmode`" } else { "" };
             Failure { why: format!("{}: {}{hint}", server.name, failure.why), ..failure }
@@ -153,7 +164,7 @@ impl Connection {
 
     async fn to(server: &Server) -> Result<Self, Failure> {
         let tls = server.tls.connector().map_err(|why| Failure { why, may_pass: false })?;
-        let (client, mut link) = server.config.connect(tls).await?;
+        let (client, mut link) = server.login().connect(tls).await?;
         let mut driver = JoinSet::new();
         driver.spawn(async move {
             while let Some(Ok(message)) = poll_fn(|context| link.poll_message(context)).await {

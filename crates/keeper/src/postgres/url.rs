@@ -1,6 +1,6 @@
 //! A database's address, as libpq spells it. Nothing here ever shows its password.
 
-use std::{fmt, net::IpAddr, path::Path, str::FromStr, sync::Arc};
+use std::{fmt, net::IpAddr, path::PathBuf, str::FromStr, sync::Arc};
 
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
@@ -37,7 +37,34 @@ pub(super) struct Server {
     pub name: String,
     pub config: Config,
     pub tls: TlsOptions,
+    /// If neither the URL nor the environment has the password.
+    password_file: Option<PasswordFile>,
 }
+
+struct PasswordFile {
+    path: PathBuf,
+    /// As of the last time that the file had one.
+    password: Mutex<Option<String>>,
+}
+
+impl PasswordFile {
+    fn new(path: PathBuf, is_named: bool, config: &Config) -> Self {
+        let read = libpq::password_in(&path, config);
+        // As in libpq, a file that cannot be used is left out. The server may need no password.
+        if is_named && let Err(why) = &read {
+            tracing::warn!("{why}");
+        }
+        Self { path, password: read.ok().flatten().into() }
+    }
+}
+
+impl PartialEq for PasswordFile {
+    fn eq(&self, other: &Self) -> bool {
+        self.path == other.path
+    }
+}
+
+impl Eq for PasswordFile {}
 
 impl Url {
     fn parse(text: &str, environment: impl Fn(&str) -> Option<String>) -> Result<Self, String> {
@@ -58,17 +85,9 @@ impl Url {
             given.or_else(|| environment(&format!("PG{}", name.to_uppercase())))
         };
         let (password_file, tls) = (take("passfile"), TlsOptions::read(take)?);
-        let password_for = |config: &Config| match (environment("PGPASSWORD"), &password_file) {
-            (Some(password), _) => Some(password),
-            // As in libpq, a file that cannot be used is left out. The server may need no password.
-            (None, Some(file)) => libpq::password_in(file.as_ref(), config)
-                .inspect_err(|why| tracing::warn!("{why}"))
-                .ok()?,
-            (None, None) => {
-                libpq::password_in(&Path::new(&environment("HOME")?).join(".pgpass"), config)
-                    .ok()?
-            }
-        };
+        let is_file_named = password_file.is_some();
+        let at_home = || Some(PathBuf::from(environment("HOME")?).join(".pgpass"));
+        let password_file = password_file.map(PathBuf::from).or_else(at_home);
         let options = options.into_iter().filter_map(|it| libpq::translate(it).transpose());
         let options = options.collect::<Result<Vec<_>, _>>()?;
         let at = if login.is_empty() { "" } else { "@" };
@@ -80,11 +99,13 @@ impl Url {
                 false => describe(&error),
             })?;
             if config.get_password().is_none()
-                && let Some(password) = password_for(&config)
+                && let Some(password) = environment("PGPASSWORD")
             {
                 config.password(password);
             }
-            Server::new(config, tls.clone())
+            let file = password_file.clone().filter(|_| config.get_password().is_none());
+            let file = file.map(|path| PasswordFile::new(path, is_file_named, &config));
+            Server::new(config, tls.clone(), file)
         };
         let servers = hosts.split(',').map(server).collect::<Result<_, _>>()?;
         let user = login.split(':').next().unwrap_or_default();
@@ -94,7 +115,11 @@ impl Url {
 }
 
 impl Server {
-    fn new(mut config: Config, mut tls: TlsOptions) -> Result<Self, String> {
+    fn new(
+        mut config: Config,
+        mut tls: TlsOptions,
+        password_file: Option<PasswordFile>,
+    ) -> Result<Self, String> {
         let port = config.get_ports().first().unwrap_or(&5432);
         let (name, is_local) = match config.get_hosts() {
             [Host::Unix(folder)] => (folder.display().to_string(), true),
@@ -112,7 +137,21 @@ impl Server {
         if config.get_application_name().is_none() {
             config.application_name("meterline");
         }
-        Ok(Self { name, config, tls })
+        Ok(Self { name, config, tls, password_file })
+    }
+
+    /// What to connect with. It reads a password file anew, so a new password needs no restart.
+    pub fn login(&self) -> Config {
+        let mut config = self.config.clone();
+        if let Some(PasswordFile { path, password }) = &self.password_file {
+            let read = libpq::password_in(path, &config).ok().flatten();
+            let mut password = password.lock();
+            *password = read.or(password.take());
+            if let Some(password) = &*password {
+                config.password(password);
+            }
+        }
+        config
     }
 }
 
@@ -187,10 +226,27 @@ mod tests {
         std::fs::write(&file, lines).unwrap();
         let text = format!("postgres://shop@a,b:5433/db?passfile={}", file.path().display());
         let servers = Url::parse(&text, |_| None).unwrap().servers;
-        let passwords = Vec::from_iter(servers.iter().filter_map(|it| it.config.get_password()));
+        let logins = Vec::from_iter(servers.iter().map(Server::login));
+        let passwords = Vec::from_iter(logins.iter().filter_map(Config::get_password));
         assert_eq!(passwords, ["any", "se:cret"].map(str::as_bytes));
         drop(file);
-        assert_eq!(Url::parse(&text, |_| None).unwrap().servers[0].config.get_password(), None);
+        assert_eq!(Url::parse(&text, |_| None).unwrap().servers[0].login().get_password(), None);
+    }
+
+    #[test]
+    fn a_password_file_is_read_for_each_connection_and_may_be_away() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let text = format!("postgres://shop@a/db?passfile={}", file.path().display());
+        std::fs::write(&file, "*:*:*:shop:first").unwrap();
+        let url = Url::parse(&text, |_| None).unwrap();
+        let logs_in_with = |it: &str| url.servers[0].login().get_password() == Some(it.as_bytes());
+        std::fs::write(&file, "*:*:*:shop:second").unwrap();
+        assert_eq!(Url::parse(&text, |_| None).unwrap(), url, "a reload would see another store");
+        assert!(logs_in_with("second"));
+        let outside = parse(&text).unwrap().servers[0].login();
+        assert_eq!(outside.get_password(), Some(&b"from-outside"[..]));
+        drop(file);
+        assert!(logs_in_with("second"));
     }
 
     #[test]
