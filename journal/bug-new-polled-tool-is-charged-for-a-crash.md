@@ -8,6 +8,8 @@ A tool closed its stream with no message, and its server was killed two seconds 
 
 **Cause.** When a stream that can be resumed ends, the gateway pings the server once. If that finds the session, `ToolCall::cause` says `Answered`, and nothing takes that back.
 
-**Not tried.** The gateway could close such a call uncharged and charge it when the client fetches the response, as it does after a gateway's end. A payer could then spend that credit first, and have the work done unpaid. Or it could go on polling until the response.
+**Tried and undone.** The gateway polled every tool until its first message, as it does those in `free_errors`. The crash was then free, with the official Python server. But `test_a_tool_is_charged_only_if_its_payer_has_its_response` and `test_a_polled_tool_can_be_cancelled_at_any_gateway` failed. Whether that was the change or their stand-in server, which answers every poll with a result, was not settled. A crash after progress would also have stayed charged.
+
+**Not tried.** The gateway could close such a call uncharged and charge it when the client fetches the response, as it does after a gateway's end. A payer could then spend that credit first, and have the work done unpaid.
 
 Test, expected to fail: `test_a_polled_tool_whose_server_then_loses_its_session_is_free`.
