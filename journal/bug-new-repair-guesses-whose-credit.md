@@ -15,6 +15,8 @@ Two payers had 200,000 each, and had also paid by bare vouchers. Both rows were 
 - Each signer gets only as much as cannot have been another's: the sum that the books lack, less all other gaps. That is exact for those with no bare vouchers, and for a single other one. Rows that are damaged are divided in the same way, since they had the same fault.
 - The rest is booked as `unknown`, and the command says which signers may have had more.
 
+At first the gaps of earlier losses counted among the others, so each repair took its `unknown` sum from a later one's payer. An independent test of the fix found that. What is booked as `unknown` is now taken off them: `test_an_earlier_repairs_unknown_sum_takes_nothing_of_a_payers_credit`.
+
 An expired order raises a row's floor, so that the row no longer looks new. That can hide a trace but never make one, so it ends in `unknown`.
 
 | Option | Why not |

@@ -110,6 +110,21 @@ def test_a_sound_payer_with_bare_vouchers_gets_nothing_of_anothers_credit(fleet,
     assert [shop.credit(gate, it) for it in payers] == [2 * PRICE] * 2
 
 
+@pytest.mark.parametrize("harm", ["DELETE FROM meterline.signer", "UPDATE meterline.signer SET body = '', unspent = 0"])
+def test_an_earlier_repairs_unknown_sum_takes_nothing_of_a_payers_credit(fleet, shop, harm):
+    fleet.launch()
+    fleet.do("deposit 100000 --hub 0 --key other.key")
+    shop.sell(gate := shop.start(0), 3)
+    shop.sell(gate, 3, "other")
+    shop.do(f"accept {fleet.voucher(5 * PRICE)}")
+    shop.stop(0)
+    shop.database.sql("DELETE FROM meterline.call")  # As after ten minutes.
+    for sql in "DELETE FROM meterline.sale WHERE account = 1", f"{harm} WHERE key = '\\x{fleet.keys['payer']}'":
+        shop.database.sql(sql)
+        shop.do("repair-store")
+    assert shop.credit(shop.start(0)) == 2 * PRICE
+
+
 def test_one_payers_bare_vouchers_take_nothing_of_anothers_lost_credit(fleet, shop):
     assert credits_after_both_rows_are_lost(fleet, shop, 1) == [2 * PRICE] * 2
 

@@ -139,7 +139,10 @@ impl Repair {
                 losses.unexplained = losses.unexplained.saturating_add(gap.amount);
             }
         }
-        Ok(losses)
+        // The gaps of earlier losses stay, but the books lack them no longer.
+        let sql = "SELECT greatest(sum(charged), 0)::int8 FROM sale WHERE route = 'unknown'";
+        let booked: i64 = self.db.query(sql, &[]).await?[0].try_get(0)?;
+        Ok(Losses { unexplained: (losses.unexplained - booked).max(0), ..losses })
     }
 
     /// Adds up the accounts that a signer's row has `listed`, and those of its own that no row has.
