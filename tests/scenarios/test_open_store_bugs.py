@@ -43,6 +43,18 @@ def test_such_a_receipt_is_paid_with_help_within_the_window(fleet, helper):
     assert within(60, lambda: fleet.balance("payee") == PRICE)
 
 
+@pytest.mark.xfail(reason="known bug: journal/bug-new-no-presenting-without-the-standby.md")
+def test_an_instance_presents_while_the_synchronous_standby_is_down(fleet, shop, trigger):
+    fleet.launch()
+    standby, gate = shop.database.standby(fleet.address()), shop.start(0)
+    fleet.lose_the_hub(lambda: shop.sell(gate, 1))
+    if trigger:
+        standby.kill()
+        within(60, lambda: shop.readiness(0)[0] != 200)
+    fleet.freeze()
+    assert within(60, lambda: fleet.balance("payee") == PRICE)
+
+
 def credit_after_a_lost_folder(fleet, shop, is_lost):
     fleet.launch()
     shop.sell(fleet.gate(), 3)
