@@ -348,7 +348,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A long error of a `free_errors` tool was charged](bug-new-long-free-error-is-charged.md) | Each byte of a tool's answer is scanned, and a first message of up to 32 MiB is read before the head leaves. |
 | [An unfinished handshake held more memory than the documents said](bug-new-long-hello.md) | A node closes a caller that sends more than 8 KiB in its TLS handshake. |
 | [While one of three instances had no store, some calls took over 10 s](bug-new-long-pauses-after-one-instances-outage.md) | When the whole store goes down, each call sends two or three more requests in its first seconds. |
-| [A restored group that had purged its log overwrote a disk from before the restore](bug-new-long-served-restore-overwrites-a-disk.md) | each manifest has 30 more bytes for each leader that the group has had, up to 1,024 of them, and a checkpoint reads one entry of each new leader. Each replica syncs one more small file, at most once a second and off the vouchers' way. The protocol between replicas is version 26. |
+| [A restored group that had purged its log overwrote a disk from before the restore](bug-new-long-served-restore-overwrites-a-disk.md) | each manifest has 30 more bytes for each leader that the group has had, up to 1,024 of them, and a checkpoint reads one entry of each new leader. Each replica syncs one more small file, at most once a second and off the vouchers' way. The protocol between replicas is version 27. |
 | [A lost answer hid a stopped member's receipt, and the holder's `exit` said that nothing was unpaid](bug-new-lost-answer-hides-a-members-receipt.md) | At a frozen hub, the holder fetches a proof for each pair of a member that has open receipts. If a member was killed between a report and its next tally, those sales count as not reported there. |
 | [A step whose answer was lost could hide a root that left another receipt out](bug-new-lost-answer-hides-a-short-root.md) | A store keeps one more receipt for each pair, about 500 bytes, which each compaction rewrites. Compaction also rebuilds every receipt in the log; that was not measured. An instance fetches a proof for each pair that has paid since its last comparison: when a sum is short, before it answers in a round of recovery, and during a frozen hub's window, where the holder does so for its members' pairs too. While a member is away without having left, or was stopped with open attempts, the others compare with each root. The store's format is 9. |
 | [A lost answer gets no credit for as long as a member has an open attempt for another payer's replay](bug-new-lost-answer-waits-for-a-replay.md) | Several instances need PostgreSQL, and none sells while it is down. |

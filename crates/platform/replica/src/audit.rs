@@ -52,6 +52,10 @@ pub async fn run(node: Arc<Node>) {
     let mut disputed_at = 0;
     loop {
         sleep(node.config.tuning.heartbeats(5)).await;
+        // Until then its disk may be of another history, which no majority may erase (see `fork`).
+        if node.raft.get().is_none() {
+            continue;
+        }
         let Some((index, verdict)) = compare(&node).await else { continue };
         if verdict == Verdict::Outvoted {
             // The note first, or a restart could bring the bad state back from a checkpoint.

@@ -2,7 +2,8 @@
 //! another once the log is purged.
 //!
 //! A **run** is one leader's entries. After a restore the same replica may lead in the same term again,
-//! so a run also has a **stamp**: the checksum of its first batch, which names a random boot.
+//! so runs are also told apart by where they begin, and by a **stamp**: the checksum of the first
+//! batch, which names a random boot.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -16,7 +17,7 @@ use crate::{
 const MOST_RUNS: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Stamp {
+struct Stamp {
     index: u64,
     checksum: u32,
 }
@@ -24,6 +25,13 @@ pub struct Stamp {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Run {
     first: Position,
+    stamp: Option<Stamp>,
+}
+
+/// What is known of a run.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Traits {
+    began_at: Option<u64>,
     stamp: Option<Stamp>,
 }
 
@@ -61,18 +69,24 @@ impl Lineage {
         self.0.is_empty()
     }
 
-    /// That of this entry's run, unless the run had no batch by then.
-    pub fn stamp_at(&self, index: u64) -> Option<Stamp> {
-        self.run_at(index)?.stamp.filter(|stamp| stamp.index <= index)
+    /// Those of this entry's run, as far as it had come by then.
+    pub fn traits_at(&self, index: u64) -> Traits {
+        let Some(run) = self.run_at(index) else { return Traits::default() };
+        // The first run may have begun before the lineage did.
+        let began_at = (self.0.first() != Some(run)).then_some(run.first.index);
+        Traits { began_at, stamp: run.stamp.filter(|stamp| stamp.index <= index) }
     }
 
     /// Whether this history is known to have another entry there. The index must be one that it reaches.
-    pub fn excludes(&self, position: Position, stamp: Option<Stamp>) -> bool {
+    pub fn excludes(&self, position: Position, theirs: Traits) -> bool {
+        let ours = self.traits_at(position.index);
         self.run_at(position.index).is_some_and(|run| {
             // A batch that could not be read leaves the stamp to a later one.
             let differs =
                 |(ours, theirs): (Stamp, Stamp)| ours.index == theirs.index && ours != theirs;
-            run.first.leader != position.leader || run.stamp.zip(stamp).is_some_and(differs)
+            run.first.leader != position.leader
+                || ours.began_at.zip(theirs.began_at).is_some_and(|(ours, theirs)| ours != theirs)
+                || ours.stamp.zip(theirs.stamp).is_some_and(differs)
         })
     }
 
@@ -161,11 +175,23 @@ mod tests {
         for index in 0..=10 {
             assert_eq!(of("ours", &[index, 10]).await, ours, "a checkpoint at {index}");
             let term = terms[index as usize];
-            assert!(!ours.excludes(at(term, index), ours.stamp_at(index)));
-            assert!(ours.excludes(at(term + 1, index), None));
+            assert!(!ours.excludes(at(term, index), ours.traits_at(index)));
+            assert!(ours.excludes(at(term + 1, index), Traits::default()));
             let is_blank = [0, 3, 4, 9].contains(&index);
-            assert_eq!(ours.excludes(at(term, index), other.stamp_at(index)), !is_blank);
+            assert_eq!(ours.excludes(at(term, index), other.traits_at(index)), !is_blank);
         }
+    }
+
+    #[test]
+    fn a_leaders_runs_differ_if_they_are_known_to_begin_at_other_entries() {
+        let of = |firsts: &[Position]| {
+            Lineage(Vec::from_iter(firsts.iter().map(|&first| Run { first, stamp: None })))
+        };
+        let (ours, other) = (of(&[at(1, 0), at(2, 18)]), of(&[at(1, 0), at(2, 26)]));
+        let cut = of(&[at(2, 26)]);
+        let excludes = |a: &Lineage, b: &Lineage| a.excludes(at(2, 30), b.traits_at(30));
+        assert!(excludes(&ours, &other) && excludes(&other, &ours));
+        assert!(!excludes(&ours, &ours) && !excludes(&ours, &cut) && !excludes(&cut, &ours));
     }
 
     #[test]
@@ -173,7 +199,10 @@ mod tests {
         let mut lineage = Lineage::default();
         (0..=MOST_RUNS as u64).for_each(|term| lineage.begin(at(term, 10 * term)));
         assert_eq!(lineage.0.len(), MOST_RUNS);
-        assert_eq!([9, 10].map(|index| lineage.excludes(at(0, index), None)), [false, true]);
+        assert_eq!(
+            [9, 10].map(|index| lineage.excludes(at(0, index), Traits::default())),
+            [false, true]
+        );
     }
 
     #[test]

@@ -20,7 +20,7 @@ use openraft::async_runtime::watch::WatchReceiver;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::{
-    lineage::{Lineage, Stamp},
+    lineage::{Lineage, Traits},
     rule::{Compared, Ours},
 };
 use crate::{
@@ -49,7 +49,7 @@ pub struct Milestone {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Claim {
     milestone: Milestone,
-    stamp: Option<Stamp>,
+    run: Traits,
 }
 
 /// A replica's answer to a peer's milestone.
@@ -140,7 +140,7 @@ async fn claim(node: &Node, milestone: Milestone) -> Claim {
     let (position, checkpoint) = (milestone.position, node.checkpoints.current());
     let lineage = Lineage::up_to(position, checkpoint.as_ref().map(|it| &it.header), &node.log);
     let lineage = timeout(node.peers.timeouts().lease(), lineage).await.unwrap_or_default();
-    Claim { milestone, stamp: lineage.stamp_at(position.index) }
+    Claim { milestone, run: lineage.traits_at(position.index) }
 }
 
 /// The log does not show an entry that it has purged to be absent.
@@ -151,11 +151,11 @@ fn is_absent(log: &Log, position: Position) -> bool {
 }
 
 /// An entry that cannot be read counts by its position.
-async fn is_lacking(node: &Node, Claim { milestone, stamp }: Claim) -> bool {
+async fn is_lacking(node: &Node, Claim { milestone, run }: Claim) -> bool {
     let Milestone { position, checksum } = milestone;
     let is_excluded = || {
         let covering = node.checkpoints.current().filter(|it| position.index <= it.header.index());
-        covering.is_some_and(|it| it.header.lineage.excludes(position, stamp))
+        covering.is_some_and(|it| it.header.lineage.excludes(position, run))
     };
     let read = timeout(node.peers.timeouts().lease(), node.log.checksum(position));
     is_absent(&node.log, position)

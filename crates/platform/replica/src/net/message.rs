@@ -33,7 +33,7 @@ pub struct Hello {
 }
 
 impl Hello {
-    pub const VERSION: u8 = 26;
+    pub const VERSION: u8 = 27;
     pub const BYTES: usize = 20;
 
     /// The greeting for a link of one stream.

@@ -12,11 +12,17 @@ use crate::{
 
 /// Whether replica 0 waits with that disk, once the restored group has confirmed so many commands.
 async fn is_spared_after(commands: u32) -> bool {
+    is_spared(0, commands).await
+}
+
+/// The same, if the disk has at least so many commands that were `lost`.
+async fn is_spared(lost: u32, commands: u32) -> bool {
     let mut group = stopped_with_backups(3, false).await;
     group.all().for_each(|id| group.back_up(id));
     let snapshots = Vec::from_iter(group.all().map(|id| (id, save_watermark(&group, id))));
     group = group.started().await;
     let folder = group.nodes[0].folder.clone();
+    group.write(0, 3, 0..lost).await;
     // The note may lag, so its first change need not name one of these commands.
     let (mut notes, mut count) = (Vec::new(), 5);
     until("a milestone", async || {
@@ -49,12 +55,15 @@ async fn is_spared_after(commands: u32) -> bool {
     fs::rename(&kept, &folder).unwrap();
     put_machine_back();
     group.start([0]).await;
-    until("its decision", async || {
+    let waits = until("its decision", async || {
         let status = group.status(0);
         let waits = status.awaited == Some(Awaited::Operator);
-        (waits || status.leader.is_some()).then_some(waits)
+        let has_given_up = !group.files(0, "diverged").is_empty();
+        (waits || has_given_up || status.leader.is_some()).then_some(waits)
     })
-    .await
+    .await;
+    sleep(A_WHILE).await;
+    waits && group.files(0, "diverged").is_empty()
 }
 
 #[tokio::test]
@@ -70,6 +79,11 @@ async fn nor_does_it_once_that_group_has_confirmed_a_few_more() {
 #[tokio::test]
 async fn nor_does_it_once_that_group_has_purged_its_log() {
     assert!(is_spared_after(2000).await);
+}
+
+#[tokio::test]
+async fn nor_is_its_checkpoint_taken_for_a_wrong_result() {
+    assert!(is_spared(400, 800).await);
 }
 
 #[tokio::test]
