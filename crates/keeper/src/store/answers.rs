@@ -17,6 +17,8 @@ const DISK_PARTS: u64 = 4;
 /// A gateway sells a small answer without asking for room. So it is saved even on a disk that is
 /// nearly full, or else its commit fails, and its charge with it.
 const MIN_ROOM: u64 = 1 << 20;
+/// The most that such an answer takes, with its headers.
+const SMALL_BYTES: u64 = 128 << 10;
 const PAGE_BYTES: u64 = 4 << 20;
 
 pub type Key = (PublicKey, CallId);
@@ -73,8 +75,7 @@ impl Answers {
     }
 
     fn fit_room_to(&mut self, free_bytes: u64) {
-        let share = free_bytes.saturating_add(self.total()) / DISK_PARTS;
-        self.room = self.max_bytes.min(share.max(MIN_ROOM));
+        self.room = self.max_bytes.min(free_bytes.saturating_add(self.total()) / DISK_PARTS);
     }
 
     /// Saves one commit's answers, each until its time. They count as owed until [noted](Self::note).
@@ -94,11 +95,13 @@ impl Answers {
 
     fn insert(&mut self, db: &Connection, key: Key, body: &[u8], until_ms: u64) -> Result<()> {
         let bytes = body.len() as u64 + ROW_BYTES;
-        if bytes > self.room {
+        let least = if bytes <= SMALL_BYTES { MIN_ROOM.min(self.max_bytes) } else { 0 };
+        let room = self.room.max(least);
+        if bytes > room {
             return Ok(());
         }
         for kind in 0..=OWED {
-            while self.total() + bytes > self.room && self.drop_first(db, kind)? {}
+            while self.total() + bytes > room && self.drop_first(db, kind)? {}
         }
         let until_ms = until_ms.try_into().unwrap_or(i64::MAX);
         let mut insert = db.prepare_cached("INSERT INTO answers VALUES (NULL, ?, ?, ?, ?)")?;
@@ -214,6 +217,10 @@ mod tests {
         answers.fit_room_to(200_000);
         answers.insert(&db, key, &vec![0; 64 << 10], 0).unwrap();
         assert!(answers.id(key).is_some());
+        // A large one is neither promised room nor saved.
+        let large = (key.0, CallId::new(1, 0));
+        answers.insert(&db, large, &vec![0; 400_000], 0).unwrap();
+        assert_eq!((answers.id(large), answers.usage().1), (None, 50_000));
     }
 
     #[test]
