@@ -8,7 +8,7 @@ An answer that cost 490,000 under a `per_call` of 500,000 ended with `over_ceili
 
 **Cause.** A gateway asks for 120 tokens ahead, and a wallet paid all of a `need` or none.
 
-**Fix.** A `need` says in `least` what covers the output so far. A wallet that can reach that pays up to its ceiling, budget or deposit, and then declines. It takes both a gateway and a wallet of this release.
+**Fix.** A `need` says in `least` what covers the output so far. A wallet that can reach that pays up to its ceiling, budget or deposit, and then declines. It takes both a gateway and a wallet of this release. Beside another open call, it still [waits too long](bug-new-stream-near-its-budget-waits.md) before it pays that part.
 
 **Tried and undone.** After a refusal the gateway asked again, for just the output that was waiting. But a client that declines once, as the protocol allows, got a second `need` in place of `payment_declined`.
 

@@ -412,7 +412,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A leader whose link falls to 50 or 100 Mbit/s keeps the lead, although the load needs more](bug-new-narrow-leader-at-a-high-rate.md) | The messages between replicas change. |
 | [A leader with a narrow link waited 5 s in vain before it gave way, so commands could wait over 10 s](bug-new-narrow-leader-drains-in-vain.md) | If every link is too narrow for the load, the first successor sends the entries again; a burst through such links took 28 to 37 s in a test, and 14 to 31 s before. |
 | [A leader with a narrow link handed over only after 8 to 18 s, once its successor had to show a wider one](bug-new-narrow-leader-hands-over-late.md) | Followers test their links sooner and more often while a leader's entries are slow. |
-| [On a nearly full disk, each retry of a named call was charged again](bug-new-nearly-full-disk-keeps-no-answers.md) | Answers may take the last 1 MiB of a disk, so a gateway whose disk is filling up exits a little sooner. |
+| [On a nearly full disk, each retry of a named call was charged again](bug-new-nearly-full-disk-keeps-no-answers.md) | Small answers may take the last 1 MiB of a disk, so a gateway whose disk is filling up exits a little sooner. |
 | [One lost reply ended a stream that was within its ceiling, and it was charged in full](bug-new-need-paid-twice.md) | A call's payments are decided one at a time. |
 | [A stream of new connections could keep all waiting ones from their turns, so one validator stopped a hub's roots](bug-new-new-connections-overtake-the-woken.md) | A class may spend up to twice its credit in one round, and repays that in the next. The effect on speed has not been measured. |
 | [A new count forgot a stopped member's open receipts, and `exit` said that nothing was unpaid](bug-new-new-count-forgets-a-members-receipts.md) | The store's format changed. If that member's store is lost, the holder's `exit`, `claim` and `statement` go on reporting the loss at that hub. |

@@ -180,3 +180,16 @@ def test_one_instance_with_no_store_costs_little_time_and_a_whole_outage_few_req
         assert pause_after_outage() < 0.1
         assert caller.settle("meterline_short", total="0", need=str(need)) == f"{need}/10"
     assert sum(pause_after_outage() for _ in range(15)) > 10
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-stream-near-its-budget-waits.md")
+def test_a_stream_pays_what_is_left_without_waiting_for_another_call(monkeypatch):
+    case = """#
+wallet 230 exclusive=yes
+known 0
+a asks 1000 stream=yes -> 100/100
+a paid total=100 -> done
+b costs 10 -> 110/10
+a needs 300 least=180 -> 110/300
+a meterline_short total=110 need=310 -> 230/220"""
+    test_rules(case, monkeypatch)
