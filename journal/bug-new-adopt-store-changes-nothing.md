@@ -2,7 +2,7 @@
 
 State: fixed
 Found by: an independent test of the operator's procedures
-Cost: Every `adopt-store` on a file now costs a fee, and is refused beside a running gateway.
+Cost: Every `adopt-store` on a file now costs a fee, and is refused beside a running gateway. If the hot key lacks that fee, the gateway does not start until it has one, as after any adoption.
 
 A gateway was moved by an image of its disk, or to another folder. The command said that it had worked, but the source still started and sold, and its marks then stopped the adopted copy. Credit for ten calls bought eleven.
 
