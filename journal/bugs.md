@@ -147,7 +147,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [`hub set-addresses` and `validator register` accepted `0.0.0.0`, `*` and mistyped hosts](bug-new-address-that-is-no-host.md) | A fleet file can no longer give `0.0.0.0` as an address that is dialled, which worked on one machine. Its `listen` setting is for that. Short forms of IPv4 addresses, such as `127.1`, are refused too. |
 | [`hub set-addresses` and `validator register` put an address without a port on the ledger](bug-new-address-without-a-port.md) | None. |
 | [`adopt-store` on a store in use locked out its gateway](bug-new-adopt-store-beside-its-gateway.md) | An open store takes one more file descriptor. |
-| [`adopt-store` left the source selling, if the machine knew the store](bug-new-adopt-store-changes-nothing.md) | Every `adopt-store` on a file now costs a fee, and is refused beside a running gateway. |
+| [`adopt-store` left the source selling, if the machine knew the store](bug-new-adopt-store-changes-nothing.md) | Every `adopt-store` on a file now costs a fee, and is refused beside a running gateway. If the hot key lacks that fee, the gateway does not start until it has one, as after any adoption. |
 | [`adopt-store` gave wrong answers for a store that the ledger did not name](bug-new-adopt-store-without-the-name.md) | A store that was adopted while it had no name pays one more fee when it is named. |
 | [After a killed member's store was adopted, the holder's `exit` said that not all might be paid](bug-new-adopted-member-raises-a-false-alarm.md) | The holder relies on the provider's word. If the files that stayed behind are still selling and cannot reach it, its commands do not count what they had in hand. The store's format is 9, and the version between instances is 5. |
 | [Two advised retries left out an option, and so exited with 0 after doing the wrong thing](bug-new-advice-drops-options.md) | None. |
