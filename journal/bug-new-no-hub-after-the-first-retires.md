@@ -1,11 +1,13 @@
-# New payers found no hub once hub 0 was retired and a validator replaced
+# New payers find no hub once hub 0 is retired and a validator replaced
 
-State: fixed
+State: open
+Symptom: Once hub 0 is retired and every open hub has had a validator replaced, `deposit` and `accounts open` fail for a new payer unless it names `--hub`.
 Found by: an independent test of the operator's tools
-Cost: None. If hub 0 was frozen with no successor, and no open hub has its validators, a payer must still name `--hub`.
 
-`deposit` and `accounts open` place a first account only at a hub with the validators of hub 0. A frozen hub's never change, so after one replacement elsewhere no hub matched, for good. Both commands then said that hub 0 is frozen.
+Both commands place a first account only at a hub with the validators of hub 0. A frozen hub's never change, so after one replacement elsewhere no hub matches, for good. They then say that hub 0 is frozen, and to name another.
 
-The successors that hub 0's owner has named, in turn, now count too. That trusts nobody new, since that owner could replace hub 0's validators anyway. To take the first open hub instead would put deposits under validators for whom nobody has vouched.
+**Tried, and undone.** The successors that hub 0's owner had named counted too, on the argument that this owner could replace hub 0's validators anyway. Two independent readers broke that: a replacement needs a quorum and twice `silence`. The owner's key alone could have sent default deposits at once to any admitted hub's validators, which is worse than a refusal.
 
-The test is `a_successor_takes_accounts_although_its_validators_have_changed`.
+To take the first open hub has the same fault. A safe cure needs the ledger to tell a hub's earlier validators, which no query does.
+
+Test, expected to fail: `a_successor_takes_accounts_although_one_of_its_validators_was_replaced`.

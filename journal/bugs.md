@@ -425,7 +425,6 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [The shipped nginx file dropped a tool's header with an underscore](bug-new-nginx-drops-a-tools-header.md) | none |
 | [The shipped nginx file dropped a charged answer with 8 kB of headers](bug-new-nginx-drops-large-headers.md) | nginx may hold 136 KiB for each answer under way, where it held 8. |
 | [`refund` told a payer with no credit that its provider does not pay credit back](bug-new-no-credit-is-called-kept.md) | None. |
-| [New payers found no hub once hub 0 was retired and a validator replaced](bug-new-no-hub-after-the-first-retires.md) | None. If hub 0 was frozen with no successor, and no open hub has its validators, a payer must still name `--hub`. |
 | [After an MCP call, the proxy's `--refund-on-stop` asked for no refund](bug-new-no-refund-on-stop-after-mcp.md) | None. |
 | [Under load, a charged answer was not kept for its retry](bug-new-no-room-to-keep-an-answer.md) | Beyond 256 MiB, copies are written to `/var/tmp`, and read back once. |
 | [After an outage, an instance sold nothing until a backup had ended](bug-new-no-sales-during-a-backup.md) | The database's user must keep the right to create a table in its schema. |

@@ -17,3 +17,9 @@ So if the rot fell on the fourth at all three replicas, which is one run in 64, 
 | `kept-layer-removed`, `last-layers-removed`, `witness-not-updated` | Nothing that we found |
 
 `partial-transfer-installed` was caught in only 11 of 16 runs of its test on a group. The whole checkpoint fits in the receiver's buffers, so the cut probably often came after the last byte. That test is unchanged. The bug is now given to a new one, which ends a transfer after exactly half of a layer.
+
+## `voucher-in-the-wrong-epoch`
+
+One check caught it in none of 600 seeds, and the check before only at seed 219. Its line now gives only a receipt's later tellings, so the simulation nearly always fails earlier, as `lost receipt`, and never judges the roots. That was so in 8 of 16 seeds of `faults`, and the other 8 passed.
+
+`wrong root` shows when the first telling is lost. That was so in 1 of 32 seeds of `busy`, which is now its story. The planted line, the violation and the 600 seeds are the same.

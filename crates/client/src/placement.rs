@@ -1,6 +1,6 @@
 //! Chooses the hub for a payer that has no account yet.
 
-use std::{collections::BTreeSet, iter::successors};
+use std::collections::BTreeSet;
 
 use futures_util::future::try_join_all;
 use meterline_protocol::{
@@ -15,10 +15,9 @@ const MEASURED_ROOTS: u32 = 20;
 
 impl Client {
     /// The hub with the fewest accounts, among those that serve, take accounts, and have lately paid
-    /// providers no more than the mean. If no hub will do, it is hub 0 or its last successor.
+    /// providers no more than the mean. If no hub will do, it is hub 0.
     ///
-    /// A deposit is as safe as its hub's validators, so only hubs with those of hub 0, or of a
-    /// successor that its owner has named, are considered.
+    /// A deposit is as safe as its hub's validators, so only hubs with those of hub 0 are considered.
     pub async fn hub_for_new_account(&self) -> Result<HubId, Error> {
         let hubs = self.ledger().hubs().await?;
         let (mut open, paused) = (alternatives(&hubs), self.ledger().paused_hubs().await?);
@@ -32,7 +31,7 @@ impl Client {
                 return Ok(hub.id);
             }
         }
-        Ok(succession(&hubs).last().map_or(HubId(0), |hub| hub.id))
+        Ok(HubId(0))
     }
 
     /// How many more accounts `hub` takes just now.
@@ -58,22 +57,12 @@ fn room(hub: &HubInfo, paused: &[HubId]) -> u32 {
     if is_open { hub.max_pairs.saturating_sub(hub.accounts) } else { 0 }
 }
 
-/// The first hub, its successor, and so on.
-fn succession(hubs: &[HubInfo]) -> impl Iterator<Item = &HubInfo> {
-    let next = |hub: &&HubInfo| {
-        let successor = hub.closed?.successor?;
-        hubs.iter().find(|it| it.id == successor)
-    };
-    successors(hubs.first(), next).take(hubs.len())
-}
-
-/// The open hubs that have the validators and quorum of one in the [`succession`].
+/// The open hubs that have the first one's validators and quorum.
 fn alternatives(hubs: &[HubInfo]) -> Vec<&HubInfo> {
     let trust =
         |hub: &HubInfo| (BTreeSet::from_iter(hub.validators.iter().map(|it| it.key)), hub.quorum);
     let is_open = |hub: &&HubInfo| hub.closed.is_none() && hub.frozen.is_none();
-    let trusted = BTreeSet::from_iter(succession(hubs).map(trust));
-    hubs.iter().filter(is_open).filter(|hub| trusted.contains(&trust(hub))).collect()
+    hubs.iter().filter(is_open).filter(|hub| trust(hub) == trust(&hubs[0])).collect()
 }
 
 /// The best comes first. Load alone would send everyone to one hub, since it shows new accounts late.
@@ -123,12 +112,14 @@ mod tests {
     }
 
     #[test]
-    fn a_successor_takes_accounts_although_its_validators_have_changed() {
+    #[ignore = "known bug: journal/bug-new-no-hub-after-the-first-retires.md"]
+    fn a_successor_takes_accounts_although_one_of_its_validators_was_replaced() {
         let mut hubs = hubs([0; 5]);
+        hubs.truncate(2);
+        hubs.iter_mut().for_each(|hub| hub.validators.push(zeroed()));
         hubs[0].closed = Some(Closed { successor: Some(HubId(1)) });
-        hubs[1].closed = Some(Closed { successor: Some(HubId(2)) });
-        hubs[1..].iter_mut().for_each(|hub| hub.validators.push(zeroed()));
-        (hubs[2].quorum, hubs[3].quorum, hubs[4].quorum) = (1, 1, 2);
-        assert_eq!(ids(alternatives(&hubs)), [2, 3]);
+        assert_eq!(ids(alternatives(&hubs)), [1]);
+        hubs[1].validators[0].key.0[0] = 1;
+        assert_eq!(ids(alternatives(&hubs)), [1]);
     }
 }
