@@ -144,7 +144,8 @@ impl Server {
     pub fn login(&self) -> Config {
         let mut config = self.config.clone();
         if let Some(PasswordFile { path, password }) = &self.password_file {
-            let read = libpq::password_in(path, &config).ok().flatten();
+            // A pipe has had its one reader, and would block the next.
+            let read = path.is_file().then(|| libpq::password_in(path, &config).ok()?).flatten();
             let mut password = password.lock();
             *password = read.or(password.take());
             if let Some(password) = &*password {
@@ -245,8 +246,12 @@ mod tests {
         assert!(logs_in_with("second"));
         let outside = parse(&text).unwrap().servers[0].login();
         assert_eq!(outside.get_password(), Some(&b"from-outside"[..]));
+        let path = file.path().to_owned();
         drop(file);
         assert!(logs_in_with("second"));
+        assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+        assert!(logs_in_with("second"));
+        std::fs::remove_file(path).unwrap();
     }
 
     #[test]
