@@ -8,7 +8,7 @@ A gateway was moved by an image of its disk, or to another folder. The command s
 
 **Cause.** `Store::adopt` did nothing unless the machine lacked a record of the store, and an image has that record too.
 
-**Fix.** It always begins a new generation, unless the copy is known to be old.
+**Fix.** It always begins a new generation, unless the copy is known to be old. The first form did that for `migrate-store` too, so its repeat changed the store again, and `test_a_merge_that_ends_at_any_write_leaves_the_old_store_or_the_whole_new_one` failed. That command still leaves a known file as it is.
 
 A copy of a PostgreSQL server's files still keeps its generation, since instances may be running on it. Move such a store by a dump.
 

@@ -60,7 +60,16 @@ impl Keeper {
     /// A store that the ledger has replaced is adopted too, and that ends in [`Error::Adopted`].
     /// It can be repeated, and must be if it fails for want of the ledger.
     pub async fn adopt(provider: &Provider, location: impl Into<Location>) -> Result<(), Error> {
-        let (location, ledger) = (location.into(), provider.client().ledger().id());
+        Self::adopt_copy(provider, location.into(), true).await
+    }
+
+    /// Unless it `may_have_twin`, a file that this machine knows is left as it is.
+    pub(crate) async fn adopt_copy(
+        provider: &Provider,
+        location: Location,
+        may_have_twin: bool,
+    ) -> Result<(), Error> {
+        let ledger = provider.client().ledger().id();
         if let Location::File(file) = &location {
             if matches!(file.try_exists(), Ok(false)) {
                 return Err(Error::Store { file: file.into(), why: "it does not exist".into() });
@@ -76,7 +85,7 @@ impl Keeper {
         store.check_position(us.last_store).await?;
         Witnesses::new(provider, &store).check(&store).await?;
         match store {
-            Storage::File(store) => store.adopt().await?,
+            Storage::File(store) => store.adopt(may_have_twin).await?,
             Storage::Postgres(database) => database.adopt().await?,
             Storage::Memory(_) => {}
         }

@@ -46,7 +46,7 @@ impl Keeper {
         match database {
             Some(url) => move_to_database(provider, &file, &url).await,
             None if is_backup => Ok(()),
-            None => Self::adopt(provider, &file).await,
+            None => Self::adopt_copy(provider, (&file).into(), false).await,
         }
     }
 }

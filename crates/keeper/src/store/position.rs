@@ -64,8 +64,11 @@ impl Store {
 
     /// Gives the store a new generation, and a witness here. It must then be opened again. Even one
     /// that this machine knows may have a twin, since a disk's image has the witness too.
-    pub(crate) async fn adopt(self) -> Result<(), Error> {
+    pub(crate) async fn adopt(self, may_have_twin: bool) -> Result<(), Error> {
         if !self.shared.witness.needs_word() {
+            if !may_have_twin {
+                return Ok(());
+            }
             self.check_newest()?;
         }
         self.blocking(|shared| {
