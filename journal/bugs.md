@@ -590,6 +590,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A call within its ceiling failed as `over_ceiling` after a first payment that came up short](bug-new-short-step-passes-the-ceiling.md) | If its calls could pass the ceiling, a wallet leaves up to one more first payment as credit at each origin. |
 | [A shortage of threads ended a gateway](bug-new-shortage-of-threads-ends-a-gateway.md) | One idle thread, which wakes every 2 s. |
 | [A shortage of threads, or a full queue of seals, ended a hub's replica](bug-new-shortage-of-threads-ends-a-hub.md) | whatever needed the thread waits for it |
+| [Layers sent to a follower that was catching up made its leader purge the log that it needed](bug-new-shortcut-purges-the-log-it-needs.md) | a follower that lacks some of the log may be sent those entries and newer layers at once |
 | [A failed stream was billed for its thinking's signature](bug-new-signature-is-billed-as-words.md) | In a stream with no report, output in a field that we do not know costs one token for each event. |
 | [Calls to a dead gateway kept a payer from being served at its healthy sibling](bug-new-signed-again-behind-a-dead-gateway.md) | If a server that gave no answer has just come back, two calls may sign the same total, and one of them must sign again. |
 | [After one lost voucher, a wallet with thousands of calls took quadratic time to sign them again](bug-new-signing-again-is-quadratic.md) | None. |

@@ -23,7 +23,7 @@ use crate::{
     checkpoint::Checkpoint,
     log::{DiskThreads, Log},
     node::Node,
-    raft::{Ballot, RaftNode, Types, Vote},
+    raft::{Ballot, RaftNode, Types, Vote, next_index},
 };
 
 type Rpc<T> = Result<T, RPCError<Types>>;
@@ -164,10 +164,12 @@ impl NetSnapshot<Types> for Client {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let log_from = next_index(snapshot.snapshot.header.last);
+        let sending = transfer::send(&self.network, self.peer, vote, snapshot.snapshot, log_from);
         tokio::select! {
             biased;
             closed = cancel => Err(StreamingError::Closed(closed)),
-            sent = transfer::send(&self.network, self.peer, vote, snapshot.snapshot) => sent
+            sent = sending => sent
                 .map(SnapshotResponse::new)
                 .map_err(|error| StreamingError::Unreachable(Unreachable::new(&error))),
         }

@@ -69,7 +69,7 @@ pub struct Peers {
     pub detours: Mutex<Detours>,
     /// The commands that each has forwarded to us, and need not be sent back.
     pub received: Mutex<Received>,
-    /// The last index of the latest checkpoint sent to each. It needs the log from there on.
+    /// The index from which each needs the log, as of the latest checkpoint that it was sent.
     checkpoints_sent: Mutex<BTreeMap<ReplicaId, u64>>,
     pub throttle: Mutex<Throttle>,
     round_trips: Mutex<BTreeMap<ReplicaId, RoundTrip>>,

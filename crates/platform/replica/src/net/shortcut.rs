@@ -30,25 +30,29 @@ pub async fn run(node: Arc<Node>, raft: Raft, peer: ReplicaId) {
             && let Some(checkpoint) = node.checkpoints.current()
             && let this = Some((report.boot, checkpoint.header.last))
             && this != delivered
-            && is_sent_the_log(&node, &raft, peer)
+            && let Some(synced) = sent_the_log_from(&node, &raft, peer)
             && (log_to_apply(&node, &report, &checkpoint)
                 > trim::transfer_cost(&node, &checkpoint, Some(&report))
                 || laggards::gains_by(&node, &report, report.applied + 1, &checkpoint))
         {
             let network = Network::of(&node);
+            // Raft will not hear of this transfer, and still has to send what the follower lacks.
+            // If that were purged, Raft would send a checkpoint, and this would follow it, for ever.
+            let log_from = synced.min(next_index(checkpoint.header.last));
+            let sending = transfer::send(&network, peer, vote, checkpoint, log_from);
             tokio::select! {
                 biased;
                 _ = votes.changed() => {}
-                sent = transfer::send(&network, peer, vote, checkpoint) => delivered = sent.ok().and(this),
+                sent = sending => delivered = sent.ok().and(this),
             }
         }
     }
 }
 
-/// Otherwise Raft sends the checkpoint, and two transfers would displace each other.
-fn is_sent_the_log(node: &Node, raft: &Raft, peer: ReplicaId) -> bool {
+/// `None` if Raft sends the checkpoint instead. Two transfers would displace each other.
+fn sent_the_log_from(node: &Node, raft: &Raft, peer: ReplicaId) -> Option<u64> {
     let kept_from = node.log.with_index(|log| next_index(log.purged())).max(node.log.wanted_from());
-    trim::synced_by_followers(node, raft).get(&peer).is_some_and(|synced| *synced >= kept_from)
+    trim::synced_by_followers(node, raft).remove(&peer).filter(|synced| *synced >= kept_from)
 }
 
 /// The weight of the entries between the follower's machine and our checkpoint.

@@ -145,7 +145,7 @@ async fn a_long_transfer_of_a_checkpoint_does_not_stall() {
     let (network, vote) =
         (Network { peers, log, disk, progress: Default::default() }, Ballot::default().vote(true));
     tokio::spawn(receive_for_long(dialled));
-    let sent = transfer::send(&network, ReplicaId(1), vote, saved.unwrap().unwrap()).await;
+    let sent = transfer::send(&network, ReplicaId(1), vote, saved.unwrap().unwrap(), 0).await;
     assert_eq!(sent.unwrap(), vote);
     threads.join().await;
 }

@@ -62,16 +62,18 @@ fn patience(tuning: &Tuning) -> std::time::Duration {
 }
 
 /// Returns the follower's vote once it has installed the checkpoint, or refused to.
+/// Raft will go on to send it the log from `log_from`.
 pub async fn send(
     network: &Network,
     peer: ReplicaId,
     vote: Vote,
     checkpoint: Arc<Checkpoint>,
+    log_from: u64,
 ) -> io::Result<Vote> {
     let Network { peers, disk, progress, .. } = network;
     let patience = patience(&peers.config.tuning);
-    // The log after this checkpoint must outlast the dialling too, or the peer would need another.
-    peers.checkpoints_sent.lock().insert(peer, next_index(checkpoint.header.last));
+    // That log must outlast the dialling too, or the peer would need another checkpoint.
+    peers.checkpoints_sent.lock().insert(peer, log_from);
     let Link { mut reader, mut writer } = peers.dial(peer, Purpose::Checkpoint).await?;
     within(patience, writer.send(&(Ballot::of(&vote), checkpoint.manifest()), &[])).await?;
     let held = loop {
