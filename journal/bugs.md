@@ -561,6 +561,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After a gateway's restart, a tool's result could be fetched for nothing](bug-new-resumed-result-is-free.md) | A paid call's `id` at the server has about 170 characters. |
 | [A hub that was retired as documented paged its providers](bug-new-retired-hub-pages-its-providers.md) | While a hub that it has used cannot be reached and is not frozen, an idle provider asks the ledger about it every 3 s, as one with open receipts does. |
 | [After a hub's retirement, its former payers never got a refund](bug-new-retired-hub-stops-refunds.md) | If such a hub left a sum unpaid and has no validator, each of its payers keeps that much as credit. |
+| [A call was charged though neither of two requests sent its answer](bug-new-retry-confirms-an-unsent-answer.md) | A retry that comes while another request is sending the stored answer takes two more commands at the store, and with SQLite up to 50 ms more. |
 | [A payer that retried a tool's call could then fetch its result unpaid](bug-new-retry-frees-a-resumed-result.md) | Each event of a resumed stream is held until it is whole, and a response waits for the store. The row of a call that was cut off uncharged is kept for a day. |
 | [After a lost reply, a wallet signed a whole `due` again, and could pass its ceiling with the answer paid for](bug-new-retry-signs-the-due-again.md) | One more request if the lost payment turns out not to have been made. |
 | [A lying provider got twice the proxy's `--per-call` from each retry](bug-new-retry-signs-two-ceilings.md) | If an honest provider ends a call just after its retry has paid, that retry fails, and the next one makes a new call. |

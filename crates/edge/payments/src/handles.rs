@@ -75,7 +75,7 @@ impl CancelGuard {
     }
 
     /// It outlasts a failover of the store.
-    async fn run(&self, command: Command, answer: Option<Bytes>) -> Result<Reply, Unavailable> {
+    pub async fn run(&self, command: Command, answer: Option<Bytes>) -> Result<Reply, Unavailable> {
         let deadline = Instant::now() + HUB_TIMEOUT;
         loop {
             match self.shared.run_with_answer(self.signer, command.clone(), answer.clone()).await {

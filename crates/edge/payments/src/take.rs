@@ -384,6 +384,7 @@ impl Request {
                 self.stored_answer(closed, self.guard(must_confirm)).await
             }
             Verdict::Closed { closed, .. } => Ok(Accepted::Closed(closed)),
+            Verdict::Resend(closed) => Box::pin(self.resend(closed)).await,
             Verdict::Expired => Err(Refused::Expired),
             Verdict::Replay => Err(Refused::Replay),
             Verdict::NotStarted => Err(Refused::NotStarted),
@@ -428,6 +429,24 @@ impl Request {
             Verdict::Closed { closed, .. } => {
                 Ok(Accepted::Closed(Closed { has_answer: false, ..closed }))
             }
+            _ => Err(Refused::Replay),
+        }
+    }
+
+    /// Once two requests send the answer, the failure of one shows nothing, so the charge must stand
+    /// before this copy leaves. It is confirmed last, when nothing else can keep the answer back.
+    async fn resend(&self, closed: Closed) -> Result<Accepted, Refused> {
+        let guard @ CancelGuard { signer, call, .. } = self.guard(false);
+        let Some(answer) = self.shared.store.answer(signer, call).await? else {
+            return Ok(Accepted::Closed(Closed { has_answer: false, ..closed }));
+        };
+        guard.run(Command::Confirm { call }, None).await?;
+        // The other request may have failed meanwhile, and the charge been taken back.
+        match guard.run(Command::Read { call }, None).await?.verdict {
+            Verdict::Closed { closed: Closed { charge, has_answer: true, .. }, .. } => {
+                Ok(Accepted::Answered { charge, answer, delivery: Unconfirmed(guard) })
+            }
+            Verdict::Closed { closed, .. } => Ok(Accepted::Closed(closed)),
             _ => Err(Refused::Replay),
         }
     }

@@ -74,6 +74,9 @@ pub enum Verdict {
         closed: Closed,
         must_confirm: bool,
     },
+    /// Another request is sending the stored answer. This one may send it too, once it has fetched it
+    /// and [confirmed](crate::Command::Confirm) the charge.
+    Resend(Closed),
 }
 
 /// What a payer needs in order to choose its next total.

@@ -51,7 +51,10 @@ impl Transaction<'_> {
         }
         let payment = if obstacle.is_some() { Payment::Delayed } else { take.payment };
         let verdict = match self.spend(take, payment) {
-            Ok(()) => self.outcome(take.target(), Some(take.token)),
+            Ok(()) => self
+                .resend(take.target(), take.token)
+                .filter(|_| !matches!(take.purpose, Purpose::Decline))
+                .unwrap_or_else(|| self.outcome(take.target(), Some(take.token))),
             Err(short @ (Verdict::Short { .. } | Verdict::Queued))
                 if payment != Payment::Delayed =>
             {

@@ -174,8 +174,6 @@ impl Transaction<'_> {
             Delivery::Pending(_, sender) if sender == token => {}
             // The store may have dropped the answer, so the retry confirms it only once it has it.
             Delivery::BrokenOff(_) => {}
-            // Two requests now send the answer, so the failure of one shows nothing.
-            _ if !self.is_in_doubt(delivery) && closed.has_answer => self.confirm(id),
             _ if !self.is_in_doubt(delivery) => {}
             _ if closed.has_answer => {
                 self.set_delivery(id, Delivery::Pending(self.context.instance, token));
@@ -183,6 +181,18 @@ impl Transaction<'_> {
             Delivery::Failed if self.awaits_service(id) => {}
             Delivery::Failed => self.undo_charge(id, true),
             _ => self.take_back(id),
+        }
+    }
+
+    /// The verdict on a retry that comes while another request is sending the stored answer.
+    pub(super) fn resend(&self, id: CallId, token: Token) -> Option<Verdict> {
+        match self.rows.calls.get(&id)?.state {
+            State::Closed { closed, delivery: Delivery::Pending(_, sender), .. }
+                if closed.has_answer && sender != token =>
+            {
+                Some(Verdict::Resend(closed))
+            }
+            _ => None,
         }
     }
 

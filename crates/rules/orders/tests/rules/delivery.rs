@@ -148,3 +148,37 @@ fn a_pledge_that_a_running_call_holds_makes_no_room_for_more_refunds() {
     store.buy(parked, 0, 100, wholly(100));
     assert_eq!(lose_answer(&mut store, false, 0), 100);
 }
+
+/// Returns the order that has paid for a due answer, and is to send it.
+fn pay_for_a_due_answer(store: &mut Store) -> Take {
+    let call = store.start(10).unwrap();
+    store.finish(call, 100, true);
+    let paying = store.order(call, 1, 100, Purpose::Resume);
+    assert!(matches!(store.take(&paying), Verdict::Closed { must_confirm: true, .. }));
+    paying
+}
+
+#[test]
+fn an_answer_that_two_requests_both_failed_to_send_is_not_charged() {
+    let mut store = Store::with_credit(100);
+    let first = pay_for_a_due_answer(&mut store);
+    let call = first.order.call;
+    let retry = store.order(call, 2, 100, Purpose::Resume);
+    store.take(&retry);
+    store.run(Command::Unstart { call, token: retry.token });
+    assert!(!store.give_up(call), "the first may still send it");
+    store.run(Command::Unstart { call, token: first.token });
+    assert_eq!((store.give_up(call), store.credit()), (true, 100));
+}
+
+#[test]
+#[ignore = "known bug: journal/bug-new-gateway-ends-before-it-resends.md"]
+fn an_answer_whose_two_senders_both_ended_is_not_charged() {
+    let mut store = Store::with_credit(100);
+    let call = pay_for_a_due_answer(&mut store).order.call;
+    if let Verdict::Resend(_) = store.buy(call, 2, 100, Purpose::Resume) {
+        store.run(Command::Confirm { call });
+    }
+    store.instance += 1;
+    assert_eq!((store.give_up(call), store.credit()), (true, 100));
+}
