@@ -282,6 +282,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A restored hub gives old balances again once it is frozen](bug-new-frozen-copy-gives-old-balances.md) | None. |
 | [A restored ledger asks nobody once all its hubs are frozen](bug-new-frozen-hubs-validators-are-not-asked.md) | after a reboot the ledger also waits up to 1.5 s for a frozen hub's validators, and a lying quorum of those can hold it back. |
 | [Behind a middleware, a payer was told `meterline_frozen` of a voucher that was charged](bug-new-frozen-said-of-a-charged-voucher.md) | The x402 binding has one more error code, `meterline_inconclusive`. |
+| [After a freeze, a tally could be given too little room under the cap](bug-new-frozen-tally-lacks-room.md) | Such a tally runs in the store's writer, and not in a shard. |
 | [If somebody else froze a hub and none of its validators answered for the whole window, a provider lost the receipts that were in no root](bug-new-frozen-without-validators.md) | The ledger has two more actions and two more tables. A reserved pair's proof becomes public, and its payer's refund needs a validator and one more fee. |
 | [On a full disk with small blocks, `books` and a starting gateway die of SIGBUS](bug-new-full-disk-is-a-bus-error.md) | one system call for each 32 KiB of a store's index, and some unsafe code. |
 | [A voucher that a full hub refused was accepted after its limit was raised](bug-new-full-hubs-refusal-is-accepted-later.md) | a new format of the folder and of the protocol between replicas, so a group restarts whole for this upgrade. A gateway takes one more round trip to refuse a payment at a full hub. |

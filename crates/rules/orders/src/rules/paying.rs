@@ -31,6 +31,7 @@ impl Rows {
             Finding::Receipt(proof) => Some(proof.1.statement.total),
             // It decides all of the pair's attempts at once, and is too rare to reckon.
             Finding::Frozen(_) => Some(Amount::MAX),
+            Finding::Tallied(tallied) if tallied.is_frozen => Some(Amount::MAX),
             _ => None,
         });
         let highest = proven.fold(offered, Amount::max);
