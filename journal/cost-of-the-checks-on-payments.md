@@ -71,3 +71,16 @@ Not measured: PostgreSQL, the wallets' probes, and the thread that blocking Pyth
 | `steady.toml`, p99 in ms | 35, 32, 25 | 26, 53, 23 |
 
 The method is the same. A gateway's median rate is 21% lower, but all ranges overlap. In three turns the provider fell behind its load, for an unknown reason.
+
+## With lineages, resent answers and refused providers' retries
+
+| | `a20ee27b` | `2dabf9af` |
+|---|---|---|
+| `gate_load`, requests a second | 4,150, 4,994, 4,765 | 4,025, 4,477, 3,780 |
+| `gate_load`, p99 in ms | 101, 85, 82 | 89, 82, 96 |
+| `gate_load`, µs of CPU for a request | 230, 191, 200 | 240, 215, 255 |
+| `provider_load`, p99 in ms | 104, 159, 138 | 1,110, 161, 204 |
+| `steady.toml`, the hub's µs for a receipt | 25.1, 22.8, 23.4 | 23.5, 23.0, 23.4 |
+| `steady.toml`, p99 in ms | 31, 20, 24 | 62, 20, 22 |
+
+The method is the same. A gateway's median rate is 16% lower, as in the last three comparisons. The hub shows no cost. In its first turn the provider fell behind its load, with little stolen time and for an unknown reason.

@@ -394,6 +394,22 @@ That left a narrower race. The commit that credits the lost payment also starts 
 | `catch-up`: resumed transfers | **Restored.** Eighty seeds had only 2. Half of the episodes now also reset the follower's connections twelve times, and 40 seeds had 150 |
 | Planted `answers-wait-for-a-turn` | **Restored,** as `answers-wait-in-a-backlog`. Four of six seeds caught it |
 | Planted `row-not-saved-out-of-turn` | **Restored,** as `row-not-saved-in-a-fleet`. None of 160 seeds had caught it, since a small checkpoint fitted the queue to the disk, and was over before the next command. That queue's length is now a threshold, and 2 of 16 seeds of `busy` caught it |
-| Planted `partial-transfer-installed` | **Replaced** by `partial-transfer-in-a-catch-up`, which whole groups in the simulation must catch. Four of eight seeds did. The group's test in real time still misses it: with a connection that fell silent after 15,000 bytes it caught it once in 24 runs, and that change was not kept. No second reader has checked this replacement |
+| Planted `partial-transfer-installed` | **Replaced** by `partial-transfer-in-a-catch-up`, which whole groups in the simulation must catch. Four of eight seeds did. The group's test in real time still misses it: with a connection that fell silent after 15,000 bytes it caught it once in 24 runs, and that change was not kept. A tester who did not write it read it, and finds it as strict |
 | `backlog` | **Still eased.** `backlog-at-full-speed` has its floor, its rule on connections and its load as they first were, and is [expected to fail](bug-new-backlog-short-of-turns.md) |
 | `no_payer_fills_its_hub_and_no_hub_fills_another` | **Restored,** on the rules' table, with its first figures. It had gone with the book of attempts that it tested |
+
+## With the last fixes of the proxy, repairs and histories
+
+Each verdict is that of a tester who did not make the change, and comes from reading.
+
+| Test | What changed | The verdict |
+|---|---|---|
+| `test_failed_services.py`, `test_payouts.py` | [Two tests fetch their receipts, and each account is audited](bug-new-test-drops-a-receipt.md) | As strict, and stricter |
+| `old_segments_are_removed_and_their_sums_stay` | Its segments have 1,000 bytes and not 1, since their books no longer count | As strict |
+| The restored `no_payer_fills_its_hub_and_no_hub_fills_another` | It runs on the rules' table | As strict |
+| The test of the cap, in `6836ff2f` | It was replaced | Stricter, although it no longer runs with roots on time |
+| `test_a_restore_beside_an_old_instance…` | It requires 0.2.0 to refuse a restored database | As strict |
+| `test_a_validator_that_restarts_on_its_own_store_is_not_faulty` | It stops the hub between roots. It had passed although its bug is open | As strict |
+| Planted `voucher-in-the-wrong-epoch` | [Its story is `busy`](planted-bugs-by-chance.md) | As strict. Its rate rests on one catch in 32 seeds |
+
+**Two failures on an overloaded machine.** One check ran beside builds and simulations, at a load of 400 to 700 on 32 cores. `tests/independent/run --storage --seed 234197454` waited 11.8 s for a block, while its recorder was kept waiting for 55 s. `test_a_copy_that_another_instance_left_on_its_way_is_not_charged_after_a_refusal` never saw the attempt that it sets up. Neither test was changed, and neither cause was traced.
