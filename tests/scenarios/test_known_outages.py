@@ -96,10 +96,8 @@ def test_a_price_that_was_just_named_stays_good_through_a_restart(fleet, trigger
     assert answer.status == 200, settlement(answer)
 
 
-def test_a_running_calls_payment_is_not_turned_away_at_the_bound(fleet, trigger):
-    """Trigger: the hub is paused, and new calls of that account fill its places for undecided payments."""
-    fleet.launch()
-    gate = Gateway(fleet).start(f"{ROUTE % PRICE}\n{MODEL}")
+def pay_a_running_call(fleet, gate, total, trigger):
+    """The payment must be taken. Returns whether it met the bound."""
     signer, flood, call = gate.signer(CHAT, QUESTION), gate.signer("/work"), new_call_id()
     beyond_the_deposit = [flood.header(10**8) for _ in range(2100 * trigger)]
     gate.api.may_answer.clear()
@@ -109,15 +107,28 @@ def test_a_running_calls_payment_is_not_turned_away_at_the_bound(fleet, trigger)
         fleet.kill("hub0-0", how=signal.SIGSTOP)
         for header in beyond_the_deposit:
             calls.callback(gate.ask("/work", header).close)
-        within(5 * trigger, lambda: fleet.metrics("gate").get("till_undecided", 0) >= 2048)
-        link = gate.ask(f"{CHAT}?meterline-call={call}", signer.header(10**6, 1000, call=call, seq=2), method="POST")
+        is_full = within(5 * trigger, lambda: fleet.metrics("gate").get("till_undecided", 0) >= 2048)
+        link = gate.ask(f"{CHAT}?meterline-call={call}", signer.header(total, 1000, call=call, seq=2), method="POST")
         (reply := poll()).register(link.sock, POLLIN)
         reply.poll(2000)
         undecided = fleet.metrics("gate").get("till_undecided")
         fleet.kill("hub0-0", how=signal.SIGCONT)
         answer = link.getresponse()
         assert answer.status == 200, f"with {undecided} undecided: {answer.read()}"
-        assert undecided > 2048 or not trigger, "it needed no spare place"
+        assert undecided > 2048 or not is_full, "it got no spare place"
+    return undecided > 2048
+
+
+def test_a_running_calls_payment_is_not_turned_away_at_the_bound(fleet, trigger):
+    """Trigger: the hub is paused, and new calls of that account fill its places for undecided payments."""
+    fleet.launch()
+    gate = Gateway(fleet).start(f"{ROUTE % PRICE}\n{MODEL}")
+    # The gateway turns new calls away once it has noticed the pause, so a flood can be too slow to fill the places.
+    for total in range(10**6 - 9, 10**6 + 1):
+        if pay_a_running_call(fleet, gate, total, trigger) or not trigger:
+            return
+        until("the flood's end", lambda: fleet.metrics("gate")["till_undecided"] == 0)
+    pytest.fail("it needed no spare place")
 
 
 def test_a_call_that_reaches_a_hung_instance_is_served_by_another_within_10_s(fleet, shop, trigger):
