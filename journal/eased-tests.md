@@ -411,7 +411,7 @@ Each verdict is that of a tester who did not make the change, and comes from rea
 | `test_a_restore_beside_an_old_instance…` | It requires 0.2.0 to refuse a restored database | As strict |
 | `test_a_validator_that_restarts_on_its_own_store_is_not_faulty` | It stops the hub between roots. It had passed although its bug is open | As strict |
 | Planted `voucher-in-the-wrong-epoch` | [Its story is `busy`](planted-bugs-by-chance.md) | As strict. Its rate rests on one catch in 32 seeds |
-| `test_a_running_calls_payment_is_not_turned_away_at_the_bound` | Its flood could be too slow to fill the places, as in 8 of 8 runs on one core. It now sets up another, and fails if none of ten does. Any that fills them must get a spare place | The first form was weaker, since a later round could be served from credit. The last condition is its reader's cure |
+| `test_a_running_calls_payment_is_not_turned_away_at_the_bound` | Its flood could be too slow to fill the places, as in 8 of 8 runs on one core. It now sets up another, and fails if none of ten does. No round may end at exactly the bound | A reader found the first form weaker: a later round's payment could be turned away, and its call served from credit. That leaves exactly 2,048, which now fails. Asking whether the places were full before the payment failed by chance, since the count can fall again |
 | `test_a_gateway_whose_syncs_are_slow_answers_within_10_s` with 1.5 s | It is [expected to fail](bug-new-slow-syncs-add-up.md), with the same limit and load | **Eased** |
 
 **Two failures on an overloaded machine.** One check ran beside builds and simulations, at a load of 400 to 700 on 32 cores. `tests/independent/run --storage --seed 234197454` waited 11.8 s for a block, while its recorder was kept waiting for 55 s. `test_a_copy_that_another_instance_left_on_its_way_is_not_charged_after_a_refusal` never saw the attempt that it sets up. Neither test was changed, and neither cause was traced. On a quiet machine the same seed waited 3.2 s at most.

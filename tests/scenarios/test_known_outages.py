@@ -107,7 +107,7 @@ def pay_a_running_call(fleet, gate, total, trigger):
         fleet.kill("hub0-0", how=signal.SIGSTOP)
         for header in beyond_the_deposit:
             calls.callback(gate.ask("/work", header).close)
-        is_full = within(5 * trigger, lambda: fleet.metrics("gate").get("till_undecided", 0) >= 2048)
+        within(5 * trigger, lambda: fleet.metrics("gate").get("till_undecided", 0) >= 2048)
         link = gate.ask(f"{CHAT}?meterline-call={call}", signer.header(total, 1000, call=call, seq=2), method="POST")
         (reply := poll()).register(link.sock, POLLIN)
         reply.poll(2000)
@@ -115,7 +115,7 @@ def pay_a_running_call(fleet, gate, total, trigger):
         fleet.kill("hub0-0", how=signal.SIGCONT)
         answer = link.getresponse()
         assert answer.status == 200, f"with {undecided} undecided: {answer.read()}"
-        assert undecided > 2048 or not is_full, "it got no spare place"
+        assert undecided != 2048, "it got no spare place"
     return undecided > 2048
 
 
