@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plots in journal/earlier-figures.md from `bench --json` reports. Needs matplotlib.
+"""Draws the plots in journal/measurements/earlier-figures.md from `bench --json` reports. Needs matplotlib.
 
 plot.py load OUT.svg NAME=REPORT,REPORT...   wait against load, a line for each NAME; a search gives all its tries
 plot.py time OUT.svg REPORT                  wait over time, with seals and faults shaded

@@ -1,4 +1,4 @@
-"""What the check runs. The stages take turns. journal/check-time.md has the measurements behind the numbers."""
+"""What the check runs. The stages take turns. journal/decisions/check-time.md has the measurements behind the numbers."""
 
 from pathlib import Path
 

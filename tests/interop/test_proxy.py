@@ -125,7 +125,7 @@ def test_ten_kills_under_load_do_not_add_to_any_budget(market: Market, proxy: Pr
     assert budget // PRICE - 10 * 16 <= len(served) <= budget // PRICE
 
 
-UNNAMED = pytest.mark.xfail(reason="known bug: journal/bug-new-unnamed-retry-is-a-new-call.md")
+UNNAMED = pytest.mark.xfail(reason="known bug: journal/bugs/gateways/unnamed-retry-is-a-new-call.md")
 
 
 @pytest.mark.parametrize("has_keys", [pytest.param(False, marks=UNNAMED), True])

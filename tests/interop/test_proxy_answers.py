@@ -278,7 +278,7 @@ def test_a_folder_keeps_to_the_first_ledger_that_took_a_payment(proxy, site):
     assert (code(proxy.get("/paid")), totals) == ((402, "unsupported_terms"), ["0", "5"])
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-budget-is-renewed-with-its-records.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/wallets/budget-is-renewed-with-its-records.md")
 def test_a_budget_outlasts_the_loss_of_its_records(proxy, site):
     sell(site, lambda request, _: request.reply(b"work", payment_response=PAID))
     proxy.api_keys.write_text(f"{API_KEY} budget=5")

@@ -125,7 +125,7 @@ def test_an_instance_that_has_lost_one_hub_keeps_no_call_for_10_s(fleet, shop, t
     assert shop.books() == (12 * PRICE, 12 * PRICE)
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-some-calls-are-not-handed-back.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/stores/some-calls-are-not-handed-back.md")
 @pytest.mark.parametrize("way", ["seq 0", "facilitator"])
 def test_an_order_that_nobody_repeats_waits_no_10_s_for_a_lost_hub(fleet, shop, trigger, way):
     """Trigger: the instance, whose store is shared, hears nothing from the hub."""

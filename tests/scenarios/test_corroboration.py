@@ -116,7 +116,7 @@ def test_validators_overrule_a_hub_that_calls_a_sound_ledger_old(fleet):
         assert within(30, lambda: fleet.is_ready(*LEDGER))
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-one-hub-holds-the-ledger.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/ledger/one-hub-holds-the-ledger.md")
 def test_a_hub_cannot_hold_back_a_ledger_that_reaches_no_validators(fleet, trigger):
     """Trigger: the validators are down."""
     with lying_hub(fleet):

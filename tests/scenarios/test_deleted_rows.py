@@ -135,7 +135,7 @@ def test_credit_that_cannot_be_divided_goes_to_neither_payer(fleet, shop, harm):
     assert shop.database.sql("SELECT charged FROM meterline.sale WHERE route = 'unknown'").split() == [str(4 * PRICE)]
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-lost-rows-of-bare-payers.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/stores/lost-rows-of-bare-payers.md")
 def test_lost_credit_is_divided_rightly_although_both_payers_had_bare_vouchers(fleet, shop, trigger):
     assert credits_after_both_rows_are_lost(fleet, shop, 1 + trigger) == [2 * PRICE] * 2
 

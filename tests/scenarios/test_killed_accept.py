@@ -137,7 +137,7 @@ def test_a_backup_owes_no_verdict_that_was_told_since(fleet):
     assert "Refused" in (said := fleet.run(line)).out and said.code == 1, said
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-accept-killed-as-it-prints.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/stores/accept-killed-as-it-prints.md")
 def test_an_accept_that_is_killed_as_it_prints_can_be_repeated(fleet, trigger):
     """Trigger: a first run is killed while a full pipe holds up its verdict."""
 

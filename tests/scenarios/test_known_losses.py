@@ -25,7 +25,7 @@ from test_stream_outages import MODEL, QUESTION
 ROUTE = 'route = [{ path = "/work", per_request = %d }]'
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-stream-outlives-its-deposit.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/gateways/stream-outlives-its-deposit.md")
 def test_a_stream_that_its_deposit_covered_is_not_cut_short(fleet, trigger):
     """Trigger: the payer pays all that is left to another provider while the stream runs."""
     stream_and_spend(fleet, trigger, MODEL)
@@ -125,7 +125,7 @@ def buy_from_service(fleet, trigger, response, status=0, around=lambda app: app,
         assert within(5, lambda: facilitator.books() == (PRICE, 0 if trigger else PRICE)), facilitator.books()
 
 
-NO_KEY = pytest.mark.xfail(reason="known bug: journal/bug-new-no-refund-key.md")
+NO_KEY = pytest.mark.xfail(reason="known bug: journal/bugs/refunds/no-refund-key.md")
 
 
 @pytest.mark.parametrize("cause", [pytest.param("no refund key", marks=NO_KEY), "under 0.10"])
@@ -140,7 +140,7 @@ def test_unused_credit_goes_back_when_its_payer_asks(fleet, trigger, cause):
     assert fleet.balance("payer") - before == credit - FEE, said
 
 
-OVERTAKEN = pytest.mark.xfail(reason="known bug: journal/bug-new-overtaken-receipt-is-never-given.md")
+OVERTAKEN = pytest.mark.xfail(reason="known bug: journal/bugs/hubs/overtaken-receipt-is-never-given.md")
 
 
 @pytest.mark.parametrize("process", ["the same", pytest.param("another", marks=OVERTAKEN)])

@@ -22,7 +22,7 @@ from test_restored_machines import LONG_EPOCH_MS
 from test_stream_outages import MODEL, QUESTION, read_words
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-sound-store-is-refused.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/stores/sound-store-is-refused.md")
 def test_a_gateway_starts_on_its_newest_store_in_a_new_container(fleet, trigger):
     """Trigger: its records in /dev/shm and /var/tmp are gone."""
     fleet.launch()
@@ -33,7 +33,7 @@ def test_a_gateway_starts_on_its_newest_store_in_a_new_container(fleet, trigger)
     assert has_started, fleet.log("gate")
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-deleted-leaves-fail-a-paid-providers-claim.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/validators/deleted-leaves-fail-a-paid-providers-claim.md")
 def test_a_provider_that_was_paid_needs_no_leaves_of_a_retired_hub(fleet, trigger):
     """Trigger: every validator's store is emptied, as an earlier release did."""
     fleet.launch(SHORT_WINDOW)
@@ -67,7 +67,7 @@ def stop_the_hub_between_roots(fleet, validator):
     fleet.kill("hub0-0")
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-restarted-validator-counts-as-faulty.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/validators/restarted-validator-counts-as-faulty.md")
 def test_a_validator_that_restarts_on_its_own_store_is_not_faulty(fleet, trigger):
     """Trigger: the hub is stopped too, so no root comes."""
     fleet.launch()
@@ -156,7 +156,7 @@ def test_a_call_that_reaches_a_hung_instance_is_served_by_another_within_10_s(fl
     assert is_in_time and call.result().status_code == 200
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-one-replicas-key-changes-the-members.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/replicas/one-replicas-key-changes-the-members.md")
 def test_one_replicas_key_cannot_change_the_members_without_the_owner(fleet, trigger):
     """Trigger: the command is given, with nothing but that replica's folder."""
     fleet.launch(replicas=3)
@@ -166,7 +166,7 @@ def test_one_replicas_key_cannot_change_the_members_without_the_owner(fleet, tri
     assert not within(3, lambda: stranger in fleet.run(f"hub member list {node} --json").out)
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-hub-forgets-an-attempt.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/hubs/hub-forgets-an-attempt.md")
 def test_a_late_retry_gets_its_receipt(fleet, trigger):
     """Trigger: the hub is frozen between the lost answer and the retry."""
     fleet.launch()

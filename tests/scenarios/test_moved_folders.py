@@ -91,7 +91,7 @@ def test_a_node_syncs_the_files_of_a_copied_folder_before_it_is_ready(fleet, mon
     assert not [name for name, inode in copied.items() if f"synced inode {inode}." not in log]
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-backup-serves-before-a-moves-root.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/stores/backup-serves-before-a-moves-root.md")
 def test_a_backup_from_before_moves_in_turn_does_not_serve(fleet, trigger):
     """Trigger: the validators are away from before the moves."""
     fleet.launch(replicas=3, epoch_ms=LONG_EPOCH_MS)

@@ -39,7 +39,7 @@ def launch_elsewhere(fleet):
     return ledgers_records
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-fleet-founded-twice.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/commands/fleet-founded-twice.md")
 def test_a_fleet_that_is_founded_twice_does_not_take_the_first_ones_vouchers(fleet, trigger):
     """Trigger: every node starts again from its first folder, on a new machine. Else only the hub does."""
     launch_elsewhere(fleet)

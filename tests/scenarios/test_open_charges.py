@@ -18,7 +18,7 @@ from test_silent_requests import start_proxy
 from test_tool_charges import SETTINGS, Tools, call
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-facilitator-runs-a-duplicate.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/gateways/facilitator-runs-a-duplicate.md")
 def test_a_duplicate_of_a_call_that_runs_behind_a_facilitator_does_not_run(fleet: Fleet) -> None:
     class Service(Api):
         def do_GET(self) -> None:
@@ -51,7 +51,7 @@ def test_a_duplicate_of_a_call_that_runs_behind_a_facilitator_does_not_run(fleet
             has_ended = True
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-polled-tool-is-charged-for-a-crash.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/gateways/polled-tool-is-charged-for-a-crash.md")
 def test_a_polled_tool_whose_server_then_loses_its_session_is_free(fleet: Fleet) -> None:
     class Forgetful(Tools):
         def do_GET(self) -> None:
@@ -67,7 +67,7 @@ def test_a_polled_tool_whose_server_then_loses_its_session_is_free(fleet: Fleet)
     assert within(3, lambda: gate.standing(signer)["standing"] == "0")
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-stopping-proxy-loses-a-polled-result.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/wallets/stopping-proxy-loses-a-polled-result.md")
 def test_a_stopping_proxy_gives_a_polled_tools_response_to_its_client(fleet: Fleet) -> None:
     def resume() -> str:
         try:

@@ -10,7 +10,7 @@ from test_backups import starts
 from test_copies import other_machine
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-receipts-that-nobody-presents.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/stores/receipts-that-nobody-presents.md")
 @pytest.mark.parametrize("obstacle", ["no fees", "a replaced store"])
 def test_a_running_gateway_gets_every_receipt_paid_after_a_freeze(fleet, trigger, obstacle):
     fleet.launch()
@@ -43,7 +43,7 @@ def test_such_a_receipt_is_paid_with_help_within_the_window(fleet, helper):
     assert within(60, lambda: fleet.balance("payee") == PRICE)
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-no-presenting-without-the-standby.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/stores/no-presenting-without-the-standby.md")
 def test_an_instance_presents_while_the_synchronous_standby_is_down(fleet, shop, trigger):
     fleet.launch()
     standby, gate = shop.database.standby(fleet.address()), shop.start(0)
@@ -64,7 +64,7 @@ def credit_after_a_lost_folder(fleet, shop, is_lost):
     return shop.spend_credit(gate := fleet.gate("next" if is_lost else "gate")), gate
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-lost-folder-loses-credit.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/refunds/lost-folder-loses-credit.md")
 def test_credit_outlasts_the_loss_of_a_folder(fleet, shop, trigger):
     assert credit_after_a_lost_folder(fleet, shop, trigger)[0] == 2
 

@@ -31,13 +31,13 @@ def test_the_request_that_learns_a_price_outlasts_a_lost_instance(fleet, trigger
     assert outlasts_a_lost_instance(fleet, trigger, "GET")
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-unpaid-request-is-not-repeated.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/wallets/unpaid-request-is-not-repeated.md")
 def test_a_post_that_learns_a_price_outlasts_a_lost_instance(fleet, trigger):
     """Trigger: the load balancer loses the first request."""
     assert outlasts_a_lost_instance(fleet, trigger, "POST", json={})
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-streams-queue-by-their-highest-cost.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/gateways/streams-queue-by-their-highest-cost.md")
 def test_a_short_stream_starts_beside_another_whose_limit_is_high(fleet, trigger):
     """Trigger: the two limits together are above the deposit."""
     fleet.launch()
@@ -50,7 +50,7 @@ def test_a_short_stream_starts_beside_another_whose_limit_is_high(fleet, trigger
             assert second.is_success
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-closed-tool-stream-is-ambiguous.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/gateways/closed-tool-stream-is-ambiguous.md")
 def test_a_tool_stops_soon_after_its_client_has_closed_its_stream(fleet, trigger):
     """Trigger: the call goes through a gateway."""
 

@@ -23,7 +23,7 @@ def test_an_exit_beside_a_gateway_never_takes_the_stores_write_lock(fleet):
     assert fleet.balance("payee") == 2 * PRICE
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-paused-accept-stops-a-gateway.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/stores/paused-accept-stops-a-gateway.md")
 def test_a_gateway_sells_beside_an_accept_that_is_paused_in_a_write(fleet, trigger):
     """Trigger: the pause. It is aimed while the gateway is paused too, so that the lock can only be the command's."""
 

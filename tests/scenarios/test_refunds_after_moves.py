@@ -117,7 +117,7 @@ def test_a_sum_that_a_hub_left_unpaid_does_not_count_against_its_other_payers(fl
     assert refund_after_a_hub_has_left_another_payers_sum_unpaid(fleet, False) == CREDIT
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-unpaid-sum-holds-back-refunds.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/refunds/unpaid-sum-holds-back-refunds.md")
 def test_an_unpaid_sum_spares_other_payers_although_the_validators_went_first(fleet, trigger):
     assert refund_after_a_hub_has_left_another_payers_sum_unpaid(fleet, trigger) == CREDIT
 

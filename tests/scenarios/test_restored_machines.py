@@ -139,7 +139,7 @@ def restore_while_the_gateway_is_away(fleet):
     return restore
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-hub-restored-with-its-machines.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/replicas/hub-restored-with-its-machines.md")
 def test_a_hub_that_is_restored_within_an_epoch_stops_with_nobody_to_tell_it(fleet, trigger):
     """Trigger: the machine is restored. Else the hub is only killed."""
     restore = restore_while_the_gateway_is_away(fleet)

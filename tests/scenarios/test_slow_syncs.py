@@ -9,7 +9,7 @@ from test_balancer import client_of
 from test_gateway import slow_syncs
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-slow-syncs-add-up.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/gateways/slow-syncs-add-up.md")
 def test_a_call_that_needs_a_second_order_outlasts_no_10_s_of_slow_syncs(fleet, trigger):
     """Trigger: each sync takes 1.5 s. Another wallet has paid from the account, so the first order is short."""
     fleet.launch()

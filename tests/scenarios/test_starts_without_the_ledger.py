@@ -20,7 +20,7 @@ def restarts_within(seconds, fleet, **options):
     return within(seconds, lambda: "listening on" in fleet.log("gate"))
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-no-start-without-the-ledger.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/ledger/no-start-without-the-ledger.md")
 def test_a_gateway_restarts_and_sells_while_the_ledger_is_away(fleet, trigger):
     fleet.launch()
     gate = fleet.gate()
@@ -36,7 +36,7 @@ def test_a_gateway_restarts_and_sells_while_the_ledger_is_away(fleet, trigger):
 
 
 @pytest.mark.parametrize("store", ["a file", "a database"])
-@pytest.mark.xfail(reason="known bug: journal/bug-new-no-start-without-the-ledger.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/ledger/no-start-without-the-ledger.md")
 def test_accept_takes_a_voucher_once_while_the_ledger_is_away(fleet, shop, trigger, store):
     fleet.launch()
     options = "--key shop.key" + f" --receipts {shop.database.url()}" * (store == "a database")

@@ -224,7 +224,7 @@ def test_an_api_whose_answers_cannot_be_sold_is_not_asked_on_and_on(fleet):
     assert (len(gate.api.seen), gate.send("/firm?200", signer.header(250)).status) == (3, 200)
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-unpaid-work.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/gateways/unpaid-work.md")
 def test_a_gateways_death_gives_no_tokens_away(fleet):
     signer, _link = half_a_stream(gate := begin(fleet))
     fleet.kill("gate")
@@ -305,7 +305,7 @@ def test_hidden_reasoning_is_free_if_its_stream_fails_or_is_left_before_any_text
     assert within(30, lambda: told()["credit"] == "1000"), told()
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-slow-reader-pays-for-a-crash.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/gateways/slow-reader-pays-for-a-crash.md")
 def test_a_payer_that_has_fallen_behind_is_not_charged_for_its_apis_crash(fleet, trigger):
     """Trigger: the payer reads nothing until the API has crashed, 5 s into a large answer."""
 

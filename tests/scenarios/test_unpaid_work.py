@@ -76,7 +76,7 @@ def test_padding_does_not_cancel_reasoning_that_the_server_does_not_count(fleet)
     assert 1900 <= leave_a_stream(fleet, total=4000, speed=3000, hidden=2000, padding=100)[1] <= 2001
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-padding-hides-reasoning.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/gateways/padding-hides-reasoning.md")
 def test_padding_in_long_events_does_not_cancel_reasoning(fleet, trigger):
     """Trigger: each event has ten tokens."""
     assert leave_a_stream(fleet, 4000, 3000, hidden=2000, padding=100, batch=10 if trigger else 1)[1] >= 1900
@@ -123,7 +123,7 @@ def test_a_compressed_body_is_sold_unless_it_names_a_dearer_method(fleet):
     assert status_of(gzip.compress(b" " * (8 << 20)), "gzip") == 400
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-input-beyond-its-bound.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/gateways/input-beyond-its-bound.md")
 def test_all_input_that_a_server_reports_is_paid_for(fleet, trigger):
     """Trigger: the server's template is longer than the default of `template_tokens`."""
 
@@ -139,7 +139,7 @@ def test_all_input_that_a_server_reports_is_paid_for(fleet, trigger):
     assert settlement(answer)["amount"] == str((tokens + 1) * (answer.status == 200))
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-pledged-credit-never-goes-back.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/refunds/pledged-credit-never-goes-back.md")
 def test_credit_that_an_apis_crash_has_left_goes_back_whole(fleet, trigger):
     """Trigger: the API resets the connection within its answer, which leaves the call free and in doubt."""
     fleet.launch()

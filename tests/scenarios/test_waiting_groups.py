@@ -166,7 +166,7 @@ def test_that_replica_serves_once_the_other_has_an_empty_folder(fleet):
     assert int(fleet.spent()) == 100
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-asking-machines-refuse-newest-folders.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/replicas/asking-machines-refuse-newest-folders.md")
 def test_a_restored_machine_that_has_only_asked_takes_the_newest_folder(fleet, trigger):
     """Trigger: the restored hub runs before that folder is put back."""
     fleet.launch()

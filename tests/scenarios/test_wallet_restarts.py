@@ -52,7 +52,7 @@ def test_a_total_that_is_signed_again_counts_once_in_a_budget_file(fleet):
     assert codes == {"insufficient_funds"}
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-budget-is-renewed-with-its-records.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/wallets/budget-is-renewed-with-its-records.md")
 def test_a_budget_with_no_file_outlasts_a_restart_of_its_wallet(fleet, trigger):
     """Trigger: the program runs twice."""
     fleet.launch()

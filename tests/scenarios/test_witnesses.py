@@ -83,7 +83,7 @@ def sales_from_a_copy(fleet, shop, are_marks_lost):
     return shop.spend_credit(gate) if shop.has_started(0) else 0
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-old-copy-with-no-witness.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/refunds/old-copy-with-no-witness.md")
 def test_a_copy_sells_no_spent_credit_although_its_marks_are_lost(fleet, shop, trigger):
     assert sales_from_a_copy(fleet, shop, trigger) == 0
 
@@ -274,7 +274,7 @@ def test_a_relay_that_has_no_marks_does_not_hide_those_of_its_replicas(fleet, sh
     assert "a sale that it lacks" in shop.refusal()
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-stale-relay-hides-a-mark.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/relays/stale-relay-hides-a-mark.md")
 def test_a_relay_that_has_older_marks_does_not_hide_those_of_its_replicas(fleet, shop, trigger):
     sell_while_the_relay_is_away(fleet, shop, signal.SIGSTOP)
     if trigger:

@@ -63,7 +63,7 @@ def test_a_refund_by_the_last_old_instance_is_counted_too(fleet, is_days_later):
         assert fleet.json(shop.line(f"refunds --release {fleet.keys['payer']}"))["released"] == 0
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-lost-store-knew-of-a-refund.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/refunds/lost-store-knew-of-a-refund.md")
 def test_an_earlier_refund_that_only_a_lost_store_knew_of_is_not_released_again(fleet):
     fleet.launch()
     gate = fleet.gate(settings=REFUNDS)

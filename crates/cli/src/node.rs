@@ -33,14 +33,14 @@ pub enum Command {
         file: PathBuf,
         /// Exit at once when standard input closes, so as not to outlive the parent
         // Off, because a service's standard input is closed from the start. Turn it on in a parent
-        // that must leave no node behind. It gains no speed. See `journal/local-clusters.md`.
+        // that must leave no node behind. It gains no speed. See `journal/decisions/local-clusters.md`.
         #[arg(long)]
         tethered: bool,
         /// For this start, do not wait for peers that are gone for good. This can lose confirmed data
         ///
         /// The replica carries on with its own disk and with what the peers that answer can give
         /// it. Read "A lost majority" in docs/operations.md first.
-        // Off, because it can lose confirmed data. It gains no speed. See `journal/restart-gate.md`.
+        // Off, because it can lose confirmed data. It gains no speed. See `journal/decisions/restart-gate.md`.
         #[arg(long)]
         unsafe_skip_restart_barrier: bool,
         #[command(flatten)]
@@ -74,7 +74,7 @@ pub struct RunArgs {
     file: PathBuf,
     /// Exit at once when standard input closes, so as not to outlive the parent
     // Off, because a service's standard input is closed from the start. Turn it on in a parent that
-    // must leave no node behind. It gains no speed. See `journal/local-clusters.md`.
+    // must leave no node behind. It gains no speed. See `journal/decisions/local-clusters.md`.
     #[arg(long)]
     tethered: bool,
     #[command(flatten)]

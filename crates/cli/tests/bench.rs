@@ -94,7 +94,7 @@ fn a_large_provider_at_a_new_hub_does_not_wait_for_the_epochs_end() {
 }
 
 #[test]
-#[ignore = "known bug: journal/bug-new-very-large-provider-waits-at-its-cap.md"]
+#[ignore = "known bug: journal/bugs/stores/very-large-provider-waits-at-its-cap.md"]
 fn a_provider_that_takes_its_first_cap_each_second_waits_under_10_s() {
     let report = settles_exactly_with("new-hub.toml", &["--scale", "8"]);
     assert!(report["wait_ms"]["max"].as_f64().unwrap() < 10_000.0, "{report}");
@@ -184,7 +184,7 @@ mod faults {
     }
 
     #[test]
-    #[ignore = "known bug: journal/bug-k16-outage-longer-than-the-queue.md"]
+    #[ignore = "known bug: journal/bugs/relays/k16-outage-longer-than-the-queue.md"]
     fn a_loss_of_power_that_outlasts_a_senders_queue() {
         survives("long-blackout", 1);
     }

@@ -112,7 +112,7 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "known bug: journal/bug-new-no-hub-after-the-first-retires.md"]
+    #[ignore = "known bug: journal/bugs/hubs/no-hub-after-the-first-retires.md"]
     fn a_successor_takes_accounts_although_one_of_its_validators_was_replaced() {
         let mut hubs = hubs([0; 5]);
         hubs.truncate(2);

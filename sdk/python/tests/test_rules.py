@@ -182,7 +182,7 @@ def test_one_instance_with_no_store_costs_little_time_and_a_whole_outage_few_req
     assert sum(pause_after_outage() for _ in range(15)) > 10
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-stream-near-its-budget-waits.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/wallets/stream-near-its-budget-waits.md")
 def test_a_stream_pays_what_is_left_without_waiting_for_another_call(monkeypatch):
     case = """#
 wallet 230 exclusive=yes

@@ -43,7 +43,7 @@ export interface WalletOptions {
   /**
    * True if no other wallet signs for the account while this one lives. A call whose ceiling has no room for a wasted
    * payment then pays without asking first, which saves one request. It is off because such a call fails, uncharged,
-   * if another wallet has paid meanwhile. See journal/wallet-orders.md.
+   * if another wallet has paid meanwhile. See journal/decisions/wallet-orders.md.
    */
   exclusive?: boolean;
   /** Asked before each payment is signed. Credit may make the payment smaller than the amount that was approved. */

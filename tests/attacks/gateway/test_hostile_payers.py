@@ -139,7 +139,7 @@ def test_an_answer_after_hidden_reasoning_is_not_released_unpaid(start_gateway, 
     assert (haul.charged, payer.used()) == (0, payer.total) and haul.unpaid <= 10 * payer.total
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-unpaid-work.md")
+@pytest.mark.xfail(reason="known bug: journal/bugs/gateways/unpaid-work.md")
 def test_unpaid_work_is_at_most_nine_times_the_payment(start_gateway, stand_in, account):
     payer = Payer(start_gateway(stand_in), account)
     haul = payer.call(ask("reasoning=1900 batch=8 tokens=48", stream=True, max_tokens=MAX_OUTPUT), CHAT)

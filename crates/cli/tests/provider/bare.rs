@@ -22,7 +22,7 @@ async fn a_running_bare_provider_stops_once_it_learns_of_a_store() {
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-bare-provider-beside-a-later-store.md"]
+#[ignore = "known bug: journal/bugs/stores/bare-provider-beside-a-later-store.md"]
 async fn a_bare_provider_takes_nothing_after_a_store_is_named_later() {
     let shop = Shop::start(Terms::default()).await;
     let bare = Provider::resume(shop.fleet.client(), shop.provider().key()).await.unwrap();

@@ -37,7 +37,7 @@ pub struct Options {
     pub owner: Option<PublicKey>,
     /// Whether no other wallet signs for the account. A call whose ceiling has no room for a wasted
     /// payment then pays without asking first, which saves one request. It is off because such a call
-    /// fails, uncharged, if another wallet has paid meanwhile. See `journal/wallet-orders.md`.
+    /// fails, uncharged, if another wallet has paid meanwhile. See `journal/decisions/wallet-orders.md`.
     pub exclusive: bool,
 }
 

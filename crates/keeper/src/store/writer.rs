@@ -32,7 +32,7 @@ use crate::{exposure::Takings, sales::Day};
 /// so under load it pays to let changes gather. A change that finds the writer idle never waits.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(1);
 /// A commit and its syncs cost far more CPU than a command, so one that had many is followed by
-/// this much time for each, up to the bound. See `journal/store-speed.md`.
+/// this much time for each, up to the bound. See `journal/decisions/store-speed.md`.
 const INTERVAL_PER_COMMAND: Duration = Duration::from_micros(60);
 const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(4);
 

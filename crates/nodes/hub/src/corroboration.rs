@@ -245,7 +245,7 @@ mod tests {
     use super::{Corroboration::*, *};
 
     #[test]
-    #[ignore = "known bug: journal/bug-new-lying-validators-hold-a-hub.md"]
+    #[ignore = "known bug: journal/bugs/validators/lying-validators-hold-a-hub.md"]
     fn two_validators_cannot_invent_a_root_on_the_ledger() {
         let (certified, computed) = (Epoch(5), Vec::new());
         let known = Known { has_ended: false, certified, computed, validators: 4, quorum: 3 };

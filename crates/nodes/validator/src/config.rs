@@ -31,7 +31,7 @@ pub struct Config {
     /// exit.
     ///
     /// It is off because such a validator certifies no root, and it gains no speed. Turn it on to serve
-    /// proofs once a frozen hub's validators are gone. See `journal/bug-new-copy-on-a-read-only-mount.md`.
+    /// proofs once a frozen hub's validators are gone. See `journal/bugs/validators/copy-on-a-read-only-mount.md`.
     #[serde(default)]
     pub read_only: bool,
     #[serde(default)]

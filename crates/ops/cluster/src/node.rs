@@ -39,7 +39,7 @@ pub struct Launch {
     ///
     /// That leaves a benchmark's cores to its hub and its generator, a gain that was not measured by itself.
     /// It is off because roots are then late on a full machine. The benchmark turns it on where the hubs
-    /// have 16 cores or more, and so leave some time. See `journal/certified-roots.md`.
+    /// have 16 cores or more, and so leave some time. See `journal/decisions/certified-roots.md`.
     pub others_give_way: bool,
     /// Where a node serves its metrics and health checks. Those not listed serve none.
     pub http: BTreeMap<NodeId, String>,

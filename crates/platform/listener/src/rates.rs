@@ -362,7 +362,7 @@ mod tests {
 
     /// Each of a hub's replicas and relays has rates of its own, which are copies.
     #[test]
-    #[ignore = "known bug: journal/bug-k18-one-party-in-the-fair-queue.md"]
+    #[ignore = "known bug: journal/bugs/relays/k18-one-party-in-the-fair-queue.md"]
     fn a_provider_that_uses_several_places_has_its_allowance_only_once() {
         let page = RatesPage { rates: vec![(PROVIDER, 100)], ..RatesPage::default() };
         let places = [(); 3].map(|()| rates_for(1));
@@ -371,7 +371,7 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "known bug: journal/bug-new-established-by-paying-oneself.md"]
+    #[ignore = "known bug: journal/bugs/relays/established-by-paying-oneself.md"]
     fn a_patient_flood_earns_no_more_than_an_honest_provider_has() {
         let (rates, attacker) = (rates_for(2), ProviderId(1));
         for _ in 0..300 {

@@ -69,7 +69,7 @@ pub struct Config {
     /// would stay in force at every later start.
     ///
     /// It gains a group that serves again after a majority of its disks is gone for good, and no
-    /// speed. Turn it on only then, for one start. See `journal/restart-gate.md`.
+    /// speed. Turn it on only then, for one start. See `journal/decisions/restart-gate.md`.
     #[serde(skip)]
     pub unsafe_skip_restart_barrier: bool,
     #[serde(default)]

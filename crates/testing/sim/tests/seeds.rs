@@ -186,13 +186,13 @@ fn a_backlog_after_a_blackout_starts_no_storm_of_retries() {
 }
 
 #[test]
-#[ignore = "known bug: journal/bug-new-backlog-short-of-turns.md"]
+#[ignore = "known bug: journal/bugs/relays/backlog-short-of-turns.md"]
 fn a_hub_that_is_short_of_turns_works_off_a_backlog_at_full_speed() {
     run("backlog-at-full-speed", "3", "");
 }
 
 #[test]
-#[ignore = "known bug: journal/bug-k15-no-room-after-a-failure.md"]
+#[ignore = "known bug: journal/bugs/replicas/k15-no-room-after-a-failure.md"]
 fn a_failover_ends_although_the_load_needed_every_replica() {
     run("no-room", "2", "");
 }
@@ -210,7 +210,7 @@ fn a_failover_costs_less_than_ten_seconds_although_disks_are_slow() {
 }
 
 #[test]
-#[ignore = "known bug: journal/bug-new-syncs-of-two-seconds.md"]
+#[ignore = "known bug: journal/bugs/replicas/syncs-of-two-seconds.md"]
 fn every_answer_comes_within_ten_seconds_although_syncs_take_two() {
     run("slower-disks", "24", "SlowDisk Kill");
 }

@@ -68,7 +68,7 @@ pub struct Model {
     ///
     /// The provider then gains what the estimate misses, such as hidden reasoning, which was not measured.
     /// It is off because an honest payer would pay the cover for a server's crash. Turn it on if payers can
-    /// make the server fail before its report. See `journal/paying-over-http.md`.
+    /// make the server fail before its report. See `journal/decisions/paying-over-http.md`.
     #[serde(default)]
     pub earned_at_first_byte: bool,
     #[serde(default)]

@@ -50,7 +50,7 @@ pub struct Config {
     ///
     /// That saves one connection to the API for each such request, which was not measured. It is off
     /// because a server that does otherwise would run a smuggled request unpaid. Turn it on only for a
-    /// server that is known to discard unread bodies. See `journal/store-edges.md`.
+    /// server that is known to discard unread bodies. See `journal/decisions/store-edges.md`.
     #[serde(default)]
     pub upstream_drains_bodies: bool,
     pub network_file: PathBuf,

@@ -40,12 +40,12 @@ pub struct RouteConfig {
     free_errors: Vec<String>,
     /// With this, a payer that makes the API fail partway pays for the part that it got. That gain was
     /// not measured. It is off because an honest payer would then pay for an API's crash. Turn it on if a
-    /// request can make the API fail after useful output. See `journal/paying-over-http.md`.
+    /// request can make the API fail after useful output. See `journal/decisions/paying-over-http.md`.
     #[serde(default)]
     earned_at_first_byte: bool,
     /// With this, an API that ends its answers by closing the connection can be sold. It is off because
     /// a payer is then charged for the part before a crash, and takes it for the whole. Turn it on if the
-    /// API cannot send a length or chunks. See `journal/bug-new-crash-without-framing.md`.
+    /// API cannot send a length or chunks. See `journal/bugs/gateways/crash-without-framing.md`.
     #[serde(default)]
     allow_unframed: bool,
 }

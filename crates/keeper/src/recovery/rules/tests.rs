@@ -170,7 +170,7 @@ fn a_gap_is_given_once_and_asking_again_gets_the_same_answer() {
 }
 
 #[test]
-#[ignore = "known bug: journal/bug-new-recoveries-grow-for-ever.md"]
+#[ignore = "known bug: journal/bugs/stores/recoveries-grow-for-ever.md"]
 fn recoveries_of_long_ago_are_not_kept_one_by_one() {
     const EPOCHS_A_MONTH: u32 = 86_400;
     let mut world = World::new(0);

@@ -129,7 +129,7 @@ async fn a_mirror_says_what_rent_a_refund_would_cost() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug: journal/bug-new-rival-uses-up-a-senders-credit.md"]
+#[ignore = "known bug: journal/bugs/solana/rival-uses-up-a-senders-credit.md"]
 async fn a_rival_carrier_cannot_use_up_a_senders_credit() {
     let world = funded().await;
     let nodes = [world.node()];

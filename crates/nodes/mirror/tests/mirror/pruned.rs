@@ -87,7 +87,7 @@ async fn a_restore_does_not_wait_for_one_node_of_three() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug: journal/bug-new-feeds-are-lost-with-the-history.md"]
+#[ignore = "known bug: journal/bugs/solana/feeds-are-lost-with-the-history.md"]
 async fn a_hubs_feed_outlasts_all_checkpoints_and_all_history() {
     let world = history().await;
     let (_mirror, first) = (start_pruned(&world), Cursor { height: Height(0), offset: 0 });
@@ -113,7 +113,7 @@ async fn without_the_history_only_a_key_that_the_earlier_release_replaced_is_for
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug: journal/bug-new-feeds-are-lost-with-the-history.md"]
+#[ignore = "known bug: journal/bugs/solana/feeds-are-lost-with-the-history.md"]
 async fn without_the_history_no_client_acts_for_the_thief_of_an_old_key() {
     let world = history().await;
     let _mirror = start_pruned(&world);

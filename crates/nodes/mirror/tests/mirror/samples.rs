@@ -120,7 +120,7 @@ async fn a_mirror_does_not_register_a_key_that_the_earlier_release_replaced() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug: journal/bug-new-old-key-gets-past-the-ledgers-door.md"]
+#[ignore = "known bug: journal/bugs/solana/old-key-gets-past-the-ledgers-door.md"]
 async fn the_program_does_not_register_a_key_that_the_earlier_release_replaced() {
     assert!(!thief_registers(true).await);
 }

@@ -166,7 +166,7 @@ fn many_callers_of_a_small_weight_do_not_each_get_a_turn_ahead_of_a_large_one() 
 }
 
 #[test]
-#[ignore = "known bug: journal/bug-new-many-names-against-a-small-rate.md"]
+#[ignore = "known bug: journal/bugs/gateways/many-names-against-a-small-rate.md"]
 fn many_callers_do_not_each_get_a_long_turn_ahead_of_one_of_the_same_weight() {
     one_caller_keeps_its_turns_beside_many(1.0, 1.0);
 }

@@ -106,7 +106,7 @@ async fn a_disk_that_is_known_to_be_old_is_not_adopted() {
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-hub-restored-with-its-machines.md"]
+#[ignore = "known bug: journal/bugs/replicas/hub-restored-with-its-machines.md"]
 async fn a_group_that_is_restored_with_its_machines_does_not_serve() {
     let mut group = stopped_with_backups(3, false).await;
     group.all().for_each(|id| group.back_up(id));

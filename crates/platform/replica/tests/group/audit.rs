@@ -163,7 +163,7 @@ async fn fail_over_to_a_backlog() -> (Group, usize) {
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-x2-leader-dies-while-a-follower-is-behind.md"]
+#[ignore = "known bug: journal/bugs/replicas/x2-leader-dies-while-a-follower-is-behind.md"]
 async fn a_failover_does_not_wait_for_a_follower_to_apply_its_backlog() {
     let (group, level) = fail_over_to_a_backlog().await;
     let answers = async {

@@ -195,7 +195,7 @@ async fn a_leader_with_unconfirmed_results_repairs_the_checkpoint_that_its_only_
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-repair-waits-for-a-majority.md"]
+#[ignore = "known bug: journal/bugs/replicas/repair-waits-for-a-majority.md"]
 async fn a_leader_with_unconfirmed_results_goes_on_although_its_layers_are_wiped() {
     let group = Group::serving(3).await;
     group.write(1, BULKY_WRITER, 0..1).await;

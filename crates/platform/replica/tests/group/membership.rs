@@ -307,7 +307,7 @@ async fn nobody_waits_for_a_learner_that_died_halfway_through_its_promotion() {
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-hub-restored-with-its-machines.md"]
+#[ignore = "known bug: journal/bugs/replicas/hub-restored-with-its-machines.md"]
 async fn a_restored_machine_and_a_laggard_with_old_files_do_not_go_on_without_a_removed_member() {
     let mut group = stopped_with_an_old_disk_and_a_laggard(false).await;
     group.start([0, 2]).await;

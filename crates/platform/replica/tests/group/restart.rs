@@ -323,7 +323,7 @@ async fn a_deposed_leader_answers_no_read() {
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-k19-reboot-with-one-down.md"]
+#[ignore = "known bug: journal/bugs/replicas/k19-reboot-with-one-down.md"]
 async fn with_one_of_three_down_a_second_is_rebooted_without_waiting_for_it() {
     let mut group = Group::serving(3).await;
     group.write(0, 1, 0..5).await;
@@ -386,7 +386,7 @@ async fn a_replica_that_was_restarted_in_order_still_vouches_for_a_peer_that_had
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-stopped-replica-needs-its-last-peer.md"]
+#[ignore = "known bug: journal/bugs/replicas/stopped-replica-needs-its-last-peer.md"]
 async fn a_replica_that_was_stopped_while_one_was_down_goes_on_with_that_one() {
     let mut group = with_one_down_and_one_stopped().await;
     group.kill([0]).await;

@@ -202,7 +202,7 @@ async fn the_log_is_kept_for_a_follower_that_nobody_has_missed_yet() {
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-x2-leader-dies-while-a-follower-is-behind.md"]
+#[ignore = "known bug: journal/bugs/replicas/x2-leader-dies-while-a-follower-is-behind.md"]
 async fn a_failover_does_not_wait_for_a_follower_that_is_far_behind() {
     let mut group = Group::keeping_its_log(3).await;
     let leader = group.leader().await;

@@ -69,7 +69,7 @@ async fn silent_connections_are_dropped_and_keep_nobody_out() {
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-upgrade-stops-a-whole-group.md"]
+#[ignore = "known bug: journal/bugs/replicas/upgrade-stops-a-whole-group.md"]
 async fn a_member_that_runs_the_last_release_is_answered() {
     let (group, mut hello) = (Group::serving(3).await, HELLO);
     hello[0] = 22;

@@ -139,7 +139,7 @@ fn a_damaged_chunk_fails_a_checkpoint_or_else_loses_only_its_own_signatures() {
 }
 
 #[test]
-#[ignore = "known bug: journal/bug-new-first-root-after-a-blackout.md"]
+#[ignore = "known bug: journal/bugs/hubs/first-root-after-a-blackout.md"]
 fn a_restart_need_not_hash_the_pairs_that_have_not_changed() {
     let (_, saved, _) = all_idle();
     let chunks = saved.0.range(..FIRST_SIGNATURES_LABEL).flat_map(|(_, chunks)| chunks);

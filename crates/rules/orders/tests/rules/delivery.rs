@@ -172,7 +172,7 @@ fn an_answer_that_two_requests_both_failed_to_send_is_not_charged() {
 }
 
 #[test]
-#[ignore = "known bug: journal/bug-new-gateway-ends-before-it-resends.md"]
+#[ignore = "known bug: journal/bugs/gateways/gateway-ends-before-it-resends.md"]
 fn an_answer_whose_two_senders_both_ended_is_not_charged() {
     let mut store = Store::with_credit(100);
     let call = pay_for_a_due_answer(&mut store).order.call;

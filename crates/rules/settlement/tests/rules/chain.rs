@@ -248,7 +248,7 @@ fn a_batch_is_authenticated_exactly_as_its_transactions_are_alone() {
 }
 
 #[test]
-#[ignore = "known bug: journal/bug-new-paid-floods.md"]
+#[ignore = "known bug: journal/bugs/hubs/paid-floods.md"]
 fn one_sender_cannot_fill_the_queue() {
     let mut chain = chain();
     let fund = Action::Transfer { to: key(STRANGER), amount: chain.book().terms().fee };

@@ -314,7 +314,7 @@ fn a_presented_voucher_may_have_any_valid_signature() {
 }
 
 #[test]
-#[ignore = "known bug: journal/bug-new-reservations-lock-a-mirrors-rent.md"]
+#[ignore = "known bug: journal/bugs/solana/reservations-lock-a-mirrors-rent.md"]
 fn a_reservation_pays_its_carrier_for_the_account_that_it_locks() {
     let (mut book, leaves, provider) = (book(), Leaves::at_genesis(), PROVIDERS[1]);
     let root = certified(leaves.root(&book, 0, 0));
@@ -330,7 +330,7 @@ fn a_reservation_pays_its_carrier_for_the_account_that_it_locks() {
 }
 
 #[test]
-#[ignore = "known bug: journal/bug-new-providers-ids-can-be-used-up.md"]
+#[ignore = "known bug: journal/bugs/solana/providers-ids-can-be-used-up.md"]
 fn a_providers_id_costs_more_than_its_rent_although_its_sender_carries_it() {
     let (mut book, action) = (book(), Action::RegisterProvider { payee: key(RICH) });
     let (ledger, before) = (book.ledger(), book.balance(&key(RICH)));

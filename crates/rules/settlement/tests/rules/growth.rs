@@ -31,7 +31,7 @@ fn a_feed_grows_by_one_event_for_each_fee_and_not_with_time() {
 }
 
 #[test]
-#[ignore = "known bug: journal/bug-new-ledger-keeps-every-deposit.md"]
+#[ignore = "known bug: journal/bugs/ledger/ledger-keeps-every-deposit.md"]
 fn top_ups_that_every_kept_root_holds_leave_the_feed() {
     assert_eq!(events_kept(100, KEPT_ROOT_IDS + 50), events_kept(1, KEPT_ROOT_IDS + 50));
 }

@@ -6,7 +6,7 @@ use meterline_settlement::Book;
 use crate::world::*;
 
 #[test]
-#[ignore = "known bug: journal/bug-new-paid-floods.md"]
+#[ignore = "known bug: journal/bugs/hubs/paid-floods.md"]
 fn a_stranger_cannot_buy_all_of_a_hubs_pairs() {
     let mut genesis = genesis();
     genesis.hubs[0].admission.max_pairs = 5;
@@ -19,7 +19,7 @@ fn a_stranger_cannot_buy_all_of_a_hubs_pairs() {
 }
 
 #[test]
-#[ignore = "known bug: journal/bug-new-false-root-is-paid-at-once.md"]
+#[ignore = "known bug: journal/bugs/hubs/false-root-is-paid-at-once.md"]
 fn a_root_that_takes_every_deposit_is_not_paid_at_once() {
     let (mut book, theft) = (book(), Leaves::at_genesis().pay(0, 0, DEPOSIT).pay(1, 0, DEPOSIT));
     theft.post(&mut book, 0, 0);

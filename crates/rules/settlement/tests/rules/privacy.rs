@@ -3,7 +3,7 @@
 use crate::world::*;
 
 #[test]
-#[ignore = "known bug: journal/bug-new-strangers-learn-about-pairs.md"]
+#[ignore = "known bug: journal/bugs/hubs/strangers-learn-about-pairs.md"]
 fn a_root_does_not_confirm_a_guess_at_a_providers_only_customer() {
     let published = |customer| Leaves::at_genesis().pay(customer, 0, 10).provider_tree().root();
     let public = published(1);

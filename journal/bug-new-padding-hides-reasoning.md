@@ -1,18 +1,0 @@
-# A payer that asks for padding can get hidden reasoning nearly free
-
-State: open
-Symptom: If a model server reports no `reasoning_tokens` and puts several tokens in an event, a payer that asks for padding and hangs up before it **gets most of the reasoning unpaid.**
-Found by: an independent test of the gateway
-Cost: If a server puts several tokens into an event of one short word, a payer that leaves after a slow start can pay for some of the unsent ones.
-
-A payer read a reasoning model's short answer, and left before the padding that it had asked for. Twelve answers worth 24,240 cost 1,315. The gateway took a token off the report for each unsent byte, and the payer chooses those bytes.
-
-| Rule for the unsent tokens | Outcome |
-|---|---|
-| One for each four bytes | Long words still cancel the reasoning. |
-| One for each word, or their share of the server's time if that is more | No padding helps. But in an independent test, a payer that left a queued model after one token paid for 390, since a slow start counted as reasoning and its events held long texts. |
-| The same, but an event that is not one word of up to 24 bytes counts by its bytes | Chosen. |
-
-So it is fixed for a server that sends a token in each event, short of padding with very long tokens. Where events hold several, the same bytes, times and report can mean reasoning or a queue, and only the server's tokenizer could tell. The doubt goes to the payer, within [the bound on unpaid work](bug-new-unpaid-work.md).
-
-The test is `test_padding_does_not_cancel_reasoning_that_the_server_does_not_count`, and `test_padding_in_long_events_does_not_cancel_reasoning` is expected to fail.

@@ -1,20 +1,0 @@
-# A provider can do work that nobody pays for
-
-State: open
-Symptom: A gateway's death gives away each stream's last second, up to 100 tokens, and without running counts also the tokens that its text does not prove. A request that makes an API fail partway can keep the first part. A payer can have ten times as much unreleased work done as it paid for, and a lost answer is charged in full once all of its credit is pledged.
-Found by: a search of the project's own records
-
-Two parts are fixed:
-
-- A stream's checkpoint waited for 80 tokens, however long those took. One is now also saved each second, at the cost of that write. `test_no_released_token_waits_much_over_a_second_for_its_checkpoint` and `test_a_gateways_death_gives_away_only_its_last_moments_tokens` hold that bound, and `test_a_stream_stops_100_tokens_ahead_of_its_store_so_that_a_kill_loses_no_more` the other.
-- An API that sent no length worked unpaid for every request. After three such answers a route now takes one request a minute from that signer. To close it for all would let one payer shut the others out. The test is `test_an_api_whose_answers_cannot_be_sold_is_not_asked_on_and_on`.
-
-The rest can only be moved to honest payers:
-
-- **The last tokens.** A write to the store and one to the socket are never one step. If the checkpoint comes first, a death between them charges for tokens that never left. If it comes second, it gives them away. A provider's fault must not cost its payer, so it comes second. A note in `/dev/shm` for each event would shorten the time for kills alone, at a system call for each token.
-- **Work ahead of the money.** A new payer that will default looks like an honest one until it does. To demand full prepayment after a default stops nobody, since a new key has no record. `prepay_percent = 100` ends this case for all payers, which then hold more credit.
-- **Calls that are left on purpose.** A payer that hangs up looks like one whose network failed. Either both pay for work that they did not get, or neither does. The rule is neither, ten times for the same money, and then both. `lost_answers_are_worth_at_most_ten_times_what_was_paid` and `test_a_payer_that_stops_paying_llama_cpp_gets_only_what_it_paid_for` hold those bounds.
-- **A request that makes the API fail partway** looks like a crash. An answer of known length to a request with a body is now held back. One of unknown length cannot be, since it may be a feed.
-- **An answer that had begun when its instance was taken for dead** has [an entry of its own](bug-new-paused-gateway-finishes-unpaid.md).
-
-Test, expected to fail: `test_a_gateways_death_gives_no_tokens_away`.

@@ -1,0 +1,126 @@
+# How long the checks take
+
+`./check` took about 18 minutes on 32 cores, and the aim is under 15: Rust tests 386 s, interop 232, the independent
+check 193, planted bugs 176, clippy 81 and S3 56, one after another. No test's limits, load or seed could change.
+
+**Everything was compiled at least twice.** `cargo test --timings` showed 695 units. The dev profile said `panic = "abort"`,
+which tests ignore and the programs that they start do not. Now each `main` installs a hook that aborts. Then three
+scripts each built again with a slightly different set of features. Two are now handed the program that the Rust tests
+ran, and the planted simulation is built as an example, which shares the tests' features. SQLite's one file of C was
+the longest unit, and is now less optimised in tests.
+
+**Most tests wait for blocks, and leave the cores idle.** Running them all at once would be quickest, but a fault test
+that shares cores or a busy disk tests the scheduler. So there are three stages of two lanes each:
+
+| Stage | One lane | The other | Kept apart by |
+|---|---|---|---|
+| 1 | build 103 s, clippy 26, planted build 66 | installs 116 | nothing is timed |
+| 2 | simulation 34, planted bugs 40 | the independent check 148 | 20 and 12 cores; simulations use no disk |
+| 3 | Rust tests, about 290 | S3 13, interop 141 | 28 and 4 cores. They do share the disk |
+
+With fewer than 16 cores, the lanes of stages 2 and 3 take turns, as before.
+
+That run of `.ci/run`, on a fresh Zen 3 of 32 cores, took **639 s**. It stopped short of the last small test programs and
+the doc tests, at a pinned format that the commit under test had not yet raised. We have not timed two cores.
+
+## Three lanes, once there were attacks
+
+The attacks were first appended to the lane of the interoperation tests, which had 4 cores. That lane would have taken 10 minutes, while
+the independent check's 12 cores stood idle for part of stage 2. These are single runs on a machine that others were using, at load averages of 25 to 130:
+
+| Suite | Cores | Time, s | Cores that it used, on average |
+|---|---|---|---|
+| The independent check | 12 | 150 to 191, in eight runs | 2.3 |
+| Attacks on the listener | 4 | 124 | 1.7 |
+| Attacks on the gateway | 4 | 100 | 1.1 |
+| Attacks on settlement | 4 | 78 | 1.1 |
+| Interoperation, in two parts | 4 | 303 | 1.3 |
+
+The attacks on the listener have the thinnest margins, and one failed on those 4 shared cores. They also open tens of thousands of sockets.
+So they now follow the independent check, beside the simulations, which use neither the network nor the disk. The other attacks have a lane of their own.
+
+| Stage | Lanes, and their cores out of 32 |
+|---|---|
+| 1 | builds and lints; installs |
+| 2 | simulations and planted bugs, 20; the independent check and then the attacks on the listener, 12 |
+| 3 | Rust tests, 20; interoperation, 6; S3 and the other attacks, 6 |
+
+A failure used to end its lane, so one flaky test hid every later suite. Now all the tests run, and the failures are listed at the end.
+With the fourth stage that the round of bug fixes added, the whole script took 29 minutes on 32 cores.
+
+**The independent check needs its cores.** One run in eight failed, because a hub changed its leader while only validators had faults. The links of all three groups had stalled
+together several times, and they all pass through one process of proxies. That process needs at most 38% of a core, but beside other people's builds
+it waited for a core as long as it ran. So we blame the shared cores, and changed no limit.
+
+## A host that takes time away
+
+One run of CI took 65 minutes instead of 35, and failed. Soon afterwards, the host was seen to take away half of the time that the machine asked for. Its cores are virtual, so a lane's own cores do not shield it from another lane that keeps the rest busy.
+The simulations and the tests with the tightest limits now have a stage each. The search for planted bugs tries one seed at a time from one queue, and so no longer finishes a batch of 16 for a bug that is already caught.
+CI shows only the end of the output, so the reasons for each failure are repeated there.
+
+The tests of the benchmark each run a whole fleet. With 15 at once beside other lanes, the host took 19 cores away, and three of them failed for want of time: waits of up to 15 s, and a sender's full queue. None had a wrong answer. They now run five at a time, with the machine to themselves, and with the same workloads and limits.
+
+## Steps in place of lanes
+
+The check had grown to between 37 and 59 minutes, and the aim is 20. Each of five stages lasted as long as its slowest lane, the two longest suites ran one test at a time, and `cargo test` ran one program at a time.
+Now there are three stages, and a step starts as soon as it can have its cores. These are single runs of single steps, on four cores of a machine whose load average was 25 to 270. All passed.
+
+| Step | Time, s | CPU, s | What changed |
+|---|---|---|---|
+| The gateway's attacks | 187 | 563 | Six shards. Earlier, on a busier machine, each sixth took 250 to 325 s |
+| Interoperation | 217 | 669 | Four shards. There each third took 330 to 380 s |
+| Rust tests, four at once | 1,027 | 950 | One queue. They sum to 4,100 s at a quarter of a core each, so three now share two cores |
+| The benchmark's tests, two at once | 383 | 699 | Four at once on 12 cores, beside the next row and the independent check |
+| The listener's first eight attacks | 205 | 448 | |
+| Floods by providers; by others | 382; 244 | 409; 223 | |
+| Planted bugs that tests catch, one at once | 267 | 42 | They left the stage that keeps every core busy, and two now run at once |
+| Attacks on settlement; on answers; open bugs | 107; 49; 75 | 177; 38; 165 | |
+| The verifier's proof; the alert rules | 221; 48 | 200; 50 | They run during the build |
+
+The project's own crates take about 2,300 s of CPU to build, the planted copy 800, and the seeds 3,800 to 4,350. From these we expect the stages to take about 7, 4 and 10 minutes on 32 cores. That is an estimate.
+
+| Option | Outcome |
+|---|---|
+| Plain xdist for the two long suites | Not built. Each worker would open every test's account, and only one would audit its books. `--dist=each` with a plugin of ten lines gives each a fixed share, and one report |
+| Tests in real time beside the simulations | Not built. With 18 cores busy the host once took 9 away, and cores of their own do not shield tests from that |
+| Steps that call `cargo test` | Dropped. The benchmark's crate records the commit, so a commit during a run caused 900 s of building. Later steps now take nextest's list of the programs that were built |
+| A higher `opt-level`, and the longest scenarios first | Not tried |
+
+nextest gives each test a process, so the lock that made the listener's attacks take turns no longer held. A test group does that now.
+
+## The first whole run
+
+On 32 cores, with the dependencies built, it took 1,275 s: 546 to compute, 197 for the deadlines and 532 for the suites. Other work shared the machine during the first stage. Two of 29 steps failed, both for faults that are now fixed, and neither for lack of time.
+
+
+## Four minutes less, by order alone
+
+The check took 1,406 s with the dependencies built and 1,621 s from nothing, against a limit of 1,500. These are three whole runs on 32 cores, before the change:
+
+| Stage | Time, s | Cores busy | What it waited for |
+|---|---|---|---|
+| `compute` | 387, 475, 524 | 28 to 30 | The CPU. The seeds took 5,000 to 6,800 s of it, and the search for planted bugs 3,650 to 4,950 |
+| `deadlines` | 198, 198, 204 | 11 to 13 | Three steps of about equal, fixed length. We left it alone |
+| `suites` | 701, 650, 679 | 9 to 10 | `interop`, the longest step, which got its cores only after 231 to 300 s |
+
+No step has more tests at once or fewer cores than before. **The gains are computed, not measured,** since the machine was never free.
+
+| Change | Basis | Gain, s |
+|---|---|---|
+| Each planted bug's search begins with the seed that caught it before, and each catching seed is replayed without a bug only once | 56 bugs took 613 seeds and 56 replays. Now they take 56 and 37, and some that are under way when their bug is caught. A change to simulated code can spoil a first seed, which then costs one seed more than before. After one such change, three of the four highest still caught their bugs | About 110 |
+| The longest steps of `suites` go first, and so do the longest scenarios | A model of the scheduler gives the three old times to the second, and 580, 532 and 573 s for the new order | About 115 |
+| The planted build goes before clippy and the doc tests, and the search no longer calls Cargo | They share Cargo's lock. The search had waited up to 64 s for it, which was hidden while the search was long | None by itself |
+| `a_seed_repeats_exactly` is no longer niced | It plays 16 seeds in turn among 700 processes, and ended 30 s after all others. The long search hid this too | None by itself |
+
+The longest scenario takes 205 s and came last in the alphabet. A model of xdist with 40 workers gives 414 s for that order, against 373 to 412 measured. It gives 297 s with the ten longest first, 276 with 80 and 255 with all.
+
+| Not taken | Why |
+|---|---|
+| Start `interop`, `rust`, `scenarios` and the gateway's attacks together | 18 s better in the model, but the four hungriest steps would all start their fleets at once |
+| Four planted tests at once, or two on two cores | 3 s better, or 7 s worse |
+| `nice -n 19` for the seeds | A seed that gets under 10 ms of CPU in 30 s counts as blocked, and this would cut that margin to a seventh |
+| A higher `opt-level` for the simulation | Not measured. It is the largest cost that remains |
+
+The scenarios that unpack one old sample take turns, since its addresses are on its ledger. At a load average of 150 to 300 that queue took 14 minutes. On a quiet machine none waited over 83 s.
+
+With those changes, two whole runs from fresh clones passed in 1,336 and 1,175 s. The first shared the machine with other builds. The second's stages took 420, 201 and 554 s, and `./check quick` then took 110. A third run [failed one scenario](../measurements/eased-tests.md#a-wait-on-a-sampled-metric).
