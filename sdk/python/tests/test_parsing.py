@@ -12,7 +12,7 @@ from meterline.pricing import quote
 from meterline.stream import StreamReader
 from meterline.x402 import ClientScheme, ServerScheme
 
-QUOTES = json.loads((Path(__file__).parents[3] / "crates/edge/gate/tests/quotes.json").read_text())
+QUOTES = json.loads((Path(__file__).parents[3] / "crates/rules/billing/tests/quotes.json").read_text())
 URL = "/v1/chat?meterline-call=" + "0" * 32
 NEED = b': meterline {"need":{"url":"%s","limit":"9"}}\n\n' % URL.encode()
 BILL = b': meterline {"bill":{"charged":"7"}}\n\n'

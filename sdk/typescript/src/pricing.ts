@@ -1,7 +1,7 @@
 // What a call to a model can cost, and whether its bill is within that.
 //
 // This is "Billing by usage" in docs/x402.md. The gateway does the same arithmetic, and both are tested against
-// crates/edge/gate/tests/quotes.json. It does no I/O.
+// crates/rules/billing/tests/quotes.json. It does no I/O.
 
 import { fields, isObject, items, type Json, max, min, parseJson, text, whole } from "./messages.js";
 

@@ -11,7 +11,7 @@ import { StreamReader } from "../src/stream.js";
 import { ClientScheme, ServerScheme } from "../src/x402.js";
 
 const QUOTES = JSON.parse(
-  readFileSync(new URL("../../../../crates/edge/gate/tests/quotes.json", import.meta.url), "utf8"),
+  readFileSync(new URL("../../../../crates/rules/billing/tests/quotes.json", import.meta.url), "utf8"),
 );
 const PATH = `/v1/chat?meterline-call=${"0".repeat(32)}`;
 const NEED = `: meterline {"need":{"url":"${PATH}","limit":"9"}}\n\n`;

@@ -6,7 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use meterline_client::{Client, Error, Keys, Payer, Provider};
 use meterline_gate::{Origin, x402::Payload};
-use meterline_host::keyfile;
+use meterline_host::{Os, System, keyfile};
+use meterline_orders::CallId;
 use meterline_protocol::{
     AccountId, Amount, HubId, LedgerId, ProviderId, PublicKey, SecretKey,
     ledger::{AccountInfo, Action, HubInfo},
@@ -210,7 +211,10 @@ impl Pay {
         if let Some(origin) = &self.origin {
             let signer = self.keys.read()?.signer;
             let (ledger, origin) = (client.ledger().id(), origin.to_string());
-            let payload = Payload::for_new_call(&signer, ledger, voucher, self.amount, &origin);
+            let random = u128::from(Os.random()) << 64 | u128::from(Os.random());
+            let call = CallId::new(Os.unix_ms(), random);
+            let payload =
+                Payload::for_new_call(&signer, ledger, call, voucher, self.amount, &origin);
             return Ok(Report::new(json!(payload).to_string(), json!(payload)));
         }
         let Some(provider_key) = &self.provider_key else {

@@ -10,9 +10,8 @@
 //!
 //! Each request carries a signed order, which `meterline_payments` takes through the store and the
 //! hub. The [`Gate`] does the work that an order has funded, and charges for what it releases. The
-//! `billing` module works out what a call to a model costs.
+//! `meterline_billing` crate works out what a call to a model costs.
 
-mod billing;
 mod descriptors;
 mod facilitator;
 mod failure;
@@ -20,19 +19,16 @@ mod gate;
 mod http;
 mod instance;
 mod metrics;
-mod origin;
 mod settlement;
 mod signatures;
-mod text;
 mod verifier;
 mod vitals;
-pub mod x402;
 
-pub use billing::{Basis, Outcome, Quote, Usage};
 pub use facilitator::Facilitator;
 pub use gate::{Config, Gate};
 pub use instance::{SHARED_COUNT_UPGRADE, SLOW_PAYMENT_MS, Settings, has_unsent_answers};
-pub use origin::Origin;
+use meterline_billing as billing;
+pub use meterline_billing::{Basis, Origin, Outcome, Quote, Usage, x402};
 pub use vitals::Vitals;
 
 /// What the payer's side, a wallet or a paying proxy, does exactly as the gateway does.

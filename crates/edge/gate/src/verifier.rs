@@ -9,8 +9,8 @@ use meterline_orders::{MAX_UNANSWERED, Order};
 use meterline_protocol::{LedgerId, ProviderId, PublicKey, Refusal, Voucher};
 
 use crate::{
+    Origin,
     failure::Failure,
-    origin::Origin,
     signatures::Signatures,
     x402::{self, JsonOrder, Payload, Payment, Requirements},
 };
@@ -62,7 +62,7 @@ impl OrderVerifier {
     async fn verify(&self, payload: Payload) -> Result<Order, Failure> {
         let JsonOrder { key, origin, call, seq, limit, unanswered, signature } =
             payload.order.ok_or(Failure::NoOrder)?;
-        if !self.origins.iter().any(|ours| ours.0 == origin) {
+        if !self.origins.iter().any(|ours| ours.as_str() == origin) {
             // The message goes into a header, so the sender must not choose its length.
             return Err(Failure::WrongOrigin(origin.chars().take(100).collect()));
         }

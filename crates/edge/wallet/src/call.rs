@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hyper::{Method, header::CONTENT_TYPE};
-use meterline_gate::{
-    Origin,
-    shared::{PriceTable, Priced, RpcRequest},
+use http::{Method, header::CONTENT_TYPE};
+use meterline_billing::{
+    Origin, PriceTable, Priced, RpcRequest,
     x402::{self, Bill},
 };
 use meterline_protocol::Amount;

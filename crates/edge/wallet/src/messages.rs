@@ -3,9 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use borsh::BorshDeserialize;
-use hyper::header::HeaderValue;
-use meterline_gate::{
-    shared::PriceTable,
+use http::header::HeaderValue;
+use meterline_billing::{
+    PriceTable,
     x402::{self, Bill, Requirements, Text},
 };
 use meterline_orders::CallId;

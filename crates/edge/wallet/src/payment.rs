@@ -3,8 +3,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use hyper::header::HeaderValue;
-use meterline_gate::x402::{self, Payload};
+use http::header::HeaderValue;
+use meterline_billing::x402::{self, Payload};
 use meterline_orders::Order;
 use parking_lot::Mutex;
 use serde::Serialize;

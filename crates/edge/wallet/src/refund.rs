@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meterline_gate::{Origin, x402};
+use meterline_billing::{Origin, x402};
 use meterline_orders::{CallId, Order, REFUND_SEQ};
 use meterline_protocol::{AccountId, Amount, SecretKey, Voucher};
 use serde_json::{Value, json};

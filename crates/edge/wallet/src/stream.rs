@@ -2,8 +2,8 @@
 //! an error. This is "Streams" in `docs/x402.md`.
 
 use memchr::memmem;
-use meterline_gate::{
-    shared::{Splitter, event_data},
+use meterline_billing::{
+    Splitter, event_data,
     x402::{self, Bill, NOTE_PREFIX},
 };
 use serde::Deserialize;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use hyper::{StatusCode, header::HeaderValue};
-use meterline_gate::x402;
+use http::{StatusCode, header::HeaderValue};
+use meterline_billing::x402;
 use meterline_orders::CallId;
 
 use crate::messages::Settlement;
@@ -36,7 +36,7 @@ pub enum Target {
     Inquire,
 }
 
-pub type Response<B> = hyper::Response<Content<B>>;
+pub type Response<B> = http::Response<Content<B>>;
 
 pub enum Content<B> {
     /// A response that [`names_terms`] must have been read whole.
@@ -44,7 +44,7 @@ pub enum Content<B> {
     Arriving(B),
 }
 
-pub fn names_terms<B>(response: &hyper::Response<B>) -> bool {
+pub fn names_terms<B>(response: &http::Response<B>) -> bool {
     response.status() == StatusCode::PAYMENT_REQUIRED
         && response.headers().contains_key(x402::REQUIRED)
 }

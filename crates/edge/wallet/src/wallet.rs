@@ -3,8 +3,8 @@
 use std::{hash::Hash, sync::Arc, time::Duration};
 
 use foldhash::{HashMap, HashSet};
-use hyper::Method;
-use meterline_gate::Origin;
+use http::Method;
+use meterline_billing::Origin;
 use meterline_protocol::{AccountId, Amount, LedgerId, ProviderId, PublicKey, SecretKey};
 use parking_lot::{Mutex, RwLock};
 

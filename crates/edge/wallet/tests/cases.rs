@@ -10,8 +10,8 @@ use std::{
     time::Duration,
 };
 
-use hyper::{Method, header::HeaderValue};
-use meterline_gate::x402::{self, JsonOrder, JsonVoucher, Payload, Requirements};
+use http::{Method, header::HeaderValue};
+use meterline_billing::x402::{self, JsonOrder, JsonVoucher, Payload, Requirements};
 use meterline_orders::CallId;
 use meterline_protocol::{
     AccountId, Amount, LedgerId, ProviderId, SecretKey, Statement, Voucher, encode,
@@ -53,7 +53,7 @@ fn budget(total: &str, options: &Words) -> Budget {
 }
 
 fn response(status: u16, headers: &[(&str, HeaderValue)], body: String) -> Reply {
-    let head = hyper::Response::builder().status(status);
+    let head = http::Response::builder().status(status);
     let head = headers.iter().fold(head, |head, (name, value)| head.header(*name, value));
     Ok(head.body(Content::Whole(body.into())).unwrap())
 }

@@ -10,6 +10,7 @@ use hyper_util::{
     rt::TokioExecutor,
 };
 use meterline_gate::x402::{self, Bill, Need, Payload, Payment, Requirements, Settlement};
+use meterline_host::{Os, System};
 use meterline_orders::{CallId, Order};
 use meterline_protocol::{AccountId, Amount, LedgerId, ProviderId, SecretKey, Voucher};
 use parking_lot::Mutex;
@@ -62,9 +63,11 @@ impl Agent {
 
     /// The first order of a new call, with exactly this voucher.
     pub fn payment(&self, terms: &Requirements, total: u64, limit: u64) -> Payment {
+        let random = u128::from(Os.random()) << 64 | u128::from(Os.random());
         let payload = Payload::for_new_call(
             &self.key,
             self.ledger,
+            CallId::new(Os.unix_ms(), random),
             self.voucher(total),
             Amount(limit),
             ORIGIN,

@@ -19,9 +19,9 @@ use super::{
     whole_answer::MAX_STORED_BYTES,
 };
 use crate::{
+    Origin,
     billing::{Model, STEP_TOKENS, Server, dollars},
     instance::{SHARED_COUNT_UPGRADE, SLOW_PAYMENT_MS},
-    origin::Origin,
 };
 
 /// The settings that a reload may change.

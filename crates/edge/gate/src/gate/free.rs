@@ -12,6 +12,7 @@ use super::{
     catalog::Catalog,
     headers::{make_private, strip_ambiguous},
     memory::{Reservation, SMALL_BODY},
+    model_request::bad_request,
     routes::{Free, Price},
     upstream::passed_on,
 };
@@ -83,7 +84,10 @@ impl Gate {
         let memory = self.unpaid_requests.reserve(None);
         let read = async {
             let body = self.read_prompt(body, &memory).await?;
-            let model = self.parse(body.clone(), move |body| endpoint.model_in(body)).await??;
+            let model = self
+                .parse(body.clone(), move |body| endpoint.model_in(body))
+                .await?
+                .map_err(bad_request)?;
             Ok((model, body))
         };
         let (model, body) = tokio::select! {

@@ -83,11 +83,10 @@ pub use self::{
     upstream::connector,
 };
 use crate::{
-    descriptors,
+    Origin, descriptors,
     http::{self, Request, RequestBody, Response},
     instance::{Instance, Settings},
     metrics::GateMetrics,
-    origin::Origin,
     vitals::Vitals,
 };
 

@@ -38,13 +38,14 @@ impl Gate {
         endpoint: &Arc<Endpoint>,
     ) -> Result<(Call, hyper::Request<Vec<u8>>), Response> {
         let endpoint = endpoint.clone();
-        let (call, body) = self.parse(body, move |body| endpoint.check(body)).await??;
+        let (call, body) =
+            self.parse(body, move |body| endpoint.check(body)).await?.map_err(bad_request)?;
         let mut request = hyper::Request::new(body);
         *request.method_mut() = Method::POST;
         *request.uri_mut() = path.parse().expect("a route's path was checked at the start");
         let headers = request.headers_mut();
         for (name, value) in &head.headers {
-            if call.forwards_header(name.as_str(), value.as_bytes())? {
+            if call.forwards_header(name.as_str(), value.as_bytes()).map_err(bad_request)? {
                 headers.append(name, value.clone());
             }
         }
@@ -71,8 +72,6 @@ impl Gate {
     }
 }
 
-impl From<BadRequest> for Response {
-    fn from(error: BadRequest) -> Self {
-        http::error(StatusCode::BAD_REQUEST, error.code(), &error.to_string())
-    }
+pub(super) fn bad_request(error: BadRequest) -> Response {
+    http::error(StatusCode::BAD_REQUEST, error.code(), &error.to_string())
 }

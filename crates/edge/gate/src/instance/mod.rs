@@ -33,9 +33,9 @@ pub use self::{
     unsent::{Delivery, has_unsent_answers},
 };
 use crate::{
+    Origin,
     failure::Failure,
     metrics::PaymentMetrics,
-    origin::Origin,
     settlement::{self, OrderReport},
     verifier::OrderVerifier,
     x402::{Requirements, Settlement},

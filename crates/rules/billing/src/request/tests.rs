@@ -1,5 +1,5 @@
 use super::*;
-use crate::billing::fixtures::endpoint;
+use crate::fixtures::endpoint;
 
 #[test]
 fn whatever_could_change_the_cost_is_refused_by_name() {

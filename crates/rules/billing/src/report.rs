@@ -29,11 +29,11 @@ pub struct Outcome {
 }
 
 impl Outcome {
-    pub(crate) fn reported(usage: Usage) -> Self {
+    pub fn reported(usage: Usage) -> Self {
         Self { basis: Basis::Reported, usage }
     }
 
-    pub(crate) fn cost(&self, model: &Model) -> Amount {
+    pub fn cost(&self, model: &Model) -> Amount {
         if self.basis == Basis::None { Amount::ZERO } else { model.price(self.usage) }
     }
 }
@@ -41,7 +41,7 @@ impl Outcome {
 impl Call {
     /// The part of a usage that can be charged. The payer was promised the quote's bounds, whatever
     /// the server reports.
-    pub(crate) fn bounded(&self, usage: Usage) -> Usage {
+    pub fn bounded(&self, usage: Usage) -> Usage {
         let Quote { input_bound, output_bound, .. } = self.quote;
         let cached = usage.cached.min(input_bound);
         let written = usage.written.min(input_bound - cached);
@@ -50,16 +50,16 @@ impl Call {
     }
 
     /// What the payer owes for a usage. It is never above the quote's `most`.
-    pub(crate) fn price(&self, usage: Usage) -> Amount {
+    pub fn price(&self, usage: Usage) -> Amount {
         self.model.price(self.bounded(usage))
     }
 
-    pub(crate) fn price_of(&self, outcome: Outcome) -> Amount {
+    pub fn price_of(&self, outcome: Outcome) -> Amount {
         Outcome { usage: self.bounded(outcome.usage), ..outcome }.cost(&self.model)
     }
 
     /// An estimate for work whose report cannot be read: about what the first payment was for.
-    pub(crate) fn prepaid_outcome(&self) -> Outcome {
+    pub fn prepaid_outcome(&self) -> Outcome {
         let share = |tokens: u64| tokens.saturating_mul(self.model.prepay_percent) / 100;
         let bound = self.quote.input_bound;
         let input = (self.text_bytes / BYTES_PER_TOKEN).max(share(bound)).min(bound);

@@ -3,7 +3,7 @@
 use serde_json::Value;
 
 use super::BadRequest;
-use crate::billing::{BYTES_PER_TOKEN, Call};
+use crate::{BYTES_PER_TOKEN, Call};
 
 /// Anthropic refuses a lower budget for thinking.
 const LEAST_BUDGET: u64 = 1024;

@@ -72,13 +72,13 @@ mod tests {
     use serde_json::Value;
 
     use super::*;
-    use crate::billing::{Endpoint, PriceTable};
+    use crate::{Endpoint, PriceTable};
 
     #[derive(Deserialize)]
     struct Example {
         name: String,
         /// The gateway's configuration, from which it must make `prices`.
-        server: crate::billing::Server,
+        server: crate::Server,
         model: Model,
         prices: Value,
         body: String,
@@ -89,7 +89,7 @@ mod tests {
     #[test]
     fn quotes_match_the_examples_that_wallets_are_tested_with() {
         let examples: Vec<Example> =
-            serde_json::from_str(include_str!("../../tests/quotes.json")).unwrap();
+            serde_json::from_str(include_str!("../tests/quotes.json")).unwrap();
         for Example { name, server, model, mut prices, body, call } in examples {
             let format = serde_json::from_value(prices["format"].clone()).unwrap();
             let endpoint = Endpoint::new(server, format, &[model]);

@@ -1,8 +1,7 @@
 //! The JSON of x402 version 2, with Meterline's scheme filled in.
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use hyper::header::{HeaderName, HeaderValue};
-use meterline_host::{Os, System};
+use http::header::{HeaderName, HeaderValue};
 use meterline_orders::{CallId, Order};
 use meterline_protocol::{
     AccountId, Amount, LedgerId, ProviderId, PublicKey, SecretKey, Signature, Voucher,
@@ -10,8 +9,8 @@ use meterline_protocol::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::billing::Outcome;
-pub use crate::{billing::NOTE_PREFIX, text::Text};
+use crate::Outcome;
+pub use crate::{NOTE_PREFIX, text::Text};
 
 pub const VERSION: u64 = 2;
 pub const SCHEME: &str = "batch-settlement";
@@ -96,7 +95,7 @@ impl Requirements {
     }
 
     /// Refuses terms that are not these, naming the first difference.
-    pub(crate) fn check(&self, theirs: &Self) -> Result<(), String> {
+    pub fn check(&self, theirs: &Self) -> Result<(), String> {
         let differences = [
             ("scheme", self.scheme != theirs.scheme),
             ("network", self.network != theirs.network),
@@ -149,12 +148,12 @@ impl Payload {
     pub fn for_new_call(
         signer: &SecretKey,
         ledger: LedgerId,
+        call: CallId,
         voucher: Voucher,
         limit: Amount,
         origin: &str,
     ) -> Self {
-        let random = u128::from(Os.random()) << 64 | u128::from(Os.random());
-        let (call, unanswered) = (CallId::new(Os.unix_ms(), random), Vec::new());
+        let unanswered = Vec::new();
         let order = Order {
             signer: signer.public(),
             voucher,
@@ -187,7 +186,7 @@ pub struct JsonVoucher {
 
 impl JsonVoucher {
     /// The commitment's identifier.
-    pub(crate) fn id(&self) -> String {
+    pub fn id(&self) -> String {
         format!("{}:{}:{}", self.account, self.provider.0, self.total.0)
     }
 }
@@ -303,7 +302,7 @@ pub struct Need {
 }
 
 impl Need {
-    pub(crate) fn new(path: &str, call: CallId, funded: Amount, limit: Amount) -> Self {
+    pub fn new(path: &str, call: CallId, funded: Amount, limit: Amount) -> Self {
         let url = format!("{path}?{CALL_QUERY}{call}");
         Self { url, amount: Text(limit - funded), limit: Text(limit), least: None }
     }
@@ -335,7 +334,7 @@ pub struct CallBill {
 /// What the gateway tells a wallet between the events of a stream.
 #[derive(Serialize)]
 #[serde(rename_all = "lowercase")]
-pub(crate) enum Note {
+pub enum Note {
     Need(Need),
     /// Nothing more will be released, and the bill must wait for the end of the server's answer.
     Stopped(StreamError),

@@ -2,14 +2,14 @@
 
 use std::{fmt, net::SocketAddr, str::FromStr};
 
-use hyper::Uri;
+use http::Uri;
 use serde::Deserialize;
 use url::Url;
 
 /// An origin as browsers write it: in lower case, with no default port and no trailing slash.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(try_from = "String")]
-pub struct Origin(pub(crate) String);
+pub struct Origin(String);
 
 impl Origin {
     /// The origins at which an agent reaches a server directly. There are none for `0.0.0.0`.
@@ -24,7 +24,11 @@ impl Origin {
         hosts.iter().filter_map(|host| format!("http://{host}").parse().ok()).collect()
     }
 
-    pub(crate) fn contains(&self, url: &Uri) -> bool {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    pub fn contains(&self, url: &Uri) -> bool {
         url.to_string().strip_prefix(&self.0).is_some_and(|rest| rest.starts_with('/'))
     }
 }

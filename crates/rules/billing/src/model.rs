@@ -26,7 +26,7 @@ pub struct Usage {
 }
 
 impl Usage {
-    pub(crate) fn all_input(&self) -> u64 {
+    pub fn all_input(&self) -> u64 {
         self.input.saturating_add(self.cached).saturating_add(self.written)
     }
 }

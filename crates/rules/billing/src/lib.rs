@@ -20,6 +20,7 @@ mod mcp_answer;
 mod meter;
 mod model;
 mod money;
+mod origin;
 mod prompt;
 mod quote;
 mod report;
@@ -27,6 +28,8 @@ mod request;
 mod scan;
 mod server;
 mod skim;
+mod text;
+pub mod x402;
 
 pub use self::{
     charges::{Cause, Charge, Ending, Sent},
@@ -35,6 +38,7 @@ pub use self::{
     meter::{End, MAX_BUFFERED, Meter},
     model::{Model, Usage},
     money::{BadCost, CostUnit, Money, dollars},
+    origin::Origin,
     quote::Quote,
     report::{Basis, Outcome, usage_of_answer},
     request::{BadRequest, Call, Endpoint, PriceTable, Priced},

@@ -4,7 +4,7 @@
 use serde_json::{Value, json};
 
 use super::*;
-use crate::billing::{Basis, Outcome, Server, fixtures::endpoint};
+use crate::{Basis, Outcome, Server, fixtures::endpoint};
 
 /// The request has 100 bytes, so the bound on its input is 612 tokens, which cost 1,836.
 const INPUT_BOUND: u64 = 3 * 612;

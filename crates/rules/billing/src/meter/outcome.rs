@@ -3,7 +3,7 @@
 use meterline_protocol::Amount;
 
 use super::{Meter, Report};
-use crate::billing::{BYTES_PER_TOKEN, Basis, Call, Format, Outcome, Usage};
+use crate::{BYTES_PER_TOKEN, Basis, Call, Format, Outcome, Usage};
 
 impl Meter {
     /// What the call is charged for if it ends now.

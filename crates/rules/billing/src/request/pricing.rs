@@ -7,12 +7,10 @@ use serde_json::{Map, Value};
 
 use super::{BadRequest, history, parse, positive_number};
 use crate::{
-    billing::{
-        Format, Model, Quote,
-        model::TableRow,
-        prompt,
-        quote::{Extent, Prepay},
-    },
+    Format, Model, Quote,
+    model::TableRow,
+    prompt,
+    quote::{Extent, Prepay},
     x402::Bill,
 };
 
