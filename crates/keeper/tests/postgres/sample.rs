@@ -10,18 +10,26 @@ use meterline_protocol::{Amount, HubId, LedgerId, ProviderId};
 
 use crate::{books, sell, times};
 
-const DUMP: &str = include_str!("../../../../tests/scenarios/samples/0.2.0-postgres.sql");
-const LEDGER: LedgerId = LedgerId(0x3564_3758_a942_a30b_u64.to_be_bytes());
-const NAME: u64 = 0xd86c_ef8e_f450_511c;
-
-/// The figures are those of `make_postgres_sample.py`.
 #[tokio::test]
 async fn the_first_formats_credit_calls_answers_refunds_and_receipts_are_all_there() {
+    let dump = include_str!("../../../../tests/scenarios/samples/0.2.0-postgres.sql");
+    opens_whole(dump, 0x3564_3758_a942_a30b, 0xd86c_ef8e_f450_511c).await;
+}
+
+#[tokio::test]
+async fn all_that_the_last_writer_of_the_first_format_stored_is_there() {
+    let dump = include_str!("../../../../tests/scenarios/samples/8765dfb2-postgres.sql");
+    opens_whole(dump, 0x33c9_b6d8_cf2b_f6e0, 0x0d19_db39_1606_a8c7).await;
+}
+
+/// The figures are those of `make_postgres_sample.py`.
+async fn opens_whole(dump: &str, ledger: u64, name: u64) {
     let mut server = Server::start();
-    server.sql(DUMP);
-    let (url, owner) = (server.url.parse().unwrap(), (LEDGER, ProviderId(0)));
-    let store = Database::open(&url, owner, (Some(NAME), None), Access::Write).await.unwrap();
-    assert_eq!(store.instance(), NAME);
+    server.sql(dump);
+    let (url, owner) =
+        (server.url.parse().unwrap(), (LedgerId(ledger.to_be_bytes()), ProviderId(0)));
+    let store = Database::open(&url, owner, (Some(name), None), Access::Write).await.unwrap();
+    assert_eq!(store.instance(), name);
 
     let mut found = BTreeMap::new();
     for (signer, rows) in store.accounts().await.unwrap().signers {
