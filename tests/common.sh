@@ -4,11 +4,13 @@ target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
 venv=tests/interop/.venv
 pytest=("$venv/bin/pytest" --quiet -rfExXs --durations=10 --rootdir=. -p no:cacheprovider
     -o tmp_path_retention_policy=failed -o tmp_path_retention_count=20 --max-worker-restart=0)
+# The libraries of a test build, as `./check` makes them.
+as_check=(env AWS_LC_SYS_NO_JITTER_ENTROPY=1)
 
 # Exports METERLINE, the program under test. It is built unless the variable names one already.
 find_program() {
     if [[ -z ${METERLINE:-} ]]; then
-        cargo build --locked --workspace --bin meterline
+        "${as_check[@]}" cargo build --locked --workspace --bin meterline
         METERLINE=$target/debug/meterline
     fi
     METERLINE=$(realpath "$METERLINE")
@@ -20,7 +22,7 @@ find_program() {
 run_rust() {
     local built=(--locked --workspace --test "$1")
     [[ -z ${BINARIES:-} ]] || built=(--binaries-metadata "$BINARIES")
-    cargo nextest run "${built[@]}" --filterset "binary(=$1)" "${@:2}"
+    "${as_check[@]}" cargo nextest run "${built[@]}" --filterset "binary(=$1)" "${@:2}"
 }
 
 # run_in_shards MOST FOLDER [PYTEST'S ARGUMENTS]: three shards for four cores, up to MOST, or as many as SHARDS says.

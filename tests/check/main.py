@@ -22,9 +22,8 @@ from typing import NamedTuple
 import report
 import tools
 from schedule import Schedule, Step, with_needs
-from steps import ONLY_IN_QUICK, QUICK, ROOT, STAGES
+from steps import ENVIRONMENT, ONLY_IN_QUICK, QUICK, ROOT, STAGES, TARGET
 
-TARGET = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
 LOGS = TARGET / "check"
 #: With fewer cores than this, steps take turns, each on the whole machine.
 CORES_TO_SHARE = 16
@@ -138,10 +137,7 @@ def main() -> None:
     tools.require(tools.BASIC if options.steps else tools.BASIC + tools.PEERS)
     if not options.steps:
         tools.require_descriptors(20_000)
-    # Incremental builds make slower programs, and several times as many files.
-    os.environ.update(CARGO_INCREMENTAL="0", CARGO_TERM_COLOR="never", BINARIES=str(LOGS / "binaries.json"))
-    # The program that the Rust tests run. To build it alone would be to build it again.
-    os.environ["METERLINE"] = str(TARGET / "debug/meterline")
+    os.environ.update(ENVIRONMENT, CARGO_TERM_COLOR="never", BINARIES=str(LOGS / "binaries.json"))
     LOGS.mkdir(parents=True, exist_ok=True)
     for name in names:
         (LOGS / f"{name}.log").unlink(missing_ok=True)

@@ -1,10 +1,22 @@
-"""What the check runs. The stages take turns. journal/decisions/check-time.md has the measurements behind the numbers."""
+"""What the check runs. The stages take turns. journal/decisions/check-time.md has the measurements."""
 
-from pathlib import Path
+import os
 
+import seeds
 from schedule import Step
+from seeds import ROOT
 
-ROOT = Path(__file__).resolve().parents[2]
+TARGET = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
+ENVIRONMENT = {
+    # Incremental builds make slower programs, and several times as many files.
+    "CARGO_INCREMENTAL": "0",
+    # Seeding that source of entropy is much of a short process's work. The system's own source remains.
+    "AWS_LC_SYS_NO_JITTER_ENTROPY": "1",
+    # The program that the Rust tests run. To build it alone would be to build it again.
+    "METERLINE": str(TARGET / "debug/meterline"),
+    "PROPTEST_RNG_SEED": str(seeds.fresh("properties")),
+    "METERLINE_BENCH_SEED": str(seeds.fresh("bench")),
+}
 WITH_PACKAGES = ("build", "packages")
 
 # Sets of Rust tests, in nextest's language.
@@ -21,6 +33,14 @@ def nextest(tests: str, options: str = "") -> str:
 
 def prepare(*suites: str) -> str:
     return "; ".join(f"tests/{suite}/run --prepare" for suite in suites)
+
+
+def seeded(suite: str, cores: int) -> list[Step]:
+    """The suite with its fresh seed, and then with each that has failed."""
+    named = {suite: seeds.fresh(suite)}
+    named |= {f"{suite}-{seed}": seed for it, seed in seeds.failed("always") if it == suite}
+    needs = ("build", "more-packages")
+    return [Step(name, seeds.SUITES[suite].format(seed), cores, needs) for name, seed in named.items()]
 
 
 STAGES = {
@@ -43,6 +63,11 @@ STAGES = {
         Step("planted-build", prepare("planted")),
         Step("replays", nextest(REPLAYS)),
         Step("simulations", "nice " + nextest(f"({SIMULATED}) - ({REPLAYS})")),
+        *(
+            Step(f"simulation-{seed}", seeds.SUITES[suite].format(seed))
+            for suite, seed in seeds.failed("always")
+            if suite == "simulation"
+        ),
         Step("few-seeds", '"$METERLINE-sim" run 16'),
         Step("planted-seeds", "tests/planted/run --seeds", needs=("planted-build",)),
         # Cargo lets one build run at a time, and nothing waits for these two.
@@ -57,7 +82,7 @@ STAGES = {
     # These three have the tightest limits. Virtual cores share real ones, so they leave much of the machine idle.
     "deadlines": [
         Step("bench", nextest(BENCH, "--test-threads $(($(nproc) < 6 ? 2 : $(nproc) / 3))"), 12),
-        Step("independent", "tests/independent/run", 12, ("build", "more-packages")),
+        *seeded("independent", 12),
         Step("attacks-listener", "tests/attacks/run listener --skip callers::", 8),
     ],
     # These mostly wait for blocks. The longest come first.
@@ -67,10 +92,10 @@ STAGES = {
         Step("scenarios", "tests/scenarios/run", 10, WITH_PACKAGES),
         Step("floods-by-providers", "tests/attacks/run listener callers::established::", 4),
         Step("floods-by-others", "tests/attacks/run listener callers:: --skip callers::established::", 4),
-        Step("promises", "tests/promises/run", 6, ("build", "more-packages")),
+        *seeded("promises", 6),
         Step("attacks-gateway", "tests/attacks/run gateway", 8, WITH_PACKAGES),
         Step("planted-tests", "tests/planted/run --tests", 4, ("planted-build",)),
-        Step("storage", "tests/independent/run --storage", 4, ("build", "more-packages")),
+        *seeded("storage", 4),
         Step("attacks-settlement", "tests/attacks/run settlement", 4),
         Step("known", "tests/known/run", 4),
         Step("s3", "tests/s3/run", 2, ("build", "more-packages")),

@@ -5,6 +5,7 @@ import pytest
 
 import main
 import report
+import seeds
 from schedule import Schedule, Step
 from steps import ONLY_IN_QUICK, STAGES
 
@@ -69,3 +70,28 @@ def test_a_step_that_leaves_something_out_fails_in_ci(tmp_path, monkeypatch, ci,
 def test_times_are_read_from_both_runners():
     log = "        PASS [  12.500s] ( 3/20) meterline::e2e pays\n2.25s call     tests/a.py::test_b\n"
     assert report.times(log) == {(12.5, "meterline::e2e pays"), (2.25, "tests/a.py::test_b")}
+
+
+@pytest.mark.parametrize(
+    ("file", "counts"),
+    [
+        ("crates/a/src/lib.rs", True),
+        ("tests/a/run", True),
+        ("Cargo.lock", True),
+        ("crates/a/README.md", False),
+        ("journal/a.patch", False),
+        ("tests/a/.venv/a.py", False),
+        ("sdk/a/dist/a.js", False),
+    ],
+)
+def test_a_fresh_seed_follows_the_source_and_the_tests_alone(tmp_path, file, counts):
+    for checkout in "first", "second":
+        (tmp_path / checkout / file).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / checkout / "Cargo.lock").touch()
+        (tmp_path / checkout / file).write_text(checkout)
+    assert (seeds.fresh("promises", tmp_path / "first") != seeds.fresh("promises", tmp_path / "second")) == counts
+
+
+def test_every_seed_that_is_always_played_has_a_step():
+    commands = {it.command for it in STEPS}
+    assert {seeds.SUITES[suite].format(seed) for suite, seed in seeds.failed("always")} <= commands

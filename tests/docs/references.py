@@ -14,6 +14,7 @@ FIELD = re.compile(r"((?:^    #\[.*\n)*)^    (?:pub(?:\(\w+\))? )?(\w+):", re.M)
 #: The pages that describe a source file's settings. The first prefix that matches decides.
 SETTINGS_PAGES = {
     "crates/edge/": ("docs/providers.md", "docs/mcp.md"),
+    "crates/rules/billing/": ("docs/providers.md", "docs/mcp.md"),
     "crates/nodes/mirror/": ("docs/mirror.md",),
     "crates/rules/protocol/src/ledger/terms.rs": ("docs/protocol-ledger.md",),
     "": ("docs/configuration.md",),
@@ -21,7 +22,7 @@ SETTINGS_PAGES = {
 #: These are read only to be refused with the steps of an upgrade.
 REMOVED_SETTINGS = {"count_address", "count_listen"}
 ERROR_PAGES = ("docs/errors.md", "docs/x402.md", "docs/agents.md", "docs/proxy.md", "docs/mcp.md")
-ERROR_SOURCES = r"(crates/edge/\w+|sdk/\w+)/src/(?!.*\btests\b).*\.(rs|py|ts)"
+ERROR_SOURCES = r"(crates/edge/\w+|crates/rules/billing|sdk/\w+)/src/(?!.*\btests\b).*\.(rs|py|ts)"
 #: What comes before a code wherever an error is made.
 BEFORE_CODE = r"StatusCode::\w+,|PaymentError(?:::new)?\(|\bcode:|\brefuse\([A-Z_]+,|RpcError::new\([^,]+,|self\.stop\("
 #: Only a metric has this code, since its payer has gone.

@@ -347,7 +347,10 @@ def test_a_call_feels_a_slow_disk_at_most_twelve_times_over_and_is_charged_once(
 
 @pytest.mark.parametrize(
     "sync_ms",
-    ["1100", pytest.param("1500", marks=pytest.mark.xfail(reason="known bug: journal/bugs/gateways/slow-syncs-add-up.md"))],
+    [
+        "1100",
+        pytest.param("1500", marks=pytest.mark.xfail(reason="known bug: journal/bugs/gateways/slow-syncs-add-up.md")),
+    ],
 )
 def test_a_gateway_whose_syncs_are_slow_answers_within_10_s(fleet, trigger, sync_ms):
     """Trigger: each sync at the gateway takes that long, while a wallet makes two calls a second, of 0.2 s each."""

@@ -7,7 +7,8 @@ use serde_json::Value;
 fn bench(file: &str, more: &[&str]) -> Output {
     let mut command = Command::new(env!("CARGO_BIN_EXE_meterline"));
     let workloads = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads");
-    command.current_dir(workloads).args(["bench", file]).args(more).output().unwrap()
+    let seed = std::env::var("METERLINE_BENCH_SEED").map(|seed| format!("--seed={seed}"));
+    command.current_dir(workloads).args(["bench", file]).args(seed).args(more).output().unwrap()
 }
 
 fn settles_exactly(file: &str) -> Value {

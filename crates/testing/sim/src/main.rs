@@ -15,6 +15,9 @@ use meterline_sim::{RareBranches, Report, Story, simulate};
 use parking_lot::Mutex;
 use tracing_subscriber::{EnvFilter, prelude::*};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const SLOWEST_LISTED: usize = 5;
 
 /// Simulates whole fleets under faults, and checks every promise.
