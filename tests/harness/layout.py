@@ -1,6 +1,10 @@
 """A fleet's files."""
 
+import hashlib
 import json
+import os
+import shutil
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -36,3 +40,17 @@ def write_secret(path: Path, content: bytes) -> Path:
 
 def write_key(path: Path, seed: bytes) -> None:
     write_secret(path, f"{seed.hex()}\n".encode())
+
+
+def write_with_fixed_id(do: Callable[[str], str], file: Path, out: Path) -> list[str]:
+    """Writes all folders before any node runs, with the ledger's id in its genesis, as earlier releases did."""
+    ledgers, salt = do(f"fleet write {file} {out}").split(), os.urandom(8)
+    for folder in map(Path, ledgers):
+        genesis = (folder / "genesis.bin").read_bytes()
+        genesis = genesis[:8] + salt + genesis[16:]
+        (folder / "genesis.bin").write_bytes(genesis)
+        shutil.rmtree(folder / "data")
+        (folder / "data").mkdir()
+        do(f"ledger found {folder}/node.toml")
+    others = do(f"fleet write {file} {out} --ledger-id {hashlib.sha256(genesis).hexdigest()[:16]}").split()
+    return ledgers + others

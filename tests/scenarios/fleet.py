@@ -4,11 +4,12 @@ import base64
 import json
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler
 
 from addresses import addresses_at, own_host
 from file_systems import records_in
-from layout import PORTS, role_of, settings
+from layout import PORTS, role_of, settings, write_with_fixed_id
 from processes import Process
 from program import PROGRAM, run
 from proxies import Proxy
@@ -57,7 +58,7 @@ class Fleet:
                     record.unlink(missing_ok=True)
                     record.with_suffix(".folder").unlink(missing_ok=True)
 
-    def launch(self, terms="", hubs=1, replicas=1, relays=0, epoch_ms=500, one_owner=False):
+    def launch(self, terms="", hubs=1, replicas=1, relays=0, epoch_ms=500, one_owner=False, fixed_id=False):
         self.terms, self.epoch_ms, self.hubs = terms, epoch_ms, []
         self.keys = {name: self.new_key(name) for name in ("shop", "payee", "payer", "other", "owner")}
         self.ledger = [self.site(*PORTS["ledger"])]
@@ -66,11 +67,15 @@ class Fleet:
         for _ in range(hubs):
             self.plan_hub(replicas, one_owner)
         self.write_file()
-        written = self.run("fleet write fleet.toml out")
-        require(written.code == 0, written)
-        self.start_folders(written.out.split())
-        self.json(f"register --key shop.key --payee {self.keys['payee']}")
-        self.json("deposit 1000000 --hub 0 --key payer.key")
+        if fixed_id:
+            self.start_folders(write_with_fixed_id(self.do, self.folder / "fleet.toml", self.folder / "out"))
+        # First the ledger, and then the rest. Earlier releases write all at once.
+        while not (self.folder / "out/network.toml").exists():
+            self.start_folders(self.do("fleet write fleet.toml out").split())
+        # One block takes both.
+        lines = [f"register --key shop.key --payee {self.keys['payee']}", "deposit 1000000 --hub 0 --key payer.key"]
+        with ThreadPoolExecutor() as threads:
+            list(threads.map(self.json, lines))
 
     def close(self):
         self.kill(*self.processes)

@@ -3,8 +3,6 @@
 import shutil
 import signal
 
-import pytest
-
 from fleet import VALIDATORS, until, within
 from test_replaced_disks import HUB, adopt, awaits_operator, data, records, restart
 from test_restored_machines import lose_memory
@@ -34,28 +32,9 @@ def launch_elsewhere(fleet):
         start_folders(folders)
 
     fleet.start_folders = deploy
-    fleet.launch(replicas=3)
+    fleet.launch(replicas=3, fixed_id=True)
     fleet.accept(10)
     return ledgers_records
-
-
-@pytest.mark.xfail(reason="known bug: journal/bugs/commands/fleet-founded-twice.md")
-def test_a_fleet_that_is_founded_twice_does_not_take_the_first_ones_vouchers(fleet, trigger):
-    """Trigger: every node starts again from its first folder, on a new machine. Else only the hub does."""
-    launch_elsewhere(fleet)
-    voucher, founded = fleet.voucher(5), REPLICAS if trigger else HUB
-    fleet.kill(*founded, *VALIDATORS)
-    for node in founded:
-        change_machine(fleet, node, "founding")
-    for node in VALIDATORS:
-        shutil.rmtree(data(fleet, node))
-    fleet.start(*founded, *VALIDATORS)
-    until("the hub to decide", lambda: awaits_operator(fleet, HUB) or all(map(fleet.is_ready, HUB)))
-    if not awaits_operator(fleet, HUB):
-        fleet.do(f"register --key shop.key --payee {fleet.keys['payee']}")
-        shutil.copy(fleet.folder / "payer.key", fleet.folder / "same.key")
-        fleet.do("deposit 1000000 --hub 0 --key same.key")
-        assert fleet.run(f"accept {voucher} --key shop.key --receipts second.receipts").code != 0
 
 
 def test_founding_folders_serve_on_other_machines_only_once(fleet):
@@ -142,7 +121,7 @@ def test_a_founding_folder_serves_although_a_second_was_drafted_with_its_keys(fl
         start_folders(folders)
 
     fleet.start_folders = draft_again
-    fleet.launch()
+    fleet.launch(fixed_id=True)
     fleet.accept(10)
     assert int(fleet.spent()) == 10
 
@@ -160,7 +139,7 @@ def test_founding_folders_of_yesterday_found_a_ledger_only_at_an_operators_word(
         adopt(fleet, "ledger-0")
 
     fleet.start_folders = start_a_day_later
-    fleet.launch()
+    fleet.launch(fixed_id=True)
     fleet.kill("ledger-0")
     lose_memory(fleet, ["ledger-0"])
     fleet.start("ledger-0")
@@ -176,7 +155,7 @@ def test_a_hub_that_waits_at_its_barrier_keeps_the_ledger_from_a_second_founding
         start_folders(folders)
 
     fleet.start_folders = keep_copies
-    fleet.launch(hubs=2, replicas=3)
+    fleet.launch(hubs=2, replicas=3, fixed_id=True)
     fleet.accept(10)
     fleet.kill(*again, *HUB)
     lose_memory(fleet, HUB)
@@ -204,7 +183,7 @@ def test_a_new_fleet_starts_while_one_of_its_hubs_lacks_a_replica(fleet):
         start_folders(["out/hub1-2"])
 
     fleet.start_folders = start_all_but_one
-    fleet.launch(hubs=2, replicas=3)
+    fleet.launch(hubs=2, replicas=3, fixed_id=True)
     assert within(60, lambda: all(map(fleet.is_ready, partial)))
 
 

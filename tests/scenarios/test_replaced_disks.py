@@ -61,7 +61,9 @@ def test_disks_that_were_replaced_are_known_to_be_old(fleet, trigger):
 
 def records(fleet, node):
     """What the machine keeps about a replica outside its folder."""
-    return [file for place in ("/dev/shm", "/var/tmp") for file in records_of(data(fleet, node), place)]
+    # Until its first start, a folder is known by the place where it was drafted.
+    folders = data(fleet, node), fleet.folder / "out/unfinished/draft" / node / "data"
+    return [file for place in ("/dev/shm", "/var/tmp") for it in folders for file in records_of(it, place)]
 
 
 def adopt(fleet, node):

@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Subcommand;
 use meterline_client::{Client, Network};
-use meterline_cluster::{FleetFile, Group, Layout, NodeId, Plan, RelaySite};
+use meterline_cluster::{FleetFile, Group, NodeId, Plan, RelaySite, Written};
 use meterline_host::keyfile;
 use meterline_protocol::{
-    Amount, HubId, PublicKey, SecretKey,
+    Amount, HubId, LedgerId, PublicKey, SecretKey,
     ledger::{Action, Effect, HubInfo},
     relay::RelayInfo,
 };
@@ -18,10 +18,16 @@ use crate::{Whereabouts, report::with_steps_left};
 #[derive(Subcommand)]
 pub enum Command {
     /// Make a new fleet's keys and genesis, and a folder for each node to copy to its machine
+    ///
+    /// Run this twice. The first time it writes only the ledger's folders. Start those, so that the
+    /// ledger draws its id. The second time it asks for that id, and writes all else.
     Write {
         /// The fleet file. deploy/fleet.toml is an example
         file: PathBuf,
         folder: PathBuf,
+        /// The id in the running ledger's log, if this machine cannot reach the ledger
+        #[arg(long, value_name = "ID")]
+        ledger_id: Option<LedgerId>,
     },
     /// Admit the file's last hub on the running ledger, and make its replicas' folders
     AddHub(AddHub),
@@ -72,7 +78,10 @@ impl Command {
 
     async fn take_steps(self, network: &Whereabouts) -> Result<()> {
         let (nodes, folder) = match self {
-            Self::Write { file, folder } => (write(&file, &folder, Plan::write).await?, folder),
+            Self::Write { file, folder, ledger_id } => {
+                let next = async |plan: Plan, into: &Path| plan.write_next(into, ledger_id).await;
+                (write(&file, &folder, next).await?, folder)
+            }
             Self::AddHub(args) => {
                 let plan = Plan::read(&args.file)?;
                 let key = keyfile::read(&args.key)?;
@@ -98,7 +107,7 @@ impl Command {
 pub async fn write(
     file: &Path,
     folder: &Path,
-    lay_out: impl AsyncFnOnce(Plan, &Path) -> Result<Layout>,
+    lay_out: impl AsyncFnOnce(Plan, &Path) -> Result<Written>,
 ) -> Result<Vec<NodeId>> {
     let (plan, mut text) = (Plan::read(file)?, FleetFile::read(file)?);
     let copy = folder.join("fleet.toml");
@@ -109,7 +118,16 @@ pub async fn write(
         "{} would be overwritten: choose another folder",
         copy.display()
     );
-    let layout = lay_out(plan, folder).await?;
+    let (nodes, layout) = match lay_out(plan, folder).await? {
+        Written::Rest(nodes, layout) => (nodes, layout),
+        Written::Ledger(nodes) => {
+            eprintln!(
+                "Start the ledger's replicas. Then run this command again, for all other folders."
+            );
+            eprintln!("Until then keep {} secret: every key follows from it.", folder.display());
+            return Ok(nodes);
+        }
+    };
     for (node, validator) in
         Group::Validators.nodes(layout.validators.len()).zip(&layout.validators)
     {
@@ -121,7 +139,7 @@ pub async fn write(
     text.write(&copy)?;
     eprintln!("Keep {}, which names the new keys, and use it for every change.", copy.display());
     eprintln!("Any keys in {} belong on no node.", folder.join("cold-keys").display());
-    Ok(layout.nodes)
+    Ok(nodes)
 }
 
 /// The last hub of a plan, with the keys that admitting it takes.

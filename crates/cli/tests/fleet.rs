@@ -39,6 +39,14 @@ fn start(folder: &Path, node: &str) -> Running {
     Running(command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap())
 }
 
+/// Writes and starts the ledger of the file `f`, and then all other nodes.
+fn found(folder: &Path) -> [Vec<Running>; 2] {
+    [(); 2].map(|()| {
+        let nodes = run(folder, "fleet write f .").unwrap();
+        nodes.lines().map(|node| start(folder, &node[2..])).collect()
+    })
+}
+
 fn list<T>(sites: &[T], fields: impl Fn(&T) -> String) -> String {
     let tables = sites.iter().map(|site| format!("{{ {} }}", fields(site)));
     format!("[{}]", tables.collect::<Vec<_>>().join(", "))
@@ -118,7 +126,9 @@ fn no_folder_holds_another_groups_secret() {
     let folder = tempfile::tempdir().unwrap();
     let example = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/fleet.toml");
     fs::copy(example, folder.path().join("f")).unwrap();
-    let nodes = run(folder.path(), "fleet write f out").unwrap();
+    let nodes = run(folder.path(), "fleet write f out").unwrap()
+        + &run(folder.path(), "fleet write f out --ledger-id 0123456789abcdef").unwrap();
+    assert!(!folder.path().join("out/unfinished").exists());
     let files = nodes.lines().flat_map(|node| {
         let paths = folder.path().join(node).read_dir().unwrap().map(|it| it.unwrap().path());
         paths.filter(|path| path.is_file()).map(move |path| (node, fs::read(&path).unwrap(), path))
@@ -143,7 +153,7 @@ fn no_folder_holds_another_groups_secret() {
     for secret in cold_keys.into_iter().map(|file| fs::read(file.unwrap().path()).unwrap()) {
         assert!(!files.iter().any(|file| file.1.windows(64).any(|it| it == secret.trim_ascii())));
     }
-    assert!(run(folder.path(), "fleet write f out").unwrap_err().contains("holds one already"));
+    assert!(run(folder.path(), "fleet write f out").unwrap_err().contains("holds a fleet already"));
 }
 
 #[test]
@@ -177,8 +187,7 @@ fn a_hub_joins_a_running_fleet_and_takes_a_payment() {
     let plan = Plan::local(2, 1).unwrap();
     let more = format!("balances = [['{provider}', 500_000], ['{payer}', 500_000]]");
     fs::write(folder.join("f"), fleet_file(&plan, 1, &more)).unwrap();
-    let nodes = run(folder, "fleet write f .").unwrap();
-    let _nodes: Vec<_> = nodes.lines().map(|node| start(folder, &node[2..])).collect();
+    let _nodes = found(folder);
     let ask = |line: &str| run(folder, &format!("{line} --network network.toml"));
     ask("register --key provider").unwrap();
 
@@ -218,8 +227,7 @@ async fn relays_come_and_go_and_a_running_provider_follows() {
         fs::write(folder.join("f"), fleet_file(&plan, 1, &more)).unwrap();
     };
     write_file(0);
-    let nodes = run(folder, "fleet write f .").unwrap();
-    let _nodes: Vec<_> = nodes.lines().map(|node| start(folder, &node[2..])).collect();
+    let _nodes = found(folder);
     let client = Client::connect(&Network::read(folder.join("network.toml")).unwrap());
     let provider = Provider::register(&client, provider, payer.public()).await.unwrap();
     let payer = Payer::open(&client, payer, HubId(0), Amount(100_000)).await.unwrap();

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use meterline_client::Client;
-use meterline_cluster::{FleetFile, Plan, Solana};
+use meterline_cluster::{FleetFile, Plan, Solana, Written};
 use meterline_host::keyfile;
 use meterline_mirror::solana::{
     Address, Commitment::Confirmed, Head, Http, Rpc, Seed, TokenAccount, Wallet, token_account_of,
@@ -180,7 +180,8 @@ impl Deploy {
         let found = async |mut plan: Plan, folder: &Path| {
             let text = FleetFile::read(&self.file)?;
             Solana::fill_in(&mut plan.terms, |term| text.sets_term(term));
-            solana.found(plan, folder, &keys).await
+            let layout = solana.found(plan, folder, &keys).await?;
+            Ok(Written::Rest(layout.nodes.clone(), Box::new(layout)))
         };
         let nodes = fleet::write(&self.file, &self.folder, found).await?;
         let folder = |node| format!("{}/{node}", self.folder.display());

@@ -9,7 +9,7 @@ use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnord
 use meterline_host::{Incoming, Stream, frame};
 use meterline_listener::{Buffer, Caller, Class, Frames, Place};
 use meterline_protocol::{
-    Height, LedgerId, PublicKey, VERSION,
+    Height, PublicKey, VERSION,
     ledger::{
         Status,
         wire::{Goodbye, MAX_REQUEST, MAX_UNANSWERED, QUIET_HEARTBEAT, Query, Reply, Request},
@@ -53,7 +53,6 @@ pub enum Audience {
 /// What one listener's connections share.
 pub struct Node<B> {
     pub audience: Audience,
-    pub ledger: LedgerId,
     pub view: View,
     pub backend: B,
 }
@@ -149,16 +148,14 @@ impl<B: Backend> Node<B> {
             Request::Hello { version, .. } if version != VERSION => {
                 Goodbye::Version { speaks: VERSION }
             }
-            Request::Hello { ledger, .. } if ledger != self.ledger => {
-                Goodbye::WrongLedger { ledger: self.ledger }
-            }
-            Request::Hello { .. } => {
+            Request::Hello { ledger: wanted, .. } => match self.view.ledger() {
+                Some(ledger) if ledger != wanted => Goodbye::WrongLedger { ledger },
                 // A new client sees whatever an earlier one did.
-                if self.backend.standing().serving && self.backend.catch_up().await {
+                Some(_) if self.backend.standing().serving && self.backend.catch_up().await => {
                     return Ok(is_quiet);
                 }
-                Goodbye::Elsewhere
-            }
+                _ => Goodbye::Elsewhere,
+            },
             _ => Goodbye::Malformed("open with a hello".into()),
         };
         Err(goodbye.into())

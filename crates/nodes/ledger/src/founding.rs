@@ -1,6 +1,6 @@
 //! Tells a ledger's first start from a second use of its founding folders, by asking its first hubs.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
 use futures_util::future::join_all;
 use meterline_client::Route;
@@ -48,6 +48,15 @@ pub async fn has_never_run(host: &Host, ledger: LedgerId, hubs: Vec<Admission>) 
         }
         sleep(ASK_EVERY).await;
     }
+}
+
+/// An operator whose own machine cannot reach the ledger reads its id here.
+pub async fn announce_id(mut view: View) -> Infallible {
+    while view.ledger().is_none() && view.tip.changed().await.is_ok() {}
+    if let Some(ledger) = view.ledger() {
+        tracing::info!(%ledger, "the ledger has its id");
+    }
+    std::future::pending().await
 }
 
 /// A genesis with a key that anyone can sign for gets no first block. A ledger that has one goes on.

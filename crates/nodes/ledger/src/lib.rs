@@ -27,7 +27,6 @@ use meterline_host::{Host, Probe};
 use meterline_listener::Listening;
 use meterline_protocol::ledger::{BadGenesis, Genesis, Status};
 use meterline_replica::Replica;
-use meterline_settlement::Chain;
 use tokio::sync::watch;
 
 pub use crate::config::{Config, Identity};
@@ -66,17 +65,17 @@ pub async fn run_with(
     probe: Probe<Listening<Status>>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
-    let (machine, view) = Mock::new(Chain::new(&genesis)?);
     let first_hubs = Vec::from_iter(genesis.hubs.iter().map(|hub| hub.admission.clone()));
     let forgeable = genesis.forgeable_key();
-    drop(genesis);
+    let (machine, view) = Mock::of_genesis(genesis)?;
+    let draws_its_id = view.ledger().is_none();
     let (id, ledger) = (config.replica.id, view.chain().read(|chain| chain.book().ledger()));
     let addresses = [&*config.listen, &*config.admitted_listen];
     let server = Server::bind(&host, addresses, &identity.key, config.listener).await?;
-    let is_too_old = corroboration::is_too_old_to_found(&host)?;
+    let is_too_old = !draws_its_id && corroboration::is_too_old_to_found(&host)?;
     let group = config.replica.of_ledger(ledger);
     let replica = Replica::start(host.clone(), group, identity.replica_key, machine).await?;
-    tracing::info!(%ledger, listen = config.listen, "the ledger replica has started");
+    tracing::info!(listen = config.listen, "the ledger replica has started");
 
     let is_serving = watch::Sender::new(false);
     let backends = [host.system.cores().clamp(1, MAX_INTAKE_THREADS), 1].map(|threads| {
@@ -84,7 +83,9 @@ pub async fn run_with(
         Replicated { id, replica: replica.clone(), intake, serving: is_serving.subscribe() }
     });
     let serving = server.start(&host, &view, backends, &probe);
-    let has_never_run = founding::has_never_run(&host, ledger, first_hubs);
+    // A second founding of a ledger that draws its id is another network, so it needs no witness.
+    let has_never_run =
+        async { draws_its_id || founding::has_never_run(&host, ledger, first_hubs).await };
     let make_blocks = async {
         if let Some(key) = forgeable {
             founding::refuse_if_new(&replica, &view, key).await?;
@@ -99,6 +100,7 @@ pub async fn run_with(
         never = replicated::follow_serving(&replica, &is_serving) => match never {},
         never = replica.confirm_founding(has_never_run) => match never {},
         never = corroboration::run(&host, &replica, &view, is_too_old) => match never {},
+        never = founding::announce_id(view.clone()) => match never {},
         never = serving => match never {},
     };
     replica.stop().await;

@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
-    Height,
-    ledger::{Rejection, wire::Admitted},
+    Height, LedgerId,
+    ledger::{BadGenesis, Genesis, Rejection, wire::Admitted},
 };
 use meterline_replica::{ChunkReader, Machine, Publication};
 use meterline_settlement::{Chain, Checked, Chunks, format8};
@@ -21,6 +21,8 @@ pub enum Command {
     MakeBlock { height: Height, unix_ms: u64 },
     /// The same by the rules of `format-8`. Only a log that was converted from that has it.
     MakeOldBlock { height: Height, unix_ms: u64 },
+    /// Gives a ledger that has no id its salt. Only the first does anything.
+    Draw { salt: u64 },
 }
 
 pub type Verdict = Result<Admitted, Rejection>;
@@ -56,6 +58,8 @@ pub struct View {
     pub tip: watch::Receiver<Tip>,
     /// The chain as of the newest log entry, with all that came since the tip.
     latest: watch::Receiver<Arc<Copies>>,
+    /// What the chain holds in place of an id until it has drawn one.
+    placeholder: Option<LedgerId>,
 }
 
 /// Shows blocks that are final, and has nothing newer than those.
@@ -68,7 +72,7 @@ impl Publisher {
     pub fn new(chain: &Copies) -> (Self, View) {
         let tip = watch::Sender::new(Tip::of(chain, Instant::now()));
         let latest = watch::Sender::new(Arc::new(chain.clone()));
-        let view = View { tip: tip.subscribe(), latest: latest.subscribe() };
+        let view = View { tip: tip.subscribe(), latest: latest.subscribe(), placeholder: None };
         (Self { tip, latest }, view)
     }
 
@@ -80,6 +84,12 @@ impl Publisher {
 }
 
 impl View {
+    /// `None` until this replica knows that a majority has the drawn id.
+    pub fn ledger(&self) -> Option<LedgerId> {
+        let id = self.chain().read(|chain| chain.book().ledger());
+        (Some(id) != self.placeholder).then_some(id)
+    }
+
     pub fn chain(&self) -> Arc<Copies> {
         self.tip.borrow().chain.clone()
     }
@@ -95,6 +105,8 @@ impl View {
 
 pub struct Mock {
     chain: Copies,
+    /// The genesis of a ledger that draws its id, and its placeholder.
+    undrawn: Option<(Genesis, LedgerId)>,
     saving: Option<Chunks>,
     /// The block that the last command made.
     made: Option<Tip>,
@@ -106,7 +118,25 @@ impl Mock {
     pub fn new(chain: Chain) -> (Self, View) {
         let chain = Copies::of(chain);
         let (Publisher { tip, latest }, view) = Publisher::new(&chain);
-        (Self { chain, saving: None, made: None, tip, latest }, view)
+        (Self { chain, undrawn: None, saving: None, made: None, tip, latest }, view)
+    }
+
+    pub fn of_genesis(genesis: Genesis) -> Result<(Self, View), BadGenesis> {
+        let (mut machine, mut view) = Self::new(Chain::new(&genesis)?);
+        if genesis.salt == Genesis::UNDRAWN {
+            let placeholder = genesis.id();
+            (machine.undrawn, view.placeholder) = (Some((genesis, placeholder)), Some(placeholder));
+        }
+        Ok((machine, view))
+    }
+
+    fn draw(&mut self, salt: u64) {
+        let id = self.chain.read(|chain| chain.book().ledger());
+        if let Some((genesis, _)) = self.undrawn.as_ref().filter(|(_, it)| *it == id) {
+            let chain = Chain::new(&Genesis { salt, ..genesis.clone() });
+            self.chain = Copies::of(chain.expect("no rule reads the salt"));
+            self.made = Some(self.show_to_intake(Instant::now()));
+        }
     }
 
     /// Intake must have the block before any client hears of it. Otherwise it could reject a
@@ -126,6 +156,12 @@ impl Machine for Mock {
     }
 
     fn apply(&mut self, command: &[u8]) -> Self::Output {
+        if self.undrawn.is_some()
+            && self.chain.height() == Height(0)
+            && let Ok(Command::Draw { salt }) = borsh::from_slice(command)
+        {
+            self.draw(salt);
+        }
         let (before, reached) = (self.chain.height(), Instant::now());
         let (verdicts, _) = self.chain.change(|chain| (execute(chain, command), chain.digest()));
         if self.chain.height() > before {
@@ -199,6 +235,7 @@ fn execute(chain: &mut Chain, command: &[u8]) -> Vec<Verdict> {
             format8::make_block(chain, height, unix_ms);
             Vec::new()
         }
+        Command::Draw { .. } => Vec::new(),
     }
 }
 
@@ -214,6 +251,27 @@ mod tests {
         assert_eq!(encode(&Command::Admit(Vec::new())), [0; 5]);
         let block = encode(&Command::MakeBlock { height: Height(2), unix_ms: 3 });
         assert_eq!(block, [1, 2, 0, 0, 0, 0, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0]);
+        assert_eq!(encode(&Command::Draw { salt: 4 }), [3, 4, 0, 0, 0, 0, 0, 0, 0]);
+    }
+
+    #[test]
+    fn only_the_first_draw_counts_and_only_once_a_majority_has_it() {
+        let admin = meterline_protocol::SecretKey::from_seed([1; 32]).public();
+        let salted = |salt| Genesis { salt, ..Genesis::empty(admin) };
+        let draw = |machine: &mut Mock, salt| {
+            machine.apply(&encode(&Command::Draw { salt }));
+            machine.take_publication()
+        };
+        let (mut machine, view) = Mock::of_genesis(salted(Genesis::UNDRAWN)).unwrap();
+        let publish = draw(&mut machine, 5).unwrap();
+        assert_eq!(view.ledger(), None);
+        publish();
+        assert!(draw(&mut machine, 6).is_none());
+        assert_eq!(view.ledger(), Some(salted(5).id()));
+
+        let (mut fixed, view) = Mock::of_genesis(salted(7)).unwrap();
+        assert!(draw(&mut fixed, 5).is_none());
+        assert_eq!(view.ledger(), Some(salted(7).id()));
     }
 
     #[test]

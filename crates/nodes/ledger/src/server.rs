@@ -80,9 +80,7 @@ impl Server {
         [public, admitted]: [B; 2],
         probe: &Probe<Listening<Status>>,
     ) -> impl Future<Output = Infallible> + use<B> {
-        let ledger = view.chain().read(|chain| chain.book().ledger());
-        let node =
-            |audience, backend| Arc::new(Node { audience, ledger, view: view.clone(), backend });
+        let node = |audience, backend| Arc::new(Node { audience, view: view.clone(), backend });
         let (public, admitted) =
             (node(Audience::Anyone, public), node(Audience::Admitted, admitted));
         let probed = admitted.clone();

@@ -60,7 +60,8 @@ impl ValidatorSite {
 }
 
 impl Plan {
-    /// Makes new keys, writes everything into `folder`, and founds every group.
+    /// Makes new keys, writes everything into `folder`, and founds every group. The ledger's id is
+    /// fixed by those files, so this is only for a fleet that runs here, at once. See [`Self::write_next`].
     pub async fn write(self, folder: &Path) -> Result<Layout> {
         let write = async {
             let founding = self.with_keys(|_| keyfile::generate())?;
@@ -340,6 +341,10 @@ impl Founding {
     pub async fn write(&self, folder: &Path, nodes: &[NodeId]) -> Result<()> {
         fs::create_dir_all(folder)?;
         write_synced(&folder.join(NETWORK), toml::to_string_pretty(&self.network)?.as_bytes())?;
+        self.write_nodes(folder, nodes).await
+    }
+
+    pub(crate) async fn write_nodes(&self, folder: &Path, nodes: &[NodeId]) -> Result<()> {
         for &node in nodes {
             let index = usize::from(node.replica);
             let unknown = || format!("the fleet has no {node}");

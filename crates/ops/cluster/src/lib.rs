@@ -11,6 +11,7 @@
 //!     data/                    the node's disk, and nothing else
 //! ```
 
+mod drawing;
 mod fleet;
 mod fleet_file;
 mod founding;
@@ -20,6 +21,7 @@ mod plan;
 mod solana;
 mod unfinished;
 
+pub use drawing::Written;
 pub use fleet::Fleet;
 pub use fleet_file::FleetFile;
 pub use founding::{Founding, found};

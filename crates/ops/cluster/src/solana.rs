@@ -9,7 +9,7 @@ use meterline_mirror::{
     solana::{Address, Head, Rpc, Setup, Wallet, address_of, token_account_of},
 };
 use meterline_protocol::{
-    Amount, Hash, SecretKey, encode,
+    Amount, Hash, SecretKey,
     ledger::{BLOCK_INTERVAL, Terms},
 };
 use toml::toml;
@@ -62,7 +62,7 @@ impl Solana {
     }
 
     fn key(&self, name: &str) -> SecretKey {
-        SecretKey::from_seed(Hash::of(&[&encode(&(self.seed.expose_seed(), name))]).0)
+        unfinished::derive(&self.seed, name)
     }
 
     /// The key of the program's address. It has no power once the ledger is founded. Other code or

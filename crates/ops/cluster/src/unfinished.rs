@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! unfinished/seed.key    every key of the fleet follows from this one
+//! unfinished/genesis.bin of a ledger whose folders are written, and that is to draw its id
 //! unfinished/draft/      nodes' folders are written here, and moved out whole
 //! ```
 
@@ -12,7 +13,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use meterline_host::keyfile;
-use meterline_protocol::SecretKey;
+use meterline_protocol::{Hash, SecretKey, encode};
 
 use crate::layout::{GENESIS, NETWORK};
 
@@ -23,6 +24,10 @@ const SEED: &str = "seed.key";
 pub fn seed(folder: &Path) -> Result<Option<SecretKey>> {
     let file = folder.join(FOLDER).join(SEED);
     Ok(file.try_exists()?.then(|| keyfile::read(&file)).transpose()?)
+}
+
+pub fn derive(seed: &SecretKey, name: &str) -> SecretKey {
+    SecretKey::from_seed(Hash::of(&[&encode(&(seed.expose_seed(), name))]).0)
 }
 
 pub struct Unfinished<'a> {
@@ -62,7 +67,8 @@ impl<'a> Unfinished<'a> {
             fs::rename(self.draft.join(SEED), self.fleet.join(FOLDER).join(SEED))?;
             File::open(self.fleet.join(FOLDER))?.sync_all()?;
         }
-        for file in [NETWORK, &format!("ledger-0/{GENESIS}")] {
+        let telling = [NETWORK, &format!("ledger-0/{GENESIS}")];
+        for file in telling.into_iter().filter(|it| self.draft.join(it).exists()) {
             let wanted = fs::read(self.draft.join(file))?;
             ensure!(
                 !fs::read(self.fleet.join(file)).is_ok_and(|found| found != wanted),
@@ -74,6 +80,10 @@ impl<'a> Unfinished<'a> {
             fs::rename(self.draft.join(name), self.fleet.join(name))?;
         }
         Ok(self.locked.sync_all()?)
+    }
+
+    pub fn genesis_file(&self) -> PathBuf {
+        self.fleet.join(FOLDER).join(GENESIS)
     }
 
     /// The seed must not outlast the deployment, since the cold keys follow from it too.

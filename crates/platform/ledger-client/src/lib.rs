@@ -19,7 +19,10 @@ use meterline_protocol::{
 };
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-pub use self::{remote::Remote, session::status_of};
+pub use self::{
+    remote::Remote,
+    session::{id_of, status_of},
+};
 
 /// All that a party needs in order to find a ledger, and through it the hubs: `network.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,7 +14,7 @@ use std::{
 
 use meterline_host::{Net, Stream, frame, patience};
 use meterline_protocol::{
-    Height, SecretKey, VERSION,
+    Height, LedgerId, SecretKey, VERSION,
     ledger::{
         Status,
         wire::{Goodbye, MAX_REPLY, MAX_UNANSWERED, QUIET_HEARTBEAT, Reply, Request},
@@ -46,6 +46,16 @@ pub async fn status_of(net: &dyn Net, network: &Network, address: &str) -> Resul
     match patience::timeout(SILENCE, greeting).await.map_err(|_| silent(address))?? {
         (Reply::Status { status, .. }, ..) => Ok(status),
         _ => Err(Error::Nonsense),
+    }
+}
+
+/// Asks the replica that has `network`'s key which ledger it serves.
+pub async fn id_of(net: &dyn Net, network: &Network, address: &str) -> Result<LedgerId, Error> {
+    let hello = Request::Hello { version: VERSION, ledger: network.ledger };
+    let greeting = greet(net, network, address, None, hello);
+    match patience::timeout(SILENCE, greeting).await.map_err(|_| silent(address))? {
+        Err(Error::Goodbye(Goodbye::WrongLedger { ledger })) => Ok(ledger),
+        greeted => greeted.map(|_| network.ledger),
     }
 }
 

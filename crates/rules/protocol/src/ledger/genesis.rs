@@ -26,7 +26,7 @@ const SMALL_ORDER: [[u128; 2]; 7] = [
 /// nothing here pays a fee.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Genesis {
-    /// A random number, so that two ledgers that start alike have different ids.
+    /// A random number, so that two ledgers that start alike have different ids. Or [`Self::UNDRAWN`].
     pub salt: u64,
     /// The key that admits hubs. It has no power over a hub that exists.
     pub admin: PublicKey,
@@ -77,6 +77,10 @@ pub enum BadGenesis {
 }
 
 impl Genesis {
+    /// A ledger with this salt replaces it by a random one at its first start, and has no id until
+    /// then. So each founding from copies of its files is another network.
+    pub const UNDRAWN: u64 = u64::MAX;
+
     /// A ledger with default terms, no money and no parties.
     pub fn empty(admin: PublicKey) -> Self {
         Self {
