@@ -4,7 +4,7 @@ import { wrapFetchWithPayment, x402Client } from "@x402/fetch";
 import { Wallet } from "meterline";
 import { ANY_LEDGER, ClientScheme } from "meterline/x402";
 
-const wallet = Wallet.fromKeyFile(".meterline/payer.key", { account: "0/0", budget: 10_000 });
+const wallet = Wallet.fromKeyFile(".meterline/payer.key", { account: "0/0", budget: 100_000, perRun: 10_000 });
 const scheme = new ClientScheme(wallet);
 const paying = wrapFetchWithPayment(scheme.fetch(), new x402Client().register(ANY_LEDGER, scheme));
 

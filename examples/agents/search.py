@@ -10,7 +10,7 @@ from x402.http.clients import x402_httpx_transport
 from meterline import Wallet
 from meterline.x402 import ANY_LEDGER, ClientScheme
 
-wallet = Wallet.from_key_file(".meterline/payer.key", account="0/0", budget=10_000)
+wallet = Wallet.from_key_file(".meterline/payer.key", account="0/0", budget=100_000, per_run=10_000)
 scheme = ClientScheme(wallet)
 transport = x402_httpx_transport(x402Client().register(ANY_LEDGER, scheme), scheme.transport())
 provider = os.getenv("PROVIDER", "http://127.0.0.1:8402")

@@ -5,7 +5,9 @@ import OpenAI from "openai";
 
 const wallet = Wallet.fromKeyFile(".meterline/payer.key", {
   account: "0/0",
-  budget: Number(process.env.BUDGET ?? 10_000),
+  // This limit is over all runs, and is counted in payer.key.budget. The next starts again with the program.
+  budget: 100_000,
+  perRun: Number(process.env.PER_RUN ?? 10_000),
 });
 const provider = process.env.PROVIDER ?? "http://127.0.0.1:8402";
 const client = new OpenAI({ baseURL: `${provider}/v1`, apiKey: "unused", fetch: payingFetch(wallet) });

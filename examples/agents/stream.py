@@ -6,7 +6,9 @@ from openai import APIError, OpenAI
 
 from meterline import Wallet, paying_client
 
-wallet = Wallet.from_key_file(".meterline/payer.key", account="0/0", budget=int(os.getenv("BUDGET", "10000")))
+# The first limit is over all runs, and is counted in payer.key.budget. The second starts again with the program.
+limits = {"budget": 100_000, "per_run": int(os.getenv("PER_RUN", "10000"))}
+wallet = Wallet.from_key_file(".meterline/payer.key", account="0/0", **limits)
 provider = os.getenv("PROVIDER", "http://127.0.0.1:8402")
 client = OpenAI(base_url=f"{provider}/v1", api_key="unused", http_client=paying_client(wallet))
 

@@ -4,7 +4,7 @@ import { Client, StreamableHTTPClientTransport } from "@modelcontextprotocol/cli
 import { payingFetch, Wallet } from "meterline";
 
 const text = "a voucher goes in and a receipt comes out so each voucher has one receipt";
-const wallet = Wallet.fromKeyFile(".meterline/payer.key", { account: "0/0", budget: 10_000 });
+const wallet = Wallet.fromKeyFile(".meterline/payer.key", { account: "0/0", budget: 100_000, perRun: 10_000 });
 const url = new URL("/mcp", process.env.PROVIDER ?? "http://127.0.0.1:8402");
 
 const client = new Client({ name: "agent", version: "1" });

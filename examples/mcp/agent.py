@@ -9,7 +9,7 @@ from mcp.client.streamable_http import streamable_http_client
 from meterline import Wallet, async_paying_client
 
 TEXT = "a voucher goes in and a receipt comes out so each voucher has one receipt"
-wallet = Wallet.from_key_file(".meterline/payer.key", account="0/0", budget=10_000)
+wallet = Wallet.from_key_file(".meterline/payer.key", account="0/0", budget=100_000, per_run=10_000)
 url = os.getenv("PROVIDER", "http://127.0.0.1:8402") + "/mcp"
 
 

@@ -61,7 +61,7 @@ class Shop:
         self.store = market.databases.new("gates")
         self.gates = [self.start(index) for index in range(3)]
         assert all(gate.url for gate in self.gates)
-        self.wallet = Wallet.from_key_file(market.account.key, account=market.account.id, budget=5_000_000)
+        self.wallet = Wallet.from_key_file(market.account.key, account=market.account.id, per_run=5_000_000)
 
     def write(self, index: int, price: object = 2, more: str = "", models: str = "") -> None:
         places = {"port": self.ports[index], "front": self.url, "upstream": self.market.upstream, "store": self.store}

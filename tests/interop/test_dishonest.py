@@ -48,7 +48,7 @@ def test_a_payment_that_is_called_a_replay_is_not_made_again(world, agent, seen)
 
 
 def test_one_request_cannot_take_the_budget(world, streamer, account, seen):
-    [result] = streamer.begin(account, budget=5_100_000).get(f"{world.dishonest}/impostor?price=1000001")
+    [result] = streamer.begin(account, per_run=5_100_000).get(f"{world.dishonest}/impostor?price=1000001")
     assert result.status == 402 and "over_ceiling" in result.complaint
     assert (seen(), streamer.spent) == ([], 0)
 

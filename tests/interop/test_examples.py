@@ -55,7 +55,7 @@ def test_an_example_runs(world, providers, example, provider, expected, times):
 
 @pytest.mark.parametrize("example", ["stream.py", "stream.js"])
 def test_an_example_says_why_it_stopped(world, providers, example):
-    env = {**os.environ, "PROVIDER": providers["gate"], "BUDGET": "50"}
+    env = {**os.environ, "PROVIDER": providers["gate"], "PER_RUN": "50"}
     run = command(f"agents/{example}")
     done = subprocess.run(run, cwd=world.folder, env=env, timeout=PATIENCE_S, capture_output=True, text=True)
     assert done.returncode == 1 and done.stderr.strip().endswith("(budget_spent)"), done.stderr

@@ -125,7 +125,7 @@ def test_an_answer_whose_payment_lost_its_reply_is_fetched_within_the_ceiling(wo
     [
         ({"per_call": 2000}, ["answer"]),
         ({"per_call": 1000}, ["answer"]),
-        ({"budget": 1000}, ["answer"] * 2),
+        ({"per_run": 1000}, ["answer"] * 2),
         ({"per_call": 1000}, ["proxy"]),
         ({"per_call": 1000}, ["request"]),
         ({"per_call": 1000}, ["answer"] * 6),

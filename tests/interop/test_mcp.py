@@ -74,7 +74,7 @@ def payer(payers: list[Account]) -> Account:
 
 @pytest.fixture
 def http(payer: Account) -> Iterator[httpx2.Client]:
-    with paying_client(Wallet.from_key_file(payer.key, account=payer.id, budget=1_000_000)) as client:
+    with paying_client(Wallet.from_key_file(payer.key, account=payer.id, per_run=1_000_000)) as client:
         client.headers["accept"] = "application/json, text/event-stream"
         yield client
 
@@ -86,7 +86,7 @@ def run_client(client: str, *rounds: list[tuple[str, Json]], **job: object) -> l
 
 
 def wallet_of(payer: Account, budget: int) -> Json:
-    return {"key": str(payer.key), "account": payer.id, "budget": budget}
+    return {"key": str(payer.key), "account": payer.id, "per_run": budget}
 
 
 def message(method: str, **params: object) -> Json:
@@ -193,7 +193,7 @@ def test_a_tool_whose_answer_is_lost_runs_once(
                 raise httpx2.ReadError("the answer was lost")
             return response
 
-    wallet = Wallet.from_key_file(payer.key, account=payer.id, budget=2 * DEAR)
+    wallet = Wallet.from_key_file(payer.key, account=payer.id, per_run=2 * DEAR)
     with httpx2.Client(transport=PayingTransport(wallet, Lossy()), headers=http.headers) as lossy:
         assert [lossy.post(url, json=call("dear", tag=tag), timeout=PATIENCE_S).content] == lost
     assert (runs(http, url, tag), market.charged(payer)) == (1, DEAR)
@@ -264,7 +264,7 @@ def test_the_example_runs(market: Market) -> None:
 def test_a_tool_that_fails_behind_a_facilitator_is_charged_as_at_a_gateway(
     market: Market, endpoints: dict[str, str], payer: Account, tag: str, fail: str
 ) -> None:
-    wallet = Wallet.from_key_file(payer.key, account=payer.id, budget=CHEAP)
+    wallet = Wallet.from_key_file(payer.key, account=payer.id, per_run=CHEAP)
 
     async def ask() -> httpx2.Response:
         async with async_paying_client(wallet) as http:

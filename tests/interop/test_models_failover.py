@@ -21,7 +21,7 @@ def test_a_failover_under_load_fails_no_call_and_changes_no_charge(world, provid
     is_over = threading.Event()
 
     def keep_calling(name, account):
-        agent = world.agents[name].begin(account, budget=DEPOSIT)
+        agent = world.agents[name].begin(account, per_run=DEPOSIT)
         calls = [provider.call(way, PROMPT) for way in ways(name, ["whole", "stream"])]
         while not is_over.is_set():
             assert agent.call(*calls) == [Result(numbered(300))] * len(calls)

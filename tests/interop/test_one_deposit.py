@@ -43,7 +43,7 @@ def test_each_wallet_follows_its_account_to_another_hub_and_back_on_one_budget(
     proxy = Proxy(tmp_path, to=gate, key=accounts[-1].key, account=accounts[-1].id, budget=budget)
     proxied = market.spawn("proxy", *proxy.command()).url
     for agent, account in zip(agents, accounts, strict=False):
-        agent.begin(account, budget=budget)
+        agent.begin(account, per_run=budget)
 
     def call_with_each() -> list[str]:
         results = [agent.get(f"{gate}/work?tag=move")[0] for agent in agents]
@@ -53,7 +53,7 @@ def test_each_wallet_follows_its_account_to_another_hub_and_back_on_one_budget(
 
     def available(account: Account) -> int | None:
         try:
-            return Wallet.from_key_file(account.key, account=account.id, budget=0).balance(gate).available
+            return Wallet.from_key_file(account.key, account=account.id, per_run=0).balance(gate).available
         except PaymentError as error:
             assert error.code == "meterline_busy"
             return None

@@ -41,7 +41,7 @@ def shop(market):
 
 @pytest.fixture
 def wallet(market):
-    return Wallet.from_key_file(market.account.key, account=market.account.id, budget=1_000_000)
+    return Wallet.from_key_file(market.account.key, account=market.account.id, per_run=1_000_000)
 
 
 @pytest.fixture
@@ -99,7 +99,7 @@ def test_a_model_that_is_slow_to_start_answers_within_a_ceiling_that_fits_its_an
     shop.answer = answer
     # Its account is new, so that it has no credit.
     [account] = market.open_accounts([5000])
-    wallet = Wallet.from_key_file(account.key, account=account.id, budget=5000, per_call=5000)
+    wallet = Wallet.from_key_file(account.key, account=account.id, per_run=5000, per_call=5000)
     assert streamed(shop, paying_client(wallet)) == "At six."
 
 

@@ -86,7 +86,7 @@ class Shop:
         return lambda: [self.balance(it.key) - was for it, was in zip(self.accounts, before, strict=True)]
 
     def call(self, account: Account, wallet: Wallet | None = None) -> Wallet:
-        wallet = wallet or Wallet.from_key_file(account.key, account=account.id, budget=1_000_000)
+        wallet = wallet or Wallet.from_key_file(account.key, account=account.id, per_run=1_000_000)
         with paying_client(wallet) as http:
             assert http.post(self.urls[0] + PATH, json=BODY, timeout=PATIENCE_S).status_code == 200
         return wallet
@@ -234,7 +234,7 @@ def test_a_request_for_a_refund_passes_a_stock_middleware(
 ) -> None:
     url, wallet = (
         f"{world.servers[middleware][0]}/work",
-        Wallet.from_key_file(account.key, account=account.id, budget=250),
+        Wallet.from_key_file(account.key, account=account.id, per_run=250),
     )
     with paying_client(wallet) as http:
         response = http.get(f"{url}?tag={tag}", timeout=PATIENCE_S)

@@ -22,7 +22,7 @@ def test_an_agent_pays_and_goes_on_after_losing_its_state(world, agent, account,
         assert agent.get(urls[0])[0].served
     assert world.charged(account) == agent.spent == 2 * PRICE
 
-    assert agent.begin(account, budget=PRICE, exclusive=True).get(urls[1])[0].served
+    assert agent.begin(account, per_run=PRICE, exclusive=True).get(urls[1])[0].served
     assert agent.spent == PRICE
     assert (world.charged(account), world.work(tag)["calls"]) == (3 * PRICE, 3)
 
@@ -93,12 +93,12 @@ def test_an_empty_deposit_is_a_clear_error_for_each_of_many_parallel_calls(world
 
 def test_a_spent_budget_is_a_clear_error(world, agent, account, tag):
     gate, express, fastapi = (f"{world.servers[kind][0]}/work?tag={tag}" for kind in ("gate", "express", "fastapi"))
-    agent.begin(account, budget=3 * PRICE, per_provider=2 * PRICE)
+    agent.begin(account, per_run=3 * PRICE, per_provider=2 * PRICE)
 
     assert agent.get(express)[0].served and agent.get(fastapi)[0].served
     assert "budget_spent" in (complaint := agent.get(express)[0].complaint) and "for provider 1" in complaint
     assert agent.get(gate)[0].served
-    assert "budget_spent" in (complaint := agent.get(gate)[0].complaint) and "total budget" in complaint
+    assert "budget_spent" in (complaint := agent.get(gate)[0].complaint) and "budget for this run" in complaint
     assert (agent.payments, agent.spent) == ([], 3 * PRICE)
     assert (world.charged(account), world.work(tag)["calls"]) == (3 * PRICE, 3)
 
@@ -191,7 +191,7 @@ def test_credit_is_good_when_the_deposit_is_spent(world, agent, account, urls, t
 
 def test_a_restarted_wallet_can_spend_all_of_its_limits_on_its_first_call(world, agent, account, urls, tag):
     for url in urls:
-        assert agent.begin(account, budget=PRICE, per_call=PRICE).get(url)[0].served
+        assert agent.begin(account, per_run=PRICE, per_call=PRICE).get(url)[0].served
         assert agent.spent == PRICE
     assert (world.charged(account), world.work(tag)["calls"]) == (2 * PRICE, 2)
 

@@ -25,7 +25,7 @@ def endings(results, tokens):
 
 @pytest.mark.parametrize(
     "limits, code",
-    [pytest.param({}, "insufficient_funds", marks=pytest.mark.deposit(MONEY)), ({"budget": MONEY}, "budget_spent")],
+    [pytest.param({}, "insufficient_funds", marks=pytest.mark.deposit(MONEY)), ({"per_run": MONEY}, "budget_spent")],
     ids=["deposit", "budget"],
 )
 def test_40_parallel_calls_on_money_for_10_get_10_answers(world, streamer, account, tag, limits, code):
@@ -35,7 +35,7 @@ def test_40_parallel_calls_on_money_for_10_get_10_answers(world, streamer, accou
 
 
 def test_parallel_streams_on_a_budget_for_10_are_whole_or_not_started(world, streamer, account, tag):
-    results = streamer.begin(account, budget=3050).call(*[ask(world, tag, 300, 300, "stream")] * 20)
+    results = streamer.begin(account, per_run=3050).call(*[ask(world, tag, 300, 300, "stream")] * 20)
     assert endings(results, 300) == {True: 10, ("", "budget_spent"): 10}
     assert (world.charged(account), world.work(tag)["calls"]) == (3000, 10)
 
@@ -93,7 +93,7 @@ def test_an_answer_that_passes_the_ceiling_is_free_and_its_payment_buys_another(
     assert refused.error.startswith("over_ceiling")
     assert world.charged(account) == world.credit(account) == 150
 
-    assert streamer.begin(account, budget=0).call(ask(world, tag, 150, 150)) == [Result(numbered(150))]
+    assert streamer.begin(account, per_run=0).call(ask(world, tag, 150, 150)) == [Result(numbered(150))]
     assert (world.charged(account), world.credit(account)) == (150, 0)
 
 
@@ -144,7 +144,7 @@ def test_eight_processes_on_one_account_fail_no_call(world, eight_agents, accoun
 
 def test_parallel_calls_of_eight_processes_need_no_room_under_their_ceilings(world, eight_agents, account, tag):
     def work(agent):
-        agent.begin(account, per_call=PRICE, budget=10 * PRICE)
+        agent.begin(account, per_call=PRICE, per_run=10 * PRICE)
         return [result for _ in range(2) for result in agent.get(*[f"{world.gate}/work?tag={tag}"] * 5)]
 
     with ThreadPoolExecutor(8) as threads:

@@ -35,7 +35,7 @@ def test_parallel_streams_share_a_wallet(world, streamer, account, tag):
 @pytest.mark.deposit(399)
 @pytest.mark.parametrize(
     "limits, code",
-    [({}, "insufficient_funds"), ({"budget": 299}, "budget_spent"), ({"per_call": 299}, "over_ceiling")],
+    [({}, "insufficient_funds"), ({"per_run": 299}, "budget_spent"), ({"per_call": 299}, "over_ceiling")],
 )
 def test_a_stream_ends_at_the_last_paid_token(world, streamer, account, tag, limits, code):
     [result] = streamer.begin(account, **limits).stream(world.gate, tag, 1000)
@@ -45,7 +45,7 @@ def test_a_stream_ends_at_the_last_paid_token(world, streamer, account, tag, lim
     assert world.work(tag)["calls"] == 1
 
 
-@pytest.mark.parametrize("limit", ["per_call", "budget"])
+@pytest.mark.parametrize("limit", ["per_call", "per_run"])
 def test_a_stream_that_ends_just_within_its_limit_is_whole(world, streamer, account, tag, limit):
     streamer.begin(account, **{limit: 299})
     assert streamer.stream(world.gate, tag, 1000, script="tokens=295") == [Result(numbered(295))]
@@ -69,7 +69,7 @@ def test_a_stream_that_could_pass_its_ceiling_can_spend_the_last_of_its_credit(w
 @pytest.mark.deposit(99)
 @pytest.mark.parametrize(
     "limits, code",
-    [({}, "insufficient_funds"), ({"budget": 99}, "budget_spent"), ({"per_call": 99}, "over_ceiling")],
+    [({}, "insufficient_funds"), ({"per_run": 99}, "budget_spent"), ({"per_call": 99}, "over_ceiling")],
 )
 def test_a_stream_that_cannot_be_paid_does_not_start(world, streamer, account, tag, limits, code):
     [result] = streamer.begin(account, **limits).stream(world.gate, tag, 1000)

@@ -15,7 +15,7 @@ def session(world, account):
     def note_receipt(payment):
         world.receipts.add(payment.receipt or "")
 
-    wallet = Wallet.from_key_file(account.key, account=account.id, budget=10_000, on_payment=note_receipt)
+    wallet = Wallet.from_key_file(account.key, account=account.id, per_run=10_000, on_payment=note_receipt)
     scheme = ClientScheme(wallet)
     with requests.Session() as session:
         session.mount("http://", scheme.adapter(x402ClientSync().register(ANY_LEDGER, scheme)))

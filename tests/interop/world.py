@@ -214,9 +214,9 @@ class Agent:
     def __init__(self, world, name, process):
         self.world, self.name, self.process = world, name, process
 
-    def begin(self, account, budget=1_000_000, **limits):
+    def begin(self, account, per_run=1_000_000, **limits):
         """Forgets all that it knew, as after a crash."""
-        self._do(wallet={"key": str(account.key), "account": account.id, "budget": budget, **limits})
+        self._do(wallet={"key": str(account.key), "account": account.id, "per_run": per_run, **limits})
         return self
 
     def get(self, *urls, lose=()):

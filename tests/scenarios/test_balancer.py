@@ -76,7 +76,7 @@ def test_a_request_passes_over_an_instance_that_ends_during_its_upload(fleet, sh
 def test_a_connection_that_falls_silent_holds_no_call_for_10_s(fleet, shop, trigger):
     """Trigger: one instance's connections to the database stall, although new ones work."""
     origin, link = start_three(fleet, shop, Delay)
-    http = paying_client(Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**6))
+    http = paying_client(Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**6))
     if trigger:
         link.stall()
     for _ in range(3):
@@ -102,7 +102,7 @@ def timed(call):
 
 
 def client_of(fleet, payer="payer", account="0/0"):
-    return paying_client(Wallet.from_key_file(fleet.folder / f"{payer}.key", account=account, budget=10**6))
+    return paying_client(Wallet.from_key_file(fleet.folder / f"{payer}.key", account=account, per_run=10**6))
 
 
 @pytest.mark.parametrize("lost", ["all answers", "the answers to vouchers"])

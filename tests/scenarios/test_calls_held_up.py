@@ -14,7 +14,7 @@ from web import serve
 
 
 def client_of(fleet: Fleet) -> httpx2.Client:
-    return paying_client(Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**7))
+    return paying_client(Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**7))
 
 
 def question(model: str, stream: bool) -> dict[str, Any]:

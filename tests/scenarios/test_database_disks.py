@@ -41,7 +41,7 @@ def sell_through_power_cuts(fleet, shop, disk):
     gates, calls, is_over = [shop.start(n) for n in range(2)], [], Event()
 
     def agent(number):
-        wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**8)
+        wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**8)
         with httpx2.Client(transport=PayingTransport(wallet), timeout=90) as client:
             for turn in count():
                 calls.append(make_call(client, gates[number], f"call-{number}-{turn}.", "0/0", "fixed"))

@@ -107,6 +107,6 @@ def test_a_name_that_the_databases_encoding_lacks_stops_no_sale(fleet, shop):
     (file := fleet.folder / "gate.toml").write_text(file.read_text().replace("/work", "/\\u901a"))
     fleet.spawn("gate", "gate gate.toml")
     until("the gateway", lambda: "listening on" in fleet.log("gate"))
-    with paying_client(Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=PRICE)) as client:
+    with paying_client(Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=PRICE)) as client:
         assert client.get(f"http://{fleet.host}:8402/%E9%80%9A", timeout=20).text == "work"
     assert [it["route"] for it in fleet.json(shop.line("sales"))["sold"]] == ["/%E9%80%9A"]

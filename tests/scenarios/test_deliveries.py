@@ -187,7 +187,7 @@ def test_stored_answers_do_not_fill_a_small_disk(fleet: Fleet) -> None:
     mount("-t", "tmpfs", "-o", "size=64m", "store", folder)
     try:
         gate, body = fleet.gate(), bytes(4 * MIB)
-        wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=20 * PRICE)
+        wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=20 * PRICE)
         with paying_client(wallet) as client:
             for _ in range(20):
                 fleet.api.parts.put(head(len(body)) + body)
@@ -199,7 +199,7 @@ def test_stored_answers_do_not_fill_a_small_disk(fleet: Fleet) -> None:
 
 def test_a_wallet_gets_the_rest_of_an_answer_of_unknown_length_that_broke_off(fleet: Fleet) -> None:
     gate, parts = fleet.gate(), fleet.api.parts
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=PRICE)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=PRICE)
     parts.put(head(None) + chunk(b"a" * MIB))
     with paying_client(wallet) as client, client.stream("POST", f"{gate}/work") as answer:
         first = next(pieces := answer.iter_bytes())

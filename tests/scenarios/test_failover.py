@@ -100,7 +100,7 @@ def test_every_unit_is_work_or_credit_while_instances_the_database_and_the_hub_f
 
     def agent(number):
         account = f"0/{number % 2}"
-        wallet = Wallet.from_key_file(fleet.folder / f"{accounts[account]}.key", account=account, budget=10**8)
+        wallet = Wallet.from_key_file(fleet.folder / f"{accounts[account]}.key", account=account, per_run=10**8)
         with httpx2.Client(transport=PayingTransport(wallet), timeout=90) as client:
             for turn in count(number):
                 calls.append(make_call(client, origin, f"call-{number}-{turn}.", account, [*WORTH][turn % 3]))

@@ -243,7 +243,7 @@ def test_a_payer_cannot_take_back_an_answer_that_left_just_before_a_power_cut(fl
     """Trigger: the machine loses power during the sync after an answer. Else only the process is killed."""
     fleet.launch()
     environment, delay_ms = slow_syncs(fleet)
-    wallet, ids = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10 * PRICE), {}
+    wallet, ids = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10 * PRICE), {}
 
     def buy():
         with httpx2.Client(transport=PayingTransport(wallet, Tap(ids)), timeout=90) as client:
@@ -274,7 +274,7 @@ def test_a_wallet_whose_answer_a_reboot_cut_off_has_credit_for_that_call_alone(f
             return client.get(f"{gate}/work").text
 
     payer, stranger = (
-        Wallet.from_key_file(fleet.folder / f"{name}.key", account=f"0/{index}", budget=10 * PRICE)
+        Wallet.from_key_file(fleet.folder / f"{name}.key", account=f"0/{index}", per_run=10 * PRICE)
         for index, name in enumerate(["payer", "other"])
     )
     require(buy(payer) == "work")
@@ -310,7 +310,7 @@ def test_a_wallet_does_not_call_a_forgotten_attempt_refused(fleet, trigger):
     fleet.start("hub0-0")
     until("the hub", lambda: fleet.is_ready("hub0-0"))
     proxy, gate, told = fleet.proxy_hub(), fleet.gate(), []
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, on_payment=told.append)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5, on_payment=told.append)
     with httpx2.Client(transport=PayingTransport(wallet), timeout=60) as client, ThreadPoolExecutor(6) as pool:
 
         def buy():
@@ -358,7 +358,7 @@ def test_a_gateway_whose_syncs_are_slow_answers_within_10_s(fleet, trigger, sync
     environment, delay_ms = slow_syncs(fleet)
     gate = fleet.gate(env=environment)
     fleet.api.on_work = lambda: time.sleep(0.2)
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5)
     with httpx2.Client(transport=PayingTransport(wallet), timeout=60) as client, ThreadPoolExecutor(20) as pool:
 
         def buy():

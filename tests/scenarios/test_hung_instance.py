@@ -52,7 +52,7 @@ def test_calls_at_a_healthy_instance_are_served_within_10_s(fleet, shop, trigger
     shop.serve(Model)
     for n in range(2):
         shop.start(n, f'server = "generic"\n{MODEL}\norigins = ["{ORIGIN}"]')
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**7, origins=[ORIGIN])
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**7, origins=[ORIGIN])
     transport = PayingTransport(wallet, Balancer(fleet.host))
     with httpx2.Client(transport=transport) as client, ThreadPoolExecutor(100) as pool:
 

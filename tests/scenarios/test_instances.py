@@ -54,7 +54,7 @@ def test_a_rolling_deploy_onto_empty_folders_keeps_the_credit(fleet, shop, trigg
     for n in range(3):
         shop.spawn(n, settings)
     assert all(shop.has_started(n) for n in range(3)), "instances that start together on an empty database"
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**6)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**6)
     with ThreadPoolExecutor(12) as threads:
         require({it.status_code for it in threads.map(lambda _: ask(origin, wallet, 10), range(12))} == {200})
     paid, fleet.api.on_work = int(fleet.spent()), lambda: None

@@ -40,7 +40,7 @@ def stream_and_spend(fleet, trigger, model):
     fleet.json("register --key other.key")
     gate = Gateway(fleet).start(model)
     gate.api.may_answer.clear()
-    wallet, text = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5), ""
+    wallet, text = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5), ""
     with httpx2.Client(transport=PayingTransport(wallet), timeout=90) as client, suppress(httpx2.ReadError):
         with client.stream("POST", gate.url + CHAT, json=QUESTION) as stream:
             for part in stream.iter_text():

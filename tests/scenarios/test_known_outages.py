@@ -145,7 +145,7 @@ def test_a_call_that_reaches_a_hung_instance_is_served_by_another_within_10_s(fl
     fleet.launch()
     for n in range(2):
         shop.start(n, f'origins = ["{ORIGIN}"]')
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, origins=[ORIGIN])
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5, origins=[ORIGIN])
     transport = PayingTransport(wallet, Balancer())
     with httpx2.Client(transport=transport, timeout=90) as client, ThreadPoolExecutor() as threads:
         if trigger:

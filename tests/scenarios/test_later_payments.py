@@ -48,7 +48,7 @@ def test_a_stream_within_its_ceiling_outlasts_one_lost_reply(fleet, trigger):
 
     fleet.launch()
     gate, text = model_gate(fleet, Bursts), ""
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, per_call=5000)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5, per_call=5000)
     question = {"model": "tiny", "messages": [], "stream": True}
     with httpx2.Client(transport=PayingTransport(wallet, Lossy()), timeout=90) as client, suppress(httpx2.ReadError):
         with client.stream("POST", f"{gate}/v1/chat/completions", json=question) as stream:
@@ -62,7 +62,7 @@ def test_a_due_whose_request_is_cut_does_not_pay_for_other_calls(fleet, trigger)
     """Trigger: a proxy dies as it has passed the due on, and is back 8 s later. Another call comes first then."""
     fleet.launch()
     gate, is_cut = model_gate(fleet), Event()
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, per_call=5000)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5, per_call=5000)
 
     class Dying(httpx2.HTTPTransport):
         def handle_request(self, request):
@@ -114,7 +114,7 @@ def test_a_stream_that_its_gateways_stop_cuts_off_is_charged_for_what_it_release
 
     fleet.launch()
     gate = model_gate(fleet, UncountedModel, 'server = "generic"\npayment_timeout_s = 20', ", tokens_per_s = 300")
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**6)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**6)
     question, words = {"model": "tiny", "messages": [], "stream": True}, 0
     with ThreadPoolExecutor() as threads, httpx2.Client(transport=PayingTransport(wallet), timeout=90) as client:
         threads.submit(stop)
@@ -162,7 +162,7 @@ def test_other_calls_that_sign_its_totals_do_not_use_up_a_ceiling(fleet, trigger
 
     fleet.api.on_work = leave_credit
     key = fleet.folder / "payer.key"
-    wallet = Wallet.from_key_file(key, account="0/0", budget=10**5, per_call=4100, approve=approve)
+    wallet = Wallet.from_key_file(key, account="0/0", per_run=10**5, per_call=4100, approve=approve)
     with ThreadPoolExecutor() as threads:
         answer = ask(gate, wallet, 4000, Overtaken())
     until("the bills", lambda: bills(fleet) == 3)
@@ -173,7 +173,7 @@ def test_an_answer_that_credit_has_made_cheaper_is_still_paid_for(fleet, trigger
     """Trigger: a due of 1,000 is lost, and credit then leaves only 10 of it. Another wallet overtakes both vouchers."""
     fleet.launch()
     gate, has_begun, may_answer, dues = model_gate(fleet), Event(), Event(), []
-    wallet, other = (Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5) for _ in range(2))
+    wallet, other = (Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5) for _ in range(2))
 
     class Unlucky(httpx2.HTTPTransport):
         def handle_request(self, request):
@@ -202,7 +202,7 @@ def test_a_restarted_wallets_dear_call_keeps_its_ceiling_behind_a_cheap_one(flee
     fleet.launch()
     gate, has_ordered, may_go_on = model_gate(fleet), Event(), Event()
     key = fleet.folder / "payer.key"
-    earlier, wallet = (Wallet.from_key_file(key, account="0/0", budget=10**5, per_call=4500) for _ in range(2))
+    earlier, wallet = (Wallet.from_key_file(key, account="0/0", per_run=10**5, per_call=4500) for _ in range(2))
     require(ask(gate, earlier, 4000).status_code == 200)
 
     class Cheap(httpx2.HTTPTransport):
@@ -231,7 +231,7 @@ def test_a_due_that_a_proxy_repeats_is_answered(fleet, trigger):
     """Trigger: a proxy loses the reply to a due and repeats the request. The wallet's next call is paid in between."""
     fleet.launch()
     gate, dues = model_gate(fleet), []
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, per_call=5000)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5, per_call=5000)
 
     class Repeating(httpx2.HTTPTransport):
         def handle_request(self, request):
@@ -261,7 +261,7 @@ def test_a_stream_that_has_released_nothing_is_free_if_its_gateway_is_stopped(fl
     fleet.launch()
     monkeypatch.setattr("test_model_calls.MODEL", MODEL.replace("input = 0", 'input = "$1 / 1M"'))
     gate, text = model_gate(fleet, Queued), ""
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**6)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**6)
     question = {"model": "tiny", "messages": [{"role": "user", "content": "word " * 4000}], "stream": True}
     with httpx2.Client(transport=PayingTransport(wallet), timeout=90) as client, suppress(httpx2.ReadError):
         with client.stream("POST", f"{gate}/v1/chat/completions", json=question) as stream:
@@ -281,7 +281,7 @@ def test_an_order_that_lands_late_does_not_use_up_a_ceiling(fleet, trigger, lose
     fleet.launch()
     gate, dues, others = model_gate(fleet), [], []
     is_signed, may_land, may_answer = Event(), Event(), Event()
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, per_call=4500)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5, per_call=4500)
 
     def begin_another_call():
         fleet.api.on_work = lambda: may_answer.wait(60)
@@ -322,7 +322,7 @@ def test_a_retry_that_a_proxy_repeats_is_answered(fleet, trigger):
     """Trigger: a proxy loses and repeats both the due and the wallet's next order. Else only the due."""
     fleet.launch()
     gate, sent = model_gate(fleet), []
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5)
 
     class Repeating(httpx2.HTTPTransport):
         def handle_request(self, request):
@@ -339,7 +339,7 @@ def test_a_charged_due_that_a_proxy_repeats_is_not_called_refused(fleet, trigger
     """Trigger: a proxy loses the reply to a due and repeats the request."""
     fleet.launch()
     gate, sent, told = model_gate(fleet), [], []
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, on_payment=told.append)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5, on_payment=told.append)
 
     class Repeating(httpx2.HTTPTransport):
         def handle_request(self, request):
@@ -359,7 +359,7 @@ def test_a_streams_last_payment_that_a_proxy_repeats_is_not_called_refused(fleet
     fleet.launch()
     gate, told, repeated = model_gate(fleet, StreamingModel), [], []
     fleet.api.on_work = lambda: time.sleep(pause_s)
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, on_payment=told.append)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5, on_payment=told.append)
 
     class Repeating(httpx2.HTTPTransport):
         def handle_request(self, request):
@@ -381,7 +381,7 @@ def test_a_stranger_who_knows_its_url_does_not_get_a_held_answer(fleet, trigger)
     fleet.launch()
     fleet.json("deposit 1500 --hub 0 --key other.key")
     gate, seen = model_gate(fleet), []
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5)
     stranger = Signer.from_file(fleet.folder / "other.key", "0/1")
 
     def approve(payment):

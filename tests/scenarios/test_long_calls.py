@@ -22,7 +22,7 @@ ROUTE = 'route = [{ path = "/work", per_request = 250 }]'
 
 
 def wallet_of(fleet):
-    return Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5)
+    return Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5)
 
 
 def test_an_answer_is_read_to_its_end_while_its_payer_keeps_asking(fleet):
@@ -74,7 +74,7 @@ function inner(url, init) {
   caller.abort();
   return new Promise(() => {});
 }
-const paying = payingFetch(Wallet.fromKeyFile(key, { account: "0/0", budget: 100000 }), inner);
+const paying = payingFetch(Wallet.fromKeyFile(key, { account: "0/0", perRun: 100000 }), inner);
 const ask = async () => (await paying(url, { method: "POST", body, signal: caller.signal })).text();
 console.log(await ask().catch((it) => it.name));
 process.exit();
@@ -139,7 +139,7 @@ SLOW_NODE = """
 import { setTimeout as sleep } from "node:timers/promises";
 import { payingFetch, Wallet } from "meterline";
 const [key, url, body] = process.argv.slice(1);
-const paying = payingFetch(Wallet.fromKeyFile(key, { account: "0/0", budget: 100000 }));
+const paying = payingFetch(Wallet.fromKeyFile(key, { account: "0/0", perRun: 100000 }));
 let events = 0;
 for await (const _ of (await paying(url, { method: "POST", body })).body) if (events++ < 30) await sleep(1000);
 """

@@ -14,7 +14,7 @@ import { payingFetch, Wallet } from "meterline";
 const [key, url, proxyKey, ...modules] = process.argv.slice(1);
 const parts = await Promise.all(modules.map((it) => import(it)));
 const { Client, StreamableHTTPClientTransport } = Object.assign({}, ...parts);
-const wallet = Wallet.fromKeyFile(key, { account: "0/0", budget: 1000 });
+const wallet = Wallet.fromKeyFile(key, { account: "0/0", perRun: 1000 });
 const paying = proxyKey ? globalThis.fetch : payingFetch(wallet);
 const requestInit = { headers: proxyKey ? { "x-api-key": proxyKey } : {} };
 const fetch = (...request) => paying(...request).finally(() => console.log("begun"));

@@ -82,7 +82,7 @@ def test_a_call_whose_payment_is_shed_in_an_overload_is_free(fleet, trigger):
     link, has_begun, may_answer = fleet.proxy_hub(Narrow), Event(), Event()
     gate = model_gate(fleet)
     fleet.api.on_work = lambda: (has_begun.set(), may_answer.wait(120))
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5)
     other = Signer(fleet, fleet.offer(gate), gate, "other", 1)
     with ThreadPoolExecutor(1) as threads, ExitStack() as others:
 
@@ -111,7 +111,7 @@ def test_a_first_payment_that_counts_on_credit_leaves_room_for_its_call(fleet, t
     """Trigger: the wallet's other calls use up its credit, just before a call's first payment and just after it."""
     fleet.launch()
     gate, held = model_gate(fleet), Queue()
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, per_call=3 * FIRST)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5, per_call=3 * FIRST)
 
     def hold():
         held.put(may_answer := Event())
@@ -164,7 +164,7 @@ def test_an_answer_that_is_dropped_is_not_paid_for_with_credit(fleet, trigger):
             require(ask(gate, wallet, 0).status_code == 200)
         return payment.amount == FIRST
 
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, approve=approve)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5, approve=approve)
     require("not_approved" in ask(gate, wallet, FIRST + 500).text)
     until("the bills", lambda: bills(fleet) == 1 + trigger)
     assert charged(fleet) == 0
@@ -181,7 +181,7 @@ def test_an_answer_is_paid_for_with_credit_that_came_after_it_was_due(fleet, tri
             require(ask(gate, wallet, 550).status_code == 200)
         return True
 
-    wallet = Wallet.from_key_file(fleet.folder / "other.key", account="0/1", budget=10**5, approve=approve)
+    wallet = Wallet.from_key_file(fleet.folder / "other.key", account="0/1", per_run=10**5, approve=approve)
     answer = ask(gate, wallet, FIRST + 500)
     assert (answer.status_code, charged(fleet)) == (200, FIRST + 500 + 550 * trigger), answer.text
 
@@ -202,7 +202,7 @@ def test_a_stream_outlasts_a_payment_whose_reply_never_comes(fleet, trigger):
                     raise httpx2.ReadTimeout("no reply came")
             return response
 
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5)
     assert ask(gate, wallet, 0, Muted(), stream=True).text.endswith("data: [DONE]\n\n")
 
 
@@ -228,7 +228,7 @@ def test_a_stream_that_its_hubs_outage_stops_is_charged_for_what_it_released(fle
 
     fleet.launch()
     gate = model_gate(fleet, UncountedModel, 'server = "generic"\npayment_timeout_s = 20', ", tokens_per_s = 300")
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**6)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**6)
     question, words = {"model": "tiny", "messages": [], "stream": True}, 0
     with httpx2.Client(transport=PayingTransport(wallet), timeout=90) as client, suppress(httpx2.ReadError):
         with client.stream("POST", f"{gate}/v1/chat/completions", json=question) as stream:
@@ -247,8 +247,8 @@ def ask_behind_another_wallet(fleet, collisions, tokens, **limits):
     """The other wallet makes a call just before each of the first vouchers that would pay for the answer."""
     fleet.launch()
     gate, collisions = model_gate(fleet), iter(range(collisions))
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, **limits)
-    other = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5, **limits)
+    other = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5)
 
     class BehindTheOther(httpx2.HTTPTransport):
         def handle_request(self, request):

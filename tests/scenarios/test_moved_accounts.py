@@ -54,7 +54,7 @@ def test_a_wallet_that_knows_its_owner_follows_an_empty_account(fleet, trigger):
     fleet.new_key("agent")
     old = fleet.json(f"deposit {PRICE * (2 - trigger)} --hub 0 --signer agent.key {OWNER}")["account"]
     gate = fleet.gate()
-    wallet = Wallet.from_key_file(fleet.folder / "agent.key", account=old, owner=fleet.keys["payer"], budget=10**6)
+    wallet = Wallet.from_key_file(fleet.folder / "agent.key", account=old, owner=fleet.keys["payer"], per_run=10**6)
     with paying_client(wallet) as http:
         until("the first call", lambda: http.get(f"{gate}/work").is_success)
         fleet.do(f"move --to 1 --account {old} {OWNER}")
@@ -66,7 +66,7 @@ def test_a_wallet_follows_a_move_without_the_old_hub(fleet, trigger):
     """Trigger: the old hub is gone before the wallet's next call."""
     fleet.launch(hubs=2)
     gate = fleet.gate()
-    with paying_client(Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**6)) as http:
+    with paying_client(Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**6)) as http:
         require(http.get(f"{gate}/work").is_success)
         fleet.do(f"move --to 1 {OWNER}")
         if trigger:

@@ -113,7 +113,7 @@ LATER = "const now = Date.now;\nDate.now = () => now() + %d;\n"
 OVERTAKEN = """
 import { payingFetch, Wallet } from "meterline";
 const [key, url, name] = process.argv.slice(1);
-const call = (inner) => payingFetch(Wallet.fromKeyFile(key, { account: "0/0", budget: 1000 }), inner)(url, init);
+const call = (inner) => payingFetch(Wallet.fromKeyFile(key, { account: "0/0", perRun: 1000 }), inner)(url, init);
 const init = { headers: { "idempotency-key": name } };
 let losses = 1;
 async function lossy(url, init) {
@@ -176,7 +176,7 @@ def test_a_lost_order_is_repeated_although_a_duplicate_has_overtaken_it_or_its_i
 def test_another_wallets_answer_at_a_higher_price_is_no_false_bill(fleet):
     fleet.launch()
     gate, question = Gateway(fleet).start(MODEL % 1), {"model": "m", "messages": [{"role": "user", "content": "a"}]}
-    wallets = [Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5) for _ in range(2)]
+    wallets = [Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5) for _ in range(2)]
     early, late = map(paying_client, wallets)
     require(early.post(gate.url + CHAT, json=question).is_success)
     gate.reload(MODEL % 2)
@@ -223,7 +223,7 @@ def test_a_named_call_that_timed_out_keeps_its_due_answer_through_other_calls(fl
 
     fleet.launch()
     gate = Gateway(fleet, Model).start(MODEL % 1)
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5)
     client, url = (
         (paying_client(wallet), gate.url + CHAT) if payer == "python" else (start_proxy(fleet, gate.url), CHAT)
     )

@@ -22,7 +22,7 @@ def spend_credit(old, key, gates):
         account, credit = f"0/{index}", old.facts["credit"][key][payer]
         due[account] -= credit
         for gate in gates:
-            wallet = Wallet.from_key_file(old.folder / f"{payer}.key", account=account, budget=1_000_000)
+            wallet = Wallet.from_key_file(old.folder / f"{payer}.key", account=account, per_run=1_000_000)
             with paying_client(wallet) as client:
                 for _ in range(credit // PRICE + 3):
                     assert client.get(f"{old.url(gate)}/work").text == "work"

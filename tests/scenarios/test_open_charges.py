@@ -32,7 +32,7 @@ def test_a_duplicate_of_a_call_that_runs_behind_a_facilitator_does_not_run(fleet
             self.send("{}", 200 if settlement["success"] else 402, payment_response=encode_header(settlement))
 
     def ask() -> None:
-        wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10 * PRICE)
+        wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10 * PRICE)
         with paying_client(wallet) as client:
             client.get(origin, headers={"idempotency-key": key}, timeout=90)
 

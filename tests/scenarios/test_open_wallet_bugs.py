@@ -10,7 +10,7 @@ from test_tool_charges import SETTINGS, Tools, call
 
 
 def wallet_of(fleet):
-    return Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**7)
+    return Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**7)
 
 
 def outlasts_a_lost_instance(fleet, trigger, method, **options):

@@ -21,7 +21,7 @@ ROUTE = f'route = [{{ path = "/work", per_request = {PRICE} }}, {{ path = "/free
 NODE = """
 import { createInterface } from "node:readline";
 import { payingFetch, Wallet } from "meterline";
-const paying = payingFetch(Wallet.fromKeyFile(process.argv[1], { account: "0/0", budget: 100000 }));
+const paying = payingFetch(Wallet.fromKeyFile(process.argv[1], { account: "0/0", perRun: 100000 }));
 for await (const url of createInterface(process.stdin)) console.log((await paying(url)).status);
 """
 
@@ -37,7 +37,7 @@ class Balancer(Api):
 
 
 def wallet_of(fleet, **options):
-    return Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, **options)
+    return Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5, **options)
 
 
 def start_proxy(fleet, origin, limits=""):

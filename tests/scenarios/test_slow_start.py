@@ -31,7 +31,7 @@ def test_a_stream_outlasts_a_server_that_sends_its_head_late(fleet, trigger, mod
 
     fleet.launch()
     url = f"{model_gate(fleet, Loading)}/v1/chat/completions"
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5)
     question = {"model": "tiny", "messages": [{"role": "user", "content": "2000"}], "stream": True}
     with httpx2.Client(transport=PayingTransport(wallet, httpx2.HTTPTransport()), timeout=PATIENCE_S) as client:
         try:

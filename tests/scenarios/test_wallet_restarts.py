@@ -16,9 +16,8 @@ ROUTE = 'route = [{ path = "/work", per_request = %d }]'
 
 def run(fleet, gate, budget, file=None, **headers):
     """One call, from a new wallet."""
-    wallet = Wallet.from_key_file(
-        fleet.folder / "payer.key", account="0/0", budget=budget, per_call=10**7, budget_file=file
-    )
+    limits = {"budget": budget, "budget_file": file} if file else {"per_run": budget}
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_call=10**7, **limits)
     with paying_client(wallet) as client:
         return client.get(f"{gate.url}/work", headers=headers)
 
@@ -52,13 +51,14 @@ def test_a_total_that_is_signed_again_counts_once_in_a_budget_file(fleet):
     assert codes == {"insufficient_funds"}
 
 
-@pytest.mark.xfail(reason="known bug: journal/bugs/wallets/budget-is-renewed-with-its-records.md")
 def test_a_budget_with_no_file_outlasts_a_restart_of_its_wallet(fleet, trigger):
     """Trigger: the program runs twice."""
     fleet.launch()
     gate = Gateway(fleet).start(ROUTE % PRICE)
     for _ in range(1 + trigger):
-        run(fleet, gate, PRICE)
+        paying_client(Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=PRICE)).get(
+            f"{gate.url}/work"
+        )
     assert fleet.spent() == PRICE
 
 
@@ -72,7 +72,8 @@ def test_restarts_spend_no_more_than_the_deposit(fleet):
 NODE = """
 import { payingFetch, Wallet } from "meterline";
 const [key, url, name, budgetFile] = process.argv.slice(1);
-const paying = payingFetch(Wallet.fromKeyFile(key, { account: "0/0", budget: 1000, budgetFile }));
+const limits = budgetFile ? { budget: 1000, budgetFile } : { perRun: 1000 };
+const paying = payingFetch(Wallet.fromKeyFile(key, { account: "0/0", ...limits }));
 console.log((await paying(url, { headers: { "idempotency-key": name } })).status);
 """
 
@@ -92,11 +93,11 @@ def test_a_wallet_that_has_lived_on_an_old_accounts_credit_asks_for_the_rest(fle
     gate, key = Gateway(fleet).start(ROUTE % PRICE), fleet.folder / "payer.key"
     fleet.sell(gate.url, gate.signer("/work").header(10 * PRICE))
     fleet.do("move --account 0/0 --to 1 --key payer.key")
-    wallet = Wallet.from_key_file(key, account="1/0", budget=1000)
+    wallet = Wallet.from_key_file(key, account="1/0", per_run=1000)
     paying_client(wallet).get(f"{gate.url}/work").raise_for_status()
     script = """
         import { payingFetch, Wallet } from "meterline";
-        const wallet = Wallet.fromKeyFile(process.argv[1], { account: "1/0", budget: 1000 });
+        const wallet = Wallet.fromKeyFile(process.argv[1], { account: "1/0", perRun: 1000 });
         await payingFetch(wallet)(process.argv[2]);
         console.log((await wallet.close()).length);
     """

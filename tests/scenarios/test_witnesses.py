@@ -165,7 +165,7 @@ def test_a_backup_takes_no_used_order_that_is_dated_ahead(fleet, shop, trigger, 
     else:
         fleet.kill("gate"), restore(fleet, "gate"), fleet.do("forget-store --key shop.key")
     start()
-    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10 * PRICE)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10 * PRICE)
     with httpx2.Client(transport=PayingTransport(wallet), timeout=60) as client:
         require(client.get(f"{gate}/work").text == "work")
     status, body = fleet.buy(gate, used)

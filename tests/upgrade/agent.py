@@ -6,7 +6,7 @@ from pathlib import Path
 
 from meterline import Wallet, paying_client
 
-client = paying_client(Wallet.from_key_file("payer.key", account="0/0", budget=500_000))
+client = paying_client(Wallet.from_key_file("payer.key", account="0/0", budget=1_000_000))
 calls = 0
 while calls == 0 or not Path("stop").exists():
     answer = client.get(sys.argv[1], timeout=60)

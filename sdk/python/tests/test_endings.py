@@ -48,7 +48,7 @@ def work():
 
 
 def new_wallet(**options):
-    return Wallet(Signer(bytes(32), "0/0"), budget=100_000, origins=[URL], **options)
+    return Wallet(Signer(bytes(32), "0/0"), per_run=100_000, origins=[URL], **options)
 
 
 def get(answer):

@@ -43,7 +43,7 @@ def test_a_name_keeps_its_id_until_that_has_failed(replies, ids):
         reply = replies[len(calls) - 1]
         return httpx2.Response(503 if reply is FAILED else 200, headers={"payment-response": encode_header(reply)})
 
-    transport = PayingTransport(Wallet(Signer(bytes(32), "0/0"), budget=5), httpx2.MockTransport(answer))
+    transport = PayingTransport(Wallet(Signer(bytes(32), "0/0"), per_run=5), httpx2.MockTransport(answer))
     with httpx2.Client(transport=transport) as client:
         for reply in filter(lambda it: it["success"], replies):
             assert client.get("http://localhost", headers={"idempotency-key": name}).is_success == (reply is not FAILED)
@@ -60,7 +60,7 @@ def test_a_name_whose_ids_have_all_expired_takes_no_random_one():
         return httpx2.Response(402, headers={"payment-response": encode_header(EXPIRED)})
 
     for _ in range(2):
-        transport = PayingTransport(Wallet(Signer(bytes(32), "0/0"), budget=5), httpx2.MockTransport(answer))
+        transport = PayingTransport(Wallet(Signer(bytes(32), "0/0"), per_run=5), httpx2.MockTransport(answer))
         refusal = httpx2.Client(transport=transport).get("http://localhost/", headers={"idempotency-key": key})
         assert refusal.json()["error"]["code"] == "meterline_expired"
     assert calls[:2] == calls[2:]
@@ -76,6 +76,6 @@ def test_a_key_from_a_clock_that_is_ahead_is_paid_for_at_most_once():
         return httpx2.Response(200, headers={"payment-response": encode_header(PAID)})
 
     for _ in range(2):
-        transport = PayingTransport(Wallet(Signer(bytes(32), "0/0"), budget=5), httpx2.MockTransport(answer))
+        transport = PayingTransport(Wallet(Signer(bytes(32), "0/0"), per_run=5), httpx2.MockTransport(answer))
         httpx2.Client(transport=transport).get("http://localhost/", headers={"idempotency-key": key})
     assert len(calls) <= 1

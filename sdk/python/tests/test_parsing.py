@@ -76,7 +76,7 @@ def test_a_quote_matches_the_gateways(case):
 
 def test_a_scheme_without_its_transport_says_that_the_binding_is_missing():
     with pytest.raises(PaymentError, match="meterline_no_binding"):
-        ClientScheme(Wallet(Signer(bytes(32), "0/0"), budget=1)).create_payment_payload(None)
+        ClientScheme(Wallet(Signer(bytes(32), "0/0"), per_run=1)).create_payment_payload(None)
 
 
 @pytest.mark.parametrize(

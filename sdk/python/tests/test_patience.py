@@ -28,7 +28,7 @@ def buy(monkeypatch):
                 return httpx2.Response(502)
             return httpx2.Response(200, headers={"payment-response": encode_header(settlement)})
 
-        wallet = Wallet(Signer(bytes(32), "0/0"), budget=100, per_call=10)
+        wallet = Wallet(Signer(bytes(32), "0/0"), per_run=100, per_call=10)
         with httpx2.Client(transport=PayingTransport(wallet, httpx2.MockTransport(answer)), timeout=600) as client:
             return client.get("http://localhost").status_code, pauses
 
@@ -50,5 +50,5 @@ def test_a_call_that_is_next_in_the_queue_asks_often_however_long_it_has_waited(
 def test_a_lost_listing_is_repeated_and_no_other_free_request_is(method, status):
     statuses = iter([502, 200])
     network = httpx2.MockTransport(lambda _: httpx2.Response(next(statuses)))
-    with httpx2.Client(transport=PayingTransport(Wallet(Signer(bytes(32), "0/0"), budget=1), network)) as client:
+    with httpx2.Client(transport=PayingTransport(Wallet(Signer(bytes(32), "0/0"), per_run=1), network)) as client:
         assert client.post("http://localhost", json={"jsonrpc": "2.0", "id": 1, "method": method}).status_code == status

@@ -115,7 +115,7 @@ def test_rules(case, monkeypatch):
                 if "owner" in options:
                     settings["owner"] = key_of(options.pop("owner")).public_key().public_bytes_raw().hex()
                 limits = {name: int(value) for name, value in options.items()}
-                wallet = Wallet(SIGNER, budget=int(budget), on_payment=told.append, **settings, **limits)
+                wallet = Wallet(SIGNER, per_run=int(budget), on_payment=told.append, **settings, **limits)
             case ["known", total]:
                 (caller := Caller(wallet, "1", **options)).name_terms()
                 caller.settle("meterline_refused", total=total, standing=total)
@@ -167,7 +167,7 @@ def test_rules(case, monkeypatch):
 
 
 def test_one_instance_with_no_store_costs_little_time_and_a_whole_outage_few_requests():
-    caller = Caller(Wallet(SIGNER, budget=1000, origins="any", network=NETWORK), "10")
+    caller = Caller(Wallet(SIGNER, per_run=1000, origins="any", network=NETWORK), "10")
     caller.name_terms()
     busy = encode_header({"success": False, "errorReason": "meterline_busy", "extra": {"outage": "store"}})
 

@@ -69,7 +69,7 @@ def site(monkeypatch):
 @pytest.fixture(params=["blocking", "async", "x402 on httpx", "x402 on requests"])
 def get(request):
     def get(url):
-        scheme = ClientScheme(wallet := Wallet(Signer(bytes(32), "0/0"), budget=10))
+        scheme = ClientScheme(wallet := Wallet(Signer(bytes(32), "0/0"), per_run=10))
         if request.param == "blocking":
             return paying_client(wallet).get(url)
         if request.param == "async":

@@ -46,7 +46,7 @@ def test_no_replies_make_two_wallets_on_one_account_sign_beyond_their_limits(see
             highest[provider] = max(highest[provider], total)
             return super().sign(ledger, provider, total)
 
-    limits = {"budget": draw.choice([1500, 10**6]), "per_call": 400, "exclusive": seed % 2 == 0}
+    limits = {"per_run": draw.choice([1500, 10**6]), "per_call": 400, "exclusive": seed % 2 == 0}
     started = {
         Wallet(Watched(bytes([1] * 32), "2/5"), origins="any", network=f"mline:{LEDGER.hex()}", **limits): 0
         for _ in range(2)
@@ -68,12 +68,12 @@ def test_no_replies_make_two_wallets_on_one_account_sign_beyond_their_limits(see
         if "/" not in result and result not in ("waits", "declines"):
             callers.remove(caller)
         assert sum(highest.values()) <= sum(it.spent for it in started)
-        assert all(it.spent <= min(it.budget, calls * it.per_call) for it, calls in started.items())
+        assert all(it.spent <= min(it.per_run, calls * it.per_call) for it, calls in started.items())
     assert sum(highest.values()) > 0
 
 
 def test_a_wallet_for_one_ledger_signs_for_no_other():
-    wallet = Wallet(SIGNER, budget=10, network="mline:0000000000000000")
+    wallet = Wallet(SIGNER, per_run=10, network="mline:0000000000000000")
     with pytest.raises(PaymentError, match="unsupported_terms"):
         wallet.open(Terms(f"mline:{LEDGER.hex()}", 7, 1, {}), "")
 
@@ -98,7 +98,7 @@ def test_a_bad_key_file_or_account_is_explained(tmp_path, digits, mode, account,
     (tmp_path / "key").write_text(digits)
     (tmp_path / "key").chmod(mode)
     with pytest.raises((OSError, ValueError), match=complaint):
-        Wallet.from_key_file(tmp_path / "key", account=account, budget=1)
+        Wallet.from_key_file(tmp_path / "key", account=account, per_run=1)
 
 
 @pytest.mark.parametrize(
@@ -116,7 +116,7 @@ def test_a_bad_key_file_or_account_is_explained(tmp_path, digits, mode, account,
 )
 def test_a_limit_that_would_not_hold_is_refused(options, complaint):
     with pytest.raises((TypeError, ValueError), match=complaint):
-        Wallet(SIGNER, budget=1, **options)
+        Wallet(SIGNER, per_run=1, **options)
 
 
 def test_unanswered_calls_take_turns_and_a_full_list_keeps_its_oldest():
@@ -128,17 +128,17 @@ def test_unanswered_calls_take_turns_and_a_full_list_keeps_its_oldest():
 
 def test_a_wallet_with_no_origins_pays_only_on_loopback():
     for origin in "http://localhost", "http://127.0.0.2:8402", "https://[::1]:8402":
-        Wallet(SIGNER, budget=1).check_origin(origin)
+        Wallet(SIGNER, per_run=1).check_origin(origin)
     for origin in "https://api.example", "http://127.0.0.1.example", "http://localhost.example":
-        Wallet(SIGNER, budget=1, origins="any", network=f"mline:{LEDGER.hex()}").check_origin(origin)
+        Wallet(SIGNER, per_run=1, origins="any", network=f"mline:{LEDGER.hex()}").check_origin(origin)
         with pytest.raises(PaymentError, match="origin_not_allowed"):
-            Wallet(SIGNER, budget=1).check_origin(origin)
+            Wallet(SIGNER, per_run=1).check_origin(origin)
 
 
 @pytest.mark.parametrize("has_moves", [False, True])
 def test_a_site_with_many_providers_cannot_renew_two_wallets_budgets(has_moves):
     """The wallets share an account. At each provider, the site shows each the other's higher voucher."""
-    first, second = Wallet(SIGNER, budget=1000), Wallet(SIGNER, budget=1000)
+    first, second = Wallet(SIGNER, per_run=1000), Wallet(SIGNER, per_run=1000)
     kept = {}
     for provider in range(20):
         for wallet, price in [(first, 900), (second, 901), (first, 1), (first, 1), (second, 1)]:

@@ -18,19 +18,28 @@ export class BudgetFile {
   readonly totals = new Map<string, bigint>();
   /** The signed totals of each pair and account, as disjoint spans in rising order. */
   readonly #spans = new Map<string, Span[]>();
-  readonly #path: string;
+  readonly path: string;
+  readonly #countsAll: boolean;
   #length = 0;
 
-  constructor(path: string) {
-    this.#path = resolve(path);
-    closeSync(openSync(this.#path, "a", 0o600));
-    if (process.platform !== "win32") withFile(dirname(this.#path), "r", fsyncSync);
+  /** A key's own file `countsAll`: also what a provider shows that the key has signed, and that no wallet saved here. */
+  constructor(path: string, countsAll = false) {
+    this.path = resolve(path);
+    this.#countsAll = countsAll;
+    closeSync(openSync(this.path, "a", 0o600));
+    if (process.platform !== "win32") withFile(dirname(this.path), "r", fsyncSync);
+  }
+
+  /** Whether it has yet to count a part of this total, which the key has signed. */
+  lacks(pair: string, account: string, total: bigint): boolean {
+    const [low, high] = this.#spans.get(`${pair} ${account}`)?.[0] ?? [0n, 0n];
+    return this.#countsAll && total > (low ? 0n : high);
   }
 
   /** Saves any rise, and takes in all that has been saved. */
   update(rise = ""): void {
     try {
-      withFile(this.#path, "a+", (file) => {
+      withFile(this.path, "a+", (file) => {
         if (fstatSync(file).size < this.#length) throw new Error("it has been emptied or replaced");
         if (rise) {
           const record = `\n${rise};`;
@@ -41,7 +50,7 @@ export class BudgetFile {
         this.#takeIn(bytes.toString("latin1", 0, readSync(file, bytes, 0, bytes.length, this.#length)));
       });
     } catch (error) {
-      throw new PaymentError("budget_spent", `the budget file ${this.#path} cannot be used: ${String(error)}`);
+      throw new PaymentError("budget_spent", `the budget file ${this.path} cannot be used: ${String(error)}`);
     }
   }
 

@@ -34,11 +34,13 @@ const SCARCE_FOR_MS = 2000;
 
 /** What all of a wallet's calls share. */
 export interface Limits {
-  readonly budget: bigint;
-  readonly perProvider: bigint;
+  readonly budget?: bigint;
+  readonly perRun?: bigint;
+  readonly perProvider?: bigint;
   readonly perCall: bigint;
   readonly exclusive: boolean;
   spent: bigint;
+  spentInRun: bigint;
   /** The first network on which a payment was taken. */
   paidOn?: string;
   /** The streams that have a limit and have not ended, at all providers. */
@@ -48,10 +50,26 @@ export interface Limits {
   readonly budgetFile?: BudgetFile;
 }
 
-export function updateBudgetFile(limits: Limits, pair = "", account = "", low = 0n, rise = 0n): void {
+type Budget = [name: string, limit: bigint, spent: bigint];
+
+/** Those that all providers share. */
+function sharedBudgets({ budget, spent, perRun, spentInRun }: Limits): Budget[] {
+  return [...budgetIfAny("total budget", budget, spent), ...budgetIfAny("budget for this run", perRun, spentInRun)];
+}
+
+function budgetIfAny(name: string, limit: bigint | undefined, spent: bigint): Budget[] {
+  return limit === undefined ? [] : [[name, limit, spent]];
+}
+
+function leftOf(budgets: Budget[]): bigint {
+  return budgets.map(([, limit, spent]) => limit - spent).reduce((a, b) => min(a, b));
+}
+
+/** Saves that the wallet is about to make this rise to `high`, or else that the key has signed all of that. */
+export function updateBudgetFile(limits: Limits, pair = "", account = "", high = 0n, rise = 0n): void {
   if (!limits.budgetFile) return;
   const before = limits.budgetFile.totals.get(pair) ?? 0n;
-  limits.budgetFile.update(pair && `${pair} ${account} ${low} ${low + rise}`);
+  limits.budgetFile.update(pair && `${pair} ${account} ${high - (rise || high)} ${high}`);
   limits.spent = 0n;
   for (const [key, total] of limits.budgetFile.totals) {
     getOrAdd(limits.providers, key, Provider).spending.setTotal(total, key === pair ? min(rise, total - before) : 0n);
@@ -380,8 +398,8 @@ export class Purchase {
     const [limits, provider, { mostSpent, askedAt }] = [this.#limits, this.#provider, this.#site];
     const all = [...limits.streams];
     const here = all.filter((it) => it.#provider === provider);
-    const leftHere = limits.perProvider - provider.spending.total;
-    if (this.#starves(all, limits.budget - limits.spent) || this.#starves(here, leftHere)) return "budget";
+    const [left, leftHere] = [leftOf(sharedBudgets(limits)), leftOf(this.#budgets())];
+    if (this.#starves(all, left) || this.#starves(here, leftHere)) return "budget";
     // A provider keeps enough for its own streams, but cannot see what the wallet does elsewhere.
     if (this.#starves(all, 0n) && (here.length < all.length || this.#recentElsewhere())) {
       const isScarce = mostSpent !== undefined && this.#starves(all, mostSpent - limits.spent);
@@ -472,27 +490,36 @@ export class Purchase {
   #count(rise: bigint): void {
     const [limits, { spending }] = [this.#limits, this.#provider];
     if (limits.budgetFile && rise) {
-      updateBudgetFile(limits, this.terms.pair, this.#signer.account, this.#pair.allowed, rise);
-      if (limits.spent > limits.budget || spending.total > limits.perProvider) {
+      updateBudgetFile(limits, this.terms.pair, this.#signer.account, this.#pair.allowed + rise, rise);
+      if (leftOf(this.#budgets()) < 0n) {
         throw new PaymentError("budget_spent", "another wallet with the same budget file has just spent the rest");
       }
     } else {
       spending.add(rise);
       limits.spent += rise;
     }
+    limits.spentInRun += rise;
     this.#pair.allowed += rise;
     this.#pair.room -= rise;
     this.#pair.untold += rise;
   }
 
+  #budgets(): Budget[] {
+    const [name, { total }] = [`budget for provider ${this.terms.provider}`, this.#provider.spending];
+    return [...sharedBudgets(this.#limits), ...budgetIfAny(name, this.#limits.perProvider, total)];
+  }
+
   #overBudget(rise: bigint): PaymentError | undefined {
-    if (rise > 0n) updateBudgetFile(this.#limits);
-    for (const [name, limit, spent] of [
-      ["total budget", this.#limits.budget, this.#limits.spent],
-      [`budget for provider ${this.terms.provider}`, this.#limits.perProvider, this.#provider.spending.total],
-    ] as const) {
+    const file = this.#limits.budgetFile;
+    if (file && rise > 0n) {
+      const signed = [this.terms.pair, this.#signer.account, this.#pair.allowed] as const;
+      if (file.lacks(...signed)) updateBudgetFile(this.#limits, ...signed);
+      else updateBudgetFile(this.#limits);
+    }
+    for (const [name, limit, spent] of this.#budgets()) {
       if (rise > 0n && spent + rise > limit) {
-        const message = `paying ${rise} more would pass the ${name}, with ${spent} of ${limit} spent`;
+        const where = file && name === "total budget" ? ` (${file.path} counts all runs)` : "";
+        const message = `paying ${rise} more would pass the ${name}, with ${spent} of ${limit} spent${where}`;
         return new PaymentError("budget_spent", message, min(rise, spent + rise - limit));
       }
     }

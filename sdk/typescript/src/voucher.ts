@@ -2,6 +2,7 @@
 
 import { createPrivateKey, createPublicKey, type KeyObject, randomBytes, sign, verify } from "node:crypto";
 import { readFileSync, statSync } from "node:fs";
+import { resolve } from "node:path";
 
 import type { Json, Move } from "./messages.js";
 
@@ -32,6 +33,8 @@ export function newCallId(nowMs = Date.now()): string {
 /** An account, such as "0/17", and the key that signs its vouchers. */
 export class Signer {
   readonly account: string;
+  /** Where the key was read from, if from a file. */
+  file?: string;
   readonly #hub: number;
   readonly #index: number;
   readonly #key: KeyObject;
@@ -53,7 +56,7 @@ export class Signer {
   /** The same key, for another account. */
   forAccount(account: string): Signer {
     const other = new Signer(this.#key.export({ format: "der", type: "pkcs8" }).subarray(PKCS8_PREFIX.length), account);
-    other.#owner = this.#owner;
+    [other.#owner, other.file] = [this.#owner, this.file];
     return other;
   }
 
@@ -85,7 +88,7 @@ export class Signer {
     }
     const digits = new TextDecoder().decode(readFileSync(path)).trim();
     if (!/^[0-9a-f]{64}$/i.test(digits)) throw new Error(`key file ${path}: it must hold 64 hex digits`);
-    return new Signer(Buffer.from(digits, "hex"), account);
+    return Object.assign(new Signer(Buffer.from(digits, "hex"), account), { file: resolve(path) });
   }
 
   /** Signs outside any budget. An agent should leave this to a `Wallet`. */

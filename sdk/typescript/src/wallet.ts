@@ -26,9 +26,11 @@ export interface Payment {
 
 /** Amounts are in millionths of the currency. */
 export interface WalletOptions {
-  /** The most that the wallet will sign away in all. */
-  budget: bigint | number;
-  /** Where `budget` and `perProvider` are counted, so that they outlast a restart. Wallets may share one file. */
+  /** The most that will be signed away over all runs. A wallet needs this, or `perRun`, or both. */
+  budget?: bigint | number;
+  /** The most that this one wallet will sign away. It starts again with the program. */
+  perRun?: bigint | number;
+  /** Where `budget` and `perProvider` are counted. By default it is the key's file, with `.budget` added to its name. */
   budgetFile?: string;
   /** The most that it will sign away to any one provider. */
   perProvider?: bigint | number;
@@ -54,11 +56,14 @@ export interface WalletOptions {
 
 /** Signs an account's payments within its owner's limits. Share one among all of an agent's calls. */
 export class Wallet implements Limits {
-  budget: bigint;
-  perProvider: bigint;
+  budget?: bigint;
+  perRun?: bigint;
+  perProvider?: bigint;
   perCall: bigint;
-  /** The most that this wallet can have cost so far. A refused voucher counts: it stays spendable. */
+  /** The most that can have been paid: under `budget`, or else by this wallet. A refused voucher stays spendable. */
   spent = 0n;
+  /** The same under `perRun`. */
+  spentInRun = 0n;
   paidOn?: string;
   readonly streams = new Set<Purchase>();
   readonly providers = new Map<string, Provider>();
@@ -76,6 +81,7 @@ export class Wallet implements Limits {
   constructor(signer: Signer, options: WalletOptions) {
     const {
       budget,
+      perRun,
       budgetFile,
       perProvider,
       perCall,
@@ -90,8 +96,12 @@ export class Wallet implements Limits {
     const [unknown] = Object.keys(others);
     if (unknown) throw new TypeError(`a wallet has no option "${unknown}"`);
     this.budget = limit("budget", budget);
-    this.perProvider = limit("perProvider", perProvider ?? budget);
-    this.perCall = limit("perCall", perCall ?? DEFAULT_CEILING);
+    this.perRun = limit("perRun", perRun);
+    if (budget == null && (perRun == null || budgetFile != null)) {
+      throw new RangeError("a wallet needs a budget over all its runs, or perRun and no budgetFile");
+    }
+    this.perProvider = limit("perProvider", perProvider);
+    this.perCall = limit("perCall", perCall) ?? DEFAULT_CEILING;
     this.#paysAnywhere = origins === "any";
     this.origins = origins == null || this.#paysAnywhere ? undefined : new Set(Array.from(origins, canonicalOrigin));
     if (network != null && !isNetwork(network)) {
@@ -105,7 +115,7 @@ export class Wallet implements Limits {
     this.approve = approve;
     this.onPayment = onPayment;
     this.#signer = owner == null ? signer : signer.ownedBy(owner);
-    this.budgetFile = budgetFile == null ? undefined : new BudgetFile(budgetFile);
+    this.budgetFile = budget == null ? undefined : openBudgetFile(budgetFile, signer.file);
     updateBudgetFile(this);
   }
 
@@ -189,7 +199,21 @@ export class Wallet implements Limits {
   }
 }
 
-function limit(name: string, value: bigint | number): bigint {
+function openBudgetFile(named?: string, keyFile?: string): BudgetFile {
+  const choices =
+    "Give budgetFile a path that outlasts the program, or give perRun for a limit that starts again with it";
+  if (named != null) return new BudgetFile(named);
+  if (keyFile == null)
+    throw new RangeError(`a budget is kept beside its key's file, and this key has none. ${choices}`);
+  try {
+    return new BudgetFile(`${keyFile}.budget`, true);
+  } catch (cause) {
+    throw new Error(`the budget cannot be kept beside its key (${String(cause)}). ${choices}`, { cause });
+  }
+}
+
+function limit(name: string, value?: bigint | number): bigint | undefined {
+  if (value == null) return;
   if (/^\d+$/.test(String(value))) return BigInt(value);
   throw new RangeError(`${name} must be a whole number of millionths, 0 or more, not ${value}`);
 }

@@ -43,7 +43,7 @@ test("a due payment whose reply never comes is sent again while its answer is ke
     },
     async () => settled(200, { bill: { model: "counter", usage: USAGE, charged: "200" } }),
   ];
-  const wallet = new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 1000 });
+  const wallet = new Wallet(new Signer(Buffer.alloc(32), "0/0"), { perRun: 1000 });
   const paying = payingFetch(wallet, (_, init) => replies.shift()!(init?.signal));
   const response = await paying("http://localhost", { method: "POST", body: '{"model":"counter","messages":[]}' });
   assert.deepEqual([response.status, await response.text(), waits], [200, "work", [30_000, 30_000]]);
@@ -54,7 +54,7 @@ test("a paid request does not ask to close, and a due that was never paid is pai
   const due = () => settled(402, { due: DUE });
   const bill = { model: "counter", usage: USAGE, charged: "200" };
   const replies = [Response.json({ prices: PRICES }, { status: 402, headers }), due(), due(), due()];
-  const wallet = new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 1000 });
+  const wallet = new Wallet(new Signer(Buffer.alloc(32), "0/0"), { perRun: 1000 });
   const paying = payingFetch(wallet, async (_, init) => {
     const sent = new Headers(init?.headers);
     assert(!(sent.has("payment-signature") && sent.has("connection")));
@@ -70,7 +70,7 @@ test("a paid answer can be used as one of fetch's own", async () => {
     const answer = settled(200, {});
     for (const [name, value] of Object.entries(fields)) Object.defineProperty(answer, name, { value });
     const replies = [new Response("{}", { status: 402, headers }), answer];
-    const wallet = new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 2000 });
+    const wallet = new Wallet(new Signer(Buffer.alloc(32), "0/0"), { perRun: 2000 });
     return payingFetch(wallet, async () => replies.shift()!)("http://localhost");
   }
   const reader = (await pay({})).body!.getReader({ mode: "byob" });
@@ -95,7 +95,7 @@ async function serve(context: TestContext, answer: RequestListener) {
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
-const newFetch = () => payingFetch(new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 10_000 }));
+const newFetch = () => payingFetch(new Wallet(new Signer(Buffer.alloc(32), "0/0"), { perRun: 10_000 }));
 
 test("a paid redirect is followed as fetch follows a free one, without the payment", async (context) => {
   const answer: RequestListener = async (request, response) => {
@@ -216,7 +216,7 @@ function quickModel(): typeof fetch {
 
 for (const ending of ["aborted unread", "aborted between reads", "left unread"]) {
   test(`streams that are ${ending} leave their credit to the next`, async () => {
-    const wallet = new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 100_000 });
+    const wallet = new Wallet(new Signer(Buffer.alloc(32), "0/0"), { perRun: 100_000 });
     const paying = payingFetch(wallet, quickModel());
     const body = '{"model":"counter","messages":[],"stream":true}';
     for (let calls = 0; calls < 20; calls++) {
@@ -242,7 +242,7 @@ test("a key from a clock that is ahead names its call", async () => {
     return new Response("{}", { status: 402, headers });
   }
   for (let tries = 0; tries < 2; tries++) {
-    const wallet = new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 1000 });
+    const wallet = new Wallet(new Signer(Buffer.alloc(32), "0/0"), { perRun: 1000 });
     assert.match(
       await (await payingFetch(wallet, refuse)("http://localhost", request)).text(),
       /meterline_expired.*clock/,

@@ -68,7 +68,7 @@ test("a quote matches the gateway's", () => {
 });
 
 test("a scheme without its fetch says that the binding is missing", async () => {
-  const scheme = new ClientScheme(new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 1 }));
+  const scheme = new ClientScheme(new Wallet(new Signer(Buffer.alloc(32), "0/0"), { perRun: 1 }));
   await assert.rejects(scheme.createPaymentPayload(2, {} as never), /meterline_no_binding/);
 });
 

@@ -124,7 +124,7 @@ for (const rules of CASES.trim().split("\n\n").slice(1)) {
   test(title!.slice(2), async (context) => {
     const [calls, told] = [new Map<string, Caller>(), [] as Payment[]];
     const idOf = (name: string) => calls.get(name)!.orders.at(-1)!.call;
-    let [wallet, total, now] = [new Wallet(SIGNER, { budget: 0 }), "0", 0];
+    let [wallet, total, now] = [new Wallet(SIGNER, { perRun: 0 }), "0", 0];
     context.mock.method(performance, "now", () => now);
     context.mock.method(Date, "now", () => Math.floor(now));
     for (let line; (line = lines.shift());) {
@@ -142,7 +142,7 @@ for (const rules of CASES.trim().split("\n\n").slice(1)) {
         );
         const settings = { origins: options.origins?.split(",") ?? "any", exclusive: Boolean(options.exclusive) };
         wallet = new Wallet(SIGNER, {
-          budget: BigInt(verb),
+          perRun: BigInt(verb),
           perProvider,
           perCall,
           ...settings,

@@ -33,7 +33,7 @@ test("an order matches its vector", () => {
 });
 
 test("a wallet for one ledger signs for no other", () => {
-  const wallet = new Wallet(signer, { budget: 10, network: "mline:0000000000000000" });
+  const wallet = new Wallet(signer, { perRun: 10, network: "mline:0000000000000000" });
   const terms = { network: `mline:${vectors.ledger}`, ledger, provider: 7, pair: "", price: 1n, accepted: {} };
   assert.throws(() => wallet.open(terms, ""), /unsupported_terms/);
 });
@@ -50,7 +50,7 @@ test("a key file is read as an editor saves it, and a bad one or a bad account i
     const path = `${folder}/${mode}`;
     writeFileSync(path, digits);
     chmodSync(path, mode);
-    assert.throws(() => Wallet.fromKeyFile(path, { account, budget: 1 }), complaint);
+    assert.throws(() => Wallet.fromKeyFile(path, { account, perRun: 1 }), complaint);
   }
   writeFileSync(`${folder}/marked`, `\ufeff${seed}\r\n`, { mode: 0o600 });
   assert.deepEqual(Signer.fromFile(`${folder}/marked`, "2/5").sign(ledger, 7, 1n), signer.sign(ledger, 7, 1n));
@@ -67,7 +67,7 @@ test("a limit that would not hold is refused", () => {
     [{ network: "meterline:6c65646765723031" }, /must be "mline:" and/],
     [{ per_call: 5 }, /no option "per_call"/],
   ] as const) {
-    assert.throws(() => new Wallet(signer, { budget: 1, ...options }), complaint);
+    assert.throws(() => new Wallet(signer, { perRun: 1, ...options }), complaint);
   }
 });
 
@@ -80,7 +80,7 @@ test("unanswered calls take turns, and a full list keeps its oldest", () => {
 
 test("a wallet with no origins pays only on loopback", () => {
   const wallet = (origins?: string) =>
-    new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 1, origins, network: `mline:${"0".repeat(16)}` });
+    new Wallet(new Signer(Buffer.alloc(32), "0/0"), { perRun: 1, origins, network: `mline:${"0".repeat(16)}` });
   for (const origin of ["http://localhost", "http://127.0.0.2:8402", "https://[::1]:8402"])
     wallet().checkOrigin(origin);
   for (const origin of ["https://api.example", "http://127.0.0.1.example", "http://localhost.example"]) {

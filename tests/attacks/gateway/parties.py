@@ -159,7 +159,7 @@ class Payer:
 
 
 def wallet_of(account, **limits):
-    return Wallet.from_key_file(account.key, account=account.id, budget=5_000_000, **limits)
+    return Wallet.from_key_file(account.key, account=account.id, per_run=5_000_000, **limits)
 
 
 def charged(gateway):

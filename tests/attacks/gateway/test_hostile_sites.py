@@ -27,7 +27,7 @@ def site(world):
 
 @pytest.fixture
 def wallet(account):
-    return Wallet.from_key_file(account.key, account=account.id, budget=5_100_000)
+    return Wallet.from_key_file(account.key, account=account.id, per_run=5_100_000)
 
 
 def test_one_get_cannot_take_the_budget(site, wallet):

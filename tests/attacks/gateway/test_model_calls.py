@@ -81,7 +81,7 @@ def test_a_stream_with_an_image_is_not_charged_for_nothing_at_the_defaults(start
 STREAM = """
 import { payingFetch, Wallet } from "meterline";
 const [key, account, url, body] = process.argv.slice(1);
-const paying = payingFetch(Wallet.fromKeyFile(key, { account, budget: 1_000_000, perCall: 10_000 }));
+const paying = payingFetch(Wallet.fromKeyFile(key, { account, perRun: 1_000_000, perCall: 10_000 }));
 console.log(await (await paying(url, { method: "POST", body })).text());
 """
 

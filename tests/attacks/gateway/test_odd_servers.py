@@ -87,7 +87,7 @@ def test_a_stream_that_may_be_stored_pays_its_most_at_the_start(start_gateway, s
 
 
 def stock_clients(gateway, account, **limits):
-    wallet = Wallet.from_key_file(account.key, account=account.id, budget=1_000_000, **limits)
+    wallet = Wallet.from_key_file(account.key, account=account.id, per_run=1_000_000, **limits)
     options = {"api_key": "unused", "max_retries": 0, "http_client": paying_client(wallet)}
     return openai.OpenAI(base_url=f"{gateway.url}/v1", **options), anthropic.Anthropic(base_url=gateway.url, **options)
 

@@ -55,7 +55,7 @@ def test_a_cost_with_a_fraction_of_a_unit_is_not_taken_for_the_most(start_gatewa
 UPLOAD = """
 import { payingFetch, Wallet } from "meterline";
 const [key, account, url, size] = process.argv.slice(1);
-const paying = payingFetch(Wallet.fromKeyFile(key, { account, budget: 1_000_000 }));
+const paying = payingFetch(Wallet.fromKeyFile(key, { account, perRun: 1_000_000 }));
 for (let number = 0; number < 10; number++) {
   const upload = paying(`${url}/${number}`, { method: "POST", body: Buffer.alloc(Number(size)) });
   console.log(await upload.then((response) => response.status, (error) => error.cause?.code));

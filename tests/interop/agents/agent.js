@@ -27,10 +27,11 @@ async function tap(input, init) {
   return response;
 }
 
-function begin({ key, per_provider, per_call, approve_up_to = Infinity, ...options }) {
+function begin({ key, per_run, per_provider, per_call, approve_up_to = Infinity, ...options }) {
   total = 0;
   wallet = Wallet.fromKeyFile(key, {
     ...options,
+    perRun: per_run,
     perProvider: per_provider,
     perCall: per_call,
     approve: async ({ amount }) => amount <= approve_up_to,

@@ -3,7 +3,7 @@
 import { payingFetch, Wallet } from "meterline";
 
 const [key, account, url, body] = process.argv.slice(2);
-const wallet = Wallet.fromKeyFile(key, { account, budget: 1_000_000 });
+const wallet = Wallet.fromKeyFile(key, { account, perRun: 1_000_000 });
 await (
   await payingFetch(wallet)(url, { method: "POST", body, headers: { "content-type": "application/json" } })
 ).text();

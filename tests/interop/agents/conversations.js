@@ -91,7 +91,7 @@ const STEPS = {
 
 async function converse(way) {
   const [name, api, style] = way.split(" ");
-  const wallet = Wallet.fromKeyFile(key, { account, budget: 1_000_000, perCall: 100_000 });
+  const wallet = Wallet.fromKeyFile(key, { account, perRun: 1_000_000, perCall: 100_000 });
   const [fetch, history] = [payingFetch(wallet), []];
   const step = () => (STEPS[name] ?? STEPS[api])(fetch, style === "stream", history, api);
   let text;

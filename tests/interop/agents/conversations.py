@@ -86,7 +86,7 @@ def fetch(api, request, collect):
 
 def converse(way):
     package, api, style = way.split()
-    wallet = Wallet.from_key_file(JOB["key"], account=JOB["account"], budget=1_000_000, per_call=100_000)
+    wallet = Wallet.from_key_file(JOB["key"], account=JOB["account"], per_run=1_000_000, per_call=100_000)
     arguments = (paying_client(wallet), style == "stream", history := [])
     step = {"chat": chat, "responses": responses, "messages": messages}[api]
     try:

@@ -13,11 +13,11 @@ const { Client, StreamableHTTPClientTransport } =
         ...(await import("@modelcontextprotocol/sdk/client/streamableHttp.js")),
       };
 
-const { key, ...limits } = job.wallet ?? {};
+const { key, per_run: perRun, ...limits } = job.wallet ?? {};
 const told = [];
 const onPayment = ({ status, amount }) => told.push(`${status} ${amount}`);
 const options = key
-  ? { fetch: payingFetch(Wallet.fromKeyFile(key, { ...limits, onPayment })) }
+  ? { fetch: payingFetch(Wallet.fromKeyFile(key, { ...limits, perRun, onPayment })) }
   : { requestInit: { headers: job.headers } };
 const client = new Client({ name: "agent", version: "1" });
 await client.connect(new StreamableHTTPClientTransport(new URL(job.url), options));

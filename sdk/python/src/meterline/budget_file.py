@@ -16,22 +16,30 @@ _RECORD = re.compile(r"(mline:[0-9a-f]{16}) ([0-9]+) ([0-9/]+) ([0-9]+) ([0-9]+)
 
 
 class BudgetFile:
-    def __init__(self, path: str | os.PathLike[str]) -> None:
+    """A key's own file `counts_all`: also the totals that a provider shows the key to have signed."""
+
+    def __init__(self, path: str | os.PathLike[str], counts_all: bool = False) -> None:
         #: By network and provider.
         self.totals: Counter[tuple[str, int]] = Counter()
-        self._path = os.path.abspath(path)
+        self.path = os.path.abspath(path)
+        self._counts_all = counts_all
         self._length = 0
         #: The signed totals of each pair and account, as disjoint spans in rising order.
         self._spans: dict[tuple[str, ...], list[tuple[int, int]]] = {}
-        os.close(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600))
+        os.close(os.open(self.path, os.O_WRONLY | os.O_CREAT, 0o600))
         if os.name == "posix":
-            os.fsync(folder := os.open(os.path.dirname(self._path), os.O_RDONLY))
+            os.fsync(folder := os.open(os.path.dirname(self.path), os.O_RDONLY))
             os.close(folder)
+
+    def lacks(self, pair: tuple[str, int], account: str, total: int) -> bool:
+        """Whether it has yet to count a part of this total, which the key has signed."""
+        low, high = self._spans.get((pair[0], str(pair[1]), account), [(0, 0)])[0]
+        return self._counts_all and total > (0 if low else high)
 
     def update(self, rise: str = "") -> None:
         """Saves any rise, and takes in all that has been saved."""
         try:
-            with open(self._path, "a+b", buffering=0) as file:
+            with open(self.path, "a+b", buffering=0) as file:
                 if file.seek(0, os.SEEK_END) < self._length:
                     raise ValueError("it has been emptied or replaced")
                 if rise:
@@ -41,7 +49,7 @@ class BudgetFile:
                 file.seek(self._length)
                 self._take_in(file.readall().decode("ascii"))
         except (OSError, ValueError) as error:
-            raise PaymentError("budget_spent", f"the budget file {self._path} cannot be used: {error}") from error
+            raise PaymentError("budget_spent", f"the budget file {self.path} cannot be used: {error}") from error
 
     def _take_in(self, text: str) -> None:
         for line in text.replace("\0", "").splitlines():

@@ -33,12 +33,15 @@ SCARCE_FOR_S = 2.0
 class Limits:
     """What all of a wallet's calls share."""
 
-    budget: int
-    per_provider: int
+    budget: int | None
+    per_run: int | None
+    per_provider: int | None
     per_call: int
     exclusive: bool
-    #: The most that the wallet can have cost so far. A refused voucher counts: it stays spendable.
+    #: The most that can have been paid: under `budget`, or else by this wallet. A refused voucher stays spendable.
     spent: int = 0
+    #: The same under `per_run`.
+    spent_in_run: int = 0
     #: The first network on which a payment was taken.
     paid_on: str | None = None
     #: The streams that have a limit and have not ended, at all providers.
@@ -48,16 +51,23 @@ class Limits:
     lock: threading.RLock = field(default_factory=threading.RLock, repr=False)
     budget_file: BudgetFile | None = None
 
+    def budgets(self) -> list[tuple[str, int, int]]:
+        """The name, the size and the used part of each that all providers share."""
+        total = ("total budget", self.budget, self.spent)
+        run = ("budget for this run", self.per_run, self.spent_in_run)
+        return [(name, limit, spent) for name, limit, spent in (total, run) if limit is not None]
+
     def update_budget_file(
-        self, pair: tuple[str, int] | None = None, account: str = "", low: int = 0, rise: int = 0
+        self, pair: tuple[str, int] | None = None, account: str = "", high: int = 0, rise: int | None = None
     ) -> None:
+        """Saves that the wallet is about to make this rise to `high`, or else that the key has signed all of that."""
         if file := self.budget_file:
             before = file.totals[pair] if pair else 0
-            file.update(f"{pair[0]} {pair[1]} {account} {low} {low + rise}" if pair else "")
+            file.update(f"{pair[0]} {pair[1]} {account} {high - (rise or high)} {high}" if pair else "")
             self.spent = file.totals.total()
             for key, total in file.totals.items():
                 self.providers.setdefault(key, Provider()).spending.set_total(
-                    total, min(rise, total - before) if key == pair else 0
+                    total, min(rise or 0, total - before) if key == pair else 0
                 )
 
 
@@ -367,8 +377,9 @@ class Purchase:
         with self._limits.lock:
             limits, provider = self._limits, self._provider
             here = {it for it in limits.streams if it._provider is provider}
-            left_here = limits.per_provider - provider.spending.total
-            if self._starves(limits.streams, limits.budget - limits.spent) or self._starves(here, left_here):
+            left = min(limit - spent for _, limit, spent in limits.budgets())
+            left_here = min(limit - spent for _, limit, spent in self._budgets())
+            if self._starves(limits.streams, left) or self._starves(here, left_here):
                 return "budget"
             # A provider keeps enough for its own streams, but cannot see what the wallet does elsewhere.
             if self._starves(limits.streams, 0) and (here != limits.streams or self._recent_elsewhere()):
@@ -450,25 +461,29 @@ class Purchase:
     def _count(self, rise: int) -> None:
         limits, spending = self._limits, self._provider.spending
         if limits.budget_file and rise:
-            limits.update_budget_file(self.terms.pair, self._signer.account, self._pair.allowed, rise)
-            if limits.spent > limits.budget or spending.total > limits.per_provider:
+            limits.update_budget_file(self.terms.pair, self._signer.account, self._pair.allowed + rise, rise)
+            if any(spent > limit for _, limit, spent in self._budgets()):
                 raise PaymentError("budget_spent", "another wallet with the same budget file has just spent the rest")
         else:
             spending.add(rise)
             limits.spent += rise
+        limits.spent_in_run += rise
         self._pair.allowed += rise
         self._pair.room -= rise
         self._pair.untold += rise
 
+    def _budgets(self) -> list[tuple[str, int, int]]:
+        name, limit = f"budget for provider {self.terms.provider}", self._limits.per_provider
+        return self._limits.budgets() + ([] if limit is None else [(name, limit, self._provider.spending.total)])
+
     def _over_budget(self, rise: int) -> PaymentError | None:
-        if rise > 0:
-            self._limits.update_budget_file()
-        for name, limit, spent in (
-            ("total budget", self._limits.budget, self._limits.spent),
-            (f"budget for provider {self.terms.provider}", self._limits.per_provider, self._provider.spending.total),
-        ):
+        file, signed = self._limits.budget_file, (self.terms.pair, self._signer.account, self._pair.allowed)
+        if file and rise > 0:
+            self._limits.update_budget_file(*signed if file.lacks(*signed) else ())
+        for name, limit, spent in self._budgets():
             if rise > 0 and spent + rise > limit:
                 message = f"paying {rise} more would pass the {name}, with {spent} of {limit} spent"
+                message += f" ({file.path} counts all runs)" if file and name == "total budget" else ""
                 return PaymentError("budget_spent", message, min(rise, spent + rise - limit))
         if self._pair.allowed + rise >= 2**64:
             return PaymentError("unsupported_terms", "the price would take the pair's total past 64 bits")

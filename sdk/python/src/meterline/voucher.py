@@ -54,6 +54,8 @@ class Signer:
         self._key = Ed25519PrivateKey.from_private_bytes(seed)
         self._public_key = self._key.public_key()
         self._owner = self._public_key
+        #: Where the key was read from, if from a file.
+        self.file: str | None = None
 
     def _set_account(self, account: str) -> None:
         if not is_account(account):
@@ -99,7 +101,9 @@ class Signer:
         digits = Path(path).read_text("utf-8-sig", errors="replace").strip()
         if not re.fullmatch(r"[0-9a-fA-F]{64}", digits):
             raise ValueError(f"key file {path}: it must hold 64 hex digits")
-        return cls(bytes.fromhex(digits), account)
+        signer = cls(bytes.fromhex(digits), account)
+        signer.file = os.path.abspath(path)
+        return signer
 
     def sign(self, ledger: bytes, provider: int, total: int) -> Voucher:
         """Signs outside any budget. An agent should leave this to a `Wallet`."""

@@ -43,9 +43,11 @@ class Payment:
 class WalletOptions(TypedDict):
     """Amounts are in millionths of the currency."""
 
-    #: The most that the wallet will sign away in all.
-    budget: int
-    #: Where `budget` and `per_provider` are counted, so that they outlast a restart. Wallets may share one file.
+    #: The most that will be signed away over all runs. A wallet needs this, or `per_run`, or both.
+    budget: NotRequired[int | None]
+    #: The most that this one wallet will sign away. It starts again with the program.
+    per_run: NotRequired[int | None]
+    #: Where `budget` and `per_provider` are counted. By default it is the key's file, with `.budget` added to its name.
     budget_file: NotRequired[str | os.PathLike[str] | None]
     #: The most that it will sign away to any one provider.
     per_provider: NotRequired[int | None]
@@ -73,10 +75,12 @@ class Wallet(Limits):
     def __init__(self, signer: Signer, **options: Unpack[WalletOptions]) -> None:
         if unknown := options.keys() - WalletOptions.__annotations__.keys():
             raise TypeError(f"a wallet has no option {min(unknown)!r}")
-        budget = _limit("budget", options.get("budget"))
-        per_provider = _limit("per_provider", options.get("per_provider"), default=budget)
-        per_call = _limit("per_call", options.get("per_call"), default=DEFAULT_CEILING)
-        super().__init__(budget, per_provider, per_call, exclusive=options.get("exclusive") is True)
+        budget, per_run = _limit("budget", options.get("budget")), _limit("per_run", options.get("per_run"))
+        if budget is None and (per_run is None or options.get("budget_file") is not None):
+            raise ValueError("a wallet needs a budget over all its runs, or per_run and no budget_file")
+        per_provider = _limit("per_provider", options.get("per_provider"))
+        per_call = DEFAULT_CEILING if (ceiling := _limit("per_call", options.get("per_call"))) is None else ceiling
+        super().__init__(budget, per_run, per_provider, per_call, exclusive=options.get("exclusive") is True)
         origins = options.get("origins")
         self._pays_anywhere = origins == "any"
         self.origins = None if origins is None or self._pays_anywhere else frozenset(map(_canonical_origin, origins))
@@ -94,8 +98,8 @@ class Wallet(Limits):
         self.dropped: list[Callable[[], None]] = []
         #: The origins that have sent a false bill, and what was wrong with it.
         self._blocked: dict[str, str] = {}
-        if (path := options.get("budget_file")) is not None:
-            self.budget_file = BudgetFile(path)
+        if budget is not None:
+            self.budget_file = _open_budget_file(options.get("budget_file"), signer.file)
             self.update_budget_file()
 
     @classmethod
@@ -174,9 +178,20 @@ class Wallet(Limits):
             logging.getLogger("meterline").exception("the wallet's on_payment callback failed")
 
 
-def _limit(name: str, value: int | None, default: int | None = None) -> int:
-    limit = default if value is None else value
-    if type(limit) is not int or limit < 0:
+def _open_budget_file(named: str | os.PathLike[str] | None, key_file: str | None) -> BudgetFile:
+    choices = "Give budget_file a path that outlasts the program, or give per_run for a limit that starts again with it"
+    if named is not None:
+        return BudgetFile(named)
+    if key_file is None:
+        raise ValueError(f"a budget is kept beside its key's file, and this key has none. {choices}")
+    try:
+        return BudgetFile(f"{key_file}.budget", counts_all=True)
+    except OSError as error:
+        raise OSError(error.errno, f"the budget cannot be kept beside its key ({error}). {choices}") from error
+
+
+def _limit(name: str, limit: int | None) -> int | None:
+    if limit is not None and (type(limit) is not int or limit < 0):
         raise ValueError(f"{name} must be a whole number of millionths, 0 or more, not {limit!r}")
     return limit
 
