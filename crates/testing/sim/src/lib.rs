@@ -8,7 +8,6 @@
 //! ```
 
 mod check;
-mod dice;
 mod fleet;
 mod lease;
 mod load;
@@ -21,10 +20,10 @@ mod relays;
 mod scenario;
 mod timetable;
 mod validators;
-mod world;
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc};
 
+use meterline_world::{self as world, dice};
 use serde::{Deserialize, Serialize};
 
 use self::{

@@ -1,11 +1,9 @@
 //! A lane on a follower carries on, without loss or repeat, whatever happens to the leader.
 
-use std::{
-    sync::atomic::Ordering::Relaxed,
-    time::{Duration, Instant},
-};
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use meterline_replica::{Broken, Error, Status};
+use tokio::time::Instant;
 
 use crate::{
     harness::{Group, Writer, soon},
@@ -20,7 +18,6 @@ pub async fn busy_group(size: u8) -> (Group, usize, Writer) {
     (group, leader, writer)
 }
 
-#[tokio::test]
 async fn the_leader_is_killed_and_returns() {
     for size in [3, 5] {
         let (mut group, leader, writer) = busy_group(size).await;
@@ -33,7 +30,6 @@ async fn the_leader_is_killed_and_returns() {
     }
 }
 
-#[tokio::test]
 async fn the_leader_is_cut_off_with_commands_of_its_own_in_flight() {
     let (group, leader, writer) = busy_group(3).await;
     let stranded = Writer::start(group.replica(leader).lane(), 2);
@@ -46,7 +42,6 @@ async fn the_leader_is_cut_off_with_commands_of_its_own_in_flight() {
     group.expect(&[writer.finish().await, stranded.finish().await]).await;
 }
 
-#[tokio::test]
 async fn a_follower_that_hears_the_leader_but_cannot_call_it_stops_serving() {
     let (group, leader, writer) = busy_group(3).await;
     let follower = (leader + 1) % 3;
@@ -59,7 +54,6 @@ async fn a_follower_that_hears_the_leader_but_cannot_call_it_stops_serving() {
     group.expect(&[writer.finish().await]).await;
 }
 
-#[tokio::test]
 async fn every_connection_falls_silent() {
     let (group, _, writer) = busy_group(3).await;
     for node in &group.nodes {
@@ -70,7 +64,6 @@ async fn every_connection_falls_silent() {
     group.expect(&[writer.finish().await]).await;
 }
 
-#[tokio::test]
 async fn a_leader_with_a_slow_disk_hands_over_and_stops_serving() {
     let (group, leader, writer) = busy_group(3).await;
     group.nodes[leader].faults.slow_disk.store(true, Relaxed);
@@ -85,7 +78,6 @@ async fn a_leader_with_a_slow_disk_hands_over_and_stops_serving() {
     group.expect(&[written]).await;
 }
 
-#[tokio::test]
 async fn a_starved_leader_hands_over_to_one_that_is_not_and_goes_on_serving() {
     let (group, leader, writer) = busy_group(3).await;
     let fed = (leader + 2) % 3;
@@ -98,7 +90,6 @@ async fn a_starved_leader_hands_over_to_one_that_is_not_and_goes_on_serving() {
     group.expect(&[writer.finish().await]).await;
 }
 
-#[tokio::test]
 async fn a_leader_that_is_stopped_hands_over_and_finishes_its_commands_first() {
     let mut group = Group::created(3).await;
     // So slow that a follower still trusts its leader long after the stop.
@@ -128,7 +119,6 @@ async fn a_leader_that_is_stopped_hands_over_and_finishes_its_commands_first() {
     }
 }
 
-#[tokio::test]
 async fn a_failed_sync_or_a_full_disk_stops_one_replica_and_loses_nothing() {
     for is_full in [false, true] {
         let (mut group, leader, writer) = busy_group(3).await;
@@ -145,11 +135,35 @@ async fn a_failed_sync_or_a_full_disk_stops_one_replica_and_loses_nothing() {
     }
 }
 
-#[tokio::test]
 async fn nothing_is_confirmed_before_it_is_synced() {
     let group = Group::keeping_its_log(1).await;
     group.nodes[0].faults.failing_sync.store(true, Relaxed);
     let mut lane = group.replica(0).lane();
     lane.propose(command(1, 0)).unwrap();
     assert_eq!(soon("an outcome", lane.next()).await, Err(Broken));
+}
+
+crate::harness::tests! {
+    real: [
+        the_leader_is_killed_and_returns,
+        the_leader_is_cut_off_with_commands_of_its_own_in_flight,
+        a_follower_that_hears_the_leader_but_cannot_call_it_stops_serving,
+        every_connection_falls_silent,
+        a_leader_with_a_slow_disk_hands_over_and_stops_serving,
+        a_starved_leader_hands_over_to_one_that_is_not_and_goes_on_serving,
+        a_leader_that_is_stopped_hands_over_and_finishes_its_commands_first,
+        a_failed_sync_or_a_full_disk_stops_one_replica_and_loses_nothing,
+        nothing_is_confirmed_before_it_is_synced,
+    ],
+    simulated: [
+        the_leader_is_killed_and_returns,
+        the_leader_is_cut_off_with_commands_of_its_own_in_flight,
+        a_follower_that_hears_the_leader_but_cannot_call_it_stops_serving,
+        every_connection_falls_silent,
+        a_leader_with_a_slow_disk_hands_over_and_stops_serving,
+        a_starved_leader_hands_over_to_one_that_is_not_and_goes_on_serving,
+        a_leader_that_is_stopped_hands_over_and_finishes_its_commands_first,
+        a_failed_sync_or_a_full_disk_stops_one_replica_and_loses_nothing,
+        nothing_is_confirmed_before_it_is_synced,
+    ]
 }

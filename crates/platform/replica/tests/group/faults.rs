@@ -1,4 +1,4 @@
-//! A real disk, network and machine, with switches.
+//! A disk, a network and a machine, with switches.
 
 use std::{
     io,
@@ -12,7 +12,7 @@ use std::{
 };
 
 use async_trait::async_trait;
-use meterline_host::{Disk, File, Incoming, Job, Listener, Net, Os, Priority, Stream, System, Tls};
+use meterline_host::{Disk, File, Incoming, Job, Listener, Net, Priority, Stream, System};
 use meterline_protocol::{PublicKey, SecretKey};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
@@ -90,7 +90,7 @@ impl<T> Faulty<T> {
     }
 }
 
-impl System for Faulty<Os> {
+impl System for Faulty<Arc<dyn System>> {
     fn spawn(&self, name: &str, priority: Priority, job: Job) {
         self.0.spawn(name, priority, job);
     }
@@ -235,7 +235,7 @@ impl File for Unreadable {
 }
 
 #[async_trait]
-impl Net for Faulty<Tls> {
+impl Net for Faulty<Arc<dyn Net>> {
     async fn listen(&self, address: &str, key: &SecretKey) -> io::Result<Box<dyn Listener>> {
         Ok(Box::new(Faulty(self.0.listen(address, key).await?, self.1.clone())))
     }

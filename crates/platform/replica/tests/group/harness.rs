@@ -13,11 +13,12 @@ use std::{
 };
 
 use futures_util::FutureExt;
-use meterline_host::{Host, Os, Tls, keyfile};
+use meterline_host::{Host, keyfile};
 use meterline_protocol::SecretKey;
 use meterline_replica::{Config, Error, Lane, Machine, Member, Replica, ReplicaId, Status, Tuning};
+use meterline_world::{Exit, MachineId, script::Stage};
 use tempfile::TempDir;
-use tokio::{task::JoinHandle, time::sleep};
+use tokio::{sync::oneshot, task::JoinHandle, time::sleep};
 
 use crate::{
     faults::{Faults, Faulty},
@@ -54,6 +55,11 @@ pub async fn until<T>(what: &str, mut look: impl AsyncFnMut() -> Option<T>) -> T
 /// Each process has its own loopback address, since several run at once in the search for planted bugs.
 pub fn free_address() -> String {
     static TRIED: AtomicU32 = AtomicU32::new(0);
+    if let Some(stage) = Stage::current() {
+        let name = format!("machine-{}", TRIED.fetch_add(1, Relaxed));
+        stage.with(|world| world.add(&name));
+        return format!("{name}:1");
+    }
     let host = Ipv4Addr::from(u32::from(Ipv4Addr::new(127, 128, 0, 0)) + std::process::id());
     let port = || 10_000 + TRIED.fetch_add(1, Relaxed) % 20_000;
     let mut addresses = std::iter::repeat_with(|| format!("{host}:{}", port()));
@@ -71,13 +77,50 @@ pub struct Node {
 }
 
 impl Node {
+    /// Its folder is real, wherever it runs.
     async fn host(&self) -> Host {
         let real = until("a free folder", async || Host::os(&self.folder).ok()).await;
-        let net = Arc::new(Faulty(Tls::default(), self.faults.clone()));
+        let net = Arc::new(Faulty(real.net, self.faults.clone()));
         let disk = Arc::new(Faulty(real.disk, self.faults.clone()));
-        Host { net, disk, system: Arc::new(Faulty(Os, self.faults.clone())) }
+        Host { net, disk, system: Arc::new(Faulty(real.system, self.faults.clone())) }
+    }
+
+    fn simulated_machine(&self) -> Option<(Stage, MachineId)> {
+        let (stage, name) = (Stage::current()?, self.config.listen.split_once(':')?.0);
+        let machine = stage.with(|world| world.find(name));
+        Some((stage, machine))
+    }
+
+    async fn run(&self, tape: Tape) -> Result<Replica<Tape>, Error> {
+        let (host, config, key) = (self.host().await, self.config.clone(), self.key.clone());
+        let Some((stage, machine)) = self.simulated_machine() else {
+            return Replica::start(host, config, key, tape).await;
+        };
+        let (faults, (started, replica)) = (self.faults.clone(), oneshot::channel());
+        stage.kill(machine).await;
+        stage.start(machine, async move |Host { net, system, .. }| {
+            let net = Arc::new(Faulty(net, faults.clone()));
+            let host = Host { net, disk: host.disk, system: Arc::new(Faulty(system, faults)) };
+            let _ = started.send(Replica::start(host, config, key, tape).await);
+            std::future::pending::<Exit>().await
+        });
+        replica.await.expect("it runs until it is killed")
     }
 }
+
+/// Makes tests of these functions that run in real time, in simulated time, or both. Simulated threads
+/// take turns, so a test that blocks one needs real time.
+macro_rules! tests {
+    (real: [$($real:ident),* $(,)?], simulated: [$($simulated:ident),* $(,)?]) => {
+        mod real {
+            $(#[tokio::test] async fn $real() { super::$real().await })*
+        }
+        mod simulated {
+            $(#[test] fn $simulated() { meterline_world::script::play(0, super::$simulated()) })*
+        }
+    };
+}
+pub(crate) use tests;
 
 pub struct Group {
     pub nodes: Vec<Node>,
@@ -89,7 +132,9 @@ impl Group {
     pub async fn created(size: u8) -> Self {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
-        let root = tempfile::tempdir().unwrap();
+        // A simulated sync takes no time, so there are many.
+        let parent = Stage::current().map_or_else(std::env::temp_dir, |_| "/dev/shm".into());
+        let root = tempfile::tempdir_in(parent).unwrap();
         let keys: Vec<_> = (0..size).map(|_| keyfile::generate()).collect();
         let member = |key: &SecretKey| Member::new(free_address(), key.public());
         let members: Vec<_> = keys.iter().map(member).collect();
@@ -158,12 +203,10 @@ impl Group {
 
     pub async fn try_start(&mut self, id: usize) -> Result<(), Error> {
         let node = &mut self.nodes[id];
-        let host = node.host().await;
         let mut tape = Tape::default();
         tape.glitch = node.glitch.clone();
         tape.apply_ms = node.apply_ms.clone();
-        node.replica =
-            Some(Replica::start(host, node.config.clone(), node.key.clone(), tape).await?);
+        node.replica = Some(node.run(tape).await?);
         Ok(())
     }
 
@@ -177,6 +220,9 @@ impl Group {
     pub async fn kill(&mut self, ids: impl IntoIterator<Item = usize> + Clone) {
         ids.clone().into_iter().for_each(|id| self.nodes[id].replica = None);
         for id in ids {
+            if let Some((stage, machine)) = self.nodes[id].simulated_machine() {
+                stage.kill(machine).await;
+            }
             until("a free folder", async || Host::os(&self.nodes[id].folder).ok()).await;
         }
     }

@@ -58,7 +58,6 @@ async fn a_leader_whose_machine_hangs_is_replaced() {
     group.expect(&[writer.finish().await]).await;
 }
 
-#[tokio::test]
 async fn a_link_works_while_most_of_its_paths_are_dead() {
     let (mut group, leader, writer) = busy_group(3).await;
     // Every commit now needs the link between the other two.
@@ -70,7 +69,6 @@ async fn a_link_works_while_most_of_its_paths_are_dead() {
     group.expect(&[writer.finish().await]).await;
 }
 
-#[tokio::test]
 async fn the_lead_moves_to_the_one_replica_that_is_able_at_its_owners_duty() {
     const DUTY: Duty = Duty::new(0, "post", Duration::from_secs(1));
     let (group, leader, writer) = busy_group(3).await;
@@ -88,7 +86,6 @@ async fn the_lead_moves_to_the_one_replica_that_is_able_at_its_owners_duty() {
     group.expect(&[writer.finish().await]).await;
 }
 
-#[tokio::test]
 async fn no_replica_serves_while_the_group_commits_nothing() {
     let (group, _, writer) = busy_group(3).await;
     let set_hung = |is_hung| {
@@ -105,7 +102,6 @@ async fn no_replica_serves_while_the_group_commits_nothing() {
     group.expect(&[writer.finish().await]).await;
 }
 
-#[tokio::test]
 async fn the_lead_moves_to_the_replica_that_reaches_both_ends_of_a_cut_link() {
     let (group, leader, writer) = busy_group(3).await;
     let cut_off = (leader + 1) % 3;
@@ -118,7 +114,6 @@ async fn the_lead_moves_to_the_replica_that_reaches_both_ends_of_a_cut_link() {
     group.expect(&[writer.finish().await]).await;
 }
 
-#[tokio::test]
 async fn a_follower_serves_though_no_replica_of_five_reaches_all_the_others() {
     let (group, leader, writer) = busy_group(5).await;
     for (from, to) in [(0, 1), (2, 3), (3, 4)] {
@@ -131,4 +126,21 @@ async fn a_follower_serves_though_no_replica_of_five_reaches_all_the_others() {
         group.until_status(id, "serving", |status| status.serving).await;
     }
     group.expect(&[writer.finish().await]).await;
+}
+
+crate::harness::tests! {
+    real: [
+        a_link_works_while_most_of_its_paths_are_dead,
+        the_lead_moves_to_the_one_replica_that_is_able_at_its_owners_duty,
+        no_replica_serves_while_the_group_commits_nothing,
+        the_lead_moves_to_the_replica_that_reaches_both_ends_of_a_cut_link,
+        a_follower_serves_though_no_replica_of_five_reaches_all_the_others,
+    ],
+    simulated: [
+        a_link_works_while_most_of_its_paths_are_dead,
+        the_lead_moves_to_the_one_replica_that_is_able_at_its_owners_duty,
+        no_replica_serves_while_the_group_commits_nothing,
+        the_lead_moves_to_the_replica_that_reaches_both_ends_of_a_cut_link,
+        a_follower_serves_though_no_replica_of_five_reaches_all_the_others,
+    ]
 }

@@ -12,7 +12,6 @@ use crate::{
     machine::command,
 };
 
-#[tokio::test]
 async fn a_leader_is_elected_though_every_sync_is_slow() {
     for sync_ms in [700, 2000] {
         let mut group = Group::keeping_its_log(3).await;
@@ -23,7 +22,6 @@ async fn a_leader_is_elected_though_every_sync_is_slow() {
     }
 }
 
-#[tokio::test]
 async fn a_leader_is_elected_though_one_voter_has_a_slow_disk() {
     let (mut group, leader, _writer) = busy_group(3).await;
     group.nodes[(leader + 2) % 3].faults.sync_ms.store(2000, Relaxed);
@@ -32,7 +30,6 @@ async fn a_leader_is_elected_though_one_voter_has_a_slow_disk() {
     soon("a command after the failover", group.write((leader + 1) % 3, 2, 0..1)).await;
 }
 
-#[tokio::test]
 async fn a_group_goes_on_committing_when_every_sync_takes_two_seconds() {
     let group = Group::keeping_its_log(3).await;
     group.nodes.iter().for_each(|node| node.faults.sync_ms.store(2000, Relaxed));
@@ -51,7 +48,6 @@ pub fn large_command(count: u32) -> Bytes {
     command(1, count)[..8].repeat(3000).into()
 }
 
-#[tokio::test]
 async fn a_burst_of_commands_gets_through_a_narrow_link() {
     let group = Group::keeping_its_log(3).await;
     let leader = group.leader().await;
@@ -64,7 +60,6 @@ async fn a_burst_of_commands_gets_through_a_narrow_link() {
     }
 }
 
-#[tokio::test]
 async fn a_backlog_that_narrow_links_can_carry_in_five_seconds_is_answered_within_ten() {
     let group = Group::keeping_its_log(3).await;
     let leader = group.replica(group.leader().await);
@@ -74,7 +69,6 @@ async fn a_backlog_that_narrow_links_can_carry_in_five_seconds_is_answered_withi
     assert!(answers.into_iter().eq((0..128).map(Ok)));
 }
 
-#[tokio::test]
 async fn a_backlog_does_not_move_the_lead_to_a_follower_whose_link_is_as_narrow() {
     let group = Group::keeping_its_log(3).await;
     let leader = group.leader().await;
@@ -93,7 +87,6 @@ async fn a_backlog_does_not_move_the_lead_to_a_follower_whose_link_is_as_narrow(
 }
 
 /// One entry in flight stands for the usual three, so that the link may be a third as wide.
-#[tokio::test]
 async fn a_leader_whose_entries_are_prompt_but_too_few_for_the_load_hands_over() {
     let mut group = Group::created(3).await;
     for node in &mut group.nodes {
@@ -113,7 +106,6 @@ async fn a_leader_whose_entries_are_prompt_but_too_few_for_the_load_hands_over()
     join_all((0..3500).map(propose)).await;
 }
 
-#[tokio::test]
 async fn a_leader_whose_link_is_too_narrow_for_the_load_hands_over() {
     let group = Group::keeping_its_log(3).await;
     let leader = group.leader().await;
@@ -128,7 +120,6 @@ async fn a_leader_whose_link_is_too_narrow_for_the_load_hands_over() {
     join_all((0..700).map(propose)).await;
 }
 
-#[tokio::test]
 async fn a_replica_whose_link_is_too_narrow_for_its_clients_sends_them_elsewhere() {
     let group = Group::keeping_its_log(3).await;
     let narrow = group.leader().await;
@@ -142,7 +133,6 @@ async fn a_replica_whose_link_is_too_narrow_for_its_clients_sends_them_elsewhere
     join_all((0..700).map(propose)).await;
 }
 
-#[tokio::test]
 async fn a_follower_catches_up_through_a_narrow_link() {
     let mut group = Group::keeping_its_log(3).await;
     let (leader, follower) = (group.leader().await, group.follower().await);
@@ -157,7 +147,6 @@ async fn a_follower_catches_up_through_a_narrow_link() {
 }
 
 /// The time to send a checkpoint grows with the state, and the time to send the log does not.
-#[tokio::test]
 async fn a_new_leader_has_kept_the_log_for_a_follower_that_was_away() {
     let mut group = Group::created(3).await;
     // So any checkpoint that it has was sent to it.
@@ -179,7 +168,6 @@ async fn a_new_leader_has_kept_the_log_for_a_follower_that_was_away() {
     group.expect(&[(1, 201)]).await;
 }
 
-#[tokio::test]
 async fn the_log_is_kept_for_a_follower_that_nobody_has_missed_yet() {
     let mut group = Group::created(3).await;
     // Its last report then counts as current for 5 s.
@@ -254,11 +242,43 @@ async fn a_follower_that_is_behind_is_not_counted_as_spare() {
     group.until_status(leader, "a spare again", |status| status.spare_replicas == 1).await;
 }
 
-#[tokio::test]
 async fn a_leader_that_loses_half_of_its_cpu_time_hands_over_within_ten_seconds() {
     let (group, leader, writer) = busy_group(3).await;
     group.nodes[leader].faults.starved.store(true, Relaxed);
     let handover = group.until_status(leader, "a handover", |status| !status.leading);
     timeout(PROMISED, handover).await.expect("a handover in time");
     group.expect(&[writer.finish().await]).await;
+}
+
+crate::harness::tests! {
+    real: [
+        a_leader_is_elected_though_every_sync_is_slow,
+        a_leader_is_elected_though_one_voter_has_a_slow_disk,
+        a_group_goes_on_committing_when_every_sync_takes_two_seconds,
+        a_burst_of_commands_gets_through_a_narrow_link,
+        a_backlog_that_narrow_links_can_carry_in_five_seconds_is_answered_within_ten,
+        a_backlog_does_not_move_the_lead_to_a_follower_whose_link_is_as_narrow,
+        a_leader_whose_entries_are_prompt_but_too_few_for_the_load_hands_over,
+        a_leader_whose_link_is_too_narrow_for_the_load_hands_over,
+        a_replica_whose_link_is_too_narrow_for_its_clients_sends_them_elsewhere,
+        a_follower_catches_up_through_a_narrow_link,
+        a_new_leader_has_kept_the_log_for_a_follower_that_was_away,
+        the_log_is_kept_for_a_follower_that_nobody_has_missed_yet,
+        a_leader_that_loses_half_of_its_cpu_time_hands_over_within_ten_seconds,
+    ],
+    simulated: [
+        a_leader_is_elected_though_every_sync_is_slow,
+        a_leader_is_elected_though_one_voter_has_a_slow_disk,
+        a_group_goes_on_committing_when_every_sync_takes_two_seconds,
+        a_burst_of_commands_gets_through_a_narrow_link,
+        a_backlog_that_narrow_links_can_carry_in_five_seconds_is_answered_within_ten,
+        a_backlog_does_not_move_the_lead_to_a_follower_whose_link_is_as_narrow,
+        a_leader_whose_entries_are_prompt_but_too_few_for_the_load_hands_over,
+        a_leader_whose_link_is_too_narrow_for_the_load_hands_over,
+        a_replica_whose_link_is_too_narrow_for_its_clients_sends_them_elsewhere,
+        a_follower_catches_up_through_a_narrow_link,
+        a_new_leader_has_kept_the_log_for_a_follower_that_was_away,
+        the_log_is_kept_for_a_follower_that_nobody_has_missed_yet,
+        a_leader_that_loses_half_of_its_cpu_time_hands_over_within_ten_seconds,
+    ]
 }

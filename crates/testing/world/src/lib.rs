@@ -6,10 +6,12 @@
 //! unless the run has a CPU budget.
 
 mod datagrams;
+pub mod dice;
 mod disk;
 mod memory;
 mod network;
 mod process;
+pub mod script;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -95,6 +97,10 @@ impl World {
         let threads = Threads::default();
         self.machines.push(Machine { name, drive, clock, threads, paused: false, process: None });
         id
+    }
+
+    pub fn find(&self, name: &str) -> MachineId {
+        MachineId(self.machines.iter().position(|it| it.name == name).expect("it was added"))
     }
 
     pub fn machine(&mut self, id: MachineId) -> &mut Machine {
