@@ -133,6 +133,8 @@ fn is_safe_to_repeat(action: &Action) -> bool {
             | Action::Reserve { .. }
             | Action::Settle { .. }
             | Action::AdvanceStore { .. }
+            | Action::SetFloat { .. }
+            | Action::SetRefundCeiling { .. }
             | Action::RequestWithdrawal { amount: Amount::MAX, .. }
             | Action::BeginMove { .. }
             | Action::OpenAccount { deposit: Amount::ZERO, .. }

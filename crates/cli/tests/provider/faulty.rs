@@ -97,6 +97,8 @@ pass_on! {
     presented(account: AccountId, provider: ProviderId) -> Option<Amount>;
     reserved(hub: HubId, provider: ProviderId) -> Vec<(AccountId, Amount)>;
     repaid(provider: ProviderId, signer: PublicKey) -> Vec<Repaid>;
+    refunded(provider: ProviderId, account: AccountId) -> Amount;
+    float(provider: ProviderId) -> Option<Float>;
     program() -> Option<[u8; 32]>;
     status() -> Status;
 }

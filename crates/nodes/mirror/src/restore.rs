@@ -92,6 +92,10 @@ impl Finished {
             Query::Balance(key) => Some(Seed::Balance(key)),
             Query::Presented { account, provider } => Some(Seed::Pair(account, provider)),
             Query::Repaid { provider, signer } => Some(Seed::Repaid(provider, signer)),
+            Query::Refunded { provider, account } => {
+                let found = self.chain.read(|chain| chain.book().account(account));
+                found.map(|it| Seed::Repaid(provider, it.signer))
+            }
             _ => None,
         };
         self.restored.name(&mut self.chain, seed);
@@ -196,12 +200,14 @@ fn enter(book: &mut Book, seed: Seed, data: &[u8]) {
         Seed::Provider(id) => {
             table(&|hub| Key::Paid((id, hub_id(hub))));
             table(&|hub| Key::Recovered((hub_id(hub), id)));
-            vec![Key::Provider(id)]
+            vec![Key::Provider(id), Key::Float(id)]
         }
         Seed::ProviderName(key) => vec![Key::ProviderId(key), Key::ReplacedKey(key)],
         Seed::Account { owner, hub, signer } => {
             let Some(id) = data::read(data, Table::AccountId) else { return };
             table(&|provider| Key::Reserving((id, ProviderId(provider))));
+            table(&|provider| Key::Refunded((id, ProviderId(provider))));
+            table(&|provider| Key::Secured((id, ProviderId(provider))));
             vec![
                 Key::AccountId((owner, hub, signer)),
                 Key::Account(id),

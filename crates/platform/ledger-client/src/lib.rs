@@ -12,8 +12,8 @@ use meterline_protocol::{
     AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey, SecretKey,
     feed::{Cursor, Page},
     ledger::{
-        AccountInfo, AccountRecord, Action, Block, Effect, Executed, Failure, Freeze, HubInfo,
-        PostedRoot, ProviderInfo, Rejection, Repaid, Status, Transaction, ValidatorInfo,
+        AccountInfo, AccountRecord, Action, Block, Effect, Executed, Failure, Float, Freeze,
+        HubInfo, PostedRoot, ProviderInfo, Rejection, Repaid, Status, Transaction, ValidatorInfo,
         wire::Goodbye,
     },
 };
@@ -163,7 +163,7 @@ pub trait Ledger: Send + Sync {
     async fn first_provider_of(&self, key: PublicKey) -> Result<Option<ProviderId>, Error>;
     /// The address of the Solana program that holds this ledger, if one does.
     async fn program(&self) -> Result<Option<[u8; 32]>, Error>;
-    /// What the sender of a `Repay` to this account would now pay for new accounts on Solana.
+    /// What the sender of a refund to this account would now pay for new accounts on Solana.
     async fn repay_rent(&self, provider: ProviderId, account: AccountId) -> Result<Amount, Error>;
     /// `None` while the hub is not frozen.
     async fn freeze(&self, hub: HubId) -> Result<Option<Freeze>, Error>;
@@ -184,6 +184,10 @@ pub trait Ledger: Send + Sync {
     ) -> Result<Vec<(AccountId, Amount)>, Error>;
     /// What each of a provider's stores has refunded to a signer.
     async fn repaid(&self, provider: ProviderId, signer: PublicKey) -> Result<Vec<Repaid>, Error>;
+    /// All that has gone back to an account from a provider, over all its stores, with the fees.
+    async fn refunded(&self, provider: ProviderId, account: AccountId) -> Result<Amount, Error>;
+    /// `None` until an action has named the provider's float. It then acts as the default one.
+    async fn float(&self, provider: ProviderId) -> Result<Option<Float>, Error>;
     /// The terms, the queue and who leads.
     async fn status(&self) -> Result<Status, Error>;
 }

@@ -9,7 +9,7 @@ use meterline_protocol::{
     SecretKey, encode,
     feed::{Cursor, Page},
     ledger::{
-        AccountInfo, AccountRecord, Action, Block, Executed, Freeze, HubInfo, MAX_LIFETIME,
+        AccountInfo, AccountRecord, Action, Block, Executed, Float, Freeze, HubInfo, MAX_LIFETIME,
         MAX_TRANSACTION, PostedRoot, ProviderInfo, Rejection, Repaid, Status, Transaction,
         TransactionId, ValidatorInfo,
         wire::{
@@ -382,6 +382,14 @@ impl Ledger for Remote {
 
     async fn repaid(&self, provider: ProviderId, signer: PublicKey) -> Result<Vec<Repaid>, Error> {
         Ok(find!(self, Query::Repaid { provider, signer }, Repaid))
+    }
+
+    async fn refunded(&self, provider: ProviderId, account: AccountId) -> Result<Amount, Error> {
+        Ok(find!(self, Query::Refunded { provider, account }, Refunded))
+    }
+
+    async fn float(&self, provider: ProviderId) -> Result<Option<Float>, Error> {
+        Ok(find!(self, Query::Float(provider), Float))
     }
 
     async fn move_requests(&self, account: AccountId) -> Result<u64, Error> {

@@ -197,6 +197,10 @@ impl Chain {
                 Finding::Records(page.filter_map(|it| book.record(it.id)).collect())
             }
             Query::Repaid { provider, signer } => Finding::Repaid(book.repaid(provider, signer)),
+            Query::Float(provider) => Finding::Float(book.float(provider)),
+            Query::Refunded { provider, account } => {
+                Finding::Refunded(book.refunded(provider, account))
+            }
             Query::MoveRequests(account) => Finding::MoveRequests(book.move_requests(account)),
             Query::FirstProviderOf(key) => Finding::FirstProvider(book.first_provider_of(&key)),
             // A mirror answers these two itself.

@@ -196,6 +196,13 @@ impl Needs<'_> {
                 .add([Seed::ProviderName(sender)])
                 .add(book.provider_of(&sender).map(|provider| Seed::Provider(provider.id))),
             Action::Repay { ref repayment, .. } => self.repayment(repayment),
+            Action::RepayFromFloat { ref repayment, .. } => {
+                self.repayment(repayment).roots(repayment.account.hub)
+            }
+            Action::SetFloat { provider, .. } => self.payee(provider),
+            Action::FundFloat { provider, .. } | Action::SetRefundCeiling { provider, .. } => {
+                self.add([Seed::Provider(provider)])
+            }
             Action::OpenAccount { hub, signer, .. } => self.opening(sender, hub, signer),
             Action::Redeposit { from, hub, .. } => match book.account(from) {
                 Some(old) => self.account(from).opening(old.owner, hub, old.signer),

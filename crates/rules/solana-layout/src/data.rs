@@ -44,6 +44,9 @@ pub enum Table {
     ReplacedKey,
     Moves,
     Repaid,
+    Float,
+    Refunded,
+    Secured,
 }
 
 /// Where a table is, or where it would be if it had a row.

@@ -75,6 +75,9 @@ impl Place {
                 at(Seed::Account { owner, hub, signer }, Table::AccountId, 0)
             }
             Key::Repaid((id, signer)) => at(Seed::Repaid(id, signer), Table::Repaid, 0),
+            Key::Float(id) => at(Seed::Provider(id), Table::Float, 0),
+            Key::Refunded((id, provider)) => of_account(id, Table::Refunded, provider.0),
+            Key::Secured((id, provider)) => of_account(id, Table::Secured, provider.0),
             Key::Account(id) => of_account(id, Table::Account, 0),
             Key::Moves(id) => of_account(id, Table::Moves, 0),
             Key::Charged(id) => of_account(id, Table::Charged, 0),

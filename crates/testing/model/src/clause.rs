@@ -119,6 +119,18 @@ clauses! {
     HubLimitsPairs,
     /// S8. The fee for pairs stays out of the pool.
     PairFeeAvoidsPool,
+    /// S9. What a payout leaves in the float is not also paid to the payee.
+    PayeeGetsTheRest,
+    /// S9. No account gets back more than it has paid the provider.
+    RefundNeedsPayment,
+    /// S9. That count covers all of the provider's stores.
+    RefundsCountOverStores,
+    /// S9. What a presented receipt has paid counts, although no root holds it.
+    PresentedReceiptsCount,
+    /// S9. Each day's refunds stay under a ceiling.
+    RefundsHaveCeiling,
+    /// S9. Only the payee sets that ceiling.
+    OnlyPayeeSetsCeiling,
     /// S10. The ledger checks a root's place in the chain.
     LedgerChecksChain,
     /// R9. A hub pays only out of its own pool.

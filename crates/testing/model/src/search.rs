@@ -17,6 +17,10 @@ pub enum Violation {
     PayerCannotLeaveDuringNotice,
     RootedEarningsUnpaid,
     ProviderLosesMoreThanCap,
+    FloatMakesOrLosesMoney,
+    AccountGetsBackMoreThanItPaid,
+    CreditCannotGoBack,
+    RefundsPassTheCeiling,
     /// This and the next six are promised only for an honest hub.
     ReceiptUnpaid,
     PayoutIsNotExact,

@@ -4,6 +4,7 @@
 
 mod block;
 mod committee;
+mod float;
 mod freeze;
 mod genesis;
 mod moves;
@@ -19,6 +20,7 @@ use core::time::Duration;
 
 pub use block::{Block, Entry, Header};
 pub use committee::{Admission, PairLimit, PendingReplacement, Replacement, ValidatorInfo};
+pub use float::{DEFAULT_CEILING, Float, REFUND_DAY};
 pub use freeze::{Cause, FraudProof, Freeze, PresentedRow};
 pub use genesis::{BadGenesis, Genesis, GenesisAccount, GenesisHub, GenesisProvider};
 pub use moves::{

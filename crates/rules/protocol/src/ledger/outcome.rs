@@ -115,6 +115,27 @@ pub enum Effect {
         hub: HubId,
         max_pairs: u32,
     },
+    /// `released` went to the payee.
+    FloatSet {
+        provider: ProviderId,
+        target: Amount,
+        released: Amount,
+    },
+    FloatFunded {
+        provider: ProviderId,
+        amount: Amount,
+    },
+    CeilingSet {
+        provider: ProviderId,
+        ceiling: Amount,
+    },
+    /// The float paid `amount` to the account's owner `to`, and one fee to the sender.
+    Repaid {
+        provider: ProviderId,
+        account: AccountId,
+        to: PublicKey,
+        amount: Amount,
+    },
 }
 
 /// Why one row paid less than it asked for. The other rows stand (R9).
@@ -245,6 +266,16 @@ pub enum Failure {
     CutOff,
     #[error("another copy of the store has refunded this signer since: count that first")]
     AlreadyRepaid,
+    #[error("only the provider's hot key may do this: send it from that key")]
+    NotHotKey,
+    #[error("the account can get back only {left} more, fee included: prove a newer total")]
+    NeverPaid { left: Amount },
+    #[error(
+        "the ceiling on refunds leaves {room} before block {until}: wait, or have the payee raise it"
+    )]
+    AtCeiling { room: Amount, until: Height },
+    #[error("this needs {needed}, and the float holds {held}: claim, or fund the float")]
+    FloatShort { held: Amount, needed: Amount },
 }
 
 fn successor_name(successor: Option<HubId>) -> String {

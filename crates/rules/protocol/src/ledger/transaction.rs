@@ -48,7 +48,8 @@ pub enum Action {
     RequestWithdrawal { account: AccountId, amount: Amount },
     /// Posts a certified root, which is final at once. Posting it again succeeds and does nothing.
     PostRoot { root: Box<Root>, certificate: Certificate },
-    /// Pays the provider's payee what each row proves that it has earned, less what was paid.
+    /// Pays the provider what each row proves that it has earned, less what was paid. That fills
+    /// its float, and the rest goes to its payee.
     Claim { provider: ProviderId, rows: Vec<ClaimRow> },
     /// Pays the account's owner what a root shows as released, less what it has withdrawn.
     Withdraw { account: AccountId, epoch: Epoch, proof: Proof<AccountLeaf> },
@@ -138,6 +139,17 @@ pub enum Action {
         expires: u32,
         owner: Attestation,
     },
+    /// Has payouts fill the provider's float up to `target`, and pays its payee what the float
+    /// holds above that. The sender must be the hot key or the payee.
+    SetFloat { provider: ProviderId, target: Amount },
+    /// Moves money from the sender's balance into a provider's float.
+    FundFloat { provider: ProviderId, amount: Amount },
+    /// Sets the most that refunds may take from the float in a day. The sender must be the payee.
+    SetRefundCeiling { provider: ProviderId, ceiling: Amount },
+    /// As `Repay`, but from the float, and never more than the account has paid the provider.
+    /// `proof` shows that in a root, and a pair whose receipt was presented needs none. The sender
+    /// must be the hot key, and gets its fee back.
+    RepayFromFloat { repayment: Box<Repayment>, proof: Option<(Epoch, Box<PairProof>)> },
 }
 
 /// What a move asks for, where a withdrawal of everything asks for [`Amount::MAX`]. No rule treats

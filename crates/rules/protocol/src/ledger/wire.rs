@@ -10,8 +10,8 @@ use core::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
-    AccountInfo, AccountRecord, Entry, Executed, Freeze, Header, HubInfo, PostedRoot, ProviderInfo,
-    Rejection, Repaid, Status, TransactionId, ValidatorInfo,
+    AccountInfo, AccountRecord, Entry, Executed, Float, Freeze, Header, HubInfo, PostedRoot,
+    ProviderInfo, Rejection, Repaid, Status, TransactionId, ValidatorInfo,
 };
 use crate::{
     AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey,
@@ -193,8 +193,14 @@ pub enum Query {
     FirstProviderOf(PublicKey),
     /// The address of the Solana program that holds this ledger.
     Program,
-    /// What the sender of a `Repay` to this account would now pay for new accounts on Solana.
+    /// What the sender of a refund to this account would now pay for new accounts on Solana.
     RepayRent {
+        provider: ProviderId,
+        account: AccountId,
+    },
+    Float(ProviderId),
+    /// All that has gone back to an account from a provider, over all its stores, with the fees.
+    Refunded {
         provider: ProviderId,
         account: AccountId,
     },
@@ -227,4 +233,6 @@ pub enum Finding {
     FirstProvider(Option<ProviderId>),
     Program(Option<[u8; 32]>),
     Rent(Amount),
+    Float(Option<Float>),
+    Refunded(Amount),
 }

@@ -144,7 +144,7 @@ impl Book {
         let payee = self.known_provider(provider)?.payee;
         if paid > Amount::ZERO {
             *self.exits.recovered.entry((hub, provider)).or_default() += paid;
-            self.credit(payee, paid);
+            self.pay_provider(provider, payee, paid);
         }
         Ok(Effect::Presented { provider, paid, short, bad_rows })
     }
@@ -171,6 +171,7 @@ impl Book {
         if due > Amount::ZERO {
             self.exits.presented.insert((id, provider), row.total);
             *self.exits.charged.entry(id).or_default() += paid;
+            self.note_presented(id, provider, rooted, paid);
         }
         self.exits.reservations.release(id, provider, row.total.max(before));
         Ok(Charge { paid, short: due - paid })

@@ -36,6 +36,11 @@ pub enum Key {
     Moves(AccountId),
     /// What this provider has refunded to this signer.
     Repaid((ProviderId, PublicKey)),
+    Float(ProviderId),
+    /// What has gone back to this account from this provider.
+    Refunded((AccountId, ProviderId)),
+    /// What this account has paid this provider, if that was by a presented receipt.
+    Secured((AccountId, ProviderId)),
 }
 
 /// Where a program keeps the rows. If a row is out of its reach, it must abort the transaction.
@@ -76,6 +81,9 @@ impl super::Book {
             Key::ReplacedKey(at) => set(&mut self.replaced_keys, at, value),
             Key::Moves(at) => set(&mut self.moves, at, value),
             Key::Repaid(at) => set(&mut self.repaid, at, value),
+            Key::Float(at) => set(&mut self.floats.all, at, value),
+            Key::Refunded(at) => set(&mut self.floats.refunded, at, value),
+            Key::Secured(at) => set(&mut self.floats.secured, at, value),
             Key::Paid(at) => set(&mut self.paid, at, value),
             Key::Account(at) => set(&mut self.accounts, at, value),
             Key::AccountId(at) => set(&mut self.account_ids, at, value),
@@ -118,6 +126,9 @@ impl super::Book {
             .chain(of(&self.paid, Key::Paid))
             .chain(of(&self.accounts, Key::Account))
             .chain(of(&self.account_ids, Key::AccountId))
+            .chain(of(&self.floats.all, Key::Float))
+            .chain(of(&self.floats.refunded, Key::Refunded))
+            .chain(of(&self.floats.secured, Key::Secured))
             .chain(of(&self.exits.recovered, Key::Recovered))
             .chain(of(&self.exits.charged, Key::Charged))
             .chain(of(&self.exits.presented, Key::Presented))

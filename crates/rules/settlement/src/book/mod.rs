@@ -1,11 +1,12 @@
 //! Who has what, and the rules by which that changes.
 //!
-//! Money is in a balance or in a hub's pool. It only ever moves between those, or is burned as a
-//! fee. Genesis or the vault bounds its sum, so no amount that is held can overflow. Every rule makes
-//! all of its checks before its first change, so a failure changes nothing.
+//! Money is in a balance, a hub's pool or a provider's float. It only ever moves between those, or
+//! is burned as a fee. Genesis or the vault bounds its sum, so no amount that is held can overflow.
+//! Every rule makes all of its checks before its first change, so a failure changes nothing.
 
 mod accounts;
 mod exits;
+mod floats;
 #[cfg(not(target_arch = "bpf"))]
 pub mod format8;
 #[cfg(not(target_arch = "bpf"))]
@@ -42,7 +43,7 @@ use meterline_protocol::{
 pub use self::keys::{Key, Storage};
 #[cfg(target_arch = "bpf")]
 use self::stored::{Feed, OrdMap};
-use self::{exits::Exits, hubs::Hub, providers::Provider};
+use self::{exits::Exits, floats::Floats, hubs::Hub, providers::Provider};
 #[cfg(not(target_arch = "bpf"))]
 use crate::feed::Feed;
 use crate::{Operation, check::Op};
@@ -72,6 +73,7 @@ pub struct Book {
     paid: OrdMap<(ProviderId, HubId), Amount>,
     /// Refunds of credit, by provider and signer.
     repaid: OrdMap<(ProviderId, PublicKey), Vec<Repaid>>,
+    floats: Floats,
     exits: Exits,
     feed: Feed,
 }
@@ -155,6 +157,14 @@ impl Book {
             Op::OldFinishMove(ref arrival) => self.finish_old_move(sender, arrival),
             Op::TopUp { account, amount } => self.top_up(sender, account, amount),
             Op::Repay { ref repayment, hot_key } => self.repay(sender, repayment, hot_key),
+            Op::SetFloat { provider, target } => self.set_float(sender, provider, target),
+            Op::FundFloat { provider, amount } => self.fund_float(sender, provider, amount),
+            Op::SetRefundCeiling { provider, ceiling } => {
+                self.set_ceiling(sender, provider, ceiling)
+            }
+            Op::RepayFromFloat { ref repayment, ref rooted } => {
+                self.repay_from_float(sender, repayment, rooted.as_ref())
+            }
             Op::BuyPairs { account, pairs } => self.buy_pairs(sender, account, pairs),
             Op::RequestWithdrawal { account, amount } => self.request(sender, account, amount),
             Op::PostRoot { ref root, hub_key, ref signers } => {

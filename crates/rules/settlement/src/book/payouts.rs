@@ -34,7 +34,7 @@ impl Book {
             }
             paid += drawn;
         }
-        self.credit(payee, paid);
+        self.pay_provider(provider, payee, paid);
         Ok(Effect::Claimed { provider, paid, bad_rows })
     }
 

@@ -3,12 +3,21 @@
 //! A store can be copied, and no copy can tell by itself what another has paid. So the transfer and
 //! the count of it are one step here, and the count stays when the blocks are forgotten.
 
+use alloc::vec::Vec;
+
 use meterline_protocol::{
     Amount, PublicKey,
     ledger::{AccountInfo, Effect, Failure, MAX_REPAID, Outcome, Repaid, Repayment},
 };
 
 use super::Book;
+
+/// A refund that repeats none, and the signer's counts as they will be once it is paid.
+pub(super) struct Counted {
+    pub owner: PublicKey,
+    signer: PublicKey,
+    counts: Vec<Repaid>,
+}
 
 impl Book {
     #[inline(never)]
@@ -18,14 +27,24 @@ impl Book {
         repayment: &Repayment,
         hot_key: PublicKey,
     ) -> Outcome {
-        let &Repayment { provider, position, origin, account, amount, before, seen, totals } =
-            repayment;
-        let record = self.known_provider(provider)?;
-        if record.key != hot_key {
+        if self.known_provider(repayment.provider)?.key != hot_key {
             return Err(Failure::UnknownProvider);
         }
+        let counted = self.count(repayment)?;
+        let (to, amount) = (counted.owner, repayment.amount);
+        if amount > Amount::ZERO {
+            self.transfer(sender, to, amount)?;
+        }
+        self.save_count(repayment, counted);
+        Ok(Effect::Transferred { to, amount })
+    }
+
+    #[inline(never)]
+    pub(super) fn count(&self, repayment: &Repayment) -> Result<Counted, Failure> {
+        let &Repayment { provider, position, origin, account, amount, before, seen, totals } =
+            repayment;
         // A store that has been replaced must not pay what its backup may be told to pay.
-        if record.store != Some(position.store) {
+        if self.known_provider(provider)?.store != Some(position.store) {
             return Err(Failure::OtherStore);
         }
         let AccountInfo { owner, signer, .. } =
@@ -41,16 +60,17 @@ impl Book {
             return Err(Failure::AlreadyRepaid);
         }
         // With no amount, it only counts what went back by plain transfers.
-        let is_transfer = amount > Amount::ZERO;
-        let fee = if is_transfer { self.head.terms.fee } else { Amount::ZERO };
+        let fee = if amount > Amount::ZERO { self.head.terms.fee } else { Amount::ZERO };
         let total = [amount, fee].into_iter().try_fold(before, Amount::checked_add);
         let total = total.filter(|_| counts.len() < MAX_REPAID).ok_or(Failure::Overflow)?;
-        if is_transfer {
-            self.transfer(sender, owner, amount)?;
-        }
         counts.push(Repaid { origin, account, total, store: position.store, totals });
-        self.repaid.insert((provider, signer), counts);
-        self.providers[&provider].last_store = record.last_store.max(Some(position));
-        Ok(Effect::Transferred { to: owner, amount })
+        Ok(Counted { owner, signer, counts })
+    }
+
+    #[inline(never)]
+    pub(super) fn save_count(&mut self, repayment: &Repayment, counted: Counted) {
+        self.repaid.insert((repayment.provider, counted.signer), counted.counts);
+        let last = &mut self.providers[&repayment.provider].last_store;
+        *last = Some(repayment.position).max(*last);
     }
 }

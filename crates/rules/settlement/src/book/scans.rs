@@ -141,6 +141,9 @@ impl Book {
             &mut self.replaced_keys,
             &mut self.moves,
             &mut self.repaid,
+            &mut self.floats.all,
+            &mut self.floats.refunded,
+            &mut self.floats.secured,
         ];
         tables.into_iter()
     }

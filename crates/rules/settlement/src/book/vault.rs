@@ -53,14 +53,14 @@ impl Book {
         match action {
             Action::Transfer { to, .. } => u8::from(self.balance(to) == Amount::ZERO),
             Action::ReplaceProviderKey { .. } | Action::SwapProviderKey { .. } => 1,
-            Action::Repay { repayment, .. } => {
+            Action::Repay { repayment, .. } | Action::RepayFromFloat { repayment, .. } => {
                 self.accounts_to_repay(repayment.provider, repayment.account)
             }
             _ => 0,
         }
     }
 
-    /// The [unpaid accounts](Self::unpaid_accounts) of a `Repay`.
+    /// The [unpaid accounts](Self::unpaid_accounts) of a refund.
     pub fn accounts_to_repay(&self, provider: ProviderId, account: AccountId) -> u8 {
         self.account(account).map_or(0, |it| {
             let is_first = !self.repaid.contains_key(&(provider, it.signer));

@@ -26,6 +26,7 @@ impl TxClass {
             Action::Claim { .. }
             | Action::Withdraw { .. }
             | Action::Refund { .. }
+            | Action::RepayFromFloat { .. }
             | Action::Settle { .. } => Self::Payout,
             _ => Self::Ordinary,
         }

@@ -9,8 +9,8 @@ use alloc::{borrow::ToOwned, boxed::Box, string::String, vec::Vec};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
-    AccountId, AccountLeaf, Amount, Attestation, Certificate, Epoch, HubId, LedgerId, Proof,
-    ProviderId, PublicKey, Root, Signature,
+    AccountId, AccountLeaf, Amount, Attestation, Certificate, Epoch, HubId, LedgerId, PairProof,
+    Proof, ProviderId, PublicKey, Root, Signature,
     ledger::{
         Action, Admission, BadRow, Failure, MAX_VALIDATORS, PairLimit, Repayment, Replacement,
         SignedMove, StorePosition, addresses_fit, move_message, provider_key_message,
@@ -171,6 +171,22 @@ pub(crate) enum Op {
         old_moves: u64,
     },
     FinishMove(Box<Arrival>),
+    SetFloat {
+        provider: ProviderId,
+        target: Amount,
+    },
+    FundFloat {
+        provider: ProviderId,
+        amount: Amount,
+    },
+    SetRefundCeiling {
+        provider: ProviderId,
+        ceiling: Amount,
+    },
+    RepayFromFloat {
+        repayment: Box<Repayment>,
+        rooted: Option<(Epoch, Proven<Amount>)>,
+    },
 }
 
 /// The end of a move. `owner` has made the signature in `signed`.
@@ -234,6 +250,12 @@ fn reduce(ledger: LedgerId, action: Action) -> Result<Op, Failure> {
         }
         Action::TopUp { account, amount } => Op::TopUp { account, amount },
         Action::Repay { repayment, ref hot_key } => attested(ledger, repayment, hot_key)?,
+        Action::SetFloat { provider, target } => Op::SetFloat { provider, target },
+        Action::FundFloat { provider, amount } => Op::FundFloat { provider, amount },
+        Action::SetRefundCeiling { provider, ceiling } => {
+            Op::SetRefundCeiling { provider, ceiling }
+        }
+        Action::RepayFromFloat { repayment, proof } => from_float(repayment, proof),
         Action::CashOut { amount, .. } => Op::CashOut { amount },
         Action::NameStore { store } => Op::NameStore { store },
         Action::AdvanceStore { position } => Op::AdvanceStore { position },
@@ -313,6 +335,13 @@ fn attested(ledger: LedgerId, repayment: Box<Repayment>, by: &Attestation) -> Re
         return Err(Failure::BadAttestation { key: by.key });
     }
     Ok(Op::Repay { repayment, hot_key: by.key })
+}
+
+#[inline(never)]
+fn from_float(repayment: Box<Repayment>, proof: Option<(Epoch, Box<PairProof>)>) -> Op {
+    let Repayment { account, provider, .. } = *repayment;
+    let rooted = proof.map(|(epoch, it)| (epoch, proofs::pair_total(&it, account.index, provider)));
+    Op::RepayFromFloat { repayment, rooted }
 }
 
 /// Checks the keys and addresses that an action names. The sender's key was tested already.

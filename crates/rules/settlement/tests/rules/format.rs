@@ -11,7 +11,7 @@ use crate::{
 };
 
 const PAYER: usize = OWNERS[0][0];
-const TABLES: u8 = 26;
+const TABLES: u8 = 29;
 
 /// A hub's life and end, block by block, with every kind of action but those on its limits.
 fn story() -> Vec<Vec<(usize, Action)>> {
@@ -66,6 +66,22 @@ fn story() -> Vec<Vec<(usize, Action)>> {
     blocks.extend(vec![Vec::new(); PRESENTATION as usize]);
     blocks.push(anyone(&[leaves.refund(1)]));
     blocks
+}
+
+fn a_float() -> Vec<Vec<(usize, Action)>> {
+    let (provider, leaves) = (ProviderId(0), Leaves::at_genesis().pay(0, 0, 10));
+    let refund = leaves.repay_from_float(1, repayment(0, account(0, 0), 0));
+    let actions = [
+        (PROVIDERS[0], Action::NameStore { store: Some(7) }),
+        (PROVIDERS[0], Action::SetFloat { provider, target: Amount(30) }),
+        (HUBS[0], certified(leaves.root(&book(), 0, 1))),
+        (PAYEES[0], Action::SetRefundCeiling { provider, ceiling: Amount(40) }),
+        (RICH, Action::FundFloat { provider, amount: Amount(4) }),
+        (HUB_OWNER, Action::Freeze { hub: HUB }),
+        (STRANGER, leaves.present(0, vec![leaves.presented((0, 0, 13, 2))])),
+        (PROVIDERS[0], refund),
+    ];
+    actions.map(|it| vec![it]).into()
 }
 
 fn a_move_and_a_new_key() -> Vec<(usize, Action)> {
@@ -157,6 +173,15 @@ fn the_bytes_of_transactions_and_checkpoints_never_change() {
         [
             "5f7d1c0ef1fe1e0c671fe405a89d6dbe39d35b9be9d5ee3e4fd4aa82bf691050",
             "7b590ada1b796fbd231b1b3811a142956536dc331461ee604c5a702a311140d6"
+        ]
+    );
+    let (of_floats, more_tables) = record(a_float());
+    tables.extend(more_tables);
+    assert_eq!(
+        of_floats,
+        [
+            "3d529e0b05fc9bd153620c2a55c3ca69bb02c50415b02edba6807ec946c7833d",
+            "4a042ac0bb3a83a9ad93e0c58673f2454216736092af56ab8786ad8edc8a77fb"
         ]
     );
     // An empty table leaves no chunk, and would not be pinned.

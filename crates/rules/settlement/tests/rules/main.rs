@@ -3,6 +3,7 @@
 mod accounts;
 mod chain;
 mod exits;
+mod floats;
 mod format;
 mod growth;
 mod hubs;

@@ -115,7 +115,8 @@ pub fn pass(book: &mut Book, blocks: u32) {
 pub fn money(book: &Book) -> u64 {
     let balances = KEYS.iter().map(|key| book.balance(&key.public()));
     let held: Amount = balances.chain(book.hubs(HUB).map(|hub| hub.pool)).sum();
-    (held + book.burned()).0
+    let floats = (0..book.provider_count()).filter_map(|id| book.float(ProviderId(id)));
+    floats.map(|it| it.held.0).sum::<u64>() + (held + book.burned()).0
 }
 
 /// These parties' balances, after a check that no money was made or lost.
@@ -320,6 +321,14 @@ impl Leaves {
             leaf,
             keep: Amount::ZERO,
         }
+    }
+
+    /// With the pair's proof in these leaves, as the root of `epoch`.
+    pub fn repay_from_float(&self, epoch: u32, repayment: Repayment) -> Action {
+        let (provider, index) = (repayment.provider.0, repayment.account.index.0);
+        let pair = self.pair_tree(provider).prove(index);
+        let proof = PairProof { provider: self.provider_tree().prove(provider), pair }.into();
+        Action::RepayFromFloat { repayment: repayment.into(), proof: Some((Epoch(epoch), proof)) }
     }
 
     pub fn refund(&self, index: u32) -> Action {

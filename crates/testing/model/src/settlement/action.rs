@@ -53,6 +53,22 @@ pub enum Action {
         account: usize,
     },
     AnnounceReplacement,
+    SetFloat {
+        target: u8,
+    },
+    FundFloat {
+        amount: u8,
+    },
+    SetCeiling {
+        ceiling: u8,
+        by_payee: bool,
+    },
+    RepayFromFloat {
+        account: usize,
+        store: usize,
+        amount: u8,
+        root: RootId,
+    },
 
     // The honest hub.
     ReadBlock,
@@ -205,6 +221,22 @@ impl World {
                 self.ledger.refund(scenario, account, &frozen);
             }
             AnnounceReplacement => return self.announce(scenario),
+            SetFloat { target } => {
+                self.used.float_changes += 1;
+                self.ledger.float.set_target(target);
+            }
+            FundFloat { amount } => {
+                self.used.float_changes += 1;
+                self.ledger.float.fund(amount);
+            }
+            SetCeiling { ceiling, by_payee } => {
+                self.used.float_changes += 1;
+                return self.ledger.float.set_ceiling(scenario, ceiling, by_payee);
+            }
+            RepayFromFloat { account, store, amount, root } => {
+                let leaves = self.root(root).leaves;
+                return self.repay(scenario, (account, store), amount, &leaves);
+            }
             ReadBlock => self.read_block(),
             Seal => self.seal(),
             Pay { account, provider, price } => {

@@ -13,6 +13,9 @@ impl World {
         if scenario.payouts {
             self.possible_payouts(scenario, actions);
         }
+        if scenario.float_changes > 0 {
+            self.possible_float_actions(scenario, actions);
+        }
         if scenario.honest_hub_runs {
             self.possible_hub_actions(scenario, actions);
         }
@@ -86,6 +89,23 @@ impl World {
             if scenario.reservations {
                 actions.extend(totals.map(|total| Reserve { account, provider, total }));
                 actions.push(Settle { account, provider });
+            }
+        }
+    }
+
+    fn possible_float_actions(&self, scenario: &Scenario, actions: &mut Vec<Action>) {
+        if self.used.float_changes < scenario.float_changes {
+            actions.push(SetFloat { target: 0 });
+            for &amount in scenario.amounts {
+                actions.extend([SetFloat { target: amount }, FundFloat { amount }]);
+                actions
+                    .extend([true, false].map(|by_payee| SetCeiling { ceiling: amount, by_payee }));
+            }
+        }
+        for &root in self.ledger.recent_roots().iter().chain(&[NO_ROOT]) {
+            for (account, store) in PAIRS {
+                let refund = |&amount| RepayFromFloat { account, store, amount, root };
+                actions.extend(scenario.prices.iter().map(refund));
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use tinyvec::ArrayVec;
 
-use super::{ACCOUNTS, Committee, KeySet, Leaves, NO_ROOT, PAIRS, RootId, Scenario, World};
+use super::{ACCOUNTS, Committee, Float, KeySet, Leaves, NO_ROOT, PAIRS, RootId, Scenario, World};
 use crate::Clause;
 
 /// What all other hubs' pools hold.
@@ -43,6 +43,7 @@ pub struct Ledger {
     /// By provider: what it has claimed from roots, and what it was paid for presented receipts.
     pub claimed: [u8; 2],
     pub recovered: [u8; 2],
+    pub float: Float,
 }
 
 /// The ledger's record of an account. The account exists once it has a deposit.
@@ -74,6 +75,7 @@ impl Ledger {
             accounts: Default::default(),
             claimed: [0; 2],
             recovered: [0; 2],
+            float: Float::new(scenario.ceiling),
         };
         for _ in 0..scenario.admitted_at {
             ledger.tick();
@@ -169,7 +171,11 @@ impl Ledger {
     pub(super) fn claim(&mut self, scenario: &Scenario, provider: usize, root: &Leaves) {
         if provider < scenario.providers {
             let due = root.earned(provider).saturating_sub(self.claimed[provider]);
-            self.claimed[provider] += self.pay(scenario, due);
+            let paid = self.pay(scenario, due);
+            self.claimed[provider] += paid;
+            if provider == 0 {
+                self.float.fill(scenario, paid);
+            }
         }
     }
 

@@ -11,6 +11,7 @@
 mod action;
 mod choices;
 mod committee;
+mod float;
 mod forgery;
 mod hub;
 mod ledger;
@@ -26,6 +27,7 @@ use tinyvec::ArrayVec;
 pub use self::{
     action::Action,
     committee::{Committee, KEYS, KeySet, QUORUM, Replacement, SEATS},
+    float::Float,
     hub::Hub,
     ledger::{Event, Ledger},
     random::{Pace, Run, Step, random_run},
@@ -107,6 +109,7 @@ struct Used {
     deposits: u8,
     requests: u8,
     purchases: u8,
+    float_changes: u8,
     lost_stores: u8,
     approvals: u8,
     restored_hub: bool,

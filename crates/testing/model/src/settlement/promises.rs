@@ -17,6 +17,7 @@ impl Promises for Scenario {
             let pairs = world.root(vote).leaves.pair_count();
             require(pairs <= self.pair_limit, ValidatorStoresTooManyPairs)?;
         }
+        check_float(world)?;
         let hub_is_honest = !self.hot_key_stolen && !world.used.restored_hub;
         if !hub_is_honest && self.liars >= QUORUM {
             // A lying hub with a lying quorum can take its whole pool, so nothing more is promised.
@@ -32,6 +33,14 @@ impl Promises for Scenario {
         }
         Ok(())
     }
+}
+
+/// The payee and the float together get exactly what was paid out, and refunds keep their ceiling.
+fn check_float(world: &World) -> Result<(), Violation> {
+    let float = world.ledger.float;
+    let out = float.to_payee + float.held + float.refunded_to(0) + float.refunded_to(1);
+    require(out == world.ledger.paid_to(0) + float.funded, FloatMakesOrLosesMoney)?;
+    require(!float.was_overdrawn, RefundsPassTheCeiling)
 }
 
 impl Scenario {
@@ -123,7 +132,12 @@ impl Scenario {
             let lost = record.deposited.saturating_sub(record.withdrawn);
             require(lost <= self.signed_by(account), PayerLosesMoreThanSigned)?;
             require(!hub_is_honest || lost == due(account, 0) + due(account, 1), PayoutIsNotExact)?;
+            let most = due(account, 0).max(record.presented[0]).min(lost);
+            require(ledger.float.refunded_to(account) <= most, AccountGetsBackMoreThanItPaid)?;
+            let proven = ledger.float.proven(self, account, &frozen);
+            require(!hub_is_honest || proven == due(account, 0), CreditCannotGoBack)?;
         }
+        check_float(&world)?;
         require(ledger.pool == 0, PoolNeverEmpties)
     }
 

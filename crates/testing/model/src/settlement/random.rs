@@ -19,10 +19,12 @@ pub enum Pace {
     QuickNotices,
     /// As `Even`, but proofs may come only after the window, so that receipts are reserved.
     LateProofs,
+    /// As `Even`, and provider 0 has a float.
+    Refunds,
 }
 
 impl Pace {
-    pub const ALL: [Self; 3] = [Self::Even, Self::QuickNotices, Self::LateProofs];
+    pub const ALL: [Self; 4] = [Self::Even, Self::QuickNotices, Self::LateProofs, Self::Refunds];
 }
 
 /// A run that starts at `World::new(&scenario)`.
@@ -80,6 +82,9 @@ fn random_scenario(rng: &mut ChaCha8Rng, pace: Pace) -> Scenario {
         deposits: 6,
         requests: 6,
         purchases: 2,
+        float_changes: if pace == Pace::Refunds { 20 } else { 0 },
+        ceiling: 3,
+        day: u8::MAX,
         amounts: &[1, 2, 3],
         prices: &[1, 2],
         allowance: rng.random_range(1..=2),
@@ -140,6 +145,7 @@ fn weight(kind: Action, hurries: bool) -> u32 {
         FreezeForSilence | FreezeForFraud | Failover | Backup | Restore => 5,
         Tick | Wipe { .. } | Rewind { .. } | ApproveReplacement { .. } | BuyPair { .. } => 20,
         Deposit { .. } | RequestWithdrawal { .. } | PayAndLoseReceipt { .. } => 20,
+        SetFloat { .. } | FundFloat { .. } | SetCeiling { .. } => 10,
         Sign { .. } | CatchUp { .. } | ReadBlock | Pay { .. } => 400,
         _ => 100,
     }

@@ -63,6 +63,11 @@ impl World {
         ledger.accounts[account].presented[provider] = total;
         ledger.accounts[account].charged += paid;
         ledger.recovered[provider] += paid;
+        if provider == 0 {
+            ledger.float.fill(scenario, paid);
+            let secured = &mut ledger.float.secured[account];
+            *secured = frozen.pairs[account][0].max(*secured) + paid;
+        }
         true
     }
 }

@@ -46,7 +46,12 @@ pub struct Scenario {
     pub requests: u8,
     /// How many times one more pair is bought.
     pub purchases: u8,
-    /// The sizes of deposits and requests.
+    /// How many times the float is funded, or its target or its ceiling is set.
+    pub float_changes: u8,
+    /// The ceiling on refunds until the payee sets another, and the ticks for which it counts.
+    pub ceiling: u8,
+    pub day: u8,
+    /// The sizes of deposits, requests and changes to the float.
     pub amounts: &'static [u8],
     pub prices: &'static [u8],
     /// How many pairs come with an account.
@@ -106,6 +111,9 @@ pub(super) const HONEST: Scenario = Scenario {
     deposits: 0,
     requests: 0,
     purchases: 0,
+    float_changes: 0,
+    ceiling: 1,
+    day: 1,
     amounts: &[2],
     prices: &[1],
     allowance: 2,
@@ -132,6 +140,7 @@ pub const ALL: &[Scenario] = &[
     Scenario { name: "slow hub", ticks: 3, payouts: true, closing: true, deposits: 1, ..HONEST },
     Scenario { name: "payouts", signed: BOTH_PAY, deposits: 1, requests: 1, ticks: 1, payouts: true, ..HONEST },
     Scenario { name: "reservations", signed: [[2, 1], [0, 0]], deposits: 1, ticks: 1, payouts: true, reservations: true, roots: 1, ..HONEST },
+    Scenario { name: "float", signed: [[2, 0], [1, 0]], opening: [2, 1], providers: 1, float_changes: 2, ticks: 1, payouts: true, roots: 1, ..HONEST },
     Scenario { name: "withdrawals", signed: [[2, 1], [0, 0]], deposits: 1, requests: 2, amounts: &[1, 2], lost_receipts: true, roots: 1, ..HONEST },
     Scenario { name: "busy pair", signed: [[2, 0], [0, 0]], requests: 1, lost_receipts: true, roots: 3, ..HONEST },
     Scenario { name: "buying pairs", signed: [[1, 1], [1, 1]], opening: [2, 2], allowance: 1, pair_limit: 2, purchases: 2, ticks: 1, ..HONEST },
@@ -148,6 +157,7 @@ pub const ALL: &[Scenario] = &[
     Scenario { name: "thief and an unknown provider", providers: 1, signed: BOTH_PAY, opening: [2, 2], roots: 1, ..THIEF },
     Scenario { name: "thief and payouts", signed: BOTH_PAY, deposits: 1, requests: 1, ticks: 1, payouts: true, roots: 1, ..THIEF },
     Scenario { name: "thief and reservations", signed: BOTH_PAY, opening: [2, 2], ticks: 1, payouts: true, reservations: true, roots: 1, ..THIEF },
+    Scenario { name: "thief and a float", signed: [[3, 0], [0, 0]], providers: 1, float_changes: 1, ceiling: 3, ticks: 1, payouts: true, roots: 1, ..THIEF },
     Scenario { name: "thief and two roots", signed: BOTH_PAY, opening: [2, 2], ticks: 1, payouts: true, ..THIEF },
     Scenario { name: "thief and one lost store at a time", lost_stores: 3, faulty_at_once: 1, roots: 1, ..THIEF_APART },
     Scenario { name: "thief, lost stores and a liar", liars: 1, lost_stores: 2, ..THIEF_APART },

@@ -15,6 +15,8 @@ use crate::translate::*;
 
 /// The blocks in a tick. A run has fewer than a third as many events.
 const TICK: u32 = 200;
+/// The name that both of the model's stores take on the ledger.
+const STORE: u64 = 7;
 
 pub struct Ledger {
     book: Book,
@@ -35,7 +37,10 @@ fn genesis(scenario: &Scenario) -> Genesis {
         address: "validator:7000".into(),
         proof_address: "validator:7001".into(),
     };
-    let provider = |key: &SecretKey| GenesisProvider { key: key.public(), payee: key.public() };
+    let provider = |(key, payee): (&SecretKey, &SecretKey)| GenesisProvider {
+        key: key.public(),
+        payee: payee.public(),
+    };
     let admission = Admission {
         key: KEY.hot.public(),
         owner: KEY.owner.public(),
@@ -51,11 +56,16 @@ fn genesis(scenario: &Scenario) -> Genesis {
             silence: window(scenario.silence),
             presentation: window(scenario.presentation),
             backlog: 1,
+            fee: Amount::ZERO,
             opening_pairs: scenario.allowance.into(),
             ..Terms::default()
         },
         balances: KEY.payers.iter().map(|payer| (payer.public(), Amount(1 << 30))).collect(),
-        providers: KEY.providers[..scenario.providers].iter().map(provider).collect(),
+        providers: KEY.providers[..scenario.providers]
+            .iter()
+            .zip(&KEY.payees)
+            .map(provider)
+            .collect(),
         validators: validators.map(registered).into(),
         hubs: vec![GenesisHub { admission, accounts: Vec::new() }],
         ..Genesis::empty(KEY.admin.public())
@@ -66,6 +76,10 @@ impl Ledger {
     pub fn new(scenario: &Scenario) -> Self {
         let book = Book::new(&genesis(scenario)).unwrap();
         let mut ledger = Self { book, now: Height(1), pages: Vec::new(), approval: None };
+        if scenario.float_changes > 0 {
+            ledger.send(&KEY.providers[0], Action::NameStore { store: Some(STORE) });
+            ledger.set_ceiling(&KEY.payees[0], scenario.ceiling);
+        }
         for account in ACCOUNTS.into_iter().filter(|account| scenario.opening[*account] > 0) {
             ledger.deposit(account, scenario.opening[account]);
             ledger.end_page();
@@ -179,11 +193,51 @@ impl Ledger {
             Move::Reserve { account, provider, total } => {
                 self.show(scenario, before, (account, provider), total, true);
             }
+            Move::SetFloat { target } => {
+                let set = Action::SetFloat { provider: provider_id(0), target: amount(target) };
+                self.send(&KEY.providers[0], set);
+            }
+            Move::FundFloat { amount: units } => {
+                let fund = Action::FundFloat { provider: provider_id(0), amount: amount(units) };
+                self.send(&KEY.payers[1], fund);
+            }
+            Move::SetCeiling { ceiling, by_payee } => {
+                self.set_ceiling(&if by_payee { &KEY.payees } else { &KEY.providers }[0], ceiling);
+            }
+            Move::RepayFromFloat { account, store, amount, root } => {
+                self.repay(before, (account, store), amount, root);
+            }
             payout => self.pay_out(before, payout),
         }
         if after.ledger.height() > before.ledger.height() {
             self.end_page();
         }
+    }
+
+    fn set_ceiling(&mut self, sender: &SecretKey, ceiling: u8) {
+        let (provider, ceiling) = (provider_id(0), amount(ceiling));
+        self.send(sender, Action::SetRefundCeiling { provider, ceiling });
+    }
+
+    fn repay(&mut self, world: &World, (account, store): (usize, usize), units: u8, id: RootId) {
+        let before = amount(world.ledger.float.refunded[account][store]);
+        let repayment = Box::new(Repayment {
+            provider: provider_id(0),
+            position: StorePosition { store: STORE, generation: 0, records: 0 },
+            origin: store as u64,
+            account: account_id(account),
+            amount: amount(units),
+            before,
+            seen: before,
+            totals: Amount::ZERO,
+        });
+        let root = world.root(id);
+        let proof = Box::new(PairProof {
+            provider: provider_tree(&root.leaves).prove(0),
+            pair: pair_tree(&root.leaves, 0).prove(account as u32),
+        });
+        let proof = (id != NO_ROOT).then_some((Epoch(root.epoch.into()), proof));
+        self.send(&KEY.providers[0], Action::RepayFromFloat { repayment, proof });
     }
 
     fn post(&mut self, root: Root, signers: impl Iterator<Item = usize>) {
@@ -331,8 +385,13 @@ impl Ledger {
             let reserved = model.accounts[account].reserved[provider];
             assert_eq!(real.map_or(Amount::ZERO, |(_, total)| total), amount(reserved));
         }
-        for (index, payee) in KEY.providers.iter().enumerate() {
-            assert_eq!(self.book.balance(&payee.public()), amount(model.paid_to(index)));
+        let payees = KEY.payees.each_ref().map(|it| self.book.balance(&it.public()));
+        assert_eq!(payees, [model.float.to_payee, model.paid_to(1)].map(amount));
+        let float = self.book.float(provider_id(0)).unwrap_or_default();
+        assert_eq!([float.held, float.today], [model.float.held, model.float.today].map(amount));
+        for account in ACCOUNTS {
+            let refunded = self.book.refunded(provider_id(0), account_id(account));
+            assert_eq!(refunded, amount(model.float.refunded_to(account)));
         }
     }
 }

@@ -132,6 +132,13 @@ fn the_real_code_agrees_with_the_model_when_receipts_are_reserved() {
     replay_all(Pace::LateProofs);
 }
 
+#[test]
+fn the_real_code_agrees_with_the_model_when_credit_goes_back() {
+    replay_all(Pace::Refunds);
+    let is_paid = |it: &Step| matches!(it.action, Action::RepayFromFloat { .. }) && it.is_accepted;
+    assert!((0..20).any(|seed| random_run(seed, Pace::Refunds).steps.iter().any(is_paid)));
+}
+
 fn replay_all(pace: Pace) {
     let seeds = std::env::var("RUNS").map_or(800, |runs| runs.parse().expect("RUNS is a number"));
     let runs = (0..seeds).into_par_iter().map(|seed| (seed, random_run(seed, pace)));

@@ -17,6 +17,7 @@ pub struct Keys {
     pub owner: SecretKey,
     pub payers: [SecretKey; 2],
     pub providers: [SecretKey; 2],
+    pub payees: [SecretKey; 2],
     pub validators: [SecretKey; model::KEYS],
 }
 
@@ -28,6 +29,7 @@ pub static KEY: LazyLock<Keys> = LazyLock::new(|| {
         owner: key(3),
         payers: [key(4), key(5)],
         providers: [key(6), key(7)],
+        payees: [key(8), key(9)],
         validators: std::array::from_fn(|index| key(10 + index)),
     }
 });

@@ -11,7 +11,7 @@ use meterline_protocol::{
 };
 
 pub(super) use self::map::OrdMap;
-use super::{Book, Exits, Head, Hub, Key, Storage, reservations::Reservations};
+use super::{Book, Exits, Floats, Head, Hub, Key, Storage, reservations::Reservations};
 
 /// A chain stores no feed. Each mirror's book rebuilds it.
 pub(super) struct Feed;
@@ -65,6 +65,11 @@ impl Book {
             roots: OrdMap::new(storage, Key::Root),
             paid: OrdMap::new(storage, Key::Paid),
             repaid: OrdMap::new(storage, Key::Repaid),
+            floats: Floats {
+                all: OrdMap::new(storage, Key::Float),
+                refunded: OrdMap::new(storage, Key::Refunded),
+                secured: OrdMap::new(storage, Key::Secured),
+            },
             exits: Exits {
                 presented: OrdMap::new(storage, Key::Presented),
                 charged: OrdMap::new(storage, Key::Charged),
@@ -99,6 +104,7 @@ impl Book {
             roots,
             paid,
             repaid,
+            floats: Floats { all: floats, refunded, secured },
             exits,
             feed: _,
         } = &*self;
@@ -117,6 +123,9 @@ impl Book {
         roots.commit();
         paid.commit();
         repaid.commit();
+        floats.commit();
+        refunded.commit();
+        secured.commit();
         presented.commit();
         charged.commit();
         recovered.commit();
