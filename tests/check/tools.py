@@ -32,6 +32,7 @@ PEERS = [
     Tool("Chromium", "command -v chromium", "chromium"),
     Tool("PostgreSQL's server", "command -v initdb || ls /usr/lib/postgresql/*/bin/initdb", "postgresql"),
     Tool("nginx", "command -v nginx", "nginx"),
+    Tool("ip and nft", "command -v ip && command -v nft", "iproute2 nftables"),
     Tool("promtool", "command -v promtool", "prometheus"),
 ]
 

@@ -26,7 +26,7 @@ from addresses import own_host
 from waits import require, within
 
 UNPACKED = Path(os.environ.get("CARGO_TARGET_DIR") or Path(__file__).parents[2] / "target").resolve() / "servers"
-PROGRAMS = {"postgresql": "usr/lib/postgresql/*/bin/postgres", "nginx": "usr/sbin/nginx"}
+PROGRAMS = {"postgresql": "usr/lib/postgresql/*/bin/postgres", "nginx": "usr/sbin/nginx", "nftables": "usr/sbin/nft"}
 IS_ROOT = os.geteuid() == 0
 PASSWORD = "test-password"
 

@@ -14,7 +14,6 @@ use meterline_protocol::{
 use serde_json::{Map, json};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
     time::timeout,
 };
 
@@ -55,7 +54,7 @@ impl ShowThrottled {
 }
 
 async fn fetch_throttled(node: &str) -> Result<Vec<Throttled>> {
-    let mut stream = TcpStream::connect(node).await?;
+    let mut stream = meterline_host::connect(node).await?;
     stream.write_all(b"GET /throttled HTTP/1.0\r\n\r\n").await?;
     let mut response = String::new();
     stream.read_to_string(&mut response).await?;

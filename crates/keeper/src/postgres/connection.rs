@@ -5,16 +5,19 @@ use std::{collections::BTreeMap, error::Error, future::poll_fn, io, time::Durati
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
     task::JoinSet,
     time::{sleep, timeout},
 };
 use tokio_postgres::{
     AsyncMessage, Client, Row, Statement,
     error::{DbError, Severity, SqlState},
+    tls::MakeTlsConnect,
     types::ToSql,
 };
 
-use super::{Fault, Result, Url, describe, url::Server};
+use super::{Fault, Result, Url, describe, socket, url::Server};
 
 pub type Parameters<'a> = &'a [&'a (dyn ToSql + Sync)];
 
@@ -78,6 +81,12 @@ impl From<tokio_postgres::Error> for Failure {
         let is_mistake = (why.contains("TLS") && !is_broken_off(&error))
             || why.contains("invalid configuration");
         Self { may_pass: error.code().map_or(!is_mistake, is_passing), why }
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self { why: format!("error connecting to server: {error}"), may_pass: true }
     }
 }
 
@@ -153,7 +162,14 @@ impl Connection {
     async fn within_time(server: &Server) -> Result<Self, Failure> {
         let limit = *server.config.get_connect_timeout().unwrap_or(&CONNECT_TIMEOUT);
         let silence = |_| Failure { why: format!("no answer within {limit:?}"), may_pass: true };
-        timeout(limit, Self::to(server)).await.map_err(silence).flatten().map_err(|failure| {
+        let connect = async {
+            // As in libpq, the limit does not count a name's first lookup.
+            if let Some((_, address)) = socket::address(&server.config) {
+                meterline_host::look_up(&address).await?;
+            }
+            timeout(limit, Self::to(server)).await.map_err(silence)?
+        };
+        connect.await.map_err(|failure| {
             let is_by_default =
                 server.tls.mode.is_none() && !failure.may_pass && failure.why.contains("TLS");
             let hint =
@@ -163,16 +179,17 @@ impl Connection {
     }
 
     async fn to(server: &Server) -> Result<Self, Failure> {
-        let tls = server.tls.connector().map_err(|why| Failure { why, may_pass: false })?;
-        let (client, mut link) = server.login().connect(tls).await?;
-        let mut driver = JoinSet::new();
-        driver.spawn(async move {
-            while let Some(Ok(message)) = poll_fn(|context| link.poll_message(context)).await {
-                if matches!(message, AsyncMessage::Notice(it) if is_unreplicated(&it)) {
-                    break;
-                }
+        let mistake = |why| Failure { why, may_pass: false };
+        let (mut tls, login) = (server.tls.connector().map_err(mistake)?, server.login());
+        let (client, driver) = match socket::address(&login) {
+            Some((host, address)) => {
+                let tls = MakeTlsConnect::<TcpStream>::make_tls_connect(&mut tls, host);
+                let tls =
+                    tls.map_err(|why| mistake(format!("its name is of no use for TLS: {why}")))?;
+                drive(login.connect_raw(socket::open(&address, &login).await?, tls).await?)
             }
-        });
+            None => drive(login.connect(tls).await?),
+        };
         let (_, role) =
             tokio::try_join!(client.batch_execute(SETTINGS), client.query_typed(ROLE, &[]))?;
         let Some::<String>(timeline) = role[0].get(0) else {
@@ -260,6 +277,24 @@ impl Connection {
             }
         }
     }
+}
+
+fn drive<S, T>(
+    (client, mut link): (Client, tokio_postgres::Connection<S, T>),
+) -> (Client, JoinSet<()>)
+where
+    S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    T: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+{
+    let mut driver = JoinSet::new();
+    driver.spawn(async move {
+        while let Some(Ok(message)) = poll_fn(|context| link.poll_message(context)).await {
+            if matches!(message, AsyncMessage::Notice(it) if is_unreplicated(&it)) {
+                break;
+            }
+        }
+    });
+    (client, driver)
 }
 
 /// If its wait for the standby is cancelled, a commit succeeds with only a warning. Closing the

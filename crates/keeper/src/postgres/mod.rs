@@ -29,6 +29,7 @@ mod repair;
 mod session;
 mod signer;
 mod snapshot;
+mod socket;
 mod tls;
 mod url;
 mod writer;

@@ -36,7 +36,7 @@ pub use net::{Incoming, Listener, Net, Socket, Stream};
 pub use prefetch::{prefetch, prefetch_back};
 pub use probe::Probe;
 pub use system::{Job, Os, Priority, RARE_TARGET, System, note_rare};
-pub use tls::{Tls, look_up, reserve};
+pub use tls::{Tls, connect, keep_alive, look_up, reserve};
 
 /// What a node runs on.
 #[derive(Clone)]

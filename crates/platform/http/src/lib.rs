@@ -2,6 +2,7 @@
 
 mod connections;
 mod conversation;
+mod dialler;
 mod request_body;
 mod socket;
 mod stall;
@@ -27,6 +28,7 @@ use tokio::{
 use self::{connections::Connections, conversation::converse};
 pub use self::{
     connections::{Connection, Protection},
+    dialler::Dialler,
     request_body::{End, RequestBody},
     stall::Stall,
 };
@@ -107,6 +109,7 @@ pub async fn serve_until<F: Future<Output = Response> + Send + 'static>(
 
 fn tune(stream: TcpStream) -> std::io::Result<TcpStream> {
     stream.set_nodelay(true)?;
+    meterline_host::keep_alive((&stream).into())?;
     // Otherwise a peer that stops reading keeps its place for ever.
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(SLOWEST))?;
@@ -183,6 +186,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut peer = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let stream = tune(listener.accept().await.unwrap().0).unwrap();
+        assert!(socket2::SockRef::from(&stream).keepalive().unwrap());
         while timeout(Duration::from_millis(300), stream.writable()).await.is_ok() {
             let _ = stream.try_write(&[0; BUFFER]);
         }

@@ -26,7 +26,8 @@ use hyper::{
     header::{CONNECTION, CONTENT_LENGTH, HeaderValue, TRANSFER_ENCODING},
 };
 use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
-use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
+use hyper_util::rt::TokioIo;
+use meterline_http::Dialler;
 use parking_lot::Mutex;
 use tokio::{
     net::TcpStream,
@@ -48,7 +49,7 @@ const MOST_IDLE: usize = 1024;
 type Idle = Arc<Mutex<VecDeque<(Line, Instant)>>>;
 
 pub struct Lines {
-    connector: HttpsConnector<HttpConnector>,
+    connector: HttpsConnector<Dialler>,
     origin: Uri,
     idle: Idle,
     /// A call can outlive its client's connection, so the limit on those does not bound these.
@@ -90,13 +91,13 @@ pub enum Reuse {
 }
 
 impl Lines {
-    pub fn new(connector: HttpsConnector<HttpConnector>, origin: Uri, most: usize) -> Self {
+    pub fn new(connector: HttpsConnector<Dialler>, origin: Uri, most: usize) -> Self {
         let descriptors = Arc::new(Semaphore::new(most.min(Semaphore::MAX_PERMITS)));
         Self { connector, origin, idle: Idle::default(), descriptors }
     }
 
     /// Connections to another origin, within the same limit.
-    pub fn sibling(&self, connector: HttpsConnector<HttpConnector>, origin: Uri) -> Self {
+    pub fn sibling(&self, connector: HttpsConnector<Dialler>, origin: Uri) -> Self {
         Self { connector, origin, idle: Idle::default(), descriptors: self.descriptors.clone() }
     }
 

@@ -9,7 +9,7 @@ use hyper::{
     header::{self, HeaderName, HeaderValue},
 };
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::connect::HttpConnector;
+use meterline_http::Dialler;
 use meterline_protocol::AccountId;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -75,7 +75,7 @@ pub enum Silence {
 pub fn connector(
     origin: &Uri,
     connect_timeout: Option<Duration>,
-) -> Result<HttpsConnector<HttpConnector>> {
+) -> Result<HttpsConnector<Dialler>> {
     let (tls, crypto) = (HttpsConnectorBuilder::new(), aws_lc_rs::default_provider());
     let tls = if origin.scheme_str() == Some("https") {
         tls.with_provider_and_native_roots(crypto).context("no root certificates")?
@@ -86,11 +86,7 @@ pub fn connector(
             .with_root_certificates(RootCertStore::empty());
         tls.with_tls_config(unused.with_no_client_auth())
     };
-    let mut tcp = HttpConnector::new();
-    tcp.enforce_http(false);
-    tcp.set_nodelay(true);
-    tcp.set_connect_timeout(connect_timeout);
-    Ok(tls.https_or_http().enable_http1().wrap_connector(tcp))
+    Ok(tls.https_or_http().enable_http1().wrap_connector(Dialler { patience: connect_timeout }))
 }
 
 impl Upstream {
@@ -118,7 +114,7 @@ impl Upstream {
         url: &str,
         headers: &BTreeMap<String, String>,
         config: &Config,
-        lines: impl FnOnce(HttpsConnector<HttpConnector>, Uri) -> Lines,
+        lines: impl FnOnce(HttpsConnector<Dialler>, Uri) -> Lines,
         silences: Counter,
     ) -> Result<Self> {
         let base: BaseUrl = url.parse()?;

@@ -1,21 +1,13 @@
 //! Solana's JSON-RPC, to a node on this machine.
 
-use std::{
-    convert::Infallible,
-    future::{Ready, ready},
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
-    task::{Context, Poll},
-    time::Duration,
-};
+use std::{net::IpAddr, time::Duration};
 
 use async_trait::async_trait;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use http_body_util::{BodyExt, Limited};
 use hyper::{Request, Uri, header::CONTENT_TYPE, rt::Executor};
-use hyper_util::client::legacy::{
-    Client,
-    connect::{HttpConnector, dns::Name},
-};
+use hyper_util::client::legacy::Client;
+use meterline_http::Dialler;
 use meterline_protocol::Signature;
 use meterline_solana_layout::data::Table;
 use serde_json::{Value, json};
@@ -38,7 +30,7 @@ const FIRST_VALUE: usize = 11;
 
 pub struct Http {
     url: Uri,
-    client: Client<HttpConnector<Loopback>, String>,
+    client: Client<Dialler, String>,
     genesis: OnceCell<Address>,
 }
 
@@ -49,24 +41,6 @@ struct Home(Handle);
 impl<F: Future<Output: Send> + Send + 'static> Executor<F> for Home {
     fn execute(&self, future: F) {
         self.0.spawn(future);
-    }
-}
-
-/// The only name is `localhost`. The usual lookup panics if no thread can be started.
-#[derive(Clone)]
-struct Loopback;
-
-impl tower_service::Service<Name> for Loopback {
-    type Response = std::array::IntoIter<SocketAddr, 2>;
-    type Error = Infallible;
-    type Future = Ready<std::result::Result<Self::Response, Infallible>>;
-
-    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<std::result::Result<(), Infallible>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn call(&mut self, _: Name) -> Self::Future {
-        ready(Ok([(Ipv4Addr::LOCALHOST, 0).into(), (Ipv6Addr::LOCALHOST, 0).into()].into_iter()))
     }
 }
 
@@ -81,9 +55,7 @@ impl Http {
         // It is not quoted, since such URLs often hold a secret.
         let refusal = || Error::NotLocal("the RPC URL must be like http://127.0.0.1:8899".into());
         let url = url.parse().ok().filter(is_local).ok_or_else(refusal)?;
-        let mut connector = HttpConnector::new_with_resolver(Loopback);
-        connector.set_nodelay(true);
-        let client = Client::builder(Home(Handle::current())).build(connector);
+        let client = Client::builder(Home(Handle::current())).build(Dialler::default());
         Ok(Self { url, client, genesis: OnceCell::new() })
     }
 

@@ -48,8 +48,10 @@ impl HttpConnector for OwnLookups {
 
 impl DnsResolver for OwnLookups {
     fn resolve(&self, host: &str) -> DnsFuture {
-        let found = meterline_host::look_up(host.into());
-        Box::pin(async { Ok(found.await?.iter().map(|address| address.ip()).collect()) })
+        let address = format!("{host}:0");
+        Box::pin(async move {
+            Ok(meterline_host::look_up(&address).await?.iter().map(|it| it.ip()).collect())
+        })
     }
 }
 

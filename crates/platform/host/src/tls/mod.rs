@@ -30,11 +30,14 @@ use rustls::{
 use tokio::net::{TcpListener, TcpStream};
 
 pub(crate) use self::stream::consume;
-pub use self::{names::look_up, tcp::reserve};
+pub use self::{
+    names::look_up,
+    tcp::{connect, keep_alive, reserve},
+};
 use self::{
     pin::{Pin, certificate, key_in, provider},
     stream::TlsStream,
-    tcp::{bind, connect, connect_from},
+    tcp::{bind, connect_from},
 };
 use crate::{
     Incoming, Listener, Net, Stream,
@@ -201,9 +204,7 @@ impl Incoming for Caller {
             return Err(io::ErrorKind::ConnectionAborted.into());
         }
         self.tcp.set_nodelay(true)?;
-        // So that a caller whose machine vanished does not hold its place for ever.
-        let probe = socket2::TcpKeepalive::new().with_time(Duration::from_secs(60));
-        socket2::SockRef::from(&self.tcp).set_tcp_keepalive(&probe)?;
+        keep_alive((&self.tcp).into())?;
         #[cfg(target_os = "linux")]
         linux::limit_unsent(&self.tcp);
         let tls = UnbufferedServerConnection::new(self.tls).map_err(io::Error::other)?;

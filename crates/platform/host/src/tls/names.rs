@@ -2,7 +2,7 @@
 //!
 //! With one silent name server a lookup takes 5 s, which is longer than any caller waits for a
 //! connection. So a lookup outlives the call that began it, and a slow or failed one is covered by
-//! the answer before. An old address is harmless, since the key of whoever answers is checked.
+//! the answer before.
 
 use std::{
     collections::BTreeMap,
@@ -10,20 +10,23 @@ use std::{
     net::{SocketAddr, ToSocketAddrs},
     sync::Mutex,
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use tokio::{sync::watch, time::timeout};
 
-/// How long a caller waits for a new answer if there is an old one.
+/// For how long after its start a lookup is waited for, if there is an old answer.
 const PATIENCE: Duration = Duration::from_millis(100);
 const MAX_NAMES: usize = 4096;
 
 pub static NAMES: Names = Names::new(|name| Ok(name.to_socket_addrs()?.collect()));
 
-/// A host's addresses, with port 0. A library's own lookup panics if no thread can be started.
-pub async fn look_up(host: String) -> io::Result<Vec<SocketAddr>> {
-    NAMES.addresses(&format!("{host}:0")).await
+/// The addresses of `host:port`. A library's own lookup panics if no thread can be started.
+pub async fn look_up(address: &str) -> io::Result<Vec<SocketAddr>> {
+    match address.parse() {
+        Ok(address) => Ok(vec![address]),
+        Err(_) => NAMES.addresses(address).await,
+    }
 }
 
 pub struct Names {
@@ -37,11 +40,12 @@ struct Known {
     addresses: Vec<SocketAddr>,
     /// Why the last lookup failed, if it did.
     failure: String,
-    is_being_looked_up: bool,
+    /// When the lookup that is under way began.
+    asked: Option<Instant>,
 }
 
 impl Names {
-    const fn new(look_up: fn(&str) -> io::Result<Vec<SocketAddr>>) -> Self {
+    pub const fn new(look_up: fn(&str) -> io::Result<Vec<SocketAddr>>) -> Self {
         Self { look_up, known: Mutex::new(BTreeMap::new()) }
     }
 
@@ -49,9 +53,10 @@ impl Names {
     pub async fn addresses(&self, name: &str) -> io::Result<Vec<SocketAddr>> {
         let mut known = self.refresh(name);
         let has_old_answer = !known.borrow().addresses.is_empty();
-        let answered = async { drop(known.wait_for(|known| !known.is_being_looked_up).await) };
+        let waited = known.borrow().asked.map_or(Duration::ZERO, |it| it.elapsed());
+        let answered = async { drop(known.wait_for(|known| known.asked.is_none()).await) };
         match has_old_answer {
-            true => timeout(PATIENCE, answered).await.unwrap_or(()),
+            true => timeout(PATIENCE.saturating_sub(waited), answered).await.unwrap_or(()),
             false => answered.await,
         }
         let known = known.borrow();
@@ -59,6 +64,14 @@ impl Names {
             true => Err(io::Error::other(format!("cannot look up {name}: {}", known.failure))),
             false => Ok(known.addresses.clone()),
         }
+    }
+
+    /// The addresses that are known once any lookup that is under way has ended.
+    pub async fn newest(&self, name: &str) -> Vec<SocketAddr> {
+        let known = self.known.lock().expect("a panic aborts").get(name).map(|it| it.subscribe());
+        let Some(mut known) = known else { return Vec::new() };
+        let answered = known.wait_for(|known| known.asked.is_none()).await;
+        answered.map_or(Vec::new(), |known| known.addresses.clone())
     }
 
     /// Begins a lookup if the name has no answer yet, so that a later caller finds one.
@@ -76,8 +89,8 @@ impl Names {
             all.pop_first();
         }
         let known = all.entry(name.into()).or_default();
-        if !known.borrow().is_being_looked_up {
-            known.send_modify(|known| known.is_being_looked_up = true);
+        if known.borrow().asked.is_none() {
+            known.send_modify(|known| known.asked = Some(Instant::now()));
             let (look_up, name, entry) = (self.look_up, name.to_owned(), known.clone());
             let started = thread::Builder::new().name("lookup".into()).spawn(move || {
                 let found = look_up(&name);
@@ -93,7 +106,7 @@ impl Names {
 
 impl Known {
     fn finish(&mut self, found: io::Result<Vec<SocketAddr>>) {
-        self.is_being_looked_up = false;
+        self.asked = None;
         match found {
             Ok(addresses) if addresses.is_empty() => self.failure = "it has no address".into(),
             Ok(addresses) => self.addresses = addresses,

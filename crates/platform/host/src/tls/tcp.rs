@@ -6,18 +6,22 @@ use std::{
     time::Duration,
 };
 
+use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     task::JoinSet,
-    time::sleep,
+    time::{sleep, timeout},
 };
 
-use super::names::NAMES;
+use super::names::{NAMES, Names};
 
 /// After a failover, thousands of clients arrive at once.
 const BACKLOG: u32 = 16_384;
 /// If one of a name's addresses is silent for this long, the next is tried beside it (RFC 8305).
 const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(250);
+/// A quiet connection is probed after this long, which is less than common NATs and balancers allow.
+const PROBE_AFTER: Duration = Duration::from_secs(30);
+const PROBE_INTERVAL: Duration = Duration::from_secs(10);
 
 pub async fn bind(address: &str) -> io::Result<TcpListener> {
     let address = tokio::net::lookup_host(address).await?.next();
@@ -36,11 +40,37 @@ pub fn reserve(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
+/// Dials `host:port`. Neither a silent name server nor a silent address holds that up, and the
+/// connection is [kept alive](keep_alive).
 pub async fn connect(address: &str) -> io::Result<TcpStream> {
     match address.parse() {
         Ok(address) => connect_to(address).await,
-        Err(_) => connect_to_any(NAMES.addresses(address).await?).await,
+        Err(_) => connect_by_name(&NAMES, address).await,
     }
+}
+
+/// The first answer may be an old one, so any addresses that a slow lookup adds are tried too.
+async fn connect_by_name(names: &Names, name: &str) -> io::Result<TcpStream> {
+    let first = names.addresses(name).await?;
+    let by_added = || async {
+        let mut added = names.newest(name).await;
+        added.retain(|it| !first.contains(it));
+        connect_to_any(added).await
+    };
+    tokio::select! {
+        connected = connect_to_any(first.clone()) => match connected {
+            Ok(tcp) => Ok(tcp),
+            // The caller may have other names to try, so a refusal waits only briefly for the lookup.
+            Err(why) => timeout(NEXT_ADDRESS_AFTER, by_added()).await.ok().and_then(Result::ok).ok_or(why),
+        },
+        Ok(tcp) = by_added() => Ok(tcp),
+    }
+}
+
+/// So that no NAT forgets a connection that waits, and a peer whose machine has vanished is noticed.
+pub fn keep_alive(socket: SockRef) -> io::Result<()> {
+    let probes = TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(PROBE_INTERVAL);
+    socket.set_tcp_keepalive(&probes)
 }
 
 #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
@@ -75,12 +105,13 @@ fn socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     #[cfg(target_os = "linux")]
     super::linux::tune(&socket);
+    keep_alive((&socket).into())?;
     Ok(socket)
 }
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use tokio::time::timeout;
+    use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
     use super::*;
 
@@ -94,5 +125,24 @@ mod tests {
         let _queued = connect_to(silent).await.unwrap();
         let connected = timeout(Duration::from_secs(30), connect_to_any(vec![silent, sound])).await;
         assert_eq!(connected.unwrap().unwrap().peer_addr().unwrap(), sound);
+    }
+
+    #[tokio::test]
+    async fn a_silent_old_address_does_not_hide_what_a_slow_lookup_finds() {
+        static PORT: AtomicU16 = AtomicU16::new(0);
+        let names = Names::new(|_| {
+            std::thread::sleep(Duration::from_millis(300));
+            Ok(vec![([127, 0, 0, 1], PORT.load(Relaxed)).into()])
+        });
+        let listeners = [(); 2].map(|()| reserve(([127, 0, 0, 1], 0).into()).unwrap().listen(0));
+        let mut queued = Vec::new();
+        for address in listeners.iter().map(|it| it.as_ref().unwrap().local_addr().unwrap()) {
+            PORT.store(address.port(), Relaxed);
+            let connected = timeout(Duration::from_secs(30), connect_by_name(&names, "api:1"));
+            let tcp = connected.await.unwrap().unwrap();
+            assert_eq!(tcp.peer_addr().unwrap(), address);
+            assert!(SockRef::from(&tcp).keepalive().unwrap());
+            queued.push(tcp);
+        }
     }
 }
