@@ -4,6 +4,7 @@ import ctypes
 import os
 import socket
 import subprocess
+import sys
 from contextlib import suppress
 from pathlib import Path
 from threading import Event
@@ -68,8 +69,8 @@ class Network:
 
     def look_up(self, name: str) -> list[str]:
         """A name's addresses, in the order in which a program gets them."""
-        found = subprocess.run(self.with_own_lookups("getent", "ahostsv4", name), capture_output=True, check=True)
-        return [line.split()[0] for line in found.stdout.decode().splitlines() if "STREAM" in line]
+        code = f"import socket; print(*(it[4][0] for it in socket.getaddrinfo({name!r}, 1, type=socket.SOCK_STREAM)))"
+        return subprocess.check_output(self.with_own_lookups(sys.executable, "-c", code), text=True).split()
 
     def configure(self, commands: str) -> None:
         subprocess.run([self.nft, commands], check=True, env=environment())

@@ -32,7 +32,7 @@ def time_commands(world: World) -> None:
 
     for _ in range(ROUNDS):
         voucher = run("pay", "250", "--to=0", "--key=.meterline/payer.key")
-        for command in ["accept", json.dumps(voucher)], ["statement"], ["sales"], ["status"]:
+        for command in ["accept", json.dumps(voucher), "--request=job"], ["statement"], ["sales"], ["status"]:
             run(*command, "--key=.meterline/provider.key")
     print(", ".join(f"{name} {statistics.median(seconds) * 1000:.0f} ms" for name, seconds in times.items()))
 

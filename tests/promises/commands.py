@@ -14,12 +14,12 @@ VERDICTS = {"paid": True, "recovered": True, "refused": False, "short": False}
 
 
 class Sale:
-    """One request for work, which a voucher is to pay for. With `is_named`, the provider gives it a request id."""
+    """One request for work, which a voucher is to pay for."""
 
-    def __init__(self, payer, voucher, role, is_named):
+    def __init__(self, payer, voucher, role):
         self.cluster, self.voucher, self.role, self.began = payer.cluster, voucher, role, time.time()
         self.about = dict(call=f"cli{next(NUMBERS)}", gateway="cli", wallet=payer.key, account=payer.account)
-        self.is_named, self.options = is_named, ["--request", self.about["call"]] * is_named
+        self.options = ["--request", self.about["call"]]
 
     async def accept(self, interrupt=None):
         """Runs the command once. Returns its verdict, or None if it printed none."""
@@ -31,8 +31,6 @@ class Sale:
         answer = dict(success=is_paid, errorReason=said.get("reason"), extra=dict(receipt=said.get("receipt")))
         fields = dict(provider=PROVIDER, total=int(self.voucher["total"]), limit=PRICE, code=code, said=said)
         note("payment", **self.about, **fields, began=began, answer=None if is_paid is None else answer)
-        if "submission" in said and not self.is_named:
-            self.options = ["--attempt", said["submission"]["attempt"]]
         return None if is_paid is None or (interrupt and "outcome" not in said) else said | dict(is_paid=is_paid)
 
     async def decide(self, interrupt=None):
@@ -64,11 +62,11 @@ async def keep_paying_by_hand(payer, is_over):
         )
         if code != 0:
             continue
-        sale = Sale(payer, voucher, payer.role, is_named=rng.random() < 0.5)
+        sale = Sale(payer, voucher, payer.role)
         delay = rng.uniform(0, min(1, 2 * (time.time() - began)))  # `accept` takes a little longer than `pay` did
-        how = rng.choice([signal.SIGINT, signal.SIGTERM, *[signal.SIGKILL] * sale.is_named])
+        how = rng.choice([signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
         await sale.decide((delay, how) if rng.random() < 0.2 else None)
-        if sale.is_named and rng.random() < 0.2:
+        if rng.random() < 0.2:
             await sale.accept()
         if rng.random() < 0.1:
-            await Sale(payer, voucher, "thief", is_named=rng.random() < 0.5).decide()
+            await Sale(payer, voucher, "thief").decide()

@@ -3,6 +3,7 @@
 import base64
 import json
 import os
+import secrets
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler
@@ -181,8 +182,12 @@ class Fleet:
     def voucher(self, amount, payer="payer"):
         return self.do(f"pay {amount} --to 0 --key {payer}.key")
 
+    def request(self):
+        """The option that names a new request to `accept`."""
+        return f"--request {secrets.token_hex(8)}"
+
     def accept(self, amount):
-        self.do(f"accept {self.voucher(amount)} --key shop.key")
+        self.do(f"accept {self.voucher(amount)} {self.request()} --key shop.key")
 
     def claim(self, store=None):
         """Waits for a root that holds all that is receipted, and claims it."""

@@ -102,7 +102,7 @@ class Maker(SampleFleet):
                 for place, gate in enumerate(self.gates):
                     self.call(gate, hub, payer, surplus=100 * place + 10 * hub + index + 1)
                 voucher = self.sign("counter", hub, payer, 700 + hub)
-                receipt = self.json(f"accept {voucher} --key counter.key")["receipt"]
+                receipt = self.json(f"accept {voucher} {self.request()} --key counter.key")["receipt"]
                 self.receipts.append({"voucher": voucher, "receipt": receipt})
 
     def lose_answers(self, hub):

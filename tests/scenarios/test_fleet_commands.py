@@ -130,7 +130,7 @@ def test_a_drain_that_took_effect_is_not_reported_as_failed(fleet, trigger):
     fleet.kill("ledger-0", how=signal.SIGCONT)
     code = draining.wait()
     time.sleep(5)
-    said = fleet.run(f"accept {voucher} --key shop.key")
+    said = fleet.run(f"accept {voucher} {fleet.request()} --key shop.key")
     assert code != 1 or said.code == 0, f"drain: exit code {code}, {fleet.log('drain')}; a payment then: {said}"
 
 
@@ -174,7 +174,7 @@ def test_a_running_relay_reaches_an_added_hub_whose_public_port_is_closed(fleet,
         within(30, lambda: "the private addresses have changed" in fleet.log("relay-0"))
     else:
         restart("relay-0")
-    said = fleet.run(f"accept {voucher} --key shop.key")
+    said = fleet.run(f"accept {voucher} {fleet.request()} --key shop.key")
     assert said.code == 0, said
 
 

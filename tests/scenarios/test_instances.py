@@ -171,7 +171,7 @@ def test_a_lost_answer_gets_its_credit_after_the_window_and_forget_store(fleet, 
     shop.kill(0, 1)
     proxy.muted = ()
     shop.require_rooted(3)
-    fleet.lose_the_hub(lambda: trigger and shop.do(f"accept {fleet.voucher(PRICE, 'other')}"))
+    fleet.lose_the_hub(lambda: trigger and shop.do(f"accept {fleet.voucher(PRICE, 'other')} {fleet.request()}"))
     fleet.reach(fleet.freeze() + 4)
     if is_wound_up:
         fleet.do(f"hub wind-up {fleet.as_owner()}")

@@ -61,7 +61,7 @@ def test_a_compaction_that_does_not_fit_does_not_stop_roots(fleet, trigger):
             subprocess.run(["mount", "-o", f"remount,size={size}", store], check=True)
         top_up(accounts // 5 if trigger else 1)
         time.sleep(25)
-        fleet.json(f"accept {fleet.voucher(90)} --key shop.key")
+        fleet.json(f"accept {fleet.voucher(90)} {fleet.request()} --key shop.key")
         deadline = time.monotonic() + 60
         while fleet.balance("payee") == 0 and time.monotonic() < deadline:
             fleet.run("claim --key shop.key")

@@ -395,7 +395,9 @@ def test_reserved_receipts_do_not_use_up_the_fees_for_a_refund(fleet, trigger):
     require(fleet.run(f"deposit {most + 1} --hub 0 --key payer.key").code == 1)
     fleet.do(f"deposit {most} --hub 0 --key payer.key")
     for name, provider in zip(shops, ids, strict=True):
-        fleet.do(f"accept {fleet.do(f'pay {PRICE} --to {provider} --key payer.key')} --key {name}.key")
+        fleet.do(
+            f"accept {fleet.do(f'pay {PRICE} --to {provider} --key payer.key')} {fleet.request()} --key {name}.key"
+        )
     # Every receipt is in a root, and has been paid.
     each(lambda name: fleet.do(f"claim --wait --key {name}.key"), shops)
     if trigger:

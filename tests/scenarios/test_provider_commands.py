@@ -103,7 +103,7 @@ def test_forget_store_waits_for_the_end_of_a_long_epoch(fleet, trigger):
 def test_the_retry_that_accept_suggests_keeps_the_price(fleet, trigger):
     """Trigger: the hub is down at the first try, and the provider runs the command that `accept` suggests."""
     fleet.launch()
-    line = f"accept {fleet.voucher(1)} --price 100"
+    line = f"accept {fleet.voucher(1)} {fleet.request()} --price 100"
     if trigger:
         fleet.kill("hub0-0")
         line = fleet.run(f"{line} --key shop.key").out.split("find out with: ")[1].replace("'", "")
@@ -119,7 +119,7 @@ def test_accept_does_not_call_a_payment_refused_that_the_frozen_root_pays(fleet,
     fleet.accept(10)
     voucher = fleet.voucher(90)
     proxy.mutes_after = 3
-    accepting = fleet.spawn("accept", f"accept {voucher} --price 90 --key shop.key")
+    accepting = fleet.spawn("accept", f"accept {voucher} {fleet.request()} --price 90 --key shop.key")
 
     def rooted():
         return json.loads(fleet.run("proof 0/0 --key shop.key --json").out).get("total") == 100
@@ -138,8 +138,8 @@ def test_accept_does_not_call_a_payment_refused_that_the_frozen_root_pays(fleet,
 def test_accept_does_not_report_a_failure_if_its_store_fails_after_the_receipt(fleet, trigger):
     """Trigger: the store's files can grow no more, as on a full disk, while `accept` waits for the hub."""
     fleet.launch()
-    fleet.json(f"accept {fleet.voucher(10)} --key shop.key")
-    line = f"accept {fleet.voucher(90)} --price 90 --key shop.key"
+    fleet.json(f"accept {fleet.voucher(10)} {fleet.request()} --key shop.key")
+    line = f"accept {fleet.voucher(90)} {fleet.request()} --price 90 --key shop.key"
     fleet.kill("hub0-0", how=signal.SIGSTOP)
     # Python ignores SIGXFSZ, and so then does the child: a write that is too large only fails.
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
@@ -167,14 +167,14 @@ def test_accept_does_not_call_a_payment_refused_after_the_retry_horizon(fleet, t
         settings.write(f"\n[limits]\nretry_horizon = {2 if trigger else 1000}\n")
     fleet.start("hub0-0")
     proxy = fleet.proxy_hub()
-    fleet.json(f"accept {fleet.voucher(10)} --key shop.key")
+    fleet.json(f"accept {fleet.voucher(10)} {fleet.request()} --key shop.key")
     line = f"accept {fleet.voucher(90)} --price 90 --key shop.key"
     proxy.mutes_after = 3
-    lost = fleet.run(f"{line} --json")
+    lost = fleet.run(f"{line} {fleet.request()} --json")
     require(lost.code == 3, lost)
     proxy.mutes_after = None
     for _ in range(5):
-        fleet.json(f"accept {fleet.voucher(1)} --price 1 --key shop.key")
+        fleet.json(f"accept {fleet.voucher(1)} {fleet.request()} --price 1 --key shop.key")
     said = fleet.run(f"{line} --attempt {json.loads(lost.out)['submission']['attempt']}")
     fleet.claim()
     paid = fleet.balance("payee") - 15
@@ -185,12 +185,12 @@ def test_verify_fails_for_a_replay_that_accept_refused(fleet, trigger):
     """Trigger: the voucher in the pipeline of docs/claiming.md is refused as a replay, and not as a forgery."""
     fleet.launch()
     voucher = fleet.voucher(100)
-    fleet.json(f"accept {voucher} --key shop.key")
+    fleet.json(f"accept {voucher} {fleet.request()} --key shop.key")
     if not trigger:
         voucher = voucher.replace('"total":100', '"total":101')
     key = fleet.json("status")["hubs"][0]
     key = key.get("key") or key["info"]["key"]
-    accepted = fleet.run(f"accept {voucher} --key shop.key --json")
+    accepted = fleet.run(f"accept {voucher} {fleet.request()} --key shop.key --json")
     require(accepted.code == 1, accepted)
     said = fleet.run(f"verify --hub-key {key}", accepted.out)
     assert said.code != 0, f"`accept` refused, and the pipeline gave {said}"
@@ -199,7 +199,7 @@ def test_verify_fails_for_a_replay_that_accept_refused(fleet, trigger):
 def test_verify_does_not_take_a_proof_for_a_receipt(fleet, trigger):
     """Trigger: what is checked with another hub's key is a proof, and not a receipt."""
     fleet.launch()
-    text = fleet.run(f"accept {fleet.voucher(1000)} --key shop.key --json").out
+    text = fleet.run(f"accept {fleet.voucher(1000)} {fleet.request()} --key shop.key --json").out
     if trigger:
         fleet.claim()
         text = fleet.run("proof 0/0 --key shop.key --json").out
@@ -224,9 +224,9 @@ def test_forget_store_does_not_wait_for_a_hub_that_the_provider_never_used(fleet
 def test_the_retry_that_accept_suggests_keeps_the_cap(fleet, trigger):
     """Trigger: the provider runs the command that `accept --cap` suggests. Else it adds the cap again."""
     fleet.launch()
-    fleet.do(f"accept {fleet.voucher(10)} --cap 100 --key shop.key")
+    fleet.do(f"accept {fleet.voucher(10)} {fleet.request()} --cap 100 --key shop.key")
     fleet.kill(*VALIDATORS)
-    first = fleet.run(f"accept {fleet.voucher(5000)} --cap 100 --key shop.key")
+    first = fleet.run(f"accept {fleet.voucher(5000)} {fleet.request()} --cap 100 --key shop.key")
     require(first.code == 3, first)
     line = first.out.split("find out with: ")[1].replace("'", "")
     said = fleet.run(f"{line} --key shop.key" + " --cap 100" * (not trigger))
@@ -246,7 +246,7 @@ def test_commands_wait_for_a_long_epoch_behind_relays(fleet, trigger):
     fleet.kill("relay-0")
     fleet.start("relay-0")
     until("the relay", lambda: fleet.is_ready("relay-0"))
-    fleet.do(f"accept {voucher} --key shop.key")
+    fleet.do(f"accept {voucher} {fleet.request()} --key shop.key")
     lines = {"claim": "claim --wait", "forget": "forget-store --lost"}
     running = [fleet.spawn(name, f"{line} --key shop.key") for name, line in lines.items()]
     codes, said = [it.wait(200) for it in running], [fleet.log(it) for it in lines]

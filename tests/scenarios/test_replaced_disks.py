@@ -49,7 +49,7 @@ def test_disks_that_were_replaced_are_known_to_be_old(fleet, trigger):
     for node in HUB:
         restart(fleet, node, lambda node=node: swap(node))
     voucher = fleet.voucher(90)
-    fleet.do(f"accept {voucher} --key shop.key")
+    fleet.do(f"accept {voucher} {fleet.request()} --key shop.key")
     fleet.kill(*HUB)
     for node in HUB:
         shutil.rmtree(data(fleet, node))

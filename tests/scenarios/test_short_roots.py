@@ -35,7 +35,9 @@ def exit_with_a_hidden_receipt(fleet, trigger, what):
     fleet.sell(gate), fleet.sell(gate)
     voucher = fleet.voucher(PRICE, "other")
     proxy.mutes_after = 3
-    fleet.spawn("accept", f"accept {voucher} --price {PRICE} --key shop.key --receipts {fleet.store()}")
+    fleet.spawn(
+        "accept", f"accept {voucher} {fleet.request()} --price {PRICE} --key shop.key --receipts {fleet.store()}"
+    )
     time.sleep(6)
     until("the hub to take the voucher", lambda: fleet.metrics("hub0-0").get("hub_receipts_total") == 3)
     fleet.kill("accept")

@@ -8,7 +8,7 @@ def test_a_replay_does_not_hide_a_lost_receipt(fleet):
     fleet.launch(epoch_ms=LONG_EPOCH_MS, relays=1)
     fleet.do("deposit 1000000 --hub 0 --key other.key")
     first = f"accept {fleet.voucher(10)} --key shop.key"
-    fleet.do(first)
+    fleet.do(f"{first} {fleet.request()}")
     restore = snapshot(fleet, ONE)
 
     def is_relayed(line):
@@ -19,8 +19,8 @@ def test_a_replay_does_not_hide_a_lost_receipt(fleet):
         fleet.run(line)
         return receipts() > before
 
-    until("a relayed sale", lambda: is_relayed(f"accept {fleet.voucher(90, 'other')} --key shop.key"))
-    require(is_relayed(first), "the replay went past the relay")
+    until("a relayed sale", lambda: is_relayed(f"accept {fleet.voucher(90, 'other')} {fleet.request()} --key shop.key"))
+    require(is_relayed(f"{first} {fleet.request()}"), "the replay went past the relay")
     restore()
     fleet.start(*ONE)
     assert within(30, lambda: has_stopped(fleet, ONE))

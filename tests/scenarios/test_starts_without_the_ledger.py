@@ -40,7 +40,7 @@ def test_a_gateway_restarts_and_sells_while_the_ledger_is_away(fleet, trigger):
 def test_accept_takes_a_voucher_once_while_the_ledger_is_away(fleet, shop, trigger, store):
     fleet.launch()
     options = "--key shop.key" + f" --receipts {shop.database.url()}" * (store == "a database")
-    fleet.do(f"accept {fleet.voucher(PRICE)} {options}")
+    fleet.do(f"accept {fleet.voucher(PRICE)} {fleet.request()} {options}")
     line = f"accept {fleet.voucher(PRICE)} --price {PRICE} {options}"
     fleet.kill(*ledger_of(fleet) * trigger, how=signal.SIGSTOP)
     for request, code in ("one", 0), ("one", 0), ("two", 1):
@@ -64,7 +64,7 @@ def test_a_store_that_the_ledger_no_longer_names_takes_nothing_while_that_is_awa
     fleet.kill("gate")
     fleet.do("forget-store --lost --key shop.key")
     fleet.gate("next", 8403)
-    accept = f"accept {fleet.voucher(PRICE)} --key shop.key --receipts {fleet.store()}"
+    accept = f"accept {fleet.voucher(PRICE)} {fleet.request()} --key shop.key --receipts {fleet.store()}"
     fleet.kill(*ledger_of(fleet))
     assert not restarts_within(8, fleet) and fleet.run(accept).code != 0
     fleet.start(*ledger_of(fleet))

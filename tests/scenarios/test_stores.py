@@ -203,7 +203,7 @@ def test_accept_recovers_a_step_after_forget_store(fleet, trigger):
     fleet.accept(100)
     voucher = fleet.voucher(30)
     proxy.mutes_after = 3
-    said = fleet.run(f"accept {voucher} --price 30 --key shop.key")
+    said = fleet.run(f"accept {voucher} {fleet.request()} --price 30 --key shop.key")
     proxy.mutes_after = None
     require(said.code == 3, said)
     attempt = re.search(r"--attempt (\w+)", said.out + said.err)[1]
@@ -225,7 +225,7 @@ def test_accept_does_not_recover_a_step_out_of_another_stores_sale(fleet, trigge
     fleet.claim()
     voucher = fleet.voucher(30)
     fleet.kill("hub0-0")
-    said = fleet.run(f"accept {voucher} --price 30 --key shop.key")
+    said = fleet.run(f"accept {voucher} {fleet.request()} --price 30 --key shop.key")
     require(said.code == 3, said)
     attempt = re.search(r"--attempt (\w+)", said.out + said.err)[1]
     fleet.start("hub0-0")

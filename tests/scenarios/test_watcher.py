@@ -73,10 +73,10 @@ def test_exit_does_not_pay_again_for_rows_that_are_paid(fleet, trigger):
             return fleet.run(f"pay 100 --to 0 --account {account} --key signer{index}.key").out.strip()
 
         vouchers = list(threads.map(open_account, range(70)))
-        fleet.json(f"accept {fleet.voucher(1)} --key shop.key")
+        fleet.json(f"accept {fleet.voucher(1)} {fleet.request()} --key shop.key")
         fleet.claim()
         fleet.kill(*VALIDATORS)
-        list(threads.map(lambda it: fleet.json(f"accept {it} --key shop.key"), vouchers))
+        list(threads.map(lambda it: fleet.json(f"accept {it} {fleet.request()} --key shop.key"), vouchers))
         fleet.kill("hub0-0")
         fleet.start(*VALIDATORS)
         fleet.json(f"transfer {fleet.balance('shop') - FEE} --to {fleet.keys['other']} --key shop.key")

@@ -286,6 +286,6 @@ def test_a_relay_that_has_older_marks_does_not_hide_those_of_its_replicas(fleet,
 
 def test_accept_leaves_a_mark(fleet, shop):
     fleet.launch()
-    shop.do(f"accept {fleet.voucher(PRICE)}"), shop.database.snapshot()
-    shop.do(f"accept {fleet.voucher(PRICE)}"), shop.database.roll_back()
+    shop.do(f"accept {fleet.voucher(PRICE)} {fleet.request()}"), shop.database.snapshot()
+    shop.do(f"accept {fleet.voucher(PRICE)} {fleet.request()}"), shop.database.roll_back()
     assert "a sale that it lacks" in shop.refusal()

@@ -51,7 +51,7 @@ impl Terminal {
 
     pub async fn accept(&self, rig: &Rig, total: u64) -> String {
         let voucher = json!(rig.sign(account(0), 0, total));
-        self.run(&format!("accept {voucher} --key shop --json"), 0).await
+        self.run(&format!("accept {voucher} --request job --key shop --json"), 0).await
     }
 }
 

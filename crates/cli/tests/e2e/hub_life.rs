@@ -146,7 +146,10 @@ async fn a_payee_replaces_a_stolen_hot_key_and_loses_no_earnings() {
     let stale =
         rig.provider(0).accept(serde_json::from_value(voucher.clone()).unwrap(), None).await;
     assert!(format!("{stale:?}").contains("WrongKey"), "{stale:?}");
-    assert_eq!(terminal.json(&format!("accept {voucher} --key fresh")).await["outcome"], "paid");
+    assert_eq!(
+        terminal.json(&format!("accept {voucher} --request job --key fresh")).await["outcome"],
+        "paid"
+    );
     assert_eq!(terminal.json("claim --wait --key fresh").await["paid"], 20);
     assert_eq!(terminal.json("proof 0/0 --key fresh").await["total"], 20);
     assert_eq!(rig.fleet.ledger().balance(rig.payees[0].public()).await, Ok(Amount(20)));

@@ -151,8 +151,12 @@ fn a_script_can_take_new_keys_from_deposit_to_withdrawal() {
     run("pay 5 --to 0 --key agent --provider-key shop", 1, json!({ "/reason": "not_ours" }));
     let voucher = run("pay 12 --to 1 --key agent", 0, json!({ "/total": 42 }));
     let accept = format!("accept {voucher} --price 12 --key shop");
-    run(&accept, 0, json!({ "/outcome": "paid" }));
-    run(&accept, 1, json!({ "/outcome": "refused", "/reason": "replay" }));
+    run(&format!("{accept} --request first"), 0, json!({ "/outcome": "paid" }));
+    run(
+        &format!("{accept} --request second"),
+        1,
+        json!({ "/outcome": "refused", "/reason": "replay" }),
+    );
     fails("pay 1 --to 1 --key agent --provider-key shop", "a store counts");
 
     run("withdraw 58 --key agent", 0, json!({ "/paid": 58, "/available": 600 }));

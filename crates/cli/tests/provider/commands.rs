@@ -30,11 +30,13 @@ async fn whatever_is_given_the_wrong_store_names_the_right_one_and_changes_nothi
 
     let named = format!("{:016x}", shop.provider().info().await.unwrap().store.unwrap());
     let fee_money = shop.fee_money().await;
-    let accept = format!("accept {}", json!(shop.sign(2, 1)));
+    let accept = format!("accept {} --request a", json!(shop.sign(2, 1)));
     for command in ["exit --hub 0", "claim --watch", "statement", "sales", &accept] {
         for store in ["", " --receipts empty"] {
             let (code, said) = shop.try_run(&format!("{command}{store}")).await;
-            assert!(code == 1 && said.contains(&named), "{command}{store}: {code}: {said}");
+            // An earlier run of that request may have been paid, in the store that is named.
+            let failure = if command == accept { 3 } else { 1 };
+            assert!(code == failure && said.contains(&named), "{command}{store}: {code}: {said}");
         }
     }
     let (provider, file) = (shop.provider(), shop.file());
@@ -195,8 +197,11 @@ pub fn retry_in(said: &str) -> String {
 async fn the_retry_that_accept_suggests_keeps_its_price() {
     let shop = Shop::start(Terms::default()).await;
     shop.kill(Group::Hub(HUB));
-    let retry =
-        suggested_retry(&shop, &format!("accept {} --price 100", json!(shop.sign(0, 1)))).await;
+    let retry = suggested_retry(
+        &shop,
+        &format!("accept {} --request a --price 100", json!(shop.sign(0, 1))),
+    )
+    .await;
     shop.restart(Group::Hub(HUB));
     shop.fleet.client().settled(HUB).await.unwrap();
     let (code, said) = shop.try_run(&retry).await;

@@ -23,7 +23,7 @@ async fn a_repeat_under_the_callers_request_id_gets_the_first_verdict_and_no_oth
         (90, "--request a --cap 100", 0, "paid 90"),
         (90, "--request a --receipts other", 3, "unknown"),
         (90, "--request b", 1, "Refused"),
-        (90, "--json", 1, "replay"),
+        (90, "--request d --json", 1, "replay"),
         (180, "--request c --cap 100", 1, "Refused"),
         (180, "--request c", 1, "at most 10 more"),
     ] {
@@ -37,7 +37,7 @@ async fn a_repeat_under_the_callers_request_id_gets_the_first_verdict_and_no_oth
 #[tokio::test]
 async fn a_refusal_is_repeated_unless_another_run_of_its_request_has_charged_the_payer() {
     let shop = Shop::start(Terms::default()).await;
-    shop.run(&format!("accept {}", json!(shop.sign(0, 1)))).await;
+    shop.run(&format!("accept {} --request first", json!(shop.sign(0, 1)))).await;
     let (keeper, voucher) = (shop.keeper(Policy::default()), shop.sign(1, 90));
     let accept = format!("accept {} --price 90 --request a --json", json!(voucher));
     let (_, said) = shop.try_run(&format!("{accept} --receipts other")).await;
@@ -64,13 +64,13 @@ async fn a_refusal_is_repeated_unless_another_run_of_its_request_has_charged_the
 #[tokio::test]
 async fn accept_prints_a_verdict_before_it_obeys_a_signal() {
     let shop = Shop::start(Terms::default()).await;
-    shop.run(&format!("accept {}", json!(shop.sign(0, 1)))).await;
+    shop.run(&format!("accept {} --request first", json!(shop.sign(0, 1)))).await;
     let db = rusqlite::Connection::open(shop.file()).unwrap();
     let noted = || db.query_one("SELECT count(*) FROM attempts", [], |row| row.get::<_, u32>(0));
     shop.kill(Group::Hub(HUB));
     let mut retries = Vec::new();
     for (payer, signal) in [(1, Signal::INT), (2, Signal::TERM)] {
-        let accept = format!("accept {} --price 90", json!(shop.sign(payer, 90)));
+        let accept = format!("accept {} --request a --price 90", json!(shop.sign(payer, 90)));
         let when_sent = async {
             until("the attempt", async || noted().unwrap() > payer).await;
             Some(signal)

@@ -22,7 +22,8 @@ fn short_terms() -> Terms {
 #[tokio::test]
 async fn the_watcher_claims_at_its_threshold_or_its_age_and_survives_being_killed() {
     let shop = Shop::start(Terms::default()).await;
-    let accept = async |total| shop.run(&format!("accept {}", json!(shop.sign(0, total)))).await;
+    let accept =
+        async |total| shop.run(&format!("accept {} --request a", json!(shop.sign(0, total)))).await;
     let watcher = shop.spawn("claim --watch --threshold 100");
     accept(99).await;
     shop.fleet.client().settled(HUB).await.unwrap();
