@@ -14,7 +14,7 @@ use crate::{
     marks::Witnesses,
     naming::{self, record_position},
     outage::outlast,
-    postgres::{Access, Database},
+    postgres::Access,
     store::Store,
 };
 
@@ -44,14 +44,6 @@ impl Keeper {
         let is_old =
             is_marked_old || store.check_newest().is_err() || ours.is_behind(us.last_store);
         Ok((keeper, is_old))
-    }
-
-    /// Notes the store's name in what may be a backup from before the upgrade, so that the store which
-    /// is made of it repeats no refund. A file needs no such note.
-    pub async fn prepare_restore(provider: &Provider, location: Location) -> Result<(), Error> {
-        let Location::Postgres(url) = location else { return Ok(()) };
-        let owner = (provider.client().ledger().id(), provider.id());
-        Database::open(&url, owner, (None, None), Access::Read).await?.note_name().await
     }
 
     /// Lets a store that has come from another machine take payments on this one. The caller

@@ -270,7 +270,6 @@ impl Keeper {
         despite_outages(|| hubs.find_earlier_bare_pairs()).await?;
         if let Storage::Postgres(database) = &hubs.store {
             despite_outages(|| database.check_room_for_answers()).await?;
-            despite_outages(|| database.note_name()).await?;
             let pause = despite_outages(|| database.check_for_lost_rows()).await?;
             tasks.spawn(database.clone().keep_checking_for_lost_rows(pause));
         }

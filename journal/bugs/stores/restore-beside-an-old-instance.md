@@ -13,3 +13,5 @@ If an instance of 0.2.0 was the first to start on a restored database, `refunds 
 A restore by this release, or the import of a restored file, raises the format, so 0.2.0 stops with "use a later release". The other way was to hide the note's amount in the keys of that map, which is code only for an old program.
 
 Test: `test_a_restore_beside_an_old_instance_repeats_no_refund_and_invents_none`, in `tests/upgrade`. It used to ask the later old instance for a refund's status, and now requires its refusal.
+
+**Later.** Every database is now converted to format 3, which all earlier releases refuse, so none of them runs beside this one. The early note of the name and that test are gone. `test_an_earlier_instance_and_this_one_never_share_a_database` holds the refusal.

@@ -124,7 +124,6 @@ pub struct ForgetStore {
 impl ForgetStore {
     pub async fn run(self, client: &Client) -> Result<Report> {
         let provider = Provider::resume(client, self.files.key.read()?).await?;
-        let store = self.files.store()?;
         // The next count starts at what the roots pay, so they should hold all that the old one took.
         let lacks_root = async |hub| {
             tokio::select! {
@@ -141,12 +140,6 @@ impl ForgetStore {
         for hub in unsettled {
             eprintln!(
                 "Hub {hub} has posted no root. Keep the old store, in case it has receipts there."
-            );
-        }
-        // The store may be lost, so this cannot be a condition.
-        if let Err(why) = Keeper::prepare_restore(&provider, store).await {
-            eprintln!(
-                "If you restore a backup, start no instance of 0.2.0 on it. This database was not reached: {why}"
             );
         }
         provider.name_store(None).await?;

@@ -6,7 +6,7 @@ CREATE FUNCTION now_ms() RETURNS int8 LANGUAGE sql AS
 $$ SELECT (extract(epoch FROM clock_timestamp()) * 1000)::int8 $$;
 
 -- It fails if no instance may take payments.
-CREATE FUNCTION checked_now_ms() RETURNS int8 LANGUAGE plpgsql AS $$
+CREATE FUNCTION selling_now_ms() RETURNS int8 LANGUAGE plpgsql AS $$
 DECLARE
     why text := (SELECT refusal FROM store);
 BEGIN
@@ -65,7 +65,7 @@ END $$;
 
 -- A unit is all that a batch writes for one signer. It is saved only if that signer's version has not moved, and the
 -- outcome lists those that were not. Unit 0 needs no signer. The whole batch fails if a hub has passed its bound.
-CREATE FUNCTION write_batch(me int8, confirmed int8, number int8, new_version int8, lease_ms int8, turn_ms int8,
+CREATE FUNCTION save_batch(me int8, confirmed int8, number int8, new_version int8, lease_ms int8, turn_ms int8,
     signers signer_write[], calls call_write[], answers answer_write[], sales sale_write[], bounds hub_bound[],
     revenues revenue_write[], receiveds received_write[], receipts receipt_write[], pairs pair_write[], steps step[])
 RETURNS int4[] LANGUAGE plpgsql AS $$
@@ -153,7 +153,7 @@ END $$;
 
 -- The new body holds the revenue before `folded`. `rise` is what it adds to the total besides, which must not
 -- take that above `max_total`.
-CREATE FUNCTION write_hub(me int8, confirmed int8, number int8, hub_id int4, old_version int8, new_body bytea,
+CREATE FUNCTION save_hub(me int8, confirmed int8, number int8, hub_id int4, old_version int8, new_body bytea,
     new_fence int8, folded int8, rise int8, max_total int8, new_recoveries bytea)
 RETURNS int4[] LANGUAGE plpgsql AS $$
 BEGIN
@@ -171,7 +171,7 @@ BEGIN
     RETURN '{}';
 END $$;
 
-CREATE FUNCTION write_record(me int8, confirmed int8, number int8, record_name text, old_version int8, new_body bytea)
+CREATE FUNCTION save_record(me int8, confirmed int8, number int8, record_name text, old_version int8, new_body bytea)
 RETURNS int4[] LANGUAGE plpgsql AS $$
 BEGIN
     IF begin_commit(me, confirmed, number) IS NULL THEN

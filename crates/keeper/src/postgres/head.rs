@@ -14,22 +14,22 @@ use super::{
     Fault, Result,
     checksum::{decode, seal, unseal},
     connection::Connection,
-    position,
+    convert, position,
     signer::Signer,
 };
 
 /// The version of the schema, and of the values in it.
-const FORMAT: i32 = 1;
-/// The same, after a restore. Release 0.2.0 would take the notes in its signers' rows for refunds.
-const RESTORED_FORMAT: i32 = 2;
+pub const FORMAT: i32 = 3;
+/// What the checksum of the table `store` covers in place of a key, in every format.
+const KEY: i32 = 1;
 
 /// A standby and a backup of the files keep these. A dump that is restored does not.
 const PLACE: &str = "
     SELECT format('%s/%s/%s', system_identifier, d.oid, 'store'::regclass::oid)
     FROM pg_control_system(), pg_database d WHERE datname = current_database()";
 
-/// The record of the names that the store has had, oldest first. It can have the present one too,
-/// since release 0.2.0 adds none when it restores a backup.
+/// The record of the names that the store has had, oldest first. A converted store's can have
+/// the present one too.
 pub const ANCESTORS: &str = "ancestors";
 pub const READ_ANCESTORS: &str = "SELECT body FROM record WHERE name = 'ancestors'";
 
@@ -73,6 +73,7 @@ pub struct Owner {
 #[derive(Debug)]
 pub struct Head {
     pub owner: Owner,
+    format: i32,
     /// Where the store was made or adopted, and where it is.
     home: String,
     place: String,
@@ -98,6 +99,9 @@ impl Head {
                 return Err(Fault::Refused(format!(
                     "it belongs to provider {provider} of ledger {ledger}: use another database"
                 )));
+            }
+            if head.format < FORMAT {
+                convert::upgrade(db, head.format).await?;
             }
             if head.refusal.is_none() {
                 head.refusal = head.refuse_if_behind(db, last).await?;
@@ -135,14 +139,15 @@ impl Head {
         let damaged = || Fault::Refused(beyond_repair("the table `store` fails its check"));
         let [row] = &rows[..] else { return Err(damaged()) };
         let format: i32 = row.try_get(0)?;
-        if !(FORMAT..=RESTORED_FORMAT).contains(&format) {
+        if !(1..=FORMAT).contains(&format) {
             return Err(Fault::Refused(format!(
-                "it has format {format}, and this release reads none above {RESTORED_FORMAT}: use a later release"
+                "it has format {format}, and this release reads none above {FORMAT}: use a later release"
             )));
         }
-        let (owner, home) = unseal("store", FORMAT, row.try_get(1)?).map_err(|_| damaged())?;
+        let (owner, home) = unseal("store", KEY, row.try_get(1)?).map_err(|_| damaged())?;
         Ok(Some(Self {
             owner,
+            format,
             home,
             place: place(db).await?,
             refusal: row.try_get(2)?,
@@ -231,7 +236,7 @@ async fn place(db: &Connection) -> Result<String> {
 }
 
 async fn set_owner(db: &Connection, owner: &Owner) -> Result<()> {
-    let body = seal(FORMAT, &(owner, place(db).await?));
+    let body = seal(KEY, &(owner, place(db).await?));
     db.query("UPDATE store SET body = $1, refusal = NULL", &[&body]).await?;
     note_original(db).await
 }
@@ -254,10 +259,6 @@ pub fn ancestors(rows: &[tokio_postgres::Row], own: u64) -> Result<Vec<u64>> {
     Ok(names.into_iter().filter(|name| *name != own).collect())
 }
 
-pub async fn mark_restored(db: &Connection) -> Result<()> {
-    db.query("UPDATE store SET format = $1", &[&RESTORED_FORMAT]).await.map(drop)
-}
-
 /// Makes a new store of an old copy.
 async fn restore(db: &Connection, old_name: u64, owner: &Owner) -> Result<()> {
     tracing::warn!("restoring a backup, without its calls and its undecided payments");
@@ -266,7 +267,6 @@ async fn restore(db: &Connection, old_name: u64, owner: &Owner) -> Result<()> {
     let names = [earlier, vec![old_name]].concat();
     let sql = "INSERT INTO record VALUES ($1, 1, $2) ON CONFLICT (name) DO UPDATE SET body = $2";
     db.query(sql, &[&ANCESTORS, &seal(ANCESTORS, &names)]).await?;
-    mark_restored(db).await?;
     let page = "SELECT key, body, now_ms() FROM signer WHERE key > $1 ORDER BY key LIMIT 4096";
     let mut last = Vec::<u8>::new();
     loop {

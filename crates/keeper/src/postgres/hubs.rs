@@ -19,7 +19,7 @@ use crate::{
 };
 
 const VIEWS: &str = "SELECT * FROM hub_with_revenue WHERE id BETWEEN $1 AND $2 ORDER BY id";
-const WRITE: &str = "SELECT write_hub($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11), now_ms()";
+const WRITE: &str = "SELECT save_hub($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11), now_ms()";
 
 pub fn id(column: i32) -> Result<HubId> {
     column.try_into().map(HubId).map_err(|_| damaged("hub"))

@@ -73,9 +73,6 @@ impl Import {
             head::begin_alone(db).await?;
             head::create(db, &owner, position.records).await?;
             head::refuse(db, UNFINISHED).await?;
-            if !contents.ancestors.is_empty() {
-                head::mark_restored(db).await?;
-            }
             write_records(db, &contents).await?;
             write_evidence(db, &contents).await?;
             write_bare_vouchers(db, &contents).await?;

@@ -13,6 +13,7 @@ mod batch;
 mod books;
 mod checksum;
 mod connection;
+mod convert;
 mod database;
 mod expiry;
 mod head;
@@ -42,10 +43,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::{
-    sync::{OnceCell, SetOnce},
-    time::timeout,
-};
+use tokio::{sync::SetOnce, time::timeout};
 use tokio_postgres::error::SqlState;
 
 pub(crate) use self::import::Import;
@@ -91,7 +89,6 @@ struct Shared {
     figures: Mutex<Figures>,
     progress: Progress,
     answers: Answers,
-    has_dated_credit: OnceCell<()>,
     clock: Mutex<ExpiryClock>,
     /// Why it was last unavailable, until a commit succeeds. A full disk can still be read.
     outage: Mutex<Option<Error>>,
@@ -117,7 +114,6 @@ impl Shared {
             figures,
             progress,
             answers: Answers::default(),
-            has_dated_credit: OnceCell::new(),
             clock: Mutex::default(),
             outage,
             failure,

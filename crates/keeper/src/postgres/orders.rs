@@ -22,7 +22,7 @@ use crate::Error;
 const SIGNERS_PER_SECOND: u64 = 20_000;
 
 const SURVEY: &str = "
-    SELECT NULL::bytea, NULL::bytea, NULL::bytea, checked_now_ms()
+    SELECT NULL::bytea, NULL::bytea, NULL::bytea, selling_now_ms()
     UNION ALL SELECT key, NULL, body, now_ms() FROM signer WHERE is_undecided
     UNION ALL (SELECT signer, id, NULL, 0 FROM call WHERE deadline_ms <= (SELECT least($4, now_ms()))
         ORDER BY deadline_ms LIMIT $1)
@@ -130,7 +130,6 @@ impl Database {
             "SELECT key FROM signer WHERE idle_since_s <= $1 AND key > $2 ORDER BY key LIMIT $3";
         let (after, most) = (after.as_ref().map(encode).unwrap_or_default(), most as i64);
         let read = async {
-            self.shared.has_dated_credit.get_or_try_init(|| self.shared.date_credit()).await?;
             let rows = self.shared.scans.query(sql, &[&i64::from(since_s), &after, &most]).await?;
             rows.iter().map(|row| decode("signer", row.try_get(0)?)).collect()
         };
@@ -162,28 +161,6 @@ impl Shared {
         let mut figures = self.figures.lock();
         figures.attempts.clone_from(&survey.attempts);
         Ok(Survey { unspent: figures.unspent, call_rows: figures.call_rows, ..survey })
-    }
-
-    /// 0.2.0 left `idle_since_s` null for some credit that can be refunded, and only a write sets it.
-    async fn date_credit(&self) -> Result<()> {
-        let find = "SELECT key, body, version FROM signer
-                    WHERE idle_since_s IS NULL AND unspent > 0 AND NOT is_refunding AND key > $1
-                    ORDER BY key LIMIT 4096";
-        let set = "UPDATE signer SET idle_since_s = $3 WHERE (key, version) = ($1, $2)";
-        let mut after = Vec::<u8>::new();
-        while let rows = self.scans.query(find, &[&after]).await?
-            && !rows.is_empty()
-        {
-            for row in rows {
-                after = row.try_get(0)?;
-                let signer = Signer::read_unless_damaged(&after, row.try_get(1)?);
-                if let Some(since_s) = signer.and_then(|it| it.rows.idle_since_s()) {
-                    let version: i64 = row.try_get(2)?;
-                    self.scans.query(set, &[&after, &version, &i64::from(since_s)]).await?;
-                }
-            }
-        }
-        Ok(())
     }
 
     async fn update_sums(&self) -> Result<()> {

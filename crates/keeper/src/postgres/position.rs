@@ -47,13 +47,6 @@ impl Database {
         self.shared.checked(read).await
     }
 
-    /// Whichever release then restores this copy, the new store finds the count of this one's refunds.
-    pub(crate) async fn note_name(&self) -> Result<(), Error> {
-        let name = self.instance();
-        let add = |names: &mut Vec<u64>| names.extend((!names.contains(&name)).then_some(name));
-        self.shared.checked(self.shared.update_record(head::ANCESTORS, add)).await
-    }
-
     /// Fails if some copy of this store has come further than this one.
     pub(crate) async fn check_position(&self, last: Option<StorePosition>) -> Result<(), Error> {
         if !self.read_position(READ).await?.is_behind(last) {

@@ -76,7 +76,7 @@ impl Shared {
             if body == before {
                 return Ok(value);
             }
-            let sql = "SELECT write_record($1, $2, $3, $4, $5, $6), now_ms()";
+            let sql = "SELECT save_record($1, $2, $3, $4, $5, $6), now_ms()";
             match turn.commit(sql, &[&name, &version, &body]).await {
                 Err(Fault::Conflict) => {}
                 outcome => return outcome.map(|_| value),

@@ -17,7 +17,7 @@ use super::{
 use crate::{exposure::Takings, store::Step};
 
 const READ: &str = "
-    SELECT 'now', NULL::bytea, NULL::bytea, checked_now_ms(), NULL::int4
+    SELECT 'now', NULL::bytea, NULL::bytea, selling_now_ms(), NULL::int4
     UNION ALL SELECT 'lease', NULL, NULL, instance, NULL FROM lease WHERE until_ms > least($1, now_ms())
     UNION ALL SELECT 'signer', key, body, version, NULL FROM signer WHERE key = ANY ($2)
     UNION ALL SELECT 'call', signer || id, body, NULL, NULL

@@ -34,7 +34,7 @@ const SMALL_ANSWER: usize = 64 << 10;
 const TURN: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(2)];
 
 const WRITE: &str = "
-    SELECT write_batch($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16),
+    SELECT save_batch($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16),
         now_ms()";
 
 /// It fails unless the disk has 4 MB free. On a full disk some tables still have room, so an attempt

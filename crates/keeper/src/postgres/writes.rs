@@ -1,4 +1,4 @@
-//! The arguments of `write_batch`: all that one commit saves.
+//! The arguments of `save_batch`: all that one commit saves.
 
 use meterline_orders::{CallId, Item};
 use meterline_protocol::{AccountId, Amount, Epoch, HubId, PublicKey, Receipt, Voucher};

@@ -73,7 +73,10 @@ impl RowEncoder {
 }
 
 impl RowChanges {
-    pub fn for_each(&self, mut apply: impl FnMut(PublicKey, Vec<Change>)) -> Result<()> {
+    pub fn for_each<C: BorshDeserialize>(
+        &self,
+        mut apply: impl FnMut(PublicKey, Vec<C>),
+    ) -> Result<()> {
         let bytes = lz4_flex::block::decompress_size_prepended(&self.0)
             .map_err(|error| Fault::Damaged(format!("the log has unreadable rows: {error}")))?;
         let mut rest = &bytes[..];

@@ -82,6 +82,14 @@ pub type Step<'a> = &'a mut dyn FnMut(&Connection) -> Result<bool>;
 /// Repeats a step until it is done.
 type Repeat<'a> = &'a dyn Fn(Step) -> Result<()>;
 
+/// Repeats a step within the caller's transaction.
+pub fn at_once(db: &Connection) -> impl Fn(Step) -> Result<()> {
+    move |step| {
+        while step(db)? {}
+        Ok(())
+    }
+}
+
 /// Repeats `step`, and leaves payments that wait two thirds of the connection's time. A turn lasts in
 /// proportion to the wait for it, so that long commits cannot starve the compaction either.
 fn in_turns(writer: &Mutex<Connection>, step: Step) -> Result<()> {
@@ -128,7 +136,7 @@ pub fn write_snapshot(
 }
 
 /// Writes `value` as consecutive segments. Returns their ids, and its size in bytes.
-fn write_segments(
+pub fn write_segments(
     repeat: Repeat,
     first: u64,
     value: &impl BorshSerialize,

@@ -34,7 +34,7 @@ const WAL_PAGES: u32 = 8192;
 const WAL_PAGES_FOR_PAYMENTS: u32 = 512;
 
 /// It rises whenever any record changes. The first format had no number.
-pub const FORMAT: u32 = 11;
+pub const FORMAT: u32 = 12;
 
 const SCHEMA: &str = "
     CREATE TABLE meta (id INTEGER PRIMARY KEY, body BLOB);

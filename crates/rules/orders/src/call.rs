@@ -5,6 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{AccountId, Amount};
 
+use crate::AttemptKey;
+
 /// A request's random mark, by which a repeated commit is told from a replayed order. A
 /// facilitator uses the settlement's key. No payer may see or choose it.
 pub type Token = [u8; 16];
@@ -38,6 +40,8 @@ pub struct Call {
     pub last: Option<(u32, Token)>,
     /// Requests that must not start the call, because their cancellations came first.
     pub cancelled: Vec<Token>,
+    /// The attempt that paid the highest voucher of its orders. A hub repeats a receipt only for that.
+    pub paid_by: Option<AttemptKey>,
     pub state: State,
 }
 
@@ -88,6 +92,10 @@ pub struct Job {
     /// How much of its charge, or of its funds while it runs, was pledged credit. Whatever of that
     /// comes back is pledged again.
     pub spent_pledge: Amount,
+    /// How much of its charge was [doubted](crate::Balance::doubted) credit.
+    pub spent_doubt: Amount,
+    /// As [`Work::is_read`](crate::Work::is_read), once it has finished.
+    pub is_read: bool,
 }
 
 /// What a running call's payer has done so far, at any instance.
@@ -166,6 +174,16 @@ impl State {
         match self {
             Self::Running { job, is_abandoned: false, .. } => {
                 job.reserve.saturating_sub(job.funded)
+            }
+            _ => Amount::ZERO,
+        }
+    }
+
+    /// Its part of [`Balance::unconfirmed`](crate::Balance::unconfirmed).
+    pub fn unconfirmed(&self) -> Amount {
+        match self {
+            Self::Closed { job, closed, delivery, .. } if *delivery != Delivery::Sent => {
+                closed.charge.saturating_sub(job.checkpoint)
             }
             _ => Amount::ZERO,
         }

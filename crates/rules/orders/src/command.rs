@@ -201,6 +201,8 @@ pub struct Work {
     pub pledge: Amount,
     /// How long a due call waits for its money.
     pub time_to_pay_ms: u64,
+    /// Whether its answer is all that it gave, as for a `GET` or a model's call, and unlike a `POST` or a tool.
+    pub is_read: bool,
 }
 
 impl Command {

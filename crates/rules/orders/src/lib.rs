@@ -14,12 +14,12 @@
 
 mod call;
 mod command;
+pub mod earlier;
 mod order;
 mod refund;
 mod reply;
 mod rows;
 mod rules;
-mod saved_transaction;
 mod table;
 
 pub use crate::{
@@ -28,7 +28,7 @@ pub use crate::{
     order::{BALANCE_SEQ, CallId, MAX_UNANSWERED, Order, REFUND_SEQ},
     refund::{MIN_REFUND, OpenRefund, RefundRequest, RefundStatus, RefundStep, Refunds, Transfer},
     reply::{Effects, Reply, Revenue, Sale, Standing, Verdict},
-    rows::{Attempt, AttemptKey, Balance, Change, Gap, Pair, Rows, Waiter},
+    rows::{Attempt, AttemptKey, Balance, Change, Gap, Pair, Rows, Unclaimed, Waiter},
     table::{Survey, Table, Totals},
 };
 

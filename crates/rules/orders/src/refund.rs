@@ -11,7 +11,7 @@ use meterline_protocol::{
     ledger::{Repaid, Transaction, TransactionId},
 };
 
-use crate::{Balance, Rows, saved_transaction};
+use crate::{Balance, Rows};
 
 /// 0.10 of the currency. Less goes back only if its payer asks.
 pub const MIN_REFUND: Amount = Amount(100_000);
@@ -37,6 +37,8 @@ pub struct Refunds {
     pub transfer: Option<Transfer>,
     /// All that has gone back for each account, with the fees.
     pub paid: BTreeMap<AccountId, Amount>,
+    /// Credit that another copy may have refunded without the ledger's counting it.
+    pub uncounted: Amount,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -54,10 +56,6 @@ pub struct Transfer {
     /// With the ledger's fee.
     pub amount: Amount,
     pub at_ms: u64,
-    #[borsh(
-        serialize_with = "saved_transaction::write",
-        deserialize_with = "saved_transaction::read"
-    )]
     pub transaction: Transaction,
 }
 

@@ -38,6 +38,12 @@ pub struct Balance {
     /// brought back. It buys any work that is paid in full, but it is not refunded, and cannot make
     /// the provider work ahead of its money a second time.
     pub pledged: Amount,
+    /// The part of its pledged credit that another copy of the store may have sold or refunded.
+    pub doubted: Amount,
+    /// What it should have pledged, and had no credit for.
+    pub unbacked: Amount,
+    /// The part of its charges that may yet come back, since their answers are not known to have left.
+    pub unconfirmed: Amount,
     /// How far its running streams' reserves are above their funds.
     pub reserved: Amount,
     /// How many of its calls' rows have never run.
@@ -46,6 +52,8 @@ pub struct Balance {
     pub floor_ms: u64,
     /// When `unspent` last changed, in Unix seconds.
     pub changed_s: u32,
+    /// When it was last charged or made a pledge, in Unix seconds.
+    pub pledged_s: u32,
 }
 
 /// A call that was short of money. Later calls leave `amount` for it, so that wallets on one account
@@ -71,6 +79,19 @@ pub struct Pair {
     pub over_cap: Amount,
     /// Its hub is frozen and its attempts are decided, so later receipts are ignored.
     pub is_final: bool,
+    /// The run of the store in which its hub was last asked for its total.
+    pub run: u64,
+    /// What the ledger counts as refunded to the account, beyond what the signer's row of refunds has.
+    pub repaid_before: Amount,
+    /// Paid attempts whose calls' rows do not name them yet, oldest first.
+    pub unclaimed: Vec<Unclaimed>,
+}
+
+/// An attempt that was found paid by a command about another call, or about none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Unclaimed {
+    pub call: CallId,
+    pub attempt: AttemptKey,
 }
 
 impl Pair {
@@ -110,6 +131,8 @@ pub struct Attempt {
     pub opened_ms: u64,
     /// Only totals above this can be presumed paid by it. It is zero unless its step had a price.
     pub low: Amount,
+    /// The call whose order brought the voucher.
+    pub call: Option<CallId>,
 }
 
 /// A row's new value. `None` removes the row.
@@ -162,7 +185,8 @@ impl Rows {
         }
         let refunds = self.refunds.take().map(|it| Refunds { request: None, ..*it }.into());
         *self = Self { refunds, ..Self::with_credit(unspent) };
-        (self.balance.pledged, self.balance.floor_ms) = (unspent, floor_ms.max(now_ms));
+        (self.balance.pledged, self.balance.doubted) = (unspent, unspent);
+        self.balance.floor_ms = floor_ms.max(now_ms);
     }
 
     /// The accounts that a sweep must look at, since they have open attempts or money over the cap.

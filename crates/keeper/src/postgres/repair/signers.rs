@@ -166,6 +166,7 @@ impl Repair {
                          buys work, and is refunded after `meterline refunds --release`."
             );
         }
+        rows.balance.doubted = rows.balance.pledged;
         Ok((rows, said))
     }
 
@@ -187,6 +188,7 @@ impl Repair {
                 if lost > Amount::ZERO {
                     rows.balance.unspent += lost;
                     rows.balance.pledged += lost;
+                    rows.balance.doubted += lost;
                     said = format!(
                         " Of that, {lost} was in a lost row, and whether as credit or as sales is unknown. \
                          So it buys work, and is refunded only after `meterline refunds --release`."
@@ -207,15 +209,19 @@ impl Repair {
         if credit.is_least {
             said += " Whether it had more is unknown.";
         }
-        let Balance { unspent, pledged, floor_ms, changed_s, .. } = rows.balance;
-        rows.balance = Balance { unspent, pledged, floor_ms, changed_s, ..Balance::default() };
+        let unspent = rows.balance.unspent;
+        let (held, due, reserved, unconfirmed, unused_rows) = Default::default();
+        rows.balance = Balance { held, due, reserved, unconfirmed, unused_rows, ..rows.balance };
         rows.queue.clear();
         for row in
             db.query("SELECT signer, id, body FROM call WHERE signer = $1", &[&bytes]).await?
         {
             let id: &[u8] = row.try_get(1)?;
             match read_call(&row).filter(|it| matches!(it.1.state, State::Closed { .. })) {
-                Some((id, call)) => drop(rows.calls.insert(id, call)),
+                Some((id, call)) => {
+                    rows.balance.unconfirmed += call.state.unconfirmed();
+                    rows.calls.insert(id, call);
+                }
                 None => {
                     let dated_ms = decode("call", id).map_or(0, CallId::unix_ms);
                     let most = now_ms + meterline_orders::MAX_AHEAD_MS;
@@ -244,6 +250,7 @@ pub fn read_call(row: &Row) -> Option<(CallId, Box<Call>)> {
 fn join(old: Rows, mut since: Rows) -> Rows {
     since.balance.unspent += old.balance.unspent;
     since.balance.pledged += old.balance.pledged;
+    since.balance.doubted += old.balance.doubted;
     since.balance.floor_ms = since.balance.floor_ms.max(old.balance.floor_ms);
     since.refunds = since.refunds.or(old.refunds);
     let is_missing = |account| !since.pairs.contains_key(&account);

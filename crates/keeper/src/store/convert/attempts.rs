@@ -34,7 +34,7 @@ pub fn reopen(
         let counted = attempts.last_key_value().map(|(key, _): (&AttemptKey, _)| key.total);
         explained = explained.saturating_add(most.min(total - counted.unwrap_or_default()));
         let key = AttemptKey { account, total, id: attempt.0 };
-        attempts.insert(key, Attempt { signature, opened_ms: 0, low: total - most });
+        attempts.insert(key, Attempt { signature, opened_ms: 0, low: total - most, call: None });
         if total <= highest && has_gaps {
             add_gap(&mut pair.gaps, Gap { from: total - price, to: total });
         }

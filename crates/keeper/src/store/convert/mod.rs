@@ -8,6 +8,7 @@
 mod attempts;
 mod format1;
 mod format10;
+mod format11;
 mod merge;
 mod write;
 
@@ -19,7 +20,7 @@ use rusqlite::Connection;
 
 use self::format10::Contents;
 use super::{
-    db::{self, Fault, Result, Singleton, Table},
+    db::{self, Fault, Owner, Result, Singleton, Table},
     explain,
     mark::Mark,
     position,
@@ -27,6 +28,7 @@ use super::{
 };
 use crate::Error;
 
+/// Those from before orders, in which each instance had a store.
 const OLD_FORMATS: [u32; 2] = [format1::FORMAT, format10::FORMAT];
 
 /// The names of all the stores that went into this one. A store that was never converted has no such record.
@@ -44,12 +46,16 @@ pub fn upgrade(
     mark: &Mark,
     ours: (LedgerId, ProviderId),
 ) -> Result<()> {
-    if db::is_empty(db)? || !OLD_FORMATS.contains(&db::format(db)?) {
+    let from = if db::is_empty(db)? { db::FORMAT } else { db::format(db)? };
+    if from == format11::FORMAT {
+        Owner::load(db)?.check(ours)?;
+        format11::upgrade(db, file, mark)?;
+    } else if OLD_FORMATS.contains(&from) {
+        let old = read(db, file, mark, ours)?;
+        write::write(db, file, merge::merge(old, Vec::new(), false)?)?;
+    } else {
         return Ok(());
     }
-    let old = read(db, file, mark, ours)?;
-    let from = old.owner.format;
-    write::write(db, file, merge::merge(old, Vec::new(), false)?)?;
     tracing::info!(file = %file.display(), from, to = db::FORMAT, "converted the store");
     Ok(())
 }
@@ -106,6 +112,7 @@ impl Merger {
     fn merge(&self, members: Vec<Contents>) -> Result<()> {
         let (mut db, mark) = open(&self.holder)?;
         if !OLD_FORMATS.contains(&db::format(&db)?) {
+            upgrade(&mut db, &self.holder, &mark, self.ours)?;
             db::verify(&db)?;
             return check_merged(&db, &members);
         }

@@ -54,11 +54,7 @@ pub fn write(db: &mut Connection, file: &Path, old: Contents) -> Result<()> {
     }
     (state.pairs, state.days) = (old.state.pairs.into_iter().collect(), old.state.days);
     let mut manifest = Manifest { log_start: head.log_end, ..Manifest::default() };
-    let at_once = |step: compact::Step| {
-        while step(db)? {}
-        Ok(())
-    };
-    compact::write_snapshot(&at_once, state, covered, &mut manifest, Day::today())?;
+    compact::write_snapshot(&compact::at_once(db), state, covered, &mut manifest, Day::today())?;
     manifest.save(db)?;
     head.save(db)?;
 

@@ -29,7 +29,7 @@ impl Transaction<'_> {
             if !order.is_inquiry() && !pair.is_final && order.voucher.total > pair.newest {
                 let state = self.rows.calls.get(&take.target()).map(|call| &call.state);
                 let is_under_way = matches!(state, Some(State::Running { .. } | State::Due { .. }));
-                match self.open_attempt(&order.voucher, id, is_under_way) {
+                match self.open_attempt(order, id, is_under_way) {
                     send @ Verdict::Send(_) => return send,
                     other => obstacle = Some(other),
                 }
@@ -140,6 +140,8 @@ impl Transaction<'_> {
             reserve: order.reserve.unwrap_or_default(),
             checkpoint: Amount::ZERO,
             spent_pledge: Amount::ZERO,
+            spent_doubt: Amount::ZERO,
+            is_read: false,
         };
         match (&take.purpose, self.state(id)) {
             (Purpose::Start { item, funds, is_whole }, State::Unfunded { .. }) => {

@@ -27,7 +27,8 @@ impl Transaction<'_> {
 
     /// The work of a call that is no longer running is discarded.
     pub(super) fn finish(&mut self, id: CallId, work: Work, has_answer: bool) -> Verdict {
-        if let State::Running { job, .. } = self.state(id) {
+        if let State::Running { mut job, .. } = self.state(id) {
+            job.is_read = work.is_read;
             let (owner, funded) = (job.owner, job.funded);
             self.release_funds(&job);
             self.write_off(&job, self.context.now_ms, work.written_off);

@@ -219,12 +219,18 @@ impl Transaction<'_> {
         balance.unused_rows -= u32::from(old.is_some_and(|old| !old.has_run()));
         let others = balance.reserved.saturating_sub(old.map_or(Amount::ZERO, State::reserved));
         balance.reserved = others.saturating_add(state.reserved());
+        let others =
+            balance.unconfirmed.saturating_sub(old.map_or(Amount::ZERO, State::unconfirmed));
+        balance.unconfirmed = others.saturating_add(state.unconfirmed());
         self.newly_held += wide(state.held()) - wide(old.map_or(Amount::ZERO, State::held));
         self.changed.calls.push(id);
         if let Some(call) = row {
             call.state = state;
         } else {
-            self.rows.calls.insert(id, Call { last: None, cancelled: Vec::new(), state }.into());
+            self.rows.calls.insert(
+                id,
+                Call { last: None, cancelled: Vec::new(), paid_by: None, state }.into(),
+            );
         }
     }
 
@@ -244,6 +250,7 @@ impl Transaction<'_> {
         balance.floor_ms = balance.floor_ms.max(id.unix_ms());
         if let Some(call) = self.rows.calls.get(&id) {
             balance.unused_rows -= u32::from(!call.state.has_run());
+            balance.unconfirmed = balance.unconfirmed.saturating_sub(call.state.unconfirmed());
             self.changed.calls.push(id);
             self.rows.apply(Change::Call(id, None));
         }

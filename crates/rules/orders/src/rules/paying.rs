@@ -7,8 +7,8 @@ use meterline_protocol::{AccountId, Amount, Epoch, Receipt, Voucher};
 
 use super::Transaction;
 use crate::{
-    Attempt, AttemptKey, Command, Finding, Gap, MAX_ATTEMPTS_PER_HUB, Pair, Revenue, Rows, Tallied,
-    Verdict,
+    Attempt, AttemptKey, Command, Finding, Gap, MAX_ATTEMPTS_PER_HUB, Order, Pair, Revenue, Rows,
+    Tallied, Verdict,
 };
 
 /// The most attempts that one account may have open, while its hub is less than half full.
@@ -45,11 +45,11 @@ impl Transaction<'_> {
     /// Returns [`Verdict::Send`], or why the voucher must wait. It must be above the pair's total.
     pub(super) fn open_attempt(
         &mut self,
-        voucher: &Voucher,
+        order: &Order,
         id: [u8; 8],
         is_under_way: bool,
     ) -> Verdict {
-        let &Voucher { account, total, signature, .. } = voucher;
+        let Voucher { account, total, signature, .. } = order.voucher;
         let key = AttemptKey { account, total, id };
         if self.rows.attempts.contains_key(&key) {
             return Verdict::Send(key);
@@ -71,7 +71,8 @@ impl Transaction<'_> {
         if !has_place {
             return Verdict::TooManyAttempts;
         }
-        let attempt = Attempt { signature, opened_ms: self.context.now_ms, low: Amount::ZERO };
+        let (opened_ms, call) = (self.context.now_ms, Some(order.call));
+        let attempt = Attempt { signature, opened_ms, low: Amount::ZERO, call };
         self.set_attempt(key, Some(attempt));
         Verdict::Send(key)
     }

@@ -321,7 +321,7 @@ fn credit_that_was_pledged_before_a_backup_is_released_but_for_what_was_ever_ref
 }
 
 #[test]
-fn a_saved_repayment_is_a_transaction_that_the_earlier_release_reads_and_cannot_send() {
+fn a_repayment_that_an_earlier_format_saved_as_text_is_converted() {
     let (key, account, amount) = (SecretKey::from_seed([2; 32]), ACCOUNT, Amount(255));
     let (provider, position) =
         (ProviderId(0), StorePosition { store: 1, generation: 0, records: 0 });
@@ -338,8 +338,14 @@ fn a_saved_repayment_is_a_transaction_that_the_earlier_release_reads_and_cannot_
     let action =
         Action::Repay { repayment: repayment.into(), hot_key: Attestation::sign(&key, &[]) };
     let transaction = Transaction::sign(&key, LedgerId::default(), Height(1), 0, action);
+    let address = encode(&transaction).into_iter().map(char::from).collect();
+    let action = Action::RegisterValidator { address, proof_address: String::new() };
+    let saved = Transaction::sign(&key, LedgerId::default(), Height(u64::MAX), 0, action);
+    // A change of the row of refunds, with a version, no request, this transfer, and nothing paid.
+    let row = (1_u64, None::<u8>, Some((account, amount, 0_u64, saved)), 0_u32);
+    let change: earlier::Change = borsh::from_slice(&encode(&(5_u8, Some(row)))).unwrap();
+    let mut rows = Rows::default();
+    rows.apply(change.into());
     let transfer = Transfer { account, amount, at_ms: 0, transaction };
-    assert_eq!(borsh::from_slice::<Transfer>(&encode(&transfer)).unwrap(), transfer);
-    let (_, plain): ([u8; 22], Transaction) = borsh::from_slice(&encode(&transfer)).unwrap();
-    assert!(encode(&plain.body.action)[0] < 28 && plain.body.expires == Height(u64::MAX));
+    assert_eq!(rows.refunds.unwrap().transfer, Some(transfer));
 }

@@ -147,7 +147,7 @@ impl Server {
             _ => (request.cost, Some(Bytes::from_static(b"answer"))),
         };
         let (written_off, time_to_pay_ms) = (request.cost - cost, TIME_TO_PAY.as_millis() as u64);
-        let work = Work { cost, written_off, pledge: written_off, time_to_pay_ms };
+        let work = Work { cost, written_off, pledge: written_off, time_to_pay_ms, is_read: false };
         match call.finish(work, answer).await {
             Ok(Finished::Charged { delivery, .. }) => self.deliver(delivery, cost),
             Ok(Finished::Due { cost, .. }) => Said::Need(cost),

@@ -29,7 +29,7 @@ pub const FORMAT: u32 = 10;
 pub const HEAD: u64 = 1;
 const FORMER_NAMES: u64 = 6;
 
-/// All that a store holds, but for the records and tables that format 11 has unchanged.
+/// All that a store holds, but for the records and tables that later formats have unchanged.
 pub struct Contents {
     pub owner: Owner,
     /// Its name, and those of the stores whose backups it was restored from.
@@ -52,7 +52,7 @@ pub struct Hub {
 
 /// Checks every record, and ends the store's unfinished calls as its restart would have.
 pub fn read(db: &Connection, file: &Path) -> Result<Contents> {
-    check_stopped(file)?;
+    check_stopped(file, FORMAT)?;
     db::check_pages(db)?;
     let Identity { owner, is_trial, .. } = db::get(db, Table::Meta, Owner::ID)?;
     let Head { commits, log_end, takings, .. } = db::get(db, Table::Meta, HEAD)?;
@@ -117,9 +117,9 @@ pub fn contradiction() -> Fault {
 }
 
 /// Each process that has the store open holds a shared lock on its write-ahead log.
-fn check_stopped(file: &Path) -> Result<()> {
+pub fn check_stopped(file: &Path, format: u32) -> Result<()> {
     match File::open(db::companion(file, "-wal")).map(|log| log.try_lock()) {
-        Ok(Err(TryLockError::WouldBlock)) => Err(still_open(FORMAT)),
+        Ok(Err(TryLockError::WouldBlock)) => Err(still_open(format)),
         _ => Ok(()),
     }
 }
