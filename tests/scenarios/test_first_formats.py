@@ -47,7 +47,7 @@ def test_a_conversion_that_ends_at_any_write_leaves_the_old_folder_or_leads_to_t
             assert mark != "format-8" or before.items() <= files(data).items()
             old.run(RUN)
             assert files(data) == after, good_writes
-            if mark == "format-15":
+            if mark == "format-16":
                 break
     require(len(marks) == 3, "the faults did not fall in every stage")
 

@@ -13,7 +13,8 @@ Also, the `milestone` file was never synced, so a power cut could leave an early
 **The fix.** A checkpoint has a *lineage*: where each leader's entries begin, and the checksum of its first batch. That batch names a random boot, so it differs even where both histories had the same leader in the same term. The lineage travels with the checkpoint, and answers for the entries that the log has purged. It follows the manifest's old fields, so the folder's format stays.
 A milestone is synced a second after it is written.
 
-**What it does not see.** A disk that ends over 1,024 leaders back, or before the checkpoint that an earlier release left. Nor two histories that part within one leader's entries, which takes a snapshot of that leader's memory. And [replicas that skip the barrier compare nothing](running-replica-overwrites-a-returned-majority.md).
+**What that did not see** was a disk that ends over 1,024 leaders back, or before the checkpoint that an earlier release left. [The guard](../../decisions/guard-of-commits.md) ends both. A lineage has room for 262,144 leaders, and a disk that it does not reach is copied to `kept-at-*` before it is replaced (`test_a_disk_from_before_all_that_its_leader_remembers_is_kept_when_it_is_replaced`).
+Two histories can part within one leader's entries only if a saved image of that process's memory is resumed. That is excluded by assumption A4, and not fixed.
 
 **The first try had two holes,** which an independent test found.
 - It compared two runs of one leader only by their first batches, and only if those had the same index. After a restore the same replica mostly wins the same term, at another index. Runs now also differ by where they begin.

@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use crate::{
-    Error, ReplicaId,
+    Error, ReplicaId, fork,
     net::{Call, Reply, Report},
     node::Node,
     recover,
@@ -112,7 +112,12 @@ async fn compare_with(
 
     let call = Call::Digest { index };
     let replies = join_all(reports.iter().map(|(peer, _)| node.peers.call(*peer, &call))).await;
-    let digest = |reply| if let Ok(Reply::Digest(digest)) = reply { Some(digest) } else { None };
+    // A peer of another history has applied other commands, and must not have ours erased.
+    let is_ours = |entry: Option<_>| !entry.is_some_and(|it| fork::has_another(node, it));
+    let digest = |reply| match reply {
+        Ok(Reply::Digest(digest, entry)) if is_ours(entry) => Some(digest),
+        _ => None,
+    };
     let theirs: Vec<_> = replies.into_iter().filter_map(digest).collect();
     Some((index, judge(ours, &theirs, node.members.majority(), own_votes(node))))
 }

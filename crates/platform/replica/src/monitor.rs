@@ -18,6 +18,7 @@ use tokio::{
 
 use crate::{
     Config, Corroboration, Duty, Error, ReplicaId, Status, corroboration,
+    fork::guard,
     laggards::{self, SpeedMeter},
     lanes::Lanes,
     leadership::{
@@ -131,6 +132,9 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>, liveness: watch::Send
                 Corroboration::Contradicted if adoption.was_contradicted => Awaited::Operator,
                 _ => Awaited::Corroboration,
             });
+        }
+        if status.leader.is_none() && guard::has_refused(&node) {
+            status.awaited = Some(Awaited::Operator);
         }
         node.publish(status);
         liveness.send_replace(());

@@ -31,7 +31,7 @@ use crate::{
     contradiction::{self, CONTRADICTED},
     corroboration,
     error::Alarm,
-    fork::{self, Milestone},
+    fork::{self, Milestone, history::History},
     format,
     lanes::{
         CommandCheck, Lanes, forward,
@@ -73,6 +73,10 @@ pub struct Node {
     pub milestone: Mutex<Option<Milestone>>,
     /// See `fork`. In the order of their ids.
     pub outsiders: Mutex<Vec<ReplicaId>>,
+    /// See `fork::guard`.
+    pub refused_at: Mutex<Option<Instant>>,
+    /// See [`quarantine::keep_state`].
+    pub keeping: Arc<tokio::sync::Mutex<()>>,
     pub adoption: Arc<Mutex<Adoption>>,
     pub checkpoints: Arc<Checkpoints>,
     pub progress: Arc<Progress>,
@@ -196,6 +200,11 @@ impl Node {
     pub fn reaches(&self, peer: ReplicaId) -> bool {
         let freshness = self.peers.timeouts().freshness();
         self.probed.lock().get(&peer).is_some_and(|at| at.elapsed() < freshness)
+    }
+
+    /// What a candidate or a leader shows in its frequent messages.
+    pub fn recent_history(&self) -> History {
+        History::recent(&self.checkpoints, &self.log)
     }
 
     pub fn is_corroborated(&self) -> bool {
@@ -365,6 +374,7 @@ async fn assemble<M: Machine>(
     let memory = watermark.memory.clone();
     let (log, checkpoints, disk_state) =
         open_disk(&host, &config, threads, &disk, memory, agreed.subscribe(), recovered).await?;
+    log.name_runs(lanes.origin);
     let saved = checkpoints.current().and_then(|checkpoint| checkpoint.header.last);
     let milestone = fork::recall(&*host.disk, &log, saved).await.into();
 
@@ -407,6 +417,8 @@ async fn assemble<M: Machine>(
         agreed,
         milestone,
         outsiders: Mutex::default(),
+        refused_at: Mutex::default(),
+        keeping: Arc::default(),
         watermark: recalled,
         copier: Copier::start(watermark, threads, log.clone()),
         adoption: parts.adoption,

@@ -20,13 +20,14 @@ use std::{
 use meterline_host::{Disk, note_rare};
 use tokio::time::sleep;
 
-use crate::{ReplicaId, net::Report, node::Node};
+use crate::{ReplicaId, net::Report, node::Node, recover};
 
 const PREFIX: &str = "damaged-";
 /// The prefix that quarantined files gain if they may be the last copy.
 const KEPT_PREFIX: &str = "kept-";
 /// The loss mark is stored as the name of an empty file, so it can be neither torn nor damaged.
 const MARK_PREFIX: &str = "loss-mark-";
+const COPIED_AT_ONCE: usize = 1 << 20;
 const LOOK_EVERY_HEARTBEATS: u32 = 4;
 
 /// Where one start puts the files that it cannot use. The caller syncs the folder.
@@ -51,13 +52,44 @@ impl Quarantine {
 
     /// Saves a copy of a file whose sound part stays in use.
     pub async fn take_copy(&self, disk: &dyn Disk, name: &str) -> io::Result<()> {
-        let original = disk.open(name)?;
-        let mut bytes = vec![0; original.size()? as usize];
-        original.read_at(&mut bytes, 0)?;
-        let copy = disk.create(&format!("{}{name}", self.prefix))?;
-        copy.write_at(&bytes, 0)?;
-        copy.sync().await
+        copy(disk, name, &format!("{}{name}", self.prefix)).await
     }
+}
+
+async fn copy(disk: &dyn Disk, from: &str, to: &str) -> io::Result<()> {
+    let (original, copy) = (disk.open(from)?, disk.create(to)?);
+    let (size, mut bytes) = (original.size()?, vec![0; COPIED_AT_ONCE]);
+    for offset in (0..size).step_by(COPIED_AT_ONCE) {
+        bytes.truncate((size - offset).try_into().unwrap_or(usize::MAX));
+        original.read_at(&mut bytes, offset)?;
+        copy.write_at(&bytes, offset)?;
+    }
+    copy.sync().await
+}
+
+/// Copies the log and the checkpoint, which are about to be replaced by a history that may lack their
+/// entry at `committed`. It does so once for that entry.
+pub async fn keep_state(node: &Node, committed: u64) -> io::Result<()> {
+    // A long copy outlasts the transfer that began it.
+    let (disk, turn) = (node.host.disk.clone(), node.keeping.clone().lock_owned().await);
+    let keep = async move {
+        let _turn = turn;
+        let (done, names) = (format!("{KEPT_PREFIX}at-{committed}"), disk.list()?);
+        if names.contains(&done) {
+            return Ok(());
+        }
+        tracing::warn!(
+            "the leader's history does not reach back to this disk, so it may be another one. The \
+             files that it replaces are kept as {done}-*, and are yours to remove"
+        );
+        for name in names.iter().filter(|name| recover::is_state(name)) {
+            copy(&*disk, name, &format!("{done}-{name}")).await?;
+        }
+        disk.sync().await?;
+        recover::leave_note(&*disk, &done).await
+    };
+    let kept = node.disk.chores.run(keep).await;
+    kept.inspect_err(|error| tracing::error!(%error, "cannot keep a copy of this replica's files"))
 }
 
 /// The loss mark in a folder that has these files. It is 0 if the mark has never been raised.

@@ -221,7 +221,7 @@ pub async fn remove_note(disk: &dyn Disk, name: &str) -> io::Result<()> {
     disk.sync().await
 }
 
-fn is_state(name: &str) -> bool {
+pub fn is_state(name: &str) -> bool {
     name == checkpoint::NAME
         || name.starts_with(checkpoint::LAYER_PREFIX)
         || name.starts_with(log::PREFIX)

@@ -151,7 +151,7 @@ impl RaftSnapshotBuilder<Types> for Builder {
         self.checkpoints.is_building.store(true, Ordering::Relaxed);
         if let (Some(last), before) = (header.last, self.checkpoints.current()) {
             let before = before.as_ref().map(|it| &it.header);
-            header.lineage = Lineage::up_to(last, before, &self.log).await;
+            header.lineage = Lineage::up_to(last, before, &self.log);
         }
         let saved = self.checkpoints.save(header, kept, chunks, completer).await?;
         if let Some(saved) = &saved {

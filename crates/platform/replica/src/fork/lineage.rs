@@ -3,18 +3,19 @@
 //!
 //! A **run** is one leader's entries. After a restore the same replica may lead in the same term again,
 //! so runs are also told apart by where they begin, and by a **stamp**: the checksum of the first
-//! batch, which names a random boot.
+//! batch, which names a random boot. A leader's first entry is such a batch (see `log::store`).
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     checkpoint::Header,
     log::{Index, Log},
-    raft::{Position, next_index},
+    raft::{Ballot, Position, next_index},
 };
 
-/// Earlier runs are forgotten. Each takes 30 bytes of every manifest.
-const MOST_RUNS: usize = 1024;
+/// Each run takes 30 bytes, and two lineages must fit in a frame. Earlier runs are forgotten, which
+/// costs no data (see `guard`).
+const MOST_RUNS: usize = 1 << 18;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Stamp {
@@ -41,28 +42,63 @@ pub struct Lineage(Vec<Run>);
 
 impl Lineage {
     /// That of a committed entry, by a checkpoint and the log after it.
-    pub async fn up_to(last: Position, checkpoint: Option<&Header>, log: &Log) -> Self {
-        let mut this = checkpoint.map(|it| it.lineage.clone()).unwrap_or_default();
-        let from = next_index(checkpoint.and_then(|it| it.last));
-        let Some(later) = log.with_index(|log| runs_in(log, from, last)) else {
-            return Self::default();
-        };
-        this.0.retain(|run| run.first.index <= last.index);
-        for (first, batch) in later {
-            this.begin(first);
-            if let Some((run @ Run { stamp: None, .. }, batch)) = this.0.last_mut().zip(batch) {
-                let checksum = log.checksum(batch).await;
-                run.stamp = checksum.map(|checksum| Stamp { index: batch.index, checksum });
-            }
-        }
-        this
+    pub fn up_to(last: Position, checkpoint: Option<&Header>, log: &Log) -> Self {
+        let earlier = checkpoint.map(|it| it.lineage.clone()).unwrap_or_default();
+        log.with_index(|log| earlier.continued(checkpoint.and_then(|it| it.last), log, last))
     }
 
-    fn begin(&mut self, first: Position) {
-        if self.0.last().is_none_or(|run| run.first.leader != first.leader) {
-            self.0.push(Run { first, stamp: None });
-            self.0.drain(..self.0.len().saturating_sub(MOST_RUNS));
+    /// Takes the lineage of a checkpoint at `saved` on to `last`. It is empty if the log lacks that way.
+    pub fn continued(mut self, saved: Option<Position>, log: &Index, last: Position) -> Self {
+        let mut known = saved;
+        if self.is_empty() {
+            // A checkpoint of an earlier release has none, so the log tells what it still can.
+            let is_in_log = saved.is_some_and(|it| log.position(it.index) == Some(it));
+            known = if is_in_log { log.purged() } else { saved };
+            known.into_iter().for_each(|it| self.note(it, None));
         }
+        let Some(later) = runs_in(log, next_index(known), last) else { return Self::default() };
+        self.0.retain(|run| run.first.index <= last.index);
+        for (first, batch) in later {
+            self.note(first, None);
+            batch.into_iter().for_each(|(position, checksum)| self.note(position, Some(checksum)));
+        }
+        self
+    }
+
+    /// Takes a later entry, with its checksum if that may be its run's stamp.
+    pub fn note(&mut self, position: Position, checksum: Option<u32>) {
+        let stamp = checksum.map(|checksum| Stamp { index: position.index, checksum });
+        match self.0.last_mut().filter(|run| run.first.leader == position.leader) {
+            Some(run) => run.stamp = run.stamp.or(stamp),
+            None => self.0.push(Run { first: position, stamp }),
+        }
+        self.0.drain(..self.0.len().saturating_sub(MOST_RUNS));
+    }
+
+    pub fn newest(&self, count: usize) -> Self {
+        Self(self.0[self.0.len().saturating_sub(count)..].to_vec())
+    }
+
+    /// The run before this entry's comes along, since it shows where that one began.
+    pub fn since(&self, index: u64) -> Self {
+        self.newest(self.0.iter().rev().take_while(|run| run.first.index > index).count() + 2)
+    }
+
+    /// The earliest entry of which anything is known.
+    pub fn first(&self) -> Option<Position> {
+        self.0.first().map(|run| run.first)
+    }
+
+    pub fn leader_at(&self, index: u64) -> Option<Ballot> {
+        self.run_at(index).map(|run| run.first.leader)
+    }
+
+    /// Whether the two have different runs under one ballot, which Raft would take for the same.
+    pub fn contradicts(&self, other: &Self) -> bool {
+        self.0.iter().enumerate().any(|(ours, run)| {
+            let theirs = other.0.binary_search_by_key(&run.first.leader, |it| it.first.leader);
+            theirs.is_ok_and(|theirs| self.traits(ours).differ(other.traits(theirs)))
+        })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -71,22 +107,20 @@ impl Lineage {
 
     /// Those of this entry's run, as far as it had come by then.
     pub fn traits_at(&self, index: u64) -> Traits {
-        let Some(run) = self.run_at(index) else { return Traits::default() };
+        let run = self.0.iter().rposition(|run| run.first.index <= index);
+        let traits = run.map(|run| self.traits(run)).unwrap_or_default();
+        Traits { stamp: traits.stamp.filter(|stamp| stamp.index <= index), ..traits }
+    }
+
+    fn traits(&self, run: usize) -> Traits {
         // The first run may have begun before the lineage did.
-        let began_at = (self.0.first() != Some(run)).then_some(run.first.index);
-        Traits { began_at, stamp: run.stamp.filter(|stamp| stamp.index <= index) }
+        Traits { began_at: (run > 0).then_some(self.0[run].first.index), stamp: self.0[run].stamp }
     }
 
     /// Whether this history is known to have another entry there. The index must be one that it reaches.
     pub fn excludes(&self, position: Position, theirs: Traits) -> bool {
-        let ours = self.traits_at(position.index);
-        self.run_at(position.index).is_some_and(|run| {
-            // A batch that could not be read leaves the stamp to a later one.
-            let differs =
-                |(ours, theirs): (Stamp, Stamp)| ours.index == theirs.index && ours != theirs;
-            run.first.leader != position.leader
-                || ours.began_at.zip(theirs.began_at).is_some_and(|(ours, theirs)| ours != theirs)
-                || ours.stamp.zip(theirs.stamp).is_some_and(differs)
+        self.leader_at(position.index).is_some_and(|leader| {
+            leader != position.leader || self.traits_at(position.index).differ(theirs)
         })
     }
 
@@ -95,12 +129,21 @@ impl Lineage {
     }
 }
 
-/// Each run's first entry and first batch, from an index up to `last`. `None` if the log lacks any of those.
-fn runs_in(
-    log: &Index,
-    mut from: u64,
-    last: Position,
-) -> Option<Vec<(Position, Option<Position>)>> {
+impl Traits {
+    /// Whether these are known to be of two runs.
+    fn differ(self, other: Self) -> bool {
+        // A log that begins within a run leaves the stamp to a later batch.
+        let differs = |(ours, theirs): (Stamp, Stamp)| ours.index == theirs.index && ours != theirs;
+        self.began_at.zip(other.began_at).is_some_and(|(ours, theirs)| ours != theirs)
+            || self.stamp.zip(other.stamp).is_some_and(differs)
+    }
+}
+
+/// A run's first entry, and its first batch with that one's checksum.
+type Found = (Position, Option<(Position, u32)>);
+
+/// The runs from an index up to `last`. `None` if the log lacks any of those entries.
+fn runs_in(log: &Index, mut from: u64, last: Position) -> Option<Vec<Found>> {
     let mut runs = Vec::new();
     while from <= last.index {
         let first = log.position(from).filter(|_| log.position(last.index) == Some(last))?;
@@ -114,7 +157,7 @@ fn runs_in(
             }
         }
         let batch = log.slots(from..end).find(|slot| slot.head.batch_bytes() > 0);
-        runs.push((first, batch.map(|slot| slot.head.position)));
+        runs.push((first, batch.and_then(|slot| Some((slot.head.position, slot.stamp?)))));
         from = end;
     }
     Some(runs)
@@ -157,7 +200,7 @@ mod tests {
         log.append(Vec::from_iter(entries), IOFlushed::noop()).await.unwrap();
         let mut header = Header::default();
         for last in saved.iter().map(|index| at(terms[*index as usize], *index)) {
-            let lineage = Lineage::up_to(last, Some(&header), &log).await;
+            let lineage = Lineage::up_to(last, Some(&header), &log);
             header = Header { last: Some(last), lineage, ..header };
             log.purge(last.into()).await.unwrap();
         }
@@ -197,7 +240,7 @@ mod tests {
     #[test]
     fn it_is_bounded_and_excludes_nothing_that_it_has_forgotten() {
         let mut lineage = Lineage::default();
-        (0..=MOST_RUNS as u64).for_each(|term| lineage.begin(at(term, 10 * term)));
+        (0..=MOST_RUNS as u64).for_each(|term| lineage.note(at(term, 10 * term), None));
         assert_eq!(lineage.0.len(), MOST_RUNS);
         assert_eq!(
             [9, 10].map(|index| lineage.excludes(at(0, index), Traits::default())),

@@ -6,8 +6,11 @@
 //! milestones with its peers. It starts no Raft beside another history, which to the barrier is a delay.
 //!
 //! A peer that waits like that must not hold up a majority which goes on without it. It is then an
-//! **outsider**, and the barrier takes it for an empty disk.
+//! **outsider**, and the barrier takes it for an empty disk. Replicas that meet after their barriers are
+//! kept apart by the [`guard`].
 
+pub mod guard;
+pub mod history;
 pub mod lineage;
 pub mod rule;
 
@@ -20,6 +23,7 @@ use openraft::async_runtime::watch::WatchReceiver;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::{
+    history::History,
     lineage::{Lineage, Traits},
     rule::{Compared, Ours},
 };
@@ -129,18 +133,26 @@ async fn note(
 
 pub async fn answer(node: &Node, theirs: Claim) -> Comparison {
     let (report, milestone) = (node.report(), *node.milestone.lock());
-    let claim = match milestone {
-        Some(milestone) => Some(claim(node, milestone).await),
-        None => None,
-    };
+    let claim = milestone.map(|milestone| claim(node, milestone));
     Comparison { report, claim, lacks: is_lacking(node, theirs).await }
 }
 
-async fn claim(node: &Node, milestone: Milestone) -> Claim {
+fn claim(node: &Node, milestone: Milestone) -> Claim {
     let (position, checkpoint) = (milestone.position, node.checkpoints.current());
     let lineage = Lineage::up_to(position, checkpoint.as_ref().map(|it| &it.header), &node.log);
-    let lineage = timeout(node.peers.timeouts().lease(), lineage).await.unwrap_or_default();
     Claim { milestone, run: lineage.traits_at(position.index) }
+}
+
+/// Names this replica's entry at an index that it has applied, if it can still tell.
+pub fn entry_at(node: &Node, index: u64) -> Option<(Position, Traits)> {
+    let history = History::since(&node.checkpoints, &node.log, index);
+    let leader = history.runs().leader_at(index)?;
+    Some((Position { leader, index }, history.runs().traits_at(index)))
+}
+
+/// Whether this replica has applied another entry in that one's place.
+pub fn has_another(node: &Node, (position, run): (Position, Traits)) -> bool {
+    History::since(&node.checkpoints, &node.log, position.index).runs().excludes(position, run)
 }
 
 /// The log does not show an entry that it has purged to be absent.
@@ -184,7 +196,7 @@ pub async fn check(node: &Node, round: &Round<'_>, step: Step) -> (Step, Vec<Rep
         }
         return (step, Vec::new());
     };
-    let claim = claim(node, milestone).await;
+    let claim = claim(node, milestone);
     let asked = round.answers.iter().map(|(id, report)| compare(node, *id, report.boot, claim));
     let peers = Vec::from_iter(join_all(asked).await.into_iter().flatten());
     let (is_floor, is_cleared) = match step {

@@ -18,9 +18,9 @@ use crate::Error;
 const PREFIX: &str = "format-";
 /// Raise it, and the version in `Hello`, when a test that pins bytes has to change, or when an old
 /// log would replay to another state.
-pub const NAME: &str = "format-15";
-/// The versions whose files are read as they are. `format-14` only lacks some of the machines' commands.
-const RENAMED: [&str; 2] = [v13::NAME, "format-14"];
+pub const NAME: &str = "format-16";
+/// The versions whose files are read as they are. They only lack some of the machines' commands and rows.
+const RENAMED: [&str; 3] = [v13::NAME, "format-14", "format-15"];
 
 pub fn check(names: &[String]) -> Result<(), Error> {
     let other = names.iter().find(|name| {
@@ -102,7 +102,7 @@ mod tests {
         bytes.extend(Manifest::file(&borsh::to_vec(&manifest).unwrap()));
         assert_eq!(
             (NAME, &*Hash::of(&[&bytes]).to_string()),
-            ("format-15", "1c65bbfef269126998d8caea55ad5099cbc43613662b729f8e6c8f60e8d1afa6")
+            ("format-16", "1c65bbfef269126998d8caea55ad5099cbc43613662b729f8e6c8f60e8d1afa6")
         );
     }
 }

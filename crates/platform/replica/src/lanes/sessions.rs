@@ -35,7 +35,7 @@ pub enum Item {
     Open { origin: Origin, generation: u64 },
     /// Followed by the command itself.
     Command { origin: Origin, ticket: Ticket, bytes: u32 },
-    /// Does nothing. Its position is a floor for the boot it names (R7).
+    /// Does nothing. Its position is a floor for the boot it names (R7). A leader's names its run.
     Floor { origin: Origin },
 }
 

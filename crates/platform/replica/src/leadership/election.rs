@@ -67,7 +67,8 @@ fn canvass_early(node: &Node) {
         && node.log.is_storing_vote()
         && node.barrier.lock().is_open()
     {
-        tell_peers(node, &Call::Vote(Candidacy { ballot, last: node.log.last(), sponsor: None }));
+        let candidacy = Candidacy { ballot, last: node.log.last(), sponsor: None };
+        tell_peers(node, &Call::Vote(candidacy, node.recent_history()));
     }
 }
 

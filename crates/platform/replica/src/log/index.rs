@@ -33,6 +33,8 @@ pub struct Slot {
     /// At least one of these two is present.
     pub batch: Option<Bytes>,
     pub place: Option<Place>,
+    /// The checksum of its batch, if that is the first of its leader's in this log.
+    pub stamp: Option<u32>,
     /// The weight of all entries before this one.
     start: u64,
 }
@@ -84,11 +86,30 @@ impl Index {
     /// Adds an entry, unless that would leave a hole.
     #[must_use]
     pub fn push(&mut self, head: Head, batch: Option<Bytes>, place: Option<Place>) -> bool {
-        let index = head.position.index;
+        let stamp = batch.as_ref().and_then(|batch| self.stamp(&head, batch));
+        self.insert(Slot { head, batch, place, stamp, start: self.end() })
+    }
+
+    /// The same for an entry that was found on the disk, whose batch is not cached.
+    #[must_use]
+    pub fn push_found(&mut self, head: Head, batch: &[u8], place: Place) -> bool {
+        let stamp = self.stamp(&head, batch);
+        self.insert(Slot { head, batch: None, place: Some(place), stamp, start: self.end() })
+    }
+
+    fn stamp(&self, head: &Head, batch: &[u8]) -> Option<u32> {
+        let earlier = self.slots.values().rev().map(|slot| &slot.head);
+        let mut run = earlier.take_while(|it| it.position.leader == head.position.leader);
+        (head.batch_bytes() > 0 && run.all(|it| it.batch_bytes() == 0))
+            .then(|| crc32fast::hash(batch))
+    }
+
+    fn insert(&mut self, slot: Slot) -> bool {
+        let index = slot.head.position.index;
         let follows = self.slots.is_empty() || index == next_index(self.last());
         if follows {
-            self.memberships.extend(head.kind.membership().map(|_| index));
-            self.slots.insert(index, Slot { head, batch, place, start: self.end() });
+            self.memberships.extend(slot.head.kind.membership().map(|_| index));
+            self.slots.insert(index, slot);
         }
         follows
     }

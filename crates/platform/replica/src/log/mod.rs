@@ -40,6 +40,7 @@ use self::{
 use crate::{
     ReplicaId, Tuning,
     error::{Alarm, invalid, unreadable},
+    lanes::Origin,
     raft::{Ballot, Head, Kind, Position, Vote, next_index},
     record,
     threads::{Helper, Threads, stopping},
@@ -85,6 +86,10 @@ struct Shared {
 struct State {
     index: Index,
     meter: Meter,
+    /// See [`Log::name_runs`].
+    origin: Option<Origin>,
+    /// The newest entry that Raft has found committed since this start.
+    committed: Option<Position>,
     /// Followers that still need entries below this index are to be sent a checkpoint instead.
     wanted_from: u64,
     is_storing_vote: bool,
@@ -140,6 +145,8 @@ impl Log {
             state: Mutex::new(State {
                 index,
                 meter: Meter::default(),
+                origin: None,
+                committed: None,
                 wanted_from: 0,
                 is_storing_vote: false,
                 syncs_marks: false,
@@ -192,6 +199,15 @@ impl Log {
     /// barrier makes up for that in a larger group, but a group of one has nobody to ask.
     pub fn sync_marks(&self) {
         self.shared.state.lock().syncs_marks = true;
+    }
+
+    /// From now on, each run that this replica leads begins with an entry that names this boot.
+    pub fn name_runs(&self, origin: Origin) {
+        self.shared.state.lock().origin = Some(origin);
+    }
+
+    pub fn committed(&self) -> Option<Position> {
+        self.shared.state.lock().committed
     }
 
     /// The log's writer waits for this lock, so hold it only briefly.

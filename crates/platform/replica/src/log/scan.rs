@@ -119,7 +119,7 @@ impl Found {
                 Ok(Record::Entry(head)) => {
                     below = below.max(next_index(Some(head.position)));
                     let place = Place { segment: segment.clone(), offset: offset as u64, length };
-                    if head.batch_bytes() != body.len() || !self.index.push(head, None, Some(place))
+                    if head.batch_bytes() != body.len() || !self.index.push_found(head, body, place)
                     {
                         break;
                     }

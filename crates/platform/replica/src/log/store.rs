@@ -12,7 +12,27 @@ use openraft::{
 };
 
 use super::Log;
-use crate::raft::{Entry, Head, LogId, Types, Vote, next_index};
+use crate::{
+    lanes::Item,
+    raft::{self, Entry, Head, Kind, LogId, Types, Vote, next_index},
+};
+
+impl Log {
+    /// A leader's blank entry is stored as a batch that names its boot, and does nothing else. So two
+    /// runs differ from their first entries on, even if a restore has given them the same ballot.
+    fn as_stored(&self, entry: Entry) -> (Head, Bytes) {
+        let (head, batch) = Head::split(entry);
+        let leader = head.position.leader;
+        let is_own_blank = head.kind == Kind::Blank && leader == self.ballot();
+        let origin = is_own_blank.then(|| self.shared.state.lock().origin).flatten();
+        let Some(origin) = origin.filter(|it| it.replica == leader.candidate) else {
+            return (head, batch);
+        };
+        let mut name = Vec::new();
+        raft::put(&mut name, &Item::Floor { origin });
+        (Head { kind: Kind::Batch { bytes: name.len() as u32 }, ..head }, name.into())
+    }
+}
 
 impl RaftLogReader<Types> for Log {
     /// Entries **without their batches**. openraft asks here for ranges of any length, to learn
@@ -70,12 +90,25 @@ impl RaftLogStorage<Types> for Log {
     where
         I: IntoIterator<Item = Entry>,
     {
-        self.push(entries.into_iter().map(Head::split).collect(), || callback.io_completed(Ok(())));
+        let entries = entries.into_iter().map(|entry| self.as_stored(entry)).collect();
+        self.push(entries, || callback.io_completed(Ok(())));
+        Ok(())
+    }
+
+    /// It is kept only in memory.
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        let known = &mut self.shared.state.lock().committed;
+        *known = committed.map(Into::into).max(*known);
         Ok(())
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
-        self.truncate(next_index(last.map(Into::into)));
+        let from = next_index(last.map(Into::into));
+        // The guard has judged the leader before its request waited in Raft's queue.
+        if from < next_index(self.committed()) {
+            return Err(io::Error::other("a leader of another history would erase a commit"));
+        }
+        self.truncate(from);
         Ok(())
     }
 

@@ -21,13 +21,15 @@ use parking_lot::Mutex;
 use tokio::{sync::mpsc, task::JoinSet};
 
 use super::{
-    Link, Peers, Purpose,
+    Link, Network, Peers, Purpose,
     dedup::Omitted,
     link::Writer,
     message::{Append, Appended},
 };
 use crate::{
     ReplicaId,
+    checkpoint::Checkpoints,
+    fork::{guard, history::History},
     log::Log,
     node::Node,
     raft::{Entry, Head, Raft, Types},
@@ -48,13 +50,14 @@ pub struct Pipeline {
     peers: Arc<Peers>,
     peer: ReplicaId,
     log: Log,
+    checkpoints: Arc<Checkpoints>,
     /// Kept between runs of appends, if the last one had all its answers.
     idle: Mutex<Option<Link>>,
 }
 
 impl Pipeline {
-    pub fn new(peers: Arc<Peers>, peer: ReplicaId, log: Log) -> Arc<Self> {
-        Arc::new(Self { peers, peer, log, idle: Mutex::default() })
+    pub fn new(Network { peers, log, checkpoints, .. }: Network, peer: ReplicaId) -> Arc<Self> {
+        Arc::new(Self { peers, peer, log, checkpoints, idle: Mutex::default() })
     }
 
     /// The answers, in order, up to the first that is not a success.
@@ -84,7 +87,10 @@ impl Pipeline {
         let Link { mut reader, mut writer } = match idle {
             Some(link) => link,
             None => {
-                let link = self.peers.dial(self.peer, Purpose::Append).await.map_err(Err)?;
+                let mut link = self.peers.dial(self.peer, Purpose::Append).await.map_err(Err)?;
+                let history = History::whole(&self.checkpoints, &self.log);
+                let sent = link.writer.send(&history, &[]);
+                self.peers.once_stored(self.peer, sent).await.map_err(Err)?;
                 self.peers.received.lock().forget(self.peer);
                 link
             }
@@ -183,6 +189,7 @@ fn size_of_entries(request: &Request) -> usize {
 /// The follower's end.
 pub async fn receive(node: &Node, raft: &Raft, link: Link) -> io::Result<()> {
     let Link { mut reader, mut writer } = link;
+    let mut unjudged: Option<History> = Some(reader.receive().await?.0);
     let (requests, mut received) = mpsc::channel(1);
     let answers_wanted = Mutex::new(VecDeque::new());
     let read = async {
@@ -192,6 +199,9 @@ pub async fn receive(node: &Node, raft: &Raft, link: Link) -> io::Result<()> {
         };
         while let Ok((frame, sent)) = reader.receive_timed(note).await {
             let (wants_answer, append, omitted): (bool, Append, Omitted) = frame;
+            if let Some(theirs) = unjudged.take() {
+                guard::admit_entries(node, append.leader(), &theirs)?;
+            }
             let batches = node.forwarded.lock().put_back(&omitted, sent.clone())?;
             // The leader does send those pieces to the other followers.
             node.entry_bytes.fetch_add((batches.len() - sent.len()) as u64, Relaxed);

@@ -20,7 +20,8 @@ use super::{Call, Peers, Reply, append::Pipeline, message::Append, transfer};
 use crate::{
     ReplicaId,
     apply::Progress,
-    checkpoint::Checkpoint,
+    checkpoint::{Checkpoint, Checkpoints},
+    fork::history::History,
     log::{DiskThreads, Log},
     node::Node,
     raft::{Ballot, RaftNode, Types, Vote, next_index},
@@ -32,19 +33,25 @@ type Rpc<T> = Result<T, RPCError<Types>>;
 pub struct Network {
     pub peers: Arc<Peers>,
     pub log: Log,
+    pub checkpoints: Arc<Checkpoints>,
     pub disk: DiskThreads,
     pub progress: Arc<Progress>,
 }
 
 impl Network {
     pub fn of(node: &Node) -> Self {
-        let Node { peers, log, disk, progress, .. } = node;
+        let Node { peers, log, checkpoints, disk, progress, .. } = node;
         Self {
             peers: peers.clone(),
             log: log.clone(),
+            checkpoints: checkpoints.clone(),
             disk: disk.clone(),
             progress: progress.clone(),
         }
+    }
+
+    pub fn whole_history(&self) -> History {
+        History::whole(&self.checkpoints, &self.log)
     }
 }
 
@@ -52,7 +59,7 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Client;
 
     async fn new_client(&mut self, peer: ReplicaId, _: &RaftNode) -> Client {
-        let pipeline = Some(Pipeline::new(self.peers.clone(), peer, self.log.clone()));
+        let pipeline = Some(Pipeline::new(self.clone(), peer));
         Client { network: self.clone(), peer, pipeline }
     }
 
@@ -69,13 +76,17 @@ pub struct Client {
 }
 
 impl Client {
+    fn history(&self) -> History {
+        History::recent(&self.network.checkpoints, &self.network.log)
+    }
+
     async fn call(&self, call: Call) -> Rpc<Reply> {
         self.network.peers.check_not_silent().map_err(unreachable)?;
         self.network.peers.call(self.peer, &call).await.map_err(unreachable)
     }
 
     async fn heartbeat(&self, request: AppendEntriesRequest<Types>) -> Rpc<AppendResult<Types>> {
-        match self.call(Call::Heartbeat(Append::split(request).0)).await? {
+        match self.call(Call::Heartbeat(Append::split(request).0, self.history())).await? {
             Reply::Appended(appended) => Ok(appended.into()),
             _ => Err(gated()),
         }
@@ -127,7 +138,7 @@ impl NetVote<Types> for Client {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Rpc<VoteResponse<Types>> {
-        self.canvass(Call::Vote(request.into())).await
+        self.canvass(Call::Vote(request.into(), self.history())).await
     }
 
     async fn pre_vote(
@@ -135,7 +146,7 @@ impl NetVote<Types> for Client {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Rpc<VoteResponse<Types>> {
-        self.canvass(Call::PreVote(request.into())).await
+        self.canvass(Call::PreVote(request.into(), self.history())).await
     }
 }
 

@@ -11,7 +11,7 @@ use openraft::raft::{
 use crate::{
     Config, Corroboration, ReplicaId,
     error::invalid,
-    fork::{Claim, Comparison},
+    fork::{Claim, Comparison, history::History, lineage::Traits},
     incarnation::{Incarnations, Introduction},
     lanes::{CommandCheck, check_batch},
     leadership::{duty::DutySet, latency::Latency},
@@ -33,7 +33,7 @@ pub struct Hello {
 }
 
 impl Hello {
-    pub const VERSION: u8 = 27;
+    pub const VERSION: u8 = 28;
     pub const BYTES: usize = 20;
 
     /// The greeting for a link of one stream.
@@ -47,7 +47,7 @@ impl Hello {
 pub enum Purpose {
     /// A [`Call`], its [`Reply`], and so on. Never behind bulk data.
     Calls,
-    /// Pipelined [`Append`]s, answered by an [`Appended`].
+    /// The leader's [`History`], and then pipelined [`Append`]s, answered by an [`Appended`].
     Append,
     /// A follower's commands, to the leader.
     Forward,
@@ -73,9 +73,10 @@ pub enum Call {
     Introduce(Introduction),
     /// Tests that large messages get through. Both it and its reply are padded.
     Probe,
-    Heartbeat(Append),
-    PreVote(Candidacy),
-    Vote(Candidacy),
+    /// These three pass `fork::guard` first.
+    Heartbeat(Append, History),
+    PreVote(Candidacy, History),
+    Vote(Candidacy, History),
     Transfer {
         from: Ballot,
         to: ReplicaId,
@@ -127,7 +128,8 @@ pub enum Reply {
     Transferring,
     Floor(Position),
     ReadIndex(u64),
-    Digest(u64),
+    /// With the entry at which it was taken, since that may be of another history.
+    Digest(u64, Option<(Position, Traits)>),
     Survey(Box<Survey>),
     Proposed(Result<Listing, Refusal>),
     Compared(Box<Comparison>),
@@ -260,6 +262,10 @@ pub struct Append {
 }
 
 impl Append {
+    pub fn leader(&self) -> Ballot {
+        self.leader
+    }
+
     pub fn split(request: AppendEntriesRequest<Types>) -> (Self, Vec<Bytes>) {
         let (entries, batches) = request.entries.into_iter().map(Head::split).unzip();
         let (previous, committed) =

@@ -253,7 +253,7 @@ impl Peers {
             async move {
                 let reply = peers.call_once(peer, &call);
                 match call {
-                    Call::Vote(_) | Call::Floor { .. } => peers.once_stored(peer, reply).await,
+                    Call::Vote(..) | Call::Floor { .. } => peers.once_stored(peer, reply).await,
                     _ => within(limit, reply).await,
                 }
             }

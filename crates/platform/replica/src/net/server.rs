@@ -25,7 +25,7 @@ use crate::{
     config::MAX_STREAMS,
     confirm,
     error::invalid,
-    fork,
+    fork::{self, guard},
     lanes::{Item, Origin, merge},
     leadership::election,
     membership::{admin, discovery::Survey, leader},
@@ -215,21 +215,24 @@ async fn answer_calls(node: &Node, peer: ReplicaId, mut link: Link) -> io::Resul
 }
 
 async fn answer(node: &Node, raft: &Raft, peer: ReplicaId, call: Call) -> Option<Reply> {
-    if let Call::PreVote(candidacy) | Call::Vote(candidacy) = &call
-        && !election::admits(node, raft, candidacy).await
+    if let Call::PreVote(candidacy, theirs) | Call::Vote(candidacy, theirs) = &call
+        && !(guard::admits_candidate(node, candidacy, theirs)
+            && election::admits(node, raft, candidacy).await)
     {
         return None;
     }
     let may_vote_for = |last| node.barrier.lock().may_vote_for(last);
     Some(match call {
-        Call::Heartbeat(append) => {
+        Call::Heartbeat(append, theirs)
+            if guard::admits_heartbeat(node, append.leader(), &theirs) =>
+        {
             let request = append.join(Bytes::new(), node.is_well_formed).ok()?;
             Reply::Appended(raft.append_entries(request).await.ok()?.into())
         }
-        Call::PreVote(candidacy) if may_vote_for(candidacy.last) => {
+        Call::PreVote(candidacy, _) if may_vote_for(candidacy.last) => {
             raft.pre_vote(candidacy.into()).await.ok()?.into()
         }
-        Call::Vote(candidacy) if may_vote_for(candidacy.last) => {
+        Call::Vote(candidacy, _) if may_vote_for(candidacy.last) => {
             raft.vote(candidacy.into()).await.ok()?.into()
         }
         Call::Transfer { from, to, last } if election::may_stand(node) => {
@@ -244,7 +247,9 @@ async fn answer(node: &Node, raft: &Raft, peer: ReplicaId, call: Call) -> Option
             Reply::Floor(raft.client_write(batch).await.ok()?.log_id.into())
         }
         Call::ReadIndex => Reply::ReadIndex(reads::index_as_leader(raft).await?),
-        Call::Digest { index } => Reply::Digest(node.progress.digest_at(index)?),
+        Call::Digest { index } => {
+            Reply::Digest(node.progress.digest_at(index)?, fork::entry_at(node, index))
+        }
         Call::Poll
         | Call::Introduce(_)
         | Call::Probe
@@ -252,8 +257,9 @@ async fn answer(node: &Node, raft: &Raft, peer: ReplicaId, call: Call) -> Option
         | Call::Compare(_)
         | Call::Propose(_)
         | Call::DeclareLost { .. }
-        | Call::PreVote(_)
-        | Call::Vote(_)
+        | Call::Heartbeat(..)
+        | Call::PreVote(..)
+        | Call::Vote(..)
         | Call::Transfer { .. } => {
             return None;
         }

@@ -19,6 +19,7 @@ use super::{
 use crate::{
     Member,
     checkpoint::{Checkpoints, Header, Manifest},
+    fork::history::History,
     log::{DiskThreads, Found, Log},
     raft::Ballot,
     threads::Threads,
@@ -109,7 +110,7 @@ async fn receive_for_long(mut dialled: mpsc::UnboundedReceiver<Stream>) -> io::R
         }
     }
     let Link { mut reader, mut writer } = Link::over(streams, || Duration::from_secs(60));
-    let ((leader, _), _): ((Ballot, Manifest), _) = reader.receive().await?;
+    let ((leader, ..), _): ((Ballot, History, Manifest), _) = reader.receive().await?;
     writer.send(&Answer::Holds(BTreeMap::new()), &[]).await?;
     for _ in 0..60 {
         writer.send(&Answer::Working, &[]).await?;
@@ -137,13 +138,16 @@ async fn a_long_transfer_of_a_checkpoint_does_not_stall() {
     chunks.try_send(None).unwrap();
     let checkpoints =
         Checkpoints::new(host.clone(), disk.clone(), u64::MAX, watch::channel(0).1, None);
+    let checkpoints = Arc::new(checkpoints);
     let saved =
-        Arc::new(checkpoints).save(Header::default(), BTreeMap::new(), to_save, Box::new(Ok)).await;
+        checkpoints.clone().save(Header::default(), BTreeMap::new(), to_save, Box::new(Ok)).await;
 
     let members = Arc::new(crate::membership::Directory::new(Arc::new(config.clone())));
     let peers = Arc::new(Peers::new(&host, Arc::new(config), members, keyfile::generate()));
-    let (network, vote) =
-        (Network { peers, log, disk, progress: Default::default() }, Ballot::default().vote(true));
+    let (network, vote) = (
+        Network { peers, log, checkpoints, disk, progress: Default::default() },
+        Ballot::default().vote(true),
+    );
     tokio::spawn(receive_for_long(dialled));
     let sent = transfer::send(&network, ReplicaId(1), vote, saved.unwrap().unwrap(), 0).await;
     assert_eq!(sent.unwrap(), vote);

@@ -23,6 +23,7 @@ use crate::{
     apply::Progress,
     checkpoint::{Checkpoint, Digests, Layer, Manifest, Receiving},
     error::invalid,
+    fork::{guard, history::History},
     log::DiskThreads,
     node::Node,
     raft::{Ballot, Raft, Vote, next_index},
@@ -35,7 +36,7 @@ const ENTRIES_IN_DOUBT: u64 = 128;
 /// A machine that is still working through a backlog can take the layers at so many places in it.
 const PLACES_IN_BACKLOG: u64 = 256;
 
-/// What follows the leader's ballot, the manifest and the digests.
+/// What follows the leader's ballot and history, the manifest and the digests.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum Sent {
     /// Followed by its bytes.
@@ -75,7 +76,8 @@ pub async fn send(
     // That log must outlast the dialling too, or the peer would need another checkpoint.
     peers.checkpoints_sent.lock().insert(peer, log_from);
     let Link { mut reader, mut writer } = peers.dial(peer, Purpose::Checkpoint).await?;
-    within(patience, writer.send(&(Ballot::of(&vote), checkpoint.manifest()), &[])).await?;
+    let offer = (Ballot::of(&vote), network.whole_history(), checkpoint.manifest());
+    within(patience, writer.send(&offer, &[])).await?;
     let held = loop {
         match within(patience, reader.receive()).await?.0 {
             Answer::Compare(indexes) => {
@@ -151,13 +153,14 @@ async fn own_indexes(node: &Node) -> BTreeSet<u64> {
 pub async fn receive(node: &Node, raft: &Raft, link: Link) -> io::Result<()> {
     let Link { mut reader, mut writer } = link;
     let tuning = &node.config.tuning;
-    let ((leader, manifest), _): ((Ballot, Manifest), _) =
+    let ((leader, theirs, manifest), _): ((Ballot, History, Manifest), _) =
         within(patience(tuning), reader.receive()).await?;
     // Raft would refuse a deposed leader too, but only after it had displaced its successor's transfer.
     let ours = *node.log.votes().borrow();
     if let Some(ours) = ours.filter(|ours| Ballot::of(ours) > leader) {
         return writer.send(&Answer::Done(ours.into()), &[]).await;
     }
+    guard::admit_checkpoint(node, leader, &theirs).await?;
     writer.send(&Answer::Compare(own_indexes(node).await), &[]).await?;
     let (ancestors, _) = within(patience(tuning), reader.receive()).await?;
     let Receiving { held, chunks, saved } = node.checkpoints.receive(manifest.clone(), ancestors);

@@ -3,6 +3,7 @@
 use std::{path::PathBuf, sync::atomic::Ordering::Relaxed};
 
 use futures_util::future::join_all;
+use meterline_protocol::Awaited;
 use meterline_replica::Error;
 use tokio::time::timeout;
 
@@ -120,6 +121,12 @@ async fn a_checkpoint_of_a_history_that_the_group_has_lost_gets_no_delta() {
     }
     let written = leave_behind(&group, written).await;
     return_to_one_peer(&mut group).await;
+    // It gives up its commands only at its operator's word.
+    group.until_status(0, "its refusal", |it| it.awaited == Some(Awaited::Operator)).await;
+    assert_eq!(group.replica(0).peek(|tape| tape.of(2)).await, Ok(vec![0]));
+    group.kill([0]).await;
+    group.nodes[0].config.unsafe_skip_restart_barrier = true;
+    group.start([0]).await;
     group.expect(&[(BULKY_WRITER, 20), (1, written), (2, 0), (3, 2)]).await;
 }
 

@@ -105,7 +105,6 @@ async fn a_milestone_is_made_durable() {
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bugs/replicas/running-replica-overwrites-a-returned-majority.md"]
 async fn a_restored_replica_that_kept_running_does_not_overwrite_machines_that_were_left_on() {
     let mut group = stopped_with_backups(3, false).await;
     let kept = |group: &Group, id: usize| group.nodes[id].folder.with_extension("kept");
