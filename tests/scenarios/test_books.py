@@ -3,8 +3,6 @@
 import json
 import signal
 
-import pytest
-
 from fleet import FEE, PRICE, SHORT_WINDOW
 
 
@@ -88,6 +86,5 @@ def test_a_top_up_of_exactly_the_fees_hides_none_while_no_gateway_runs(fleet):
     assert fees_shown_of_two_that_a_top_up_makes_good(fleet, False) == 2 * FEE
 
 
-@pytest.mark.xfail(reason="known bug: journal/bugs/ledger/exact-top-up-hides-fees.md")
-def test_a_top_up_of_exactly_the_fees_hides_none_between_two_looks(fleet, trigger):
-    assert fees_shown_of_two_that_a_top_up_makes_good(fleet, trigger) == 2 * FEE
+def test_a_top_up_of_exactly_the_fees_hides_none_between_two_looks(fleet):
+    assert fees_shown_of_two_that_a_top_up_makes_good(fleet, True) == 2 * FEE

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 use futures_util::future::try_join_all;
 use meterline_client::{Client, Provider};
 use meterline_host::keyfile;
-use meterline_protocol::{Amount, Height, HubId, PublicKey, ledger::HubInfo};
+use meterline_protocol::{
+    Amount, Height, HubId,
+    ledger::{HubInfo, ProviderInfo},
+};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -17,13 +20,11 @@ use crate::{
     store::{HubView, Store},
 };
 
-/// How often a seller reads its hot key's balance. It reads the payouts too if that has changed.
+/// How often a seller looks at its hot key. It reads the payouts if that has sent or received anything.
 const BALANCE_INTERVAL: Duration = Duration::from_secs(10);
 /// Anyone may claim for a provider, so the payouts are read at least this often. That also saves how far a
 /// seller has looked, so it is well within the time for which the ledger keeps a block.
 const PAYOUTS_INTERVAL: Duration = Duration::from_secs(240);
-/// If more blocks than this lie between two looks, they are read although the balance is the same.
-const MAX_UNREAD_BLOCKS: u64 = 30;
 const BLOCKS_AT_ONCE: u64 = 64;
 
 pub struct Books {
@@ -112,9 +113,9 @@ impl Hubs {
         if let Some((last, at)) = last
             && at.elapsed() < PAYOUTS_INTERVAL
             && last.key == self.provider.key().public()
-            && let (height, balance) = self.balance_of(last.key).await?
+            && let (height, balance) = self.balance_of(&self.provider.info().await?).await?
             && balance == last.balance
-            && height.0 <= last.heights.1.0 + MAX_UNREAD_BLOCKS
+            && self.provider.client().ledger().last_sent(last.key).await? <= last.heights.1
         {
             last.heights.1 = height;
             return Ok(());
@@ -126,7 +127,7 @@ impl Hubs {
         Ok(())
     }
 
-    /// It reads the blocks since what is `noted`. Up to `unchanged`, every look found the same balance.
+    /// It reads the blocks since what is `noted`. Up to `unchanged`, the hot key sent and received nothing.
     async fn read_payouts(
         &self,
         noted: &Payouts,
@@ -140,7 +141,7 @@ impl Hubs {
             let sum = us.paid_by(info.id) + self.presented(&info).await?;
             paid.extend((sum > Amount::ZERO).then_some((info.id, sum)));
         }
-        let (height, balance) = self.balance_of(us.key).await?;
+        let (height, balance) = self.balance_of(&us).await?;
         let (heights, (movements, lacks_blocks)) = ((first, height), Default::default());
         let mut reading = Reading { heights, key: us.key, balance, paid, movements, lacks_blocks };
         if let Some(last) = noted.last().filter(|last| first >= last.heights.1) {
@@ -157,15 +158,20 @@ impl Hubs {
         Ok(reading)
     }
 
-    /// A key's balance, and the last block that it includes.
-    async fn balance_of(&self, key: PublicKey) -> Result<(Height, Amount), Error> {
+    /// The hot key's [balance](Reading::balance), and the last block that it includes.
+    async fn balance_of(&self, us: &ProviderInfo) -> Result<(Height, Amount), Error> {
         let ledger = self.provider.client().ledger();
+        let read = async || {
+            let float = if us.payee == us.key { ledger.float(us.id).await? } else { None };
+            let in_float = float.map_or(Amount::ZERO, |it| it.held.saturating_add(it.refunded));
+            Ok::<_, Error>(ledger.balance(us.key).await?.saturating_add(in_float))
+        };
         let mut height = ledger.reach(Height(0)).await?;
-        let mut balance = ledger.balance(key).await?;
+        let mut balance = read().await?;
         // It reads again only once, since a slow link may never fit between two blocks.
         if ledger.block(Height(height.0 + 1)).await?.is_some() {
             height = ledger.reach(Height(height.0 + 1)).await?;
-            balance = ledger.balance(key).await?;
+            balance = read().await?;
         }
         Ok((height, balance))
     }

@@ -51,6 +51,8 @@ pub struct Reading {
     /// It was read between these blocks, and the hot key's balance is from the second.
     pub heights: (Height, Height),
     pub key: PublicKey,
+    /// If the key is also the payee, this includes what the float holds and has refunded, since no
+    /// entry says how a payout was divided between the two.
     pub balance: Amount,
     pub paid: BTreeMap<HubId, Amount>,
     /// What led to it, as far as the ledger remembers.
@@ -84,6 +86,15 @@ impl Movement {
                 Effect::Claimed { provider, paid, .. } | Effect::Presented { provider, paid, .. },
             ) if provider == us.id => {
                 (this.payout, this.to_hot_key) = (paid, if_ours(us.payee, paid));
+            }
+            Ok(Effect::FloatFunded { provider, amount }) => {
+                let to_us = if provider == us.id { amount } else { Amount::ZERO };
+                (this.to_hot_key, sent) = (if_ours(us.payee, to_us), amount);
+            }
+            // The credit pays its own fee.
+            Ok(Effect::Repaid { to, amount, .. }) => {
+                this.to_hot_key = if_ours(to, amount);
+                return (this != nothing).then_some(this);
             }
             Ok(Effect::ProviderKeyReplaced { .. }) => sent = terms.registration_fee,
             _ => {}
@@ -124,6 +135,10 @@ impl Trail {
                     | Effect::Presented { .. }
                     | Effect::Frozen { .. }
                     | Effect::StoreNamed { .. }
+                    | Effect::FloatSet { .. }
+                    | Effect::FloatFunded { .. }
+                    | Effect::CeilingSet { .. }
+                    | Effect::Repaid { .. }
                     | Effect::ProviderKeyReplaced { .. })
         );
         self.has_unknown_cost |= entry.sender == self.us.key && !shows_its_cost;

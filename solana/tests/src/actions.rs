@@ -302,6 +302,35 @@ impl Generator {
     /// Refunds of credit, and the naming that they need.
     pub fn next_of_refunds(&mut self) -> Sent {
         let (provider, hot, _) = self.provider();
+        self.refund_of(provider, hot)
+    }
+
+    /// Floats, the payouts that fill them, and refunds from them.
+    pub fn next_of_floats(&mut self) -> Sent {
+        let ((provider, hot, payee), amount) = (self.provider(), self.amount());
+        let (sender, action) = match self.rng.u8(..20) {
+            0..2 => (hot, Action::SetFloat { provider, target: amount }),
+            2 => (self.anyone(), Action::FundFloat { provider, amount }),
+            3 => (payee, Action::SetRefundCeiling { provider, ceiling: amount }),
+            4..12 => return self.next(),
+            _ => match self.refund_of(provider, hot) {
+                (_, Action::Repay { repayment, .. }) => (hot, self.out_of_the_float(*repayment)),
+                naming => naming,
+            },
+        };
+        (self.or(sender, Self::anyone), action)
+    }
+
+    fn out_of_the_float(&mut self, it: Repayment) -> Action {
+        let hub = self.book.hub(it.account.hub).expect("the account's hub exists");
+        let (epoch, leaves) = self.root(&hub);
+        let pair = leaves.pair_tree(it.provider.0).prove(it.account.index.0);
+        let proof = PairProof { provider: leaves.provider_tree().prove(it.provider.0), pair };
+        let repayment = Box::new(Repayment { amount: Amount(it.amount.0 / 16), ..it });
+        Action::RepayFromFloat { repayment, proof: (!self.one_in(5)).then(|| (epoch, proof.into())) }
+    }
+
+    fn refund_of(&mut self, provider: ProviderId, hot: usize) -> Sent {
         let Some(store) = self.book.provider(provider).and_then(|it| it.store) else {
             return (hot, Action::NameStore { store: Some(self.rng.u64(..2)) });
         };

@@ -169,6 +169,7 @@ fn the_program_agrees_with_the_mock() {
         (0..TRANSACTIONS).for_each(|_| run.step(Generator::next));
         (0..TRANSACTIONS / 5).for_each(|_| run.step(Generator::next_of_moves));
         (0..TRANSACTIONS / 20).for_each(|_| run.step(Generator::next_of_refunds));
+        (0..TRANSACTIONS / 4).for_each(|_| run.step(Generator::next_of_floats));
     };
     thread::scope(|scope| {
         for _ in 0..thread::available_parallelism().unwrap().get() {
@@ -187,6 +188,6 @@ fn the_program_agrees_with_the_mock() {
         // All but `TooManyHubs` and `TooLarge`, which are in `sizes`, and the mock's `QueueFull`.
         let kinds =
             ["succeeded", "failed", "bad rows", "rejected", "others"].map(|kind| tally[kind].len());
-        assert_eq!(kinds, [33, 49, 5, 7, 2], "some kind of action or answer never came up");
+        assert_eq!(kinds, [37, 53, 5, 7, 2], "some kind of action or answer never came up");
     }
 }

@@ -261,8 +261,11 @@ impl Ledger {
         assert_eq!(Head::read(&self.vm.account(head).data), Some(self.head));
         let balances = stored.iter().filter(|(place, _)| place.1 == Table::Balance as u8);
         let balances = balances.map(|(_, value)| borsh::from_slice::<Amount>(value).unwrap());
-        let money: Amount = balances.chain(self.book().hubs(HUB).map(|hub| hub.pool)).sum();
-        assert_eq!(self.vm.tokens(vault), money.0, "the vault, and balances plus pools");
+        let floats = stored.iter().filter(|(place, _)| place.1 == Table::Float as u8);
+        let floats = floats.map(|(_, value)| borsh::from_slice::<Float>(value).unwrap().held);
+        let pools = self.book().hubs(HUB).map(|hub| hub.pool);
+        let money: Amount = balances.chain(floats).chain(pools).sum();
+        assert_eq!(self.vm.tokens(vault), money.0, "the vault, and balances, floats and pools");
         assert_eq!(self.vm.tokens(TOKENS), u64::MAX - money.0);
     }
 

@@ -48,6 +48,20 @@ fn a_reservation_locks_one_pairs_rent_once_and_only_within_a_frozen_hubs_window(
 }
 
 #[test]
+fn credit_that_a_presented_receipt_paid_goes_back_after_its_pair_is_swept() {
+    let mut send = honestly;
+    let mut story = Story::new(USUAL, &mut send);
+    story.all();
+    story.ledger.sweep(story.ledger.carrier);
+    assert_eq!(pairs_lamports(&story.ledger)[0], 0);
+    // It has paid 31, of which the root holds 1, and 22 have gone back.
+    let outcome = story.ledger.act(PROVIDERS[0], story.repay_from_float(22, 8));
+    assert_eq!(outcome, Err(Failure::NeverPaid { left: Amount(9) }));
+    story.ledger.act_for_rent(PROVIDERS[0], story.repay_from_float(22, 7), 0).unwrap();
+    assert_eq!(story.ledger.book().refunded(PROVIDER, account(0, 0)), Amount(31));
+}
+
+#[test]
 fn all_providers_ids_cost_over_2500_sol_that_never_come_back() {
     let mut ledger = Ledger::new(setup());
     ledger.fund(key(RICH), 1000);

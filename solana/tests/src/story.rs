@@ -217,6 +217,7 @@ impl<'a> Story<'a> {
             short: Amount::ZERO,
             bad_rows: Vec::new(),
         };
+        self.float();
         assert_eq!(self.act("`Present`, 1 receipt", HOT, self.present(11)), paid(10));
         assert_eq!(self.act("", HOT, self.present(11)), paid(0));
         assert_eq!(self.act("`Reserve`, 5 receipts", HOT, self.reserve(5, 31)), paid(0));
@@ -225,6 +226,23 @@ impl<'a> Story<'a> {
         let account = account(0, 0);
         let refunded = self.act("`Refund`", RICH, self.refund());
         assert_eq!(refunded, Effect::Refunded { account, paid: Amount(900 - 31 - 5) });
+        self.act("`RepayFromFloat`, a signer's first", HOT, self.repay_from_float(0, 20));
+    }
+
+    fn float(&mut self) {
+        let (provider, amount) = (PROVIDER, Amount(40));
+        self.act("`SetFloat`, a provider's first", HOT, Action::SetFloat { provider, target: Amount(55) });
+        self.act("`FundFloat`", RICH, Action::FundFloat { provider, amount });
+        self.act("", RICH, Action::Transfer { to: key(PAYEES[0]), amount });
+        self.act("`SetRefundCeiling`", PAYEES[0], Action::SetRefundCeiling { provider, ceiling: amount });
+    }
+
+    /// For the account whose receipts are presented.
+    pub fn repay_from_float(&self, before: u64, amount: u64) -> Action {
+        let position = StorePosition { store: 1, generation: 1, records: 3 };
+        let first = repayment(PROVIDER.0, account(0, 0), before);
+        let repayment = Box::new(Repayment { position, amount: Amount(amount), ..first });
+        Action::RepayFromFloat { repayment, proof: Some((EPOCH, Box::new(self.pair()))) }
     }
 
     pub fn next_root(&self, hub: u16) -> Action {

@@ -120,7 +120,6 @@ async fn a_lost_validator_is_replaced_while_the_hub_serves() {
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bugs/validators/replaced-validator-keeps-its-connection.md"]
 async fn a_replaced_validators_open_connection_to_the_ledger_ends() {
     replace_a_validator(true).await;
 }

@@ -78,6 +78,7 @@ pass_on! {
     block(height: Height) -> Option<Block>;
     feed(hub: HubId, from: Cursor) -> Option<Page>;
     balance(key: PublicKey) -> Amount;
+    last_sent(key: PublicKey) -> Height;
     hub(hub: HubId) -> Option<HubInfo>;
     hubs() -> Vec<HubInfo>;
     hubs_from(from: HubId) -> Vec<HubInfo>;

@@ -23,6 +23,7 @@ use tokio::{
 };
 
 use crate::{
+    dismissal::until_dismissed,
     machine::{Verdict, View},
     server::{Backend, Standing},
 };
@@ -114,6 +115,7 @@ impl<B: Backend> Node<B> {
         ear: &mut Ear<impl AsyncRead + Unpin>,
         mouth: &mut Mouth<impl AsyncWrite + Unpin>,
     ) -> Result<Infallible, End> {
+        let mut dismissed = std::future::pending().boxed();
         if self.audience == Audience::Admitted {
             let is_admitted = |key: &_| self.view.latest().read(|it| it.book().is_admitted(key));
             let Some(key) = key.filter(is_admitted) else {
@@ -123,6 +125,7 @@ impl<B: Backend> Node<B> {
             };
             place.identify(Class::Operator, Caller::Key(key));
             place.limit_caller_to(MAX_CONNECTIONS_PER_KEY);
+            dismissed = until_dismissed(self.view.clone(), key).boxed();
         }
         let is_quiet = timeout(PATIENCE, self.greet(ear)).await.map_err(|_| End(None))??;
         frame::put(&mut mouth.bytes, &Reply::Welcome { height: self.view.height() });
@@ -130,6 +133,7 @@ impl<B: Backend> Node<B> {
         tokio::select! {
             biased;
             () = self.backend.stops_serving() => Err(Goodbye::Elsewhere.into()),
+            () = dismissed => Err(Goodbye::NotAdmitted.into()),
             ended = self.listen(ear, requests) => ended,
             ended = self.speak(mouth, &mut waiting, place.buffer(), is_quiet) => ended,
         }

@@ -14,6 +14,7 @@ mod config;
 mod connection;
 mod copies;
 mod corroboration;
+mod dismissal;
 mod founding;
 mod intake;
 mod machine;

@@ -86,6 +86,9 @@ impl Finished {
     pub fn find(mut self, query: Query) -> Option<(Height, Finding)> {
         let seed = match query {
             Query::Feed { from, .. } if from.height < self.restored.since => return None,
+            Query::FirstProviderOf(_) if self.restored.since > Height(0) => {
+                return Some((self.chain.height(), Finding::NoHistory));
+            }
             Query::RepayRent { provider, account } => {
                 return Some((self.chain.height(), Finding::Rent(self.rent(provider, account))));
             }

@@ -95,6 +95,11 @@ pub enum Error {
     Failed(#[from] Failure),
     #[error("the ledger's answer does not fit the question: tell its operator")]
     Nonsense,
+    #[error(
+        "this mirror lacks the ledger's history, so it cannot tell whether a thief has registered \
+         the key: name the payee that you expect, or use another mirror"
+    )]
+    NoHistory,
     /// The only error after which a transaction may have been executed, or may yet be.
     #[error("the outcome is unknown ({})", .0.why)]
     Undecided(#[source] Box<Undecided>),
@@ -141,6 +146,8 @@ pub trait Ledger: Send + Sync {
     async fn feed(&self, hub: HubId, from: Cursor) -> Result<Option<Page>, Error>;
 
     async fn balance(&self, key: PublicKey) -> Result<Amount, Error>;
+    /// A block after which the key has sent nothing. It is as early as the ledger can tell.
+    async fn last_sent(&self, key: PublicKey) -> Result<Height, Error>;
     async fn hub(&self, hub: HubId) -> Result<Option<HubInfo>, Error>;
     /// Every hub that was ever admitted, in the order of their ids.
     async fn hubs(&self) -> Result<Vec<HubInfo>, Error>;
@@ -159,7 +166,7 @@ pub trait Ledger: Send + Sync {
     async fn move_requests(&self, account: AccountId) -> Result<u64, Error>;
     async fn provider(&self, provider: ProviderId) -> Result<Option<ProviderInfo>, Error>;
     async fn provider_of(&self, key: PublicKey) -> Result<Option<ProviderInfo>, Error>;
-    /// The first provider whose hot key this was.
+    /// The first provider whose hot key this was, or [`Error::NoHistory`].
     async fn first_provider_of(&self, key: PublicKey) -> Result<Option<ProviderId>, Error>;
     /// The address of the Solana program that holds this ledger, if one does.
     async fn program(&self) -> Result<Option<[u8; 32]>, Error>;

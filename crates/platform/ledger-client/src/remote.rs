@@ -278,6 +278,10 @@ impl Ledger for Remote {
         Ok(find!(self, Query::Balance(key), Balance))
     }
 
+    async fn last_sent(&self, key: PublicKey) -> Result<Height, Error> {
+        Ok(find!(self, Query::LastSent(key), LastSent))
+    }
+
     async fn hub(&self, hub: HubId) -> Result<Option<HubInfo>, Error> {
         Ok(find!(self, Query::Hub(hub), Hub).map(|hub| *hub))
     }
@@ -397,7 +401,11 @@ impl Ledger for Remote {
     }
 
     async fn first_provider_of(&self, key: PublicKey) -> Result<Option<ProviderId>, Error> {
-        Ok(find!(self, Query::FirstProviderOf(key), FirstProvider))
+        match self.ask(Query::FirstProviderOf(key)).await?.1 {
+            Finding::FirstProvider(first) => Ok(first),
+            Finding::NoHistory => Err(Error::NoHistory),
+            _ => Err(Error::Nonsense),
+        }
     }
 
     async fn program(&self) -> Result<Option<[u8; 32]>, Error> {

@@ -197,6 +197,7 @@ impl Chain {
                 Finding::Records(page.filter_map(|it| book.record(it.id)).collect())
             }
             Query::Repaid { provider, signer } => Finding::Repaid(book.repaid(provider, signer)),
+            Query::LastSent(key) => Finding::LastSent(self.history.last_sent(&key)),
             Query::Float(provider) => Finding::Float(book.float(provider)),
             Query::Refunded { provider, account } => {
                 Finding::Refunded(book.refunded(provider, account))

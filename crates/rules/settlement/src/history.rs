@@ -3,14 +3,16 @@
 //! A block is kept at least until all its transactions have expired, so memory stays bounded and
 //! yet nothing is executed twice.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::OrdMap;
 use meterline_protocol::{
-    Hash, Height, encode,
+    Hash, Height, PublicKey, encode,
     ledger::{Entry, Executed, Header, KEPT_BLOCKS, TransactionId, wire::MAX_ENTRIES},
 };
 
-use crate::table::{Single, Table};
+use crate::table::{Chunks, Single, Table};
 
 /// A quiet ledger keeps more than [`KEPT_BLOCKS`], up to this many headers and entries together.
 const KEPT_ROWS: usize = 250_000;
@@ -19,9 +21,46 @@ const KEPT_ROWS: usize = 250_000;
 pub(crate) struct History {
     digest: Digest,
     headers: OrdMap<Height, Header>,
-    entries: OrdMap<(Height, u32), Entry>,
+    entries: Entries,
     /// Each known transaction's entry, or `None` while it is queued.
     places: OrdMap<TransactionId, Option<(Height, u32)>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Entries {
+    all: OrdMap<(Height, u32), Entry>,
+    /// Each sender's newest block among them. It is not saved, since the entries show it.
+    last_sent: OrdMap<PublicKey, Height>,
+}
+
+impl Entries {
+    /// They must come in order.
+    fn insert(&mut self, place: (Height, u32), entry: Entry) {
+        self.last_sent.insert(entry.sender, place.0);
+        self.all.insert(place, entry);
+    }
+
+    fn remove(&mut self, place: (Height, u32)) -> Option<Entry> {
+        let entry = self.all.remove(&place)?;
+        if self.last_sent.get(&entry.sender) == Some(&place.0) {
+            self.last_sent.remove(&entry.sender);
+        }
+        Some(entry)
+    }
+}
+
+impl Table for Entries {
+    fn save(&self, tag: u8) -> Chunks {
+        self.all.save(tag)
+    }
+
+    fn load(&mut self, mut rows: &[u8]) -> io::Result<()> {
+        while !rows.is_empty() {
+            let (place, entry) = BorshDeserialize::deserialize(&mut rows)?;
+            self.insert(place, entry);
+        }
+        Ok(())
+    }
 }
 
 /// A hash over every block so far.
@@ -47,7 +86,7 @@ impl History {
 
     pub fn executed(&self, id: &TransactionId) -> Option<Executed> {
         let place = self.places.get(id)?.as_ref()?;
-        Some(Executed { height: place.0, outcome: self.entries[place].outcome.clone() })
+        Some(Executed { height: place.0, outcome: self.entries.all[place].outcome.clone() })
     }
 
     pub fn record(&mut self, header: Header, entries: Vec<Entry>, digest: NextDigest) {
@@ -59,7 +98,7 @@ impl History {
         }
         // Two at a time outruns the one that was added, and keeps each block's work bounded.
         for _ in 0..2 {
-            let over = self.headers.len() + self.entries.len() > KEPT_ROWS;
+            let over = self.headers.len() + self.entries.all.len() > KEPT_ROWS;
             if over && self.headers.len() as u64 > KEPT_BLOCKS {
                 self.forget(self.oldest());
             }
@@ -69,7 +108,7 @@ impl History {
     pub fn forget(&mut self, height: Height) {
         let header = self.headers.remove(&height).expect("the oldest block is kept");
         for order in 0..header.transactions {
-            let entry = self.entries.remove(&(height, order)).expect("a block is kept whole");
+            let entry = self.entries.remove((height, order)).expect("a block is kept whole");
             self.places.remove(&entry.id);
         }
     }
@@ -83,8 +122,14 @@ impl History {
     }
 
     pub fn block(&self, height: Height, skip: u32) -> Option<(Header, Vec<Entry>)> {
-        let entries = self.entries.range((height, skip)..=(height, u32::MAX)).take(MAX_ENTRIES);
+        let entries = self.entries.all.range((height, skip)..=(height, u32::MAX)).take(MAX_ENTRIES);
         Some((*self.headers.get(&height)?, entries.map(|(_, entry)| entry.clone()).collect()))
+    }
+
+    /// A block after which `key` has sent nothing.
+    pub fn last_sent(&self, key: &PublicKey) -> Height {
+        let forgotten = Height(self.oldest().0.saturating_sub(1));
+        self.entries.last_sent.get(key).copied().unwrap_or(forgotten)
     }
 
     pub fn digest(&self) -> Hash {

@@ -204,6 +204,9 @@ pub enum Query {
         provider: ProviderId,
         account: AccountId,
     },
+    /// A block after which this key has sent nothing. It is the newest that holds a transaction of
+    /// the key, or else the last that is no longer kept.
+    LastSent(PublicKey),
 }
 
 /// `None` means that the ledger has no such thing.
@@ -235,4 +238,7 @@ pub enum Finding {
     Rent(Amount),
     Float(Option<Float>),
     Refunded(Amount),
+    LastSent(Height),
+    /// A mirror's answer to `FirstProviderOf`, if it has not had the ledger's whole history.
+    NoHistory,
 }

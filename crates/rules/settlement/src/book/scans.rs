@@ -45,13 +45,18 @@ impl Book {
         self.paused.keys().copied().filter(|&id| self.live_hub(id).is_ok())
     }
 
-    /// Whether `key` is an admitted hub's hot key, or belongs to a present or incoming validator
-    /// of one. Frozen hubs count, because their validators go on serving proofs.
-    pub fn is_admitted(&self, key: &PublicKey) -> bool {
-        self.hubs.values().any(|hub| {
+    /// The hubs that have `key` as their hot key, or as a present or incoming validator's. Frozen hubs
+    /// count, because their validators go on serving proofs.
+    pub fn hubs_naming(&self, key: &PublicKey) -> impl Iterator<Item = HubId> {
+        let naming = self.hubs.iter().filter(move |(_, hub)| {
             let is_incoming = hub.committee.pending.is_some_and(|notice| notice.new == *key);
             hub.key == *key || is_incoming || hub.committee.validators.contains(key)
-        })
+        });
+        naming.map(|(&id, _)| id)
+    }
+
+    pub fn is_admitted(&self, key: &PublicKey) -> bool {
+        self.hubs_naming(key).next().is_some()
     }
 
     /// The accounts that `owner` owns, in the order of their hubs and then of their signers. With

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use meterline_protocol::{
-    Amount, Height, HubId, SecretKey, encode,
+    Amount, Height, HubId, ProviderId, SecretKey, encode,
     ledger::{
         Action, Admission, Genesis, GenesisAccount, GenesisHub, GenesisProvider, Transaction,
         ValidatorInfo,
@@ -34,7 +34,12 @@ pub fn run(input: &[u8]) -> u64 {
 
 fn money(book: &Book) -> Amount {
     let balances = KEYS.iter().map(|key| book.balance(&key.public()));
-    balances.chain(book.hubs(HubId(0)).map(|hub| hub.pool)).chain([book.burned()]).sum()
+    let floats = (0..book.provider_count()).filter_map(|id| Some(book.float(ProviderId(id))?.held));
+    balances
+        .chain(floats)
+        .chain(book.hubs(HubId(0)).map(|hub| hub.pool))
+        .chain([book.burned()])
+        .sum()
 }
 
 /// A hub, a provider, a payer who also owns the hub, and a validator who is also the admin.
