@@ -132,6 +132,13 @@ Effect = Choice(
     Refunded={"account": AccountId, "paid": u64},
     HubRelaysSet={"hub": u16},
     StoreNamed={"provider": u32},
+    CashedOut={"amount": u64},
+    AccountsPaused={"hub": u16, "paused": Bool},
+    MaxPairsRaised={"hub": u16, "max_pairs": u32},
+    FloatSet={"provider": u32, "target": u64, "released": u64},
+    FloatFunded={"provider": u32, "amount": u64},
+    CeilingSet={"provider": u32, "ceiling": u64},
+    Repaid={"provider": u32, "account": AccountId, "to": PublicKey, "amount": u64},
 )
 Failure = Choice(
     InsufficientFunds={"balance": u64, "needed": u64}, ZeroAmount={}, WeakKey={}, UnknownHub={}, UnknownProvider={},
@@ -143,7 +150,9 @@ Failure = Choice(
     WrongPrevious={}, WrongSeen={"least": u64}, NotValidator={}, StaleReplacement={"earlier": u32},
     ReplacementPending={"due": u64}, ApprovalExpired={}, Row={"row": BadRow}, NotSilent={"start": u64}, NoFraud={},
     NotFrozen={}, WindowClosed={"closes": u64}, WindowOpen={"closes": u64}, BadRelays={}, OtherStore={},
-    AlreadyMoved={}, Reserved={"provider": u32},
+    AlreadyMoved={}, Reserved={"provider": u32}, ReplacedKey={"provider": u32}, Moving={"hub": u16}, StaleMove={},
+    CutOff={}, AlreadyRepaid={}, NotHotKey={}, NeverPaid={"left": u64}, AtCeiling={"room": u64, "until": u64},
+    FloatShort={"held": u64, "needed": u64},
 )  # fmt: skip
 Rejection = Choice(
     TooLarge={}, Malformed={}, WrongLedger={"this": LedgerId}, BadSignature={}, WeakKey={},
@@ -174,6 +183,9 @@ ProviderInfo = Struct(
     paid=List(Struct(hub=u16, amount=u64)),
     store=Option(u64),
     last_store=Option(StorePosition),
+)
+Float = Struct(
+    held=u64, target=u64, ceiling=u64, today=u64, tomorrow=u64, kept=u64, funded=u64, released=u64, refunded=u64
 )
 Freeze = Struct(height=u64, cause=Cause, root=Option(Root), closes=u64)
 Status = Struct(
@@ -212,6 +224,8 @@ Query = Choice(
     Recovered={"hub": u16, "provider": u32},
     Presented={"account": AccountId, "provider": u32},
     Reserved={"provider": u32, "from": AccountId},
+    **{f"Unused{tag}": {} for tag in range(16, 24)},
+    Float={"provider": u32},
 )
 Finding = Choice(
     Outcome={"value": Option(Executed)},
@@ -229,6 +243,8 @@ Finding = Choice(
     Recovered={"value": u64},
     Presented={"value": Option(u64)},
     Reserved={"value": List(Struct(account=AccountId, total=u64))},
+    **{f"Unused{tag}": {} for tag in range(15, 23)},
+    Float={"value": Option(Float)},
 )
 
 Request = Choice(

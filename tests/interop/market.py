@@ -71,8 +71,7 @@ class Market(World):
     def open_shop(self, name, settings, answer=None, upstream="http://{}"):
         """A new provider's server, which calls its `answer` with each request. Its `gateway` stands before it."""
         server = serve(Handler, answer=answer)
-        self.new_key(f"{name}.key")
-        self.run("register", "--key", f"{name}.key")
+        self.new_provider(f"{name}.key")
         upstream = upstream.format(f"127.0.0.1:{server.server_port}")
         config = GATEWAY.format(upstream=upstream, name=name, settings=settings, model=MODEL)
         (self.folder / f"{name}.toml").write_text(config)

@@ -82,8 +82,7 @@ class ModelProvider:
         self.recorder = world.spawn(f"{name}-recorder", "node", HERE / "servers/recorder.js", upstream).url
         port = reserve_port()
         self.url = f"http://127.0.0.1:{port}"
-        world.new_key(f"{name}.key")
-        world.run("register", "--key", f"{name}.key")
+        world.new_provider(f"{name}.key")
         settings = {"name": name, "server": server, "upstream": self.recorder, "origin": self.url, "more": more}
         settings |= {"fee": FEE, "max_output": MAX_OUTPUT, **PRICES}
         self.gateways = []

@@ -16,8 +16,7 @@ def command(example):
 
 @pytest.fixture(scope="module")
 def providers(world):
-    world.new_key("examples.key")
-    world.run("register", "--key", "examples.key")
+    world.new_provider("examples.key")
     store = world.databases.new("examples")
     config = GATE.format(upstream=world.upstream, key="examples.key", store=store)
     (world.folder / "examples.toml").write_text(config.replace("/work", "/search"))

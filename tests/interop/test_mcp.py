@@ -45,8 +45,7 @@ Json = dict[str, Any]
 @pytest.fixture(scope="module")
 def endpoints(market: Market) -> dict[str, str]:
     """One provider's: four gateways, of which `down` has no server, and a server that charges by itself."""
-    market.new_key("tools.key")
-    market.run("register", "--key", "tools.key")
+    market.new_provider("tools.key")
     store, started = market.databases.new("tools"), []
     gates, ports = {}, {name: reserve_port() for name in ("events", "json", "resumable", "down", "x402")}
     for name, more in {"events": 'free_errors = ["lenient"]', "json": "", "resumable": "", "down": ""}.items():

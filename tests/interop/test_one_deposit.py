@@ -18,8 +18,7 @@ from world import GATE, HERE, PRICE, PROGRAM, Account, Agent, Result, numbered
 def start_gateway(market: Market, name: str) -> str:
     """A new provider's."""
     upstream = market.spawn(f"{name}-upstream", "node", HERE / "servers/upstream.js")
-    market.new_key(f"{name}.key")
-    market.run("register", "--key", f"{name}.key")
+    market.new_provider(f"{name}.key")
     config = GATE.format(upstream=upstream.url, key=f"{name}.key", store=name).replace("store =", "folder =")
     (market.folder / f"{name}.toml").write_text(config)
     return market.spawn(name, PROGRAM, "gate", f"{name}.toml").url

@@ -145,6 +145,11 @@ class World:
     def new_key(self, key, balance=FEE_MONEY):
         public = self.run("keys", "new", key)["public"]
         self.run("transfer", balance, "--to", public, "--key", ".meterline/spare.key")
+        return public
+
+    def new_provider(self, key):
+        """Its hot key is its own payee."""
+        self.run("register", "--key", key, "--payee", self.new_key(key))
 
     def open_accounts(self, deposits, hub=0):
         """All at once, since each takes two blocks."""

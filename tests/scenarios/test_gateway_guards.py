@@ -17,7 +17,7 @@ KEY = "sk-0123456789abcdef"
 
 def test_a_gateway_sells_only_for_the_provider_whose_store_its_folder_holds(fleet):
     fleet.launch()
-    fleet.do("register --key other.key")
+    fleet.do(f"register --key other.key --payee {fleet.keys['other']}")
     gate = Gateway(fleet, key="other")
     assert not gate.starts(f'next_key_file = "shop.key"\n{WORK}') and "remove the other" in gate.log()
     gate = Gateway(fleet).start(WORK)

@@ -37,7 +37,7 @@ def test_a_stream_that_is_prepaid_outlives_its_deposit(fleet):
 
 def stream_and_spend(fleet, trigger, model):
     fleet.launch()
-    fleet.json("register --key other.key")
+    fleet.json(f"register --key other.key --payee {fleet.keys['other']}")
     gate = Gateway(fleet).start(model)
     gate.api.may_answer.clear()
     wallet, text = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5), ""

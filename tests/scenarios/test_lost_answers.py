@@ -103,7 +103,7 @@ def test_credit_goes_to_the_payer_that_was_charged_after_the_hub_has_paid_out(fl
     thief = Signer(fleet, honest.terms, gate, "other", 1)
     fleet.sell(gate, honest.header(PRICE))
     # The thief spends all of its deposit on itself, so the hub refuses its voucher for the shop.
-    fleet.json("register --key other.key")
+    fleet.json(f"register --key other.key --payee {fleet.keys['other']}")
     fleet.json(f"deposit {PRICE} --hub 0 --key other.key")
     fleet.json(f"pay {PRICE} --to 1 --key other.key --provider-key other.key")
     proxy.mutes_after = 3

@@ -387,8 +387,9 @@ def test_reserved_receipts_do_not_use_up_the_fees_for_a_refund(fleet, trigger):
     shops = [f"shop{it}" for it in range(5)]
 
     def open_shop(name):
-        fleet.do(f"transfer 100000000 --to {fleet.new_key(name)} --key other.key")
-        return fleet.json(f"register --key {name}.key")["provider"]
+        key = fleet.new_key(name)
+        fleet.do(f"transfer 100000000 --to {key} --key other.key")
+        return fleet.json(f"register --key {name}.key --payee {key}")["provider"]
 
     ids = each(open_shop, shops)
     most = fleet.balance("payer") - 11 * FEE

@@ -278,7 +278,7 @@ def test_the_password_can_come_from_the_environment_and_is_never_shown(fleet, sh
 def test_another_providers_key_is_refused(fleet, shop):
     fleet.launch()
     shop.sell(gate := shop.start(0), 2)
-    fleet.do("register --key other.key")
+    fleet.do(f"register --key other.key --payee {fleet.keys['other']}")
     for command in "sales", "statement", "adopt-store":
         said = fleet.run(f"{command} --key other.key --receipts {shop.database.url()}")
         assert said.code != 0 and "provider 0" in said.err, said

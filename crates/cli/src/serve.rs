@@ -15,7 +15,7 @@ use meterline_gate::{
 };
 use meterline_host::{Probe, keyfile};
 use meterline_metrics::{Process, Vitals};
-use meterline_protocol::Amount;
+use meterline_protocol::{Amount, PublicKey};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 
 use crate::{commands::KeyFile, process};
@@ -102,6 +102,9 @@ fn reload(gate: &Arc<Gate>, file: &Path) {
 pub struct FacilitatorArgs {
     #[command(flatten)]
     key: KeyFile,
+    /// The provider's payee. It sells nothing if the key earns for any other
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    payee: Option<PublicKey>,
     /// Keep it private: only your own service needs to reach it
     #[arg(long, default_value = "127.0.0.1:8403", value_name = "ADDRESS")]
     listen: String,
@@ -156,6 +159,7 @@ impl FacilitatorArgs {
         let settings = Settings {
             key: self.key.read()?,
             next_key: None,
+            payee: self.payee,
             origins: self.origins,
             store: self.store.as_deref(),
             folder: Some(&self.folder),

@@ -189,7 +189,8 @@ fn a_hub_joins_a_running_fleet_and_takes_a_payment() {
     fs::write(folder.join("f"), fleet_file(&plan, 1, &more)).unwrap();
     let _nodes = found(folder);
     let ask = |line: &str| run(folder, &format!("{line} --network network.toml"));
-    ask("register --key provider").unwrap();
+    assert!(ask("register --key provider").unwrap_err().contains("--payee"));
+    ask(&format!("register --key provider --payee {provider}")).unwrap();
 
     let add = "fleet add-hub f . --key hub --admin cold-keys/admin.key";
     assert!(ask(add).unwrap_err().contains("an `owner`"));

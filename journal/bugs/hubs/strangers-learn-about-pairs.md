@@ -1,7 +1,7 @@
 # Strangers can learn something of a pair
 
 State: open
-Symptom: Anyone can confirm a guess at the customers of a provider that has very few, and can get the proof of a reserved pair, which shows its neighbours' sums.
+Symptom: Anyone can confirm a guess at the customers of a provider that has very few, and can get the proof of a reserved pair, which shows its neighbours' sums. A refund of credit names its pair.
 Found by: a reading of the documents
 
 **The cause.** A provider's leaf is public, and is an unsalted hash of its pairs. A reserved pair's proof must reach the ledger before its payer can be refunded, and each step of a proof carries a sum. Accounts' leaves are public too, so what is left of a deposit is no secret.
@@ -15,4 +15,8 @@ Found by: a reading of the documents
 
 So the sums that let anyone check a hub and get everybody out are what leaks. A stranger gets no proof of a pair that its provider has not reserved, and where several payers share providers, one root's sums do not say who paid whom. Two roots between which only one pair paid do name it.
 
-Tests: `a_reservation_shows_strangers_no_other_pairs_proof`, `the_sums_name_an_only_customer_and_not_who_of_several_paid_whom`, and, expected to fail, `a_root_does_not_confirm_a_guess_at_a_providers_only_customer`.
+**Why no fix is possible.** A provider's only customer is named by the ledger alone: its deposit, less its withdrawal, equals the provider's claim. Those are transfers of a public token, so no change to roots or proofs hides them.
+
+**The promise was wrong, and is corrected.** It said that a stranger cannot read a pair. It now says what holds, which is also **the bound:** no hub tells a stranger a pair's total, and no validator gives one the proof of a pair that was not reserved. A provider publishes a pair itself when it presents a receipt or refunds credit. On Solana that shows the proof too.
+
+Tests: `no_pairs_proof_is_given_to_anyone_but_its_provider_until_it_is_reserved`, `a_stranger_cannot_read_a_pair_or_a_balance_or_pass_as_its_party`, `a_reservation_shows_strangers_no_other_pairs_proof`, `the_sums_name_an_only_customer_and_not_who_of_several_paid_whom`, and, expected to fail, `a_root_does_not_confirm_a_guess_at_a_providers_only_customer`.

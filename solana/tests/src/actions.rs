@@ -327,7 +327,10 @@ impl Generator {
         let pair = leaves.pair_tree(it.provider.0).prove(it.account.index.0);
         let proof = PairProof { provider: leaves.provider_tree().prove(it.provider.0), pair };
         let repayment = Box::new(Repayment { amount: Amount(it.amount.0 / 16), ..it });
-        Action::RepayFromFloat { repayment, proof: (!self.one_in(5)).then(|| (epoch, proof.into())) }
+        Action::RepayFromFloat {
+            repayment,
+            proof: (!self.one_in(5)).then(|| (epoch, proof.into())),
+        }
     }
 
     fn refund_of(&mut self, provider: ProviderId, hot: usize) -> Sent {

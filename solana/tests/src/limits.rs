@@ -73,7 +73,7 @@ fn a_claim_with_the_shortest_proofs_at_the_largest_hubs() {
 /// A payer knows its pairs' addresses, and gains if the provider misses the window.
 #[test]
 fn the_shortest_receipts_with_lamports_sent_to_their_pairs() {
-    for (is_prefunded, is_rooted) in [(false, true), (false, false), (true, true), (true, false)] {
+    for [is_prefunded, is_rooted, has_float] in (0..8).map(|it| [1, 2, 4].map(|bit| it & bit > 0)) {
         let mut send = honestly;
         let mut story = Story::new([0; 3], &mut send);
         story.before_the_roots();
@@ -84,6 +84,10 @@ fn the_shortest_receipts_with_lamports_sent_to_their_pairs() {
             story.ledger.act(PAYER, open).unwrap();
         }
         story.roots();
+        if has_float {
+            let set = Action::SetFloat { provider: PROVIDER, target: Amount(4) };
+            story.ledger.act(PROVIDERS[0], set).unwrap();
+        }
         let rows = Vec::from_iter((0..15).rev().map(|index| story.row_among(1, index, 3)));
         let (ledger, hub_key) = (&mut story.ledger, other_key(0).public());
         let call = longest(ledger, PROVIDERS[0], |count| Action::Reserve {

@@ -231,10 +231,18 @@ impl<'a> Story<'a> {
 
     fn float(&mut self) {
         let (provider, amount) = (PROVIDER, Amount(40));
-        self.act("`SetFloat`, a provider's first", HOT, Action::SetFloat { provider, target: Amount(55) });
+        self.act(
+            "`SetFloat`, a provider's first",
+            HOT,
+            Action::SetFloat { provider, target: Amount(55) },
+        );
         self.act("`FundFloat`", RICH, Action::FundFloat { provider, amount });
         self.act("", RICH, Action::Transfer { to: key(PAYEES[0]), amount });
-        self.act("`SetRefundCeiling`", PAYEES[0], Action::SetRefundCeiling { provider, ceiling: amount });
+        self.act(
+            "`SetRefundCeiling`",
+            PAYEES[0],
+            Action::SetRefundCeiling { provider, ceiling: amount },
+        );
     }
 
     /// For the account whose receipts are presented.

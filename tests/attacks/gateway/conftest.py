@@ -57,8 +57,7 @@ def accounts(world, request):
 def provider_keys(world, request):
     def register(number):
         key = f"attacked-{number}.key"
-        world.new_key(key)
-        world.run("register", "--key", key)
+        world.new_provider(key)
         return key
 
     tests = needing("start_gateway", request.session)

@@ -7,7 +7,7 @@ use clap::builder::NonEmptyStringValueParser;
 use meterline_client::{Client, Error as ClientError, Outcome, Reason};
 use meterline_keeper::{Error, Keeper, Policy, Request, Undivided};
 use meterline_protocol::{
-    Amount, AttemptId, Hash, Refusal, SecretKey, Submission, Voucher, encode,
+    Amount, AttemptId, Hash, PublicKey, Refusal, SecretKey, Submission, Voucher, encode,
 };
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
@@ -46,20 +46,23 @@ pub struct Args {
     /// takings there, and at least 1000000000]
     #[arg(long, value_parser = positive)]
     cap: Option<Amount>,
+    /// The provider's payee. It sells nothing if the key earns for any other
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    payee: Option<PublicKey>,
     #[command(flatten)]
     files: ProviderFiles,
 }
 
 impl Args {
     pub async fn run(self, client: &Client) -> Result<Report> {
-        let Self { voucher, price, request, attempt, cap, files } = self;
+        let Self { voucher, price, request, attempt, cap, payee, files } = self;
         let store = files
             .receipts
             .iter()
             .flat_map(|_| files.store())
             .map(|it| format!(" --receipts '{it}'"));
         let options = &String::from_iter(store.chain(cap.map(|cap| format!(" --cap {cap}"))));
-        let keeper = files.open(client, Policy { cap, ..Policy::default() }).await;
+        let keeper = files.open(client, Policy { cap, ..Policy::default() }, payee).await;
         let (keeper, submission) = match (attempt, &request) {
             (Some(attempt), _) => (keeper, Submission { voucher, attempt, price }),
             (None, Some(request)) => {

@@ -37,7 +37,7 @@ impl Args {
         };
         let database = to.map(|url| url.parse()).transpose().map_err(Error::msg)?;
         let store = database.clone().map_or((&file).into(), Location::Postgres).to_string();
-        let provider = Provider::resume(client, files.key.read()?).await?;
+        let provider = Provider::resume_to_settle(client, files.key.read()?).await?;
         if database.is_some()
             && let Some(folder) = std::path::absolute(&file)?.parent()
             && has_unsent_answers(folder, client.ledger().id(), provider.id())

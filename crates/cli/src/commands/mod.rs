@@ -29,7 +29,7 @@ use anyhow::Result;
 use meterline_client::{Client, Outcome, Provider, Reason};
 use meterline_host::keyfile;
 use meterline_keeper::{Keeper, Location, Policy};
-use meterline_protocol::{Amount, SecretKey, Statement, Submission, Voucher};
+use meterline_protocol::{Amount, PublicKey, SecretKey, Statement, Submission, Voucher};
 use serde_json::json;
 
 use crate::report::{Report, units};
@@ -59,19 +59,24 @@ pub struct ProviderFiles {
 }
 
 impl ProviderFiles {
-    async fn open(&self, client: &Client, policy: Policy) -> Result<Keeper> {
-        let provider = Provider::resume(client, self.key.read()?).await?;
+    async fn open(
+        &self,
+        client: &Client,
+        policy: Policy,
+        payee: Option<PublicKey>,
+    ) -> Result<Keeper> {
+        let provider = Provider::resume_to_sell(client, self.key.read()?, payee).await?;
         Ok(Keeper::resume(provider, self.store()?, policy).await?)
     }
 
     async fn open_to_exit(&self, client: &Client) -> Result<Keeper> {
-        let provider = Provider::resume(client, self.key.read()?).await?;
+        let provider = Provider::resume_to_settle(client, self.key.read()?).await?;
         Ok(Keeper::resume_to_exit(provider, &self.store()?).await?)
     }
 
     /// Opens the store only to read it.
     async fn inspect(&self, client: &Client) -> Result<Keeper> {
-        let provider = Provider::resume(client, self.key.read()?).await?;
+        let provider = Provider::resume_to_settle(client, self.key.read()?).await?;
         Ok(Keeper::inspect(provider, self.store()?).await?)
     }
 

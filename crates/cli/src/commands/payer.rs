@@ -220,7 +220,7 @@ impl Pay {
         let Some(provider_key) = &self.provider_key else {
             return Ok(Report::new(json!(voucher).to_string(), json!(voucher)));
         };
-        let provider = Provider::resume(client, keyfile::read(provider_key)?).await?;
+        let provider = Provider::resume_to_settle(client, keyfile::read(provider_key)?).await?;
         // That store would take this sale for a lost answer, and could give credit for it.
         anyhow::ensure!(
             provider.info().await?.store.is_none(),

@@ -24,19 +24,17 @@ const ROOT_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Register {
-    /// The cold key that earnings are paid to, and that can replace the hot one [default: the hot
-    /// key, whose thief would then get all future earnings]
+    /// The cold key that earnings are paid to, and that can replace the hot one. It never
+    /// changes, so keep its file off your servers
     #[arg(long, value_name = "PUBLIC_KEY")]
-    payee: Option<PublicKey>,
+    payee: PublicKey,
     #[command(flatten)]
     key: KeyFile,
 }
 
 impl Register {
     pub async fn run(self, client: &Client) -> Result<Report> {
-        let key = self.key.read()?;
-        let registered = client.ledger().provider_of(key.public()).await?.map(|it| it.payee);
-        let payee = self.payee.or(registered).unwrap_or(key.public());
+        let (key, payee) = (self.key.read()?, self.payee);
         let is_hot = payee == key.public();
         let provider = Provider::register(client, key, payee).await?.id();
         let paid_to = if is_hot { "this hot key".into() } else { payee.to_string() };
@@ -87,7 +85,7 @@ pub struct AdoptStore {
 
 impl AdoptStore {
     pub async fn run(self, client: &Client) -> Result<Report> {
-        let provider = Provider::resume(client, self.files.key.read()?).await?;
+        let provider = Provider::resume_to_settle(client, self.files.key.read()?).await?;
         Keeper::adopt(&provider, self.files.store()?).await?;
         Ok(Report::new(
             "This copy of the store takes payments on this machine. Do not start any other.",
@@ -104,7 +102,7 @@ pub struct RepairStore {
 
 impl RepairStore {
     pub async fn run(self, client: &Client) -> Result<Report> {
-        let provider = Provider::resume(client, self.files.key.read()?).await?;
+        let provider = Provider::resume_to_settle(client, self.files.key.read()?).await?;
         let repairs = Keeper::repair(&provider, self.files.store()?).await?;
         let text =
             if repairs.is_empty() { "No row is damaged.".into() } else { repairs.join("\n") };
@@ -123,7 +121,7 @@ pub struct ForgetStore {
 
 impl ForgetStore {
     pub async fn run(self, client: &Client) -> Result<Report> {
-        let provider = Provider::resume(client, self.files.key.read()?).await?;
+        let provider = Provider::resume_to_settle(client, self.files.key.read()?).await?;
         // The next count starts at what the roots pay, so they should hold all that the old one took.
         let lacks_root = async |hub| {
             tokio::select! {
@@ -215,7 +213,7 @@ impl Claim {
         if self.watch {
             return self.keep_claiming(client).await;
         }
-        let provider = Provider::resume(client, self.files.key.read()?).await?;
+        let provider = Provider::resume_to_settle(client, self.files.key.read()?).await?;
         if self.files.receipts.is_some() {
             open_store(client, &self.files).await?;
         }
@@ -266,7 +264,7 @@ impl Claim {
         let age = self.age_s.map_or(Policy::BY_TERMS, Duration::from_secs);
         let policy = Policy { threshold: self.threshold, age, ..Policy::default() };
         let (key, store) = (self.files.key.read()?, self.files.store()?);
-        let provider = despite_outages(|| Provider::resume(client, key.clone())).await?;
+        let provider = despite_outages(|| Provider::resume_to_settle(client, key.clone())).await?;
         let keeper =
             despite_outages(|| Keeper::resume(provider.clone(), store.clone(), policy)).await?;
         despite_outages(|| keeper.check_store()).await?;
@@ -365,7 +363,7 @@ pub struct Proof {
 
 impl Proof {
     pub async fn run(self, client: &Client) -> Result<Report> {
-        let provider = Provider::resume(client, self.key.read()?).await?;
+        let provider = Provider::resume_to_settle(client, self.key.read()?).await?;
         let Inclusion { root, total, proof } = provider.prove(self.account).await?;
         let (account, provider) = (self.account, provider.id());
         Ok(Report::new(

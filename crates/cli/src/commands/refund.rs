@@ -106,7 +106,7 @@ pub struct List {
 
 impl List {
     async fn open_to_sell(&self, client: &Client) -> Result<Keeper> {
-        let provider = Provider::resume(client, self.files.key.read()?).await?;
+        let provider = Provider::resume_to_settle(client, self.files.key.read()?).await?;
         Ok(Keeper::open_to_sell(provider, &self.files.store()?, Policy::default()).await?)
     }
 

@@ -130,13 +130,13 @@ fn a_script_can_take_new_keys_from_deposit_to_withdrawal() {
     fails("claim --key shop", "register it");
     fails("status --network nowhere", "meterline dev");
 
-    fails("register --key shop", "the fee is 1000");
+    let register = format!("register --key shop --payee {}", payee.as_str().unwrap());
+    fails(&register, "the fee is 1000");
     for (to, amount) in [(&agent, 300_000), (&shop, 200_000)] {
         let to = to.as_str().unwrap();
         run(&format!("transfer {amount} --key .meterline/spare.key --to {to}"), 0, json!({}));
     }
     fails(&format!("transfer 5 --key agent --to {}", "00".repeat(32)), "weak");
-    let register = format!("register --key shop --payee {}", payee.as_str().unwrap());
     run(&register, 0, json!({ "/provider": 1 }));
     fails("deposit 98000 --hub 1 --key agent", "at most 88000");
     fails("deposit 600 --hub 7 --key agent", "no hub 7");

@@ -97,7 +97,7 @@ pub enum Error {
     Nonsense,
     #[error(
         "this mirror lacks the ledger's history, so it cannot tell whether a thief has registered \
-         the key: name the payee that you expect, or use another mirror"
+         the key: give your `payee` in the settings or as --payee, or use another mirror"
     )]
     NoHistory,
     /// The only error after which a transaction may have been executed, or may yet be.

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use meterline_host::settings;
-use meterline_protocol::Amount;
+use meterline_protocol::{Amount, PublicKey};
 use serde::{Deserialize, de::IgnoredAny};
 
 use super::{
@@ -56,6 +56,7 @@ pub struct Config {
     pub network_file: PathBuf,
     pub key_file: PathBuf,
     pub next_key_file: Option<PathBuf>,
+    pub payee: Option<PublicKey>,
     pub api_key_file: Option<PathBuf>,
     /// Where the store is, unless `store` is set.
     pub folder: Option<PathBuf>,

@@ -164,6 +164,7 @@ impl Gate {
         let settings = Settings {
             key: keyfile::read(&config.key_file)?,
             next_key: config.next_key_file.as_deref().map(keyfile::read).transpose()?,
+            payee: config.payee,
             origins: config.origins.clone(),
             store: config.store.as_deref(),
             folder: config.folder.as_deref(),

@@ -5,7 +5,7 @@ use std::{fs, path::Path};
 use anyhow::{Result, bail};
 use meterline_client::{Client, Error, Provider, ledger::Error::Failed};
 use meterline_keeper::despite_outages;
-use meterline_protocol::{LedgerId, ProviderId, SecretKey, ledger::Failure};
+use meterline_protocol::{LedgerId, ProviderId, PublicKey, SecretKey, ledger::Failure};
 
 /// The name of a store's file, in its provider's part of the folder.
 pub const STORE_FILE: &str = "provider.receipts";
@@ -20,20 +20,28 @@ pub fn owner_name(ledger: LedgerId, provider: ProviderId) -> String {
 pub async fn find(
     client: &Client,
     (key, next_key): (&SecretKey, Option<&SecretKey>),
+    payee: Option<PublicKey>,
     folder: Option<&Path>,
 ) -> Result<Provider> {
-    let mut registered = Vec::<Provider>::new();
+    let (mut registered, mut other_payee) = (Vec::<Provider>::new(), None);
     // In this order a replacement between the two questions is not missed, and its key is the one kept.
     for key in [key].into_iter().chain(next_key) {
-        match despite_outages(|| Provider::resume(client, key.clone())).await {
+        match despite_outages(|| Provider::resume_to_sell(client, key.clone(), payee)).await {
             Err(meterline_keeper::Error::Client(
                 Error::NotRegistered(_) | Error::Ledger(Failed(Failure::ReplacedKey { .. })),
             )) => {}
+            Err(meterline_keeper::Error::Client(Error::WrongPayee(it))) => other_payee = Some(it),
             resumed => registered.insert(0, resumed?),
         }
     }
     registered.dedup_by_key(|it| it.id());
     let Some(named) = registered.last().map(Provider::id) else {
+        if let Some(other) = other_payee {
+            bail!(
+                "the key's earnings go to {other}, which is not the `payee`: give your provider's \
+                 current hot key, since a thief may have registered this one"
+            );
+        }
         bail!(Error::NotRegistered(key.public()));
     };
     if let Some(folder) = folder {

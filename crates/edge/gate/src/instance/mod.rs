@@ -19,7 +19,7 @@ use meterline_host::Os;
 use meterline_keeper::{Keeper, Location, Policy, refunds::RefundPolicy};
 use meterline_orders::{Order, Purpose, RETENTION_MS, Token};
 use meterline_payments::{Accepted, Outcome, Processor, Refused};
-use meterline_protocol::{Amount, HubId, LedgerId, SecretKey, ledger::BLOCK_INTERVAL};
+use meterline_protocol::{Amount, HubId, LedgerId, PublicKey, SecretKey, ledger::BLOCK_INTERVAL};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
@@ -55,6 +55,8 @@ pub struct Settings<'a> {
     pub key: SecretKey,
     /// The key that will replace it, or has.
     pub next_key: Option<SecretKey>,
+    /// It sells for no provider whose earnings go elsewhere.
+    pub payee: Option<PublicKey>,
     /// Where agents reach the provider.
     pub origins: Vec<Origin>,
     /// The URL of a database that all of the provider's instances share.
@@ -98,7 +100,8 @@ impl Instance {
         let shared = store.map(parse_store).transpose()?;
         let folder = folder.filter(|_| shared.is_none());
         let _lock = folder.map(|it| lock(it).with_context(|| about(it))).transpose()?;
-        let provider = identity::find(&client, (&key, next_key.as_ref()), folder).await?;
+        let provider =
+            identity::find(&client, (&key, next_key.as_ref()), settings.payee, folder).await?;
         provider.expect_key(next_key);
         let (ledger, id) = (client.ledger().id(), provider.id());
         let owner = identity::owner_name(ledger, id);

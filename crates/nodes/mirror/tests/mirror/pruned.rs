@@ -108,14 +108,21 @@ async fn without_the_history_only_a_key_that_the_earlier_release_replaced_is_for
     let registered = client.ledger().execute(&key(4), register).await;
     assert_eq!(registered, Err(Failure::ReplacedKey { provider }.into()));
     // Whoever has dropped the old key from its settings is paid as before.
-    let info = Provider::resume(&client, key(6)).await.unwrap().info().await.unwrap();
+    let resumed = Provider::resume_to_sell(&client, key(6), Some(key(1).public())).await;
+    let info = resumed.unwrap().info().await.unwrap();
     assert_eq!((info.id, info.payee), (provider, key(1).public()));
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug: journal/bugs/solana/feeds-are-lost-with-the-history.md"]
 async fn without_the_history_no_client_acts_for_the_thief_of_an_old_key() {
     let world = history().await;
     let _mirror = start_pruned(&world);
     assert!(Provider::resume(&world.full_client(0), key(2)).await.is_err());
+    let (client, ours, thiefs) = (world.full_client(0), key(1).public(), key(5).public());
+    let named = Provider::resume_to_sell(&client, key(2), Some(ours)).await;
+    assert_eq!(named.err(), Some(meterline_client::Error::WrongPayee(thiefs)));
+    // The present key cannot be told from that one, so it sells only with a payee, and always claims.
+    assert_eq!(Provider::resume(&client, key(4)).await.err(), Some(Error::NoHistory.into()));
+    Provider::resume_to_sell(&client, key(4), Some(ours)).await.unwrap();
+    Provider::resume_to_settle(&client, key(4)).await.unwrap();
 }

@@ -119,6 +119,24 @@ async fn a_mirror_does_not_register_a_key_that_the_earlier_release_replaced() {
     assert!(!thief_registers(false).await);
 }
 
+// known limit: journal/bugs/solana/old-key-gets-past-the-ledgers-door.md
+#[tokio::test(start_paused = true)]
+async fn nothing_is_sold_with_an_old_key_that_its_thief_has_registered_through_any_mirror() {
+    let world = history().await;
+    let pruned = Faults { pruned_to: world.solana.finalized(), ..Faults::default() };
+    let _without_history = world.start(0, &[Node::new(&world.solana, 0, pruned)]);
+    let _with_history = world.start(1, &[world.node()]);
+    for client in [world.full_client(0), world.full_client(1)] {
+        let stolen = client.ledger().provider_of(key(OLD_HOT_KEY).public()).await.unwrap();
+        assert_eq!(stolen.unwrap().payee, key(5).public());
+        for payee in [None, Some(key(OWNER).public())] {
+            assert!(Provider::resume_to_sell(&client, key(OLD_HOT_KEY), payee).await.is_err());
+        }
+        let ours = Provider::resume_to_sell(&client, key(4), Some(key(OWNER).public())).await;
+        assert_eq!(ours.unwrap().id(), ProviderId(0));
+    }
+}
+
 #[tokio::test(start_paused = true)]
 #[ignore = "known bug: journal/bugs/solana/old-key-gets-past-the-ledgers-door.md"]
 async fn the_program_does_not_register_a_key_that_the_earlier_release_replaced() {

@@ -55,6 +55,26 @@ fn from_the_weak_key(ledger: LedgerId) -> Vec<u8> {
 }
 
 #[test]
+fn a_node_tells_the_newest_block_that_a_key_sent_in_or_else_the_last_that_it_forgot() {
+    let mut chain = Chain::new(&genesis()).unwrap();
+    let (ledger, transfer) =
+        (genesis().id(), Action::Transfer { to: key(SPARE), amount: Amount(1) });
+    for (block, sender) in (1..).zip([RICH, STRANGER, RICH, ADMIN]) {
+        let signed = Transaction::sign(&KEYS[sender], ledger, Height(9), block, transfer.clone());
+        chain.admit(check(ledger, &encode(&signed)).unwrap()).unwrap();
+        chain.make_block(0);
+    }
+    for (oldest, heights) in [(0, [3, 2, 0]), (2, [3, 2, 1]), (4, [3, 3, 3])] {
+        chain.forget_before(Height(oldest));
+        let mut loaded = Chain::default();
+        chain.save().for_each(|chunk| loaded.load(&chunk).unwrap());
+        assert!(loaded == chain);
+        let found = [RICH, STRANGER, SPARE].map(|it| loaded.find(Query::LastSent(key(it))));
+        assert_eq!(found, heights.map(|it| Finding::LastSent(Height(it))));
+    }
+}
+
+#[test]
 fn only_a_sound_transaction_is_queued() {
     use Rejection::*;
     let mut chain = chain();

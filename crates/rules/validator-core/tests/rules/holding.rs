@@ -162,6 +162,30 @@ fn after_a_gap_in_the_feeds_roots_no_id_passes_for_another_epochs() {
     assert_eq!(ids, [None, Some(id(7)), Some(id(8))]);
 }
 
+// known limit: journal/bugs/hubs/strangers-learn-about-pairs.md
+#[test]
+fn no_pairs_proof_is_given_to_anyone_but_its_provider_until_it_is_reserved() {
+    let mut scene = Scene::new();
+    let pairs = || (0..3).flat_map(|provider| (0..3).map(move |account| (provider, account)));
+    for (event, reserved) in [
+        (None, None),
+        (Some(Event::Frozen), None),
+        (Some(Event::Reserved { account: AccountIndex(1), provider: ProviderId(1) }), Some((1, 1))),
+    ] {
+        scene.block(Vec::from_iter(event));
+        for (provider, account) in pairs() {
+            let accounts = vec![AccountIndex(account)];
+            let query = Query::Pairs { provider: ProviderId(provider), accounts };
+            let others = (0..6).filter(|it| *it != provider).map(|it| provider_key(it).public());
+            for caller in others.map(Some).chain([None]) {
+                let denial = scene.validator.answer(caller, Epoch(1), &query).err();
+                let is_public = reserved == Some((provider, account));
+                assert_eq!(denial, (!is_public).then_some(Denied::WrongKey));
+            }
+        }
+    }
+}
+
 #[test]
 fn a_reservation_shows_strangers_no_other_pairs_proof() {
     let mut scene = Scene::new();
