@@ -184,9 +184,6 @@ ProviderInfo = Struct(
     store=Option(u64),
     last_store=Option(StorePosition),
 )
-Float = Struct(
-    held=u64, target=u64, ceiling=u64, today=u64, tomorrow=u64, kept=u64, funded=u64, released=u64, refunded=u64
-)
 Freeze = Struct(height=u64, cause=Cause, root=Option(Root), closes=u64)
 Status = Struct(
     replica=u8, leader=Option(u8), serving=Bool, waiting_for=List(u8), newest=Header,
@@ -224,8 +221,6 @@ Query = Choice(
     Recovered={"hub": u16, "provider": u32},
     Presented={"account": AccountId, "provider": u32},
     Reserved={"provider": u32, "from": AccountId},
-    **{f"Unused{tag}": {} for tag in range(16, 24)},
-    Float={"provider": u32},
 )
 Finding = Choice(
     Outcome={"value": Option(Executed)},
@@ -243,8 +238,6 @@ Finding = Choice(
     Recovered={"value": u64},
     Presented={"value": Option(u64)},
     Reserved={"value": List(Struct(account=AccountId, total=u64))},
-    **{f"Unused{tag}": {} for tag in range(15, 23)},
-    Float={"value": Option(Float)},
 )
 
 Request = Choice(

@@ -118,14 +118,8 @@ class Audit:
         extra = await self.inquire(payer.key, payer.account, gateway)
         note("credit", payer=payer.key, gateway=gateway, credit=int(extra["credit"]))
 
-    async def paid_to(self, provider):
-        """What its payee and its float have had together. A new target moves money from one to the other."""
-        network, payee = self.cluster.folder / "network.toml", self.cluster.key(f"{provider}-payee")
-        in_float = partial(ledger.in_float, network, 0, list(PROVIDERS).index(provider))
-        while True:
-            before, said = await in_float(), await self.cluster.must("status", "--key", payee)
-            if await in_float() == before:
-                return said["balance"] + before
+    async def balance(self, key):
+        return (await self.cluster.must("status", "--key", self.cluster.key(key)))["balance"]
 
     async def are_windows_closed(self):
         return all(hub["window_closed"] for hub in (await self.cluster.must("status"))["hubs"] if hub["frozen"])
@@ -147,10 +141,10 @@ class Audit:
             return lines and all(line["claimable"] == 0 and line["receipted"] <= line["paid"] for line in lines)
 
         await until(is_at_rest, HEALING_S if cluster.balances[provider] == BALANCE else 0)
-        unasked = await self.paid_to(provider)
+        unasked = await self.balance(f"{provider}-payee")
         claims = [await self.claim(provider, "--wait"), await self.claim(provider)]
         await until(is_at_rest, 10)
-        paid = await self.paid_to(provider)
+        paid = await self.balance(f"{provider}-payee")
         note("provider", provider=provider, paid_unasked=unasked, claims=claims, paid=paid, lines=lines)
         if gateways := PROVIDERS[provider]:
             owed = [await cluster.nodes[name].metric("till_owed") for name in gateways]
@@ -175,9 +169,6 @@ class Audit:
                 note("root_posted", at=at, hub=effect["hub"], epoch=effect["epoch"])
             elif effect["is"] == "Presented":
                 note("receipts_paid", at=at, provider=effect["provider"], paid=effect["paid"])
-            elif effect["is"] == "Repaid":
-                account, provider = "{hub}/{index}".format(**effect["account"]), list(PROVIDERS)[effect["provider"]]
-                note("repaid", at=at, account=account, provider=provider, amount=effect["amount"])
         effects = by(transactions, lambda it: it[0])
         for name, key in keys.items():
             note("sent", key=name, effects=Counter(effect["is"] for _, effect, _ in effects[key]))

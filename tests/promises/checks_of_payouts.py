@@ -15,17 +15,9 @@ def providers_are_paid(h):
 def money_is_conserved(h):
     for it in h.of["ended"]:
         lost = sum(h.run.balance - payer.balance - h.fees_of(payer.payer) for payer in h.of["payer"])
-        gained = sum(books.paid for books in h.books.values()) - sum(refund.amount for refund in h.of["repaid"])
+        gained = sum(books.paid for books in h.books.values())
         yield lost == gained or f"payers lost {lost}, and providers gained {gained}"
         yield not any(it.pools) or f"the pools still hold {it.pools}"
-
-
-@promise("L8", "no account gets back more than it has paid that provider")
-def refunds_are_bounded(h):
-    refunds = by(h.of["repaid"], lambda it: (it.account, it.provider))
-    for pair in h.final.keys() | refunds.keys():
-        back, paid = sum(it.amount + h.run.terms["fee"] for it in refunds.get(pair, [])), h.final.get(pair, 0)
-        yield back <= paid or f"{pair} got back {back} with the fees, and had paid {paid}"
 
 
 @promise("G10", "gateways and the watcher claim all that they have taken, by themselves")
@@ -69,7 +61,6 @@ def statements_agree(h):
 def withdrawals_are_exact(h):
     for payer in h.of["payer"]:
         spent = sum(total for (account, _), total in h.final.items() if h.payer_of(account) == payer.payer)
-        spent -= sum(it.amount for it in h.of["repaid"] if h.payer_of(it.account) == payer.payer)
         lost, fees = h.run.balance - payer.balance, h.fees_of(payer.payer)
         yield lost == spent + fees or f"{payer.payer} is down by {lost}, and spent {spent} and {fees} in fees"
     for account, withdrawals in by(h.of["withdraw"], lambda it: it.account).items():

@@ -48,11 +48,5 @@ async def presented(network_file, height, account, provider):
     return (await ask(network_file, [(height, query)]))[0] or 0
 
 
-async def in_float(network_file, height, provider):
-    """What payouts have left in the provider's float, and have not gone on to its payee."""
-    found = (await ask(network_file, [(height, a("Float", provider=provider))]))[0]
-    return found["held"] + found["refunded"] - found["funded"] if found else 0
-
-
 async def balances(network_file, height, keys):
     return await ask(network_file, [(height, a("Balance", key=key)) for key in keys])
