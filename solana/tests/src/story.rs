@@ -231,12 +231,8 @@ impl<'a> Story<'a> {
 
     fn float(&mut self) {
         let (provider, amount) = (PROVIDER, Amount(40));
-        self.act(
-            "`SetFloat`, a provider's first",
-            HOT,
-            Action::SetFloat { provider, target: Amount(55) },
-        );
-        self.act("`FundFloat`", RICH, Action::FundFloat { provider, amount });
+        self.act("`FundFloat`, a provider's first", RICH, Action::FundFloat { provider, amount });
+        self.act("`SetFloat`", HOT, Action::SetFloat { provider, target: Amount(35) });
         self.act("", RICH, Action::Transfer { to: key(PAYEES[0]), amount });
         self.act(
             "`SetRefundCeiling`",

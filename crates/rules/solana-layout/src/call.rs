@@ -197,7 +197,7 @@ impl Needs<'_> {
                 .add(book.provider_of(&sender).map(|provider| Seed::Provider(provider.id))),
             Action::Repay { ref repayment, .. } => self.repayment(repayment),
             Action::RepayFromFloat { ref repayment, .. } => {
-                self.repayment(repayment).roots(repayment.account.hub)
+                self.repayment(repayment).add([Seed::Roots(repayment.account.hub)])
             }
             Action::SetFloat { provider, .. } => self.payee(provider),
             Action::FundFloat { provider, .. } | Action::SetRefundCeiling { provider, .. } => {
