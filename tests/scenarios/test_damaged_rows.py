@@ -83,16 +83,6 @@ def test_a_store_that_has_lost_a_record_of_payments_goes_on_as_a_backup_of_itsel
     assert shop.spend_credit(shop.start(0)) == 2
 
 
-def test_idle_credit_that_an_earlier_release_did_not_date_is_refunded(fleet, shop):
-    fleet.launch()
-    shop.sell(shop.start(0), 1001)
-    shop.kill(0)
-    shop.database.sql("UPDATE meterline.signer SET idle_since_s = NULL")
-    before = fleet.balance("payer")
-    shop.start(0, 'refund_key_file = "other.key"\nrefund_after_s = 1')
-    assert within(60, lambda: fleet.balance("payer") > before)
-
-
 def refund(fleet, gate):
     return fleet.json(f"refund --to {gate} --key payer.key --account 0/0")["refunded"]
 

@@ -135,6 +135,29 @@ class NarrowCall(Call):
         return connection
 
 
+NO_CONFIRMATIONS = """
+    CREATE FUNCTION meterline.refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no'; END $$;
+    CREATE TRIGGER refuse BEFORE UPDATE ON meterline.call FOR EACH ROW WHEN (OLD.deadline_ms IS NOT NULL)
+    EXECUTE FUNCTION meterline.refuse()"""
+
+
+def test_a_retry_waits_for_the_request_that_is_sending_and_takes_over_at_its_death(fleet: Fleet, shop: Shop) -> None:
+    """The first instance is killed with its answer unconfirmed, and the test decides when its lease ends."""
+    call, sql = Call(fleet, shop.start(0)), shop.database.sql
+    _first = call.start()
+    sql(NO_CONFIRMATIONS)
+    call.answer(head(4) + b"work", None)
+    until("the answer", lambda: sql("SELECT count(*) FROM meterline.answer") == "1")
+    shop.kill(0)
+    sql("DROP TRIGGER refuse ON meterline.call; UPDATE meterline.lease SET until_ms = until_ms + 3600000")
+    dead = sql("SELECT instance FROM meterline.lease")
+    shop.start(0)
+    assert call.order().getresponse().status == 409
+    sql(f"DELETE FROM meterline.lease WHERE instance = {dead}")
+    assert call.retry().read() == b"work"
+    assert (shop.books(), fleet.api.calls.qsize()) == ((PRICE, PRICE), 0)
+
+
 def is_turned_away(call: Call, other: NarrowCall) -> bool:
     """Retries `call` between 32 slow readers, which fill the memory for answers, and retries that crowd it out."""
     readers, waiting, is_done = [], [], Event()
@@ -236,14 +259,22 @@ def test_a_broken_answer_that_is_not_kept_costs_the_share_that_left(fleet: Fleet
     assert (call.charge(), shop.books()[1]) == (200, 200)
 
 
-def test_the_same_money_pays_for_ten_lost_answers_and_no_more(fleet: Fleet) -> None:
+# known limit: journal/bugs/gateways/unpaid-work.md
+def test_lost_answers_are_free_and_the_same_money_starts_only_eleven(fleet: Fleet) -> None:
     gate, charges = fleet.gate(settings=UNSTORED), []
     for _ in range(11):
         call = Call(fleet, gate)
         call.start_and_hang_up()
         call.answer(head(4) + b"work", None)
         charges.append(call.charge())
-    assert charges == [0] * 10 + [PRICE]
+    assert charges == [0] * 11
+    fleet.kill("gate"), fleet.gate(settings=UNSTORED)
+    call = Call(fleet, gate)
+    assert (call.order().getresponse().status, fleet.api.calls.qsize()) == (402, 0)
+    call.total += PRICE // 10
+    connection = call.start()
+    call.answer(head(4) + b"work", None)
+    assert connection.getresponse().read() == b"work"
 
 
 class Outage:

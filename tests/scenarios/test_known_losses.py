@@ -140,10 +140,7 @@ def test_unused_credit_goes_back_when_its_payer_asks(fleet, trigger, cause):
     assert fleet.balance("payer") - before == credit - FEE, said
 
 
-OVERTAKEN = pytest.mark.xfail(reason="known bug: journal/bugs/hubs/overtaken-receipt-is-never-given.md")
-
-
-@pytest.mark.parametrize("process", ["the same", pytest.param("another", marks=OVERTAKEN)])
+@pytest.mark.parametrize("process", ["the same", "another"])
 def test_a_retry_gets_the_receipt_that_its_lost_reply_held(fleet, trigger, process):
     """Trigger: another call pays a higher total first."""
     fleet.launch()

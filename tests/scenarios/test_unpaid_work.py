@@ -10,7 +10,7 @@ from http.client import HTTPConnection
 
 import pytest
 
-from fleet import FEE, require, until
+from fleet import require, until
 from gateways import CHAT, Api, Gateway, rest_of, settlement
 
 SETTINGS = """
@@ -82,7 +82,7 @@ def test_padding_in_long_events_does_not_cancel_reasoning(fleet, trigger):
     assert leave_a_stream(fleet, 4000, 3000, hidden=2000, padding=100, batch=10 if trigger else 1)[1] >= 1900
 
 
-def test_answers_that_cannot_be_kept_are_refused_ten_times_for_one_price_and_then_sold(fleet, monkeypatch):
+def test_answers_that_cannot_be_kept_are_free_and_one_price_starts_only_eleven(fleet, monkeypatch):
     class Large(Api):
         def do_GET(self):
             self.send_response(200)
@@ -98,9 +98,9 @@ def test_answers_that_cannot_be_kept_are_refused_ten_times_for_one_price_and_the
     gate.api.may_answer.clear()
     signer = gate.signer("/work")
     _holding_all_memory = [gate.send("/slow", signer.header(1700)) for _ in range(16)]
-    answers = [gate.send("/work", signer.header(1700)) for _ in range(11)]
-    assert [(it.status, settlement(it)["amount"]) for it in answers] == [(503, "0")] * 10 + [(200, "100")]
-    assert len(answers[-1].read()) == 16 << 20
+    answers = [gate.send("/work", signer.header(1700)) for _ in range(12)]
+    assert [(it.status, settlement(it).get("amount")) for it in answers] == [(503, "0")] * 11 + [(402, None)]
+    assert gate.standing(signer)["credit"] == "100"
 
 
 def test_a_compressed_body_is_sold_unless_it_names_a_dearer_method(fleet):
@@ -137,23 +137,3 @@ def test_all_input_that_a_server_reports_is_paid_for(fleet, trigger):
     answer = gate.send(CHAT, gate.signer(CHAT, question).header(10_000, 10_000), question)
     require(answer.status in (200, 502))
     assert settlement(answer)["amount"] == str((tokens + 1) * (answer.status == 200))
-
-
-@pytest.mark.xfail(reason="known bug: journal/bugs/refunds/pledged-credit-never-goes-back.md")
-def test_credit_that_an_apis_crash_has_left_goes_back_whole(fleet, trigger):
-    """Trigger: the API resets the connection within its answer, which leaves the call free and in doubt."""
-    fleet.launch()
-    gate = Gateway(fleet, Model).start('refund_key_file = "other.key"' + SETTINGS % 100)
-    gate.api.hidden = 0
-    require(gate.send("/work", gate.signer("/work").header(201_000)).status == 200)
-    signer = gate.signer("/work", QUESTION)
-    if trigger:
-        gate.api.may_answer.clear()
-        answer = gate.send("/work", signer.header(201_000), QUESTION)
-        require(any(b"first" in it for it in answer))
-        gate.api.may_answer.set()
-        rest_of(answer)
-    until("the credit", lambda: gate.standing(signer)["credit"] == "200000")
-    before = fleet.balance("payer")
-    said = fleet.run(f"refund --to {gate.url} --key payer.key --account 0/0")
-    assert fleet.balance("payer") - before == 200_000 - FEE, said

@@ -74,7 +74,6 @@ impl Business {
                     | Verdict::Running(_)
                     | Verdict::Due { .. }
                     | Verdict::Closed { .. }
-                    | Verdict::Resend(_)
             );
             let call_ms = if has_run { order_ms } else { 0 };
             ((has_run && !only_reads) || reply.received > Amount::ZERO)

@@ -9,4 +9,4 @@ Seventeen slow, cheap answers held the memory for copies. Each dear call then ra
 Copies now [go on in files](no-room-to-keep-an-answer.md), so those calls are sold. A refusal takes a full disk or store, and pledges a tenth like any other ending that a payer can bring about.
 A pledge alone would charge the eleventh refusal for nothing. So the payer that is charged gets its answer, which is not kept.
 
-The test is `test_answers_that_cannot_be_kept_are_refused_ten_times_for_one_price_and_then_sold`.
+The test is `test_answers_that_cannot_be_kept_are_free_and_one_price_starts_only_eleven`.

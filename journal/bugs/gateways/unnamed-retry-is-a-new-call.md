@@ -9,6 +9,8 @@ A retry and a new request can have the same bytes, and to take the second for th
 We built a guess: the same bytes were a retry, unless their API key had since had an answer that does not commute with the call. A model client's count of its tries overrode that.
 An independent test made it swallow a write, and answer a read with the value from before an acknowledged write. Each patch left another order of calls, and writers elsewhere cannot be seen at all. A wrong answer is worse than a second charge, so the guess is gone.
 
+A read whose lost answer nobody fetches is now [taken back](../../decisions/pledges-end.md) when its row expires, but for what had left: `a_read_costs_the_most_that_any_request_got_and_nothing_if_its_gateway_died`.
+
 The loss is one price for each call under way. `test_ten_kills_under_load_do_not_add_to_any_budget` holds that bound.
 
 Test, expected to fail: `test_retries_after_a_kill_neither_run_nor_pay_again`, with no keys.

@@ -1,7 +1,7 @@
 # A provider can do work that nobody pays for
 
 State: open
-Symptom: A gateway's death gives away each stream's last second, up to 100 tokens, and without running counts also the tokens that its text does not prove. A request that makes an API fail partway can keep the first part. A payer can have ten times as much unreleased work done as it paid for, and a lost answer is charged in full once all of its credit is pledged.
+Symptom: A gateway's death gives away each stream's last second, up to 100 tokens, and without running counts also the tokens that its text does not prove. A request that makes an API fail partway can keep the first part. In a day, a payer can have ten times as much unreleased work done as it has credit and charges, and its calls under way.
 Found by: a search of the project's own records
 
 Two parts are fixed:
@@ -13,7 +13,7 @@ The rest can only be moved to honest payers:
 
 - **The last tokens.** A write to the store and one to the socket are never one step. If the checkpoint comes first, a death between them charges for tokens that never left. If it comes second, it gives them away. A provider's fault must not cost its payer, so it comes second. A note in `/dev/shm` for each event would shorten the time for kills alone, at a system call for each token.
 - **Work ahead of the money.** A new payer that will default looks like an honest one until it does. To demand full prepayment after a default stops nobody, since a new key has no record. `prepay_percent = 100` ends this case for all payers, which then hold more credit.
-- **Calls that are left on purpose.** A payer that hangs up looks like one whose network failed. Either both pay for work that they did not get, or neither does. The rule is neither, ten times for the same money, and then both. `lost_answers_are_worth_at_most_ten_times_what_was_paid` and `test_a_payer_that_stops_paying_llama_cpp_gets_only_what_it_paid_for` hold those bounds.
+- **Calls that are left on purpose.** A payer that hangs up looks like one whose network failed. Either both pay for work that they did not get, or neither does. The store has the same rows and the gateway the same bytes in both histories, so no rule can charge the one alone. The rule is neither: [a tenth is pledged for a day](../../decisions/pledges-end.md), and a signer that cannot cover that starts no call. Each unit of credit or charge so answers for ten of unpaid work in a day, and only the calls under way can pass that. `a_days_unpaid_work_is_at_most_ten_times_the_credit_and_one_call`, `test_lost_answers_are_free_and_the_same_money_starts_only_eleven` and `test_a_payer_that_stops_paying_llama_cpp_gets_only_what_it_paid_for` hold those bounds.
 - **A request that makes the API fail partway** looks like a crash. An answer of known length to a request with a body is now held back. One of unknown length cannot be, since it may be a feed.
 - **An answer that had begun when its instance was taken for dead** has [an entry of its own](paused-gateway-finishes-unpaid.md).
 

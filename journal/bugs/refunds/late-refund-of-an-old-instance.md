@@ -8,4 +8,4 @@ New instances entered the old ones' refunds in the ledger's count only for a day
 
 Now a database is never taken to be done. The store notes how far it has counted, and each instance looks hourly at the refunds in the books since then.
 
-Test: `test_a_refund_by_the_last_old_instance_is_counted_too`, with the real 0.2.0.
+No earlier release can share a database any more, so this cannot happen, and its test is gone. `test_an_earlier_instance_and_this_one_never_share_a_database` holds that.

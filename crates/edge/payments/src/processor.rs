@@ -17,10 +17,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{
-    Exposure, Store, Unavailable, deposits::Deposits, lookup::Lookup, moves::Moves,
-    receipts::SentAttempts,
-};
+use crate::{Exposure, Store, Unavailable, deposits::Deposits, lookup::Lookup, moves::Moves};
 
 /// How long a hub is waited for. It outlasts a failover.
 pub const HUB_TIMEOUT: Duration = Duration::from_secs(25);
@@ -48,7 +45,6 @@ pub struct Shared {
     pub lookup: Lookup,
     pub deposits: Deposits,
     pub moves: Moves,
-    pub sent_attempts: SentAttempts,
     /// The attempts whose answers this instance is waiting for.
     pub in_flight: Mutex<BTreeSet<AttemptKey>>,
     /// The places of the requests that wait for each hub while it is not answering.
@@ -100,7 +96,6 @@ impl Processor {
             exposure,
             deposits: Deposits::default(),
             moves: Moves::default(),
-            sent_attempts: SentAttempts::default(),
             in_flight: Mutex::default(),
             waiting: Mutex::default(),
             running: Mutex::default(),
@@ -230,6 +225,10 @@ impl Shared {
             health.received += reply.received;
             health.written_off = health.written_off.saturating_add(reply.written_off);
         })
+    }
+
+    pub fn new_attempt_id(&self) -> [u8; 8] {
+        self.system.random().to_le_bytes()
     }
 
     pub fn shun(&self, hub: HubId) {

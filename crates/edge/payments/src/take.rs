@@ -64,7 +64,7 @@ impl Processor {
     /// It goes on if the future is dropped, so that a payer who hangs up leaves nothing undecided.
     /// The call is then left unfunded, but a settlement stands until it is cancelled.
     pub async fn take(&self, order: Order, purpose: Purpose, token: Token) -> Outcome {
-        let payment = Payment::Unsent(self.0.new_attempt_id(order.call));
+        let payment = Payment::Unsent(self.0.new_attempt_id());
         let (findings, allowance, is_signer_known) = Default::default();
         let request = Request {
             shared: self.0.clone(),
@@ -299,16 +299,11 @@ impl Request {
     fn note(&mut self, sent: Sent) {
         (self.take.payment, self.obstacle) = match sent {
             Sent::Paid(receipt) => {
-                self.shared
-                    .sent_attempts
-                    .note(&self.take.order.voucher, receipt.statement.attempt.0);
                 self.receipt = Some(*receipt);
                 (Payment::Reached, None)
             }
             Sent::Reached => (Payment::Reached, None),
-            Sent::Voided => {
-                (Payment::Unsent(self.shared.new_attempt_id(self.take.order.call)), None)
-            }
+            Sent::Voided => (Payment::Unsent(self.shared.new_attempt_id()), None),
             Sent::Refused(reason) if *reason == Reason::Hub(Refusal::Frozen) => {
                 (Payment::Frozen, Some((*reason).into()))
             }
@@ -384,7 +379,6 @@ impl Request {
                 self.stored_answer(closed, self.guard(must_confirm)).await
             }
             Verdict::Closed { closed, .. } => Ok(Accepted::Closed(closed)),
-            Verdict::Resend(closed) => Box::pin(self.resend(closed)).await,
             Verdict::Expired => Err(Refused::Expired),
             Verdict::Replay => Err(Refused::Replay),
             Verdict::NotStarted => Err(Refused::NotStarted),
@@ -429,24 +423,6 @@ impl Request {
             Verdict::Closed { closed, .. } => {
                 Ok(Accepted::Closed(Closed { has_answer: false, ..closed }))
             }
-            _ => Err(Refused::Replay),
-        }
-    }
-
-    /// Once two requests send the answer, the failure of one shows nothing, so the charge must stand
-    /// before this copy leaves. It is confirmed last, when nothing else can keep the answer back.
-    async fn resend(&self, closed: Closed) -> Result<Accepted, Refused> {
-        let guard @ CancelGuard { signer, call, .. } = self.guard(false);
-        let Some(answer) = self.shared.store.answer(signer, call).await? else {
-            return Ok(Accepted::Closed(Closed { has_answer: false, ..closed }));
-        };
-        guard.run(Command::Confirm { call }, None).await?;
-        // The other request may have failed meanwhile, and the charge been taken back.
-        match guard.run(Command::Read { call }, None).await?.verdict {
-            Verdict::Closed { closed: Closed { charge, has_answer: true, .. }, .. } => {
-                Ok(Accepted::Answered { charge, answer, delivery: Unconfirmed(guard) })
-            }
-            Verdict::Closed { closed, .. } => Ok(Accepted::Closed(closed)),
             _ => Err(Refused::Replay),
         }
     }

@@ -26,6 +26,8 @@ async fn all_that_the_last_writer_of_the_first_format_stored_is_there() {
 async fn opens_whole(dump: &str, ledger: u64, name: u64) {
     let mut server = Server::start();
     server.sql(dump);
+    // Release 0.2.0 dated idle credit by another rule.
+    server.sql("UPDATE meterline.signer SET idle_since_s = 7");
     let (url, owner) =
         (server.url.parse().unwrap(), (LedgerId(ledger.to_be_bytes()), ProviderId(0)));
     let store = Database::open(&url, owner, (Some(name), None), Access::Write).await.unwrap();
@@ -33,6 +35,9 @@ async fn opens_whole(dump: &str, ledger: u64, name: u64) {
 
     let mut found = BTreeMap::new();
     for (signer, rows) in store.accounts().await.unwrap().signers {
+        let dated =
+            server.sql(&format!("SELECT idle_since_s FROM signer WHERE key = '\\x{signer}'"));
+        assert_eq!(dated.parse().ok(), rows.idle_since_s());
         let mut answers = 0;
         let ids = format!("SELECT encode(id, 'hex') FROM call WHERE signer = '\\x{signer}'");
         let calls = server.sql(&ids);

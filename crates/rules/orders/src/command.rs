@@ -64,7 +64,7 @@ pub enum Command {
         call: CallId,
     },
     /// The payer's connection ended when only `released` of the answer's worth had left. Unless a
-    /// retry can fetch the answer, the rest is refunded.
+    /// retry can fetch the answer, the rest is refunded. So is that of a [read](Work::is_read) that none does.
     BreakOff {
         call: CallId,
         released: Amount,
@@ -197,7 +197,7 @@ pub struct Work {
     pub cost: Amount,
     /// What the work was worth beyond that.
     pub written_off: Amount,
-    /// Up to this much of the unspent funds is [pledged](crate::Balance::pledged) for that part.
+    /// This much is [pledged](crate::Balance::pledged) for that part, but no more than the unspent funds.
     pub pledge: Amount,
     /// How long a due call waits for its money.
     pub time_to_pay_ms: u64,

@@ -184,6 +184,7 @@ impl From<Balance> for crate::Balance {
             floor_ms,
             changed_s,
             pledged_s: changed_s,
+            awaits_pledge: false,
         }
     }
 }

@@ -34,6 +34,8 @@ pub use crate::{
 
 /// How long a call's row and its stored answer are kept, and how old the id of a new call may be.
 pub const RETENTION_MS: u64 = 10 * 60 * 1000;
+/// How long a [pledge](Balance::pledged) lasts after it was last made or used.
+pub const PLEDGE_MS: u64 = 24 * 3600 * 1000;
 /// How far ahead of the store's clock a call's id may be.
 pub const MAX_AHEAD_MS: u64 = 60_000;
 /// An attempt of this age is taken to have lost its answer, and any instance may resolve it.

@@ -155,10 +155,18 @@ impl Rows {
         Some(OpenRefund { row: row.clone(), next, free, changed_s: self.balance.changed_s })
     }
 
-    /// When its balance last changed, if it has credit to refund and no open refund.
+    /// When its balance last changed, if it has no open refund, and credit to refund now or once its
+    /// pledge ends. It is zero if its payer has asked already.
     pub fn idle_since_s(&self) -> Option<u32> {
-        let has_credit = self.refundable() >= MIN_REFUND;
-        (has_credit && !self.has_open_refund()).then_some(self.balance.changed_s)
+        let Balance { awaits_pledge, changed_s, .. } = self.balance;
+        let credit = (self.free_credit() + self.ending_pledge()).min(self.all_shares());
+        let is_wanted = (awaits_pledge || credit >= MIN_REFUND) && !self.has_open_refund();
+        is_wanted.then_some(if awaits_pledge { 0 } else { changed_s })
+    }
+
+    /// The pledged credit that time will free.
+    pub(crate) fn ending_pledge(&self) -> Amount {
+        self.balance.pledged.saturating_sub(self.balance.doubted)
     }
 
     /// Pledged credit is left out, since it bounds the work that a payer can have for nothing.
@@ -169,8 +177,11 @@ impl Rows {
 
     /// What a request would send back, to all accounts together.
     pub(crate) fn refundable(&self) -> Amount {
-        let paid = self.shares().map(|(share, _)| share).fold(Amount::ZERO, Amount::saturating_add);
-        self.free_credit().min(paid)
+        self.free_credit().min(self.all_shares())
+    }
+
+    fn all_shares(&self) -> Amount {
+        self.shares().map(|(share, _)| share).fold(Amount::ZERO, Amount::saturating_add)
     }
 
     fn next_transfer(&self, request: &RefundRequest) -> Option<(AccountId, Amount)> {

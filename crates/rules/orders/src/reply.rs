@@ -9,6 +9,8 @@ use crate::{Attempt, AttemptKey, CallId, Change, Closed, Item, Progress, RefundS
 pub struct Reply {
     /// For [`Command::Read`](crate::Command::Read): the highest `seq` of the call that was acted on.
     pub seq: u32,
+    /// For the same: the attempts that may have paid the vouchers of its orders.
+    pub attempts: Vec<AttemptKey>,
     pub verdict: Verdict,
     /// For the order's account, or else for that of the call.
     pub standing: Standing,
@@ -64,6 +66,7 @@ pub enum Verdict {
     Settled {
         charge: Amount,
     },
+    /// Another request is doing the call's work, or sending its answer.
     Running(Progress),
     Due {
         funded: Amount,
@@ -74,9 +77,6 @@ pub enum Verdict {
         closed: Closed,
         must_confirm: bool,
     },
-    /// Another request is sending the stored answer. This one may send it too, once it has fetched it
-    /// and [confirmed](crate::Command::Confirm) the charge.
-    Resend(Closed),
 }
 
 /// What a payer needs in order to choose its next total.

@@ -34,13 +34,14 @@ pub struct Balance {
     pub held: Amount,
     /// What is left of its due calls' funds. Once the deposit is spent, any call may use all of it.
     pub due: Amount,
-    /// Credit that has funded work which was then withheld for want of payment, or that a backup has
-    /// brought back. It buys any work that is paid in full, but it is not refunded, and cannot make
-    /// the provider work ahead of its money a second time.
+    /// Credit that answers for unpaid work, or that a backup has brought back. It buys any work that is
+    /// paid in full. Until [the pledge ends](crate::PLEDGE_MS) it is not refunded, and cannot make the
+    /// provider work ahead of its money a second time.
     pub pledged: Amount,
     /// The part of its pledged credit that another copy of the store may have sold or refunded.
+    /// That pledge never ends by itself.
     pub doubted: Amount,
-    /// What it should have pledged, and had no credit for.
+    /// What it should have pledged, and had no credit for. No call starts while there is any.
     pub unbacked: Amount,
     /// The part of its charges that may yet come back, since their answers are not known to have left.
     pub unconfirmed: Amount,
@@ -52,8 +53,10 @@ pub struct Balance {
     pub floor_ms: u64,
     /// When `unspent` last changed, in Unix seconds.
     pub changed_s: u32,
-    /// When it was last charged or made a pledge, in Unix seconds.
+    /// When it last made a pledge, or used pledged credit, in Unix seconds.
     pub pledged_s: u32,
+    /// Whether it has asked for a refund that a pledge held back, and has begun no call since.
+    pub awaits_pledge: bool,
 }
 
 /// A call that was short of money. Later calls leave `amount` for it, so that wallets on one account
@@ -92,6 +95,7 @@ pub struct Pair {
 pub struct Unclaimed {
     pub call: CallId,
     pub attempt: AttemptKey,
+    pub until_ms: u64,
 }
 
 impl Pair {

@@ -102,8 +102,10 @@ impl Table {
 
     /// It reads every signer, since an index would cost each call a write.
     pub fn idle_since(&self, since_s: u32) -> impl Iterator<Item = PublicKey> {
-        let is_idle =
-            move |rows: &Rows| rows.balance.changed_s <= since_s && rows.idle_since_s().is_some();
+        let is_idle = move |rows: &Rows| {
+            (rows.balance.changed_s <= since_s || rows.balance.awaits_pledge)
+                && rows.idle_since_s().is_some()
+        };
         self.signers.iter().filter(move |it| is_idle(it.1)).map(|it| *it.0)
     }
 

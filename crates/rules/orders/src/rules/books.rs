@@ -8,9 +8,13 @@ use crate::{Balance, Job, Sale};
 impl Transaction<'_> {
     /// Moves the difference between the balance and the sales of the day of `unix_ms`. A call is
     /// counted for as long as it is charged anything.
-    pub(super) fn change_charge(&mut self, job: &Job, unix_ms: u64, old: Amount, new: Amount) {
+    pub(super) fn change_charge(&mut self, job: &mut Job, unix_ms: u64, old: Amount, new: Amount) {
         if old != new {
             self.rows.balance.unspent = self.rows.balance.unspent + old - new;
+            // Doubted credit is charged first, and is doubted again if it comes back.
+            let doubted = self.rows.balance.doubted + job.spent_doubt;
+            job.spent_doubt = if new > old { doubted } else { job.spent_doubt }.min(new);
+            self.rows.balance.doubted = doubted - job.spent_doubt;
             let calls = i32::from(new > Amount::ZERO) - i32::from(old > Amount::ZERO);
             let charged = signed(new) - signed(old);
             self.effects.sales.push(Sale { charged, calls, ..no_sale(job, unix_ms) });

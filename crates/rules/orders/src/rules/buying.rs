@@ -52,7 +52,7 @@ impl Transaction<'_> {
         let payment = if obstacle.is_some() { Payment::Delayed } else { take.payment };
         let verdict = match self.spend(take, payment) {
             Ok(()) => self
-                .resend(take.target(), take.token)
+                .other_sender(take.target(), take.token)
                 .filter(|_| !matches!(take.purpose, Purpose::Decline))
                 .unwrap_or_else(|| self.outcome(take.target(), Some(take.token))),
             Err(short @ (Verdict::Short { .. } | Verdict::Queued))
@@ -143,10 +143,14 @@ impl Transaction<'_> {
             spent_doubt: Amount::ZERO,
             is_read: false,
         };
+        self.back_pledge();
         match (&take.purpose, self.state(id)) {
             (Purpose::Start { item, funds, is_whole }, State::Unfunded { .. }) => {
-                let Balance { due, pledged, .. } = self.rows.balance;
-                let barred = if *is_whole { self.kept_for_due(payment) } else { due + pledged };
+                let Balance { due, pledged, unbacked, .. } = self.rows.balance;
+                let barred = match is_whole {
+                    true => self.kept_for_due(payment),
+                    false => (due + pledged).saturating_add(unbacked),
+                };
                 self.require(take, payment, *funds, barred)?;
                 self.rows.balance.held += *funds;
                 let spent_pledge = if *is_whole { self.take_pledged(*funds) } else { Amount::ZERO };
@@ -231,9 +235,12 @@ impl Transaction<'_> {
         self.check_reserves(take, amount)?;
         let (id, voucher) = (take.target(), &take.order.voucher);
         let has_started = self.job(id).is_some();
-        let Balance { unspent, held, .. } = self.rows.balance;
+        let Balance { unspent, held, unbacked, .. } = self.rows.balance;
         let ahead = self.amount_ahead(id, has_started && payment.is_refused());
-        let free = wide(unspent - held) - wide(barred) - ahead;
+        let mut free = wide(unspent - held) - wide(barred) - ahead;
+        if !has_started && unbacked > Amount::ZERO {
+            free = free.min(wide(amount) - wide(unbacked));
+        }
         let is_behind = |pair: &Pair| voucher.total > pair.newest && !pair.is_final;
         let is_unproven = payment == Payment::Reached
             && self
@@ -250,6 +257,7 @@ impl Transaction<'_> {
                 return Err(Verdict::AskSigner);
             }
             self.leave_queue(id);
+            self.rows.balance.awaits_pledge = false;
             return Ok(());
         }
         let pair = self.pair(voucher.account);

@@ -4,7 +4,8 @@ use meterline_protocol::Amount;
 
 use super::{Transaction, unused_row_ms};
 use crate::{
-    CallId, Closed, Delivery, Ending, InstanceId, Job, RETENTION_MS, State, Token, Verdict, Work,
+    CallId, Closed, Delivery, Ending, InstanceId, Job, Progress, RETENTION_MS, State, Token,
+    Verdict, Work,
 };
 
 /// How long a charge that is in doubt waits for its payer's word.
@@ -39,7 +40,7 @@ impl Transaction<'_> {
             } else {
                 let charge = work.cost.min(funded);
                 self.charge(id, job, charge, has_answer, owner);
-                self.pledge(work.pledge.min(funded - charge));
+                self.demand_pledge(work.pledge.min(funded - charge));
             }
         }
         self.outcome(id, self.job(id).map(|job| job.owner))
@@ -185,13 +186,14 @@ impl Transaction<'_> {
         }
     }
 
-    /// The verdict on a retry that comes while another request is sending the stored answer.
-    pub(super) fn resend(&self, id: CallId, token: Token) -> Option<Verdict> {
-        match self.rows.calls.get(&id)?.state {
-            State::Closed { closed, delivery: Delivery::Pending(_, sender), .. }
-                if closed.has_answer && sender != token =>
+    /// The verdict on a retry that comes while another request is sending the stored answer. If two sent
+    /// it, the failure of one would show nothing.
+    pub(super) fn other_sender(&self, id: CallId, token: Token) -> Option<Verdict> {
+        match &self.rows.calls.get(&id)?.state {
+            State::Closed { job, closed, delivery: Delivery::Pending(_, sender), .. }
+                if closed.has_answer && *sender != token =>
             {
-                Some(Verdict::Resend(closed))
+                Some(Verdict::Running(Progress { funded: job.funded, ..Progress::default() }))
             }
             _ => None,
         }
@@ -211,6 +213,16 @@ impl Transaction<'_> {
             self.break_off(id, released);
         } else {
             self.undo_charge(id, true);
+        }
+    }
+
+    /// A payer that hangs up can make its request fail, and so pledges as for an answer that broke off.
+    fn lose_unsent_answer(&mut self, id: CallId) {
+        if let State::Closed { delivery: Delivery::Failed, .. } = self.state(id) {
+            self.set_delivery(id, Delivery::BrokenOff(Amount::ZERO));
+            self.lose_answer(id);
+        } else {
+            self.take_back(id);
         }
     }
 
@@ -259,9 +271,9 @@ impl Transaction<'_> {
             State::Closed { delivery: Delivery::Pending(_, sender), .. } if sender == token => {
                 return self.set_delivery(id, Delivery::Failed);
             }
-            State::Closed { job, closed, at_ms, .. } if closed.ending == Ending::Settled => {
+            State::Closed { mut job, closed, at_ms, .. } if closed.ending == Ending::Settled => {
                 if job.owner == token {
-                    self.change_charge(&job, at_ms, closed.charge, Amount::ZERO);
+                    self.change_charge(&mut job, at_ms, closed.charge, Amount::ZERO);
                     self.pledge(job.spent_pledge);
                     self.set_state(id, State::Unfunded { until_ms: self.retention_end() });
                 }
@@ -293,6 +305,15 @@ impl Transaction<'_> {
             State::Running { instance, .. } if self.is_alive(*instance) => {}
             State::Running { .. } => self.interrupt(id),
             State::Due { .. } => self.withhold(id),
+            State::Closed { job, delivery: Delivery::BrokenOff(_), .. } if job.is_read => {
+                self.lose_answer(id);
+                self.drop_call(id);
+            }
+            // Nobody has come for it, so the doubt goes to its payer.
+            State::Closed { job, delivery, .. } if job.is_read && self.is_in_doubt(*delivery) => {
+                self.lose_unsent_answer(id);
+                self.drop_call(id);
+            }
             State::Closed { delivery, at_ms, until_ms, .. }
                 if self.is_in_doubt(*delivery) && *until_ms < *at_ms + DOUBT_MS =>
             {
@@ -327,7 +348,7 @@ impl Transaction<'_> {
     ) {
         job.spent_pledge = self.take_pledged(closed.charge);
         let at_ms = self.context.now_ms;
-        self.change_charge(&job, at_ms, Amount::ZERO, closed.charge);
+        self.change_charge(&mut job, at_ms, Amount::ZERO, closed.charge);
         self.leave_queue(id);
         self.set_state(
             id,
@@ -341,17 +362,5 @@ impl Transaction<'_> {
             *delivery = new;
             self.set_state(id, state);
         }
-    }
-
-    /// Pledged credit is used first. Returns how much of `amount` it makes up.
-    pub(super) fn take_pledged(&mut self, amount: Amount) -> Amount {
-        let part = self.rows.balance.pledged.min(amount);
-        self.rows.balance.pledged -= part;
-        part
-    }
-
-    pub(super) fn pledge(&mut self, amount: Amount) {
-        let balance = &mut self.rows.balance;
-        balance.pledged = (balance.pledged + amount).min(balance.unspent);
     }
 }

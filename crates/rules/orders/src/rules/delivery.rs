@@ -59,19 +59,20 @@ impl Transaction<'_> {
         }
     }
 
-    /// A payer can break its connection at will, so the same money is refunded only so often.
-    pub(super) fn break_off(&mut self, id: CallId, released: Amount) {
+    /// A payer can break its connection at will, so a tenth of what it is spared is pledged.
+    pub(super) fn break_off(&mut self, id: CallId, mut released: Amount) {
         let mut state = self.state(id);
         let State::Closed { job, closed, delivery, at_ms, .. } = &mut state else { return };
+        if let Delivery::BrokenOff(earlier) = *delivery {
+            released = released.max(earlier);
+        }
         let kept = released.max(job.checkpoint).min(closed.charge);
-        let (refund, balance) = (closed.charge - kept, self.rows.balance);
-        let pledge =
-            job.spent_pledge.saturating_sub(kept) + Amount(refund.0.div_ceil(REFUNDS_PER_PAYMENT));
-        let is_lost = *delivery != Delivery::Sent && !closed.has_answer && refund > Amount::ZERO;
-        if is_lost && balance.pledged + pledge <= balance.unspent - balance.held + refund {
+        let refund = closed.charge - kept;
+        if *delivery != Delivery::Sent && !closed.has_answer && refund > Amount::ZERO {
             self.change_charge(job, *at_ms, closed.charge, kept);
             self.write_off(job, *at_ms, refund);
-            self.pledge(pledge);
+            self.pledge(job.spent_pledge.saturating_sub(kept));
+            self.demand_pledge(Amount(refund.0.div_ceil(REFUNDS_PER_PAYMENT)));
             (closed.charge, closed.ending) = (kept, Ending::TakenBack);
         }
         let awaits_retry = *delivery != Delivery::Sent && closed.has_answer;

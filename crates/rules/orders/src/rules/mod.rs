@@ -2,9 +2,11 @@
 
 mod books;
 mod buying;
+mod claiming;
 mod closing;
 mod delivery;
 mod paying;
+mod pledging;
 mod queue;
 mod refunding;
 mod reserving;
@@ -62,17 +64,23 @@ impl Rows {
             ended: Vec::new(),
             newly_held: 0,
         };
+        if !matches!(command, Command::Read { .. }) {
+            transaction.end_old_pledge();
+        }
         let verdict = transaction.decide(command);
+        if let Command::Take(take) = command {
+            transaction.claim_attempts(&take.order);
+        }
         transaction.check_books(before);
         // No later call has to make up for the due calls' funds that this one has used.
         let balance = &mut transaction.rows.balance;
         balance.due = balance.due.min(balance.unspent - balance.held);
-        let last = match command {
-            Command::Read { call } => transaction.rows.calls.get(call).and_then(|it| it.last),
-            _ => None,
-        };
+        transaction.back_pledge();
+        let read = if let Command::Read { call } = *command { Some(call) } else { None };
+        let last = read.and_then(|call| transaction.rows.calls.get(&call)?.last);
         let reply = Reply {
             seq: last.map_or(0, |it| it.0),
+            attempts: read.map(|call| transaction.attempts_for(call)).unwrap_or_default(),
             verdict,
             standing: transaction.standing(provider, command),
             now_ms: transaction.time_for_new_calls(),
@@ -122,8 +130,8 @@ impl Transaction<'_> {
             _ => None,
         };
         let pair = account.map(|account| self.pair(account)).unwrap_or_default();
-        let Balance { unspent, held, pledged, .. } = self.rows.balance;
-        let left = self.paid_and_unspent(&pair) - wide(pledged);
+        let Balance { unspent, held, pledged, unbacked, .. } = self.rows.balance;
+        let left = self.paid_and_unspent(&pair) - wide(pledged) - wide(unbacked);
         let voucher =
             |(account, signature)| Voucher { account, provider, total: pair.newest, signature };
         let asks = matches!(command, Command::Take(take) if take.order.asks_for_refund());

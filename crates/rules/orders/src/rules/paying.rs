@@ -124,6 +124,9 @@ impl Transaction<'_> {
         let is_ours = self.rows.attempts.contains_key(&key);
         pair.epoch = pair.epoch.max(said.epoch);
         pair.raise(said.total, voucher.signature);
+        if self.rows.attempts.contains_key(&key) {
+            self.note_paid(pair, key);
+        }
         let unseen = self.explain(account, pair, said.previous.min(said.total), said.total);
         if is_ours {
             self.set_attempt(key, None);

@@ -38,6 +38,7 @@ impl Transaction<'_> {
         if has_paid && !self.rows.calls.contains_key(&id) {
             self.set_state(id, State::Withdrawn { until_ms: self.retention_end() });
             self.request_refund();
+            self.rows.balance.awaits_pledge = self.rows.ending_pledge() > Amount::ZERO;
         }
         Verdict::Done
     }
@@ -47,7 +48,13 @@ impl Transaction<'_> {
         let at = |version| open.as_ref().filter(|it| it.row.version == version);
         match *step {
             RefundStep::RequestIfIdle { since_s } => {
-                if self.rows.idle_since_s().is_some_and(|it| it <= since_s) {
+                let Balance { awaits_pledge, changed_s, .. } = self.rows.balance;
+                let is_due = match awaits_pledge {
+                    true => self.rows.ending_pledge() == Amount::ZERO,
+                    false => changed_s <= since_s && self.rows.refundable() >= MIN_REFUND,
+                };
+                if is_due && !self.rows.has_open_refund() {
+                    self.rows.balance.awaits_pledge = false;
                     self.request_refund();
                 }
             }
@@ -75,6 +82,7 @@ impl Transaction<'_> {
                     .as_ref()
                     .map(|it| it.paid_for(MAYBE_REFUNDED).min(it.total()));
                 self.rows.balance.pledged = self.rows.balance.pledged.min(kept.unwrap_or_default());
+                self.rows.balance.doubted = self.rows.balance.pledged;
                 if self.rows.refunds.as_ref().is_some_and(|it| it.paid.contains_key(&RESTORED)) {
                     self.refunds().set_restored(Amount::ZERO, Amount::ZERO);
                 }
@@ -107,6 +115,7 @@ impl Transaction<'_> {
             let of_pledged =
                 (news - of_free).min(restored).min((unspent - held - of_free).saturating_sub(due));
             self.rows.balance.pledged -= of_pledged;
+            self.rows.balance.doubted = self.rows.balance.doubted.saturating_sub(of_pledged);
             self.refunds().set_restored(
                 all - of_pledged,
                 if is_earlier { before - of_pledged } else { before },
@@ -122,7 +131,7 @@ impl Transaction<'_> {
             in_doubt = in_doubt.saturating_add(forked.saturating_sub(of_free + of_pledged));
         }
         // Of credit from later payments, nobody knows whether it is the same money.
-        self.pledge(in_doubt.min(self.rows.balance.unspent));
+        self.doubt(in_doubt.min(self.rows.balance.unspent));
         if self.refunds().request.take().is_some() {
             self.request_refund();
         }
@@ -172,7 +181,7 @@ impl Transaction<'_> {
             self.record_refund((transfer.account, transfer.at_ms), -signed(amount), 0);
             // The store that went on would have paid it by another transaction.
             if is_restored {
-                self.pledge(amount);
+                self.doubt(amount);
             }
         }
     }

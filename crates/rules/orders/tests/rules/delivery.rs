@@ -59,17 +59,6 @@ fn an_answer_that_broke_off_outlasts_a_gateway_that_ends_during_its_retry() {
 }
 
 #[test]
-fn lost_answers_are_worth_at_most_ten_times_what_was_paid() {
-    for released in [0, 1, 9, 50] {
-        let (mut store, mut unpaid) = (Store::with_credit(1000), 0);
-        while store.credit() >= 100 && unpaid <= 10_000 {
-            unpaid += 100 - lose_answer(&mut store, false, released);
-        }
-        assert!(unpaid <= 10_000, "{released}");
-    }
-}
-
-#[test]
 fn a_late_checkpoint_is_charged_within_the_calls_funds_and_the_free_credit() {
     for (released, held, credit, written_off) in [(7, 0, 93, 0), (50, 0, 90, 0), (10, 94, 0, 4)] {
         let mut store = Store::with_credit(100);
@@ -133,6 +122,7 @@ fn a_charge_that_a_retry_was_told_never_rises() {
 fn pledged_credit_that_a_call_holds_is_set_aside_once_and_stays_pledged() {
     let mut store = Store::with_credit(200);
     store.rows.balance.pledged = Amount(100);
+    store.rows.balance.pledged_s = (store.now_ms / 1000) as u32;
     let whole = store.new_call();
     store.buy(whole, 0, 100, wholly(100));
     let part = store.start(100).expect("the other half is neither held nor pledged");
@@ -144,9 +134,12 @@ fn pledged_credit_that_a_call_holds_is_set_aside_once_and_stays_pledged() {
 fn a_pledge_that_a_running_call_holds_makes_no_room_for_more_refunds() {
     let mut store = Store::with_credit(200);
     store.rows.balance.pledged = Amount(200);
+    store.rows.balance.pledged_s = (store.now_ms / 1000) as u32;
     let parked = store.new_call();
     store.buy(parked, 0, 100, wholly(100));
-    assert_eq!(lose_answer(&mut store, false, 0), 100);
+    assert_eq!(lose_answer(&mut store, false, 0), 0);
+    let next = store.new_call();
+    assert!(matches!(store.buy(next, 0, 100, wholly(100)), Verdict::Short { .. }));
 }
 
 /// Returns the order that has paid for a due answer, and is to send it.
@@ -172,13 +165,10 @@ fn an_answer_that_two_requests_both_failed_to_send_is_not_charged() {
 }
 
 #[test]
-#[ignore = "known bug: journal/bugs/gateways/gateway-ends-before-it-resends.md"]
 fn an_answer_whose_two_senders_both_ended_is_not_charged() {
     let mut store = Store::with_credit(100);
     let call = pay_for_a_due_answer(&mut store).order.call;
-    if let Verdict::Resend(_) = store.buy(call, 2, 100, Purpose::Resume) {
-        store.run(Command::Confirm { call });
-    }
+    assert!(matches!(store.buy(call, 2, 100, Purpose::Resume), Verdict::Running(_)));
     store.instance += 1;
     assert_eq!((store.give_up(call), store.credit()), (true, 100));
 }

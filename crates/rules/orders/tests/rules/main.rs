@@ -5,6 +5,7 @@ mod counting;
 mod delivery;
 mod escrow;
 mod paying;
+mod pledging;
 mod racing;
 mod refunding;
 mod reserving;
