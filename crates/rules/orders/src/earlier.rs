@@ -26,6 +26,7 @@ pub struct Rows {
 pub struct Change(AnyChange);
 
 #[derive(BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "each is converted as soon as it is read")]
 enum AnyChange {
     Balance(Balance),
     Queue(Vec<Waiter>),
