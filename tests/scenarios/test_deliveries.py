@@ -387,7 +387,6 @@ def test_an_answer_that_is_charged_after_a_pause_is_kept_for_its_retry(fleet: Fl
     assert (len(body), shop.books()) == (5 + MIB, (PRICE, PRICE))
 
 
-@pytest.mark.xfail(reason="known bug: journal/bugs/gateways/paused-gateway-finishes-unpaid.md")
 def test_a_gateway_that_was_paused_gives_no_more_of_an_answer_away(fleet: Fleet, shop: Shop, trigger: bool) -> None:
     """Trigger: the payer has spent the closed call's funds, so the one price that it has paid is for another call."""
     _, body = pause_within_an_answer(fleet, shop, is_spent=trigger)

@@ -1,6 +1,5 @@
 """Open bugs in which a payer is charged for more than it asked for or got."""
 
-import json
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -10,7 +9,7 @@ import pytest
 
 from callers import Facilitator
 from fleet import PRICE, Fleet, require, until, within
-from gateways import Api, Gateway, rest_of
+from gateways import Api, Gateway
 from meterline import Wallet, paying_client
 from meterline.messages import decode_header, encode_header
 from test_named_calls import name
@@ -49,22 +48,6 @@ def test_a_duplicate_of_a_call_that_runs_behind_a_facilitator_does_not_run(fleet
             assert not within(10, lambda: len(runs) > 1)
         finally:
             has_ended = True
-
-
-@pytest.mark.xfail(reason="known bug: journal/bugs/gateways/polled-tool-is-charged-for-a-crash.md")
-def test_a_polled_tool_whose_server_then_loses_its_session_is_free(fleet: Fleet) -> None:
-    class Forgetful(Tools):
-        def do_GET(self) -> None:
-            self.send(json.dumps({"error": "session not found"}), 404)
-
-    fleet.launch()
-    gate = Gateway(fleet, Forgetful).start(SETTINGS % [])
-    gate.api.sessions, signer = {}, gate.signer("/mcp", call("a"))
-    session = {"mcp-session-id": "events id end"}
-    require("id: " in rest_of(gate.send("/mcp", signer.header(100), call("a"), session)))
-    gate.api.sessions["events id end"] = 404
-    require(gate.send("/mcp", headers={**session, "last-event-id": "1"}).status == 404)
-    assert within(3, lambda: gate.standing(signer)["standing"] == "0")
 
 
 @pytest.mark.xfail(reason="known bug: journal/bugs/wallets/stopping-proxy-loses-a-polled-result.md")

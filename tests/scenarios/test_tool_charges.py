@@ -12,7 +12,7 @@ from meterline import new_call_id
 PRICE = 100
 SETTINGS = 'upstream_timeout_s = 5\nroute = [{ path = "/mcp", tools = { a = 100, lenient = 100 }, free_errors = %s }]'
 PROGRESS = {"method": "notifications/progress"}
-#: The tool, what its server does, and whether that is charged.
+#: The tool, what its server does, and whether that is charged. A failure after progress pledges a tenth.
 ROWS = [
     ("a", "events result end", True),
     ("a", "events progress result", True),
@@ -28,13 +28,16 @@ ROWS = [
     ("a", "500", False),
     ("a", "events end", False),
     ("a", "events", False),
-    ("a", "events progress end", False),
-    ("a", "events progress", False),
     ("a", "events wait", False),
     ("a", "events id end", True),
     ("a", "events id progress end leave", True),
     ("a", "events id stop end", False),
-    ("a", "events id progress end busy", True),
+    ("a", "events id progress", True),
+    ("a", "events id end busy", True),
+    ("a", "events id forget end", False),
+    ("a", "events progress end", False),
+    ("a", "events progress", False),
+    ("a", "events id progress forget end", False),
 ]
 
 
@@ -46,9 +49,18 @@ class Tools(Api):
         self.send("")
 
     def do_GET(self):
+        session, resumed = self.headers.get("mcp-session-id", ""), self.headers["last-event-id"]
+        if resumed == "1" and "leave" in session:
+            rest_of(self.server.gate.send("/mcp", headers={"last-event-id": self.server.alias}))
+            self.server.gate.send("/mcp", headers={"mcp-session-id": session}, method="DELETE")
+        if (status := self.server.sessions.get(session, 200)) >= 400:
+            return self.send("{}", status)
         self.begin_events()
-        resumed = self.headers["last-event-id"]
-        result = {"isError": True} if "fails" in self.headers.get("mcp-session-id", "") else {}
+        if "busy" in session and time.monotonic() < self.server.began + 7:
+            return self.chunk("")
+        if "pending" in session and not self.server.may_answer.is_set():
+            return self.chunk("")
+        result = {"isError": True} if "fails" in session else {}
         self.event({"result": result, "id": resumed} if resumed else {"method": "elicitation/create", "id": 7})
         self.chunk("")
 
@@ -57,14 +69,10 @@ class Tools(Api):
         asked.setdefault("method", "a reply")
         if asked["method"] == "notifications/cancelled" and asked["params"]["requestId"] != 1:
             sessions[session] = 202
-        if asked["method"] == "ping" and "leave" in session:
-            self.server.gate.send("/mcp", headers={"mcp-session-id": session}, method="DELETE")
-        if asked["method"] == "ping" and "busy" in session:
-            self.rfile.read(1)
         if asked["method"] != "tools/call":
             return self.send("", sessions[session])
         sessions[session], text, self.close_connection = 200, "", True
-        self.server.alias = asked["id"]
+        self.server.alias, self.server.began = asked["id"], time.monotonic()
         say = self.event if "events" in session else lambda it: self.send(json.dumps(it))
         for step in session.split():
             text = "x" * {"long": 300_000, "huge": 34 << 20}.get(step, len(text))
@@ -121,7 +129,9 @@ def test_a_tool_is_charged_only_if_its_payer_has_its_response(fleet):
     fleet.launch()
     gate = Gateway(fleet, Tools).start(SETTINGS % ["lenient"])
     gate.api.sessions, gate.api.gate = {}, gate
-    assert [(tool, steps) for tool, steps, is_paid in ROWS if cost_of(gate, tool, steps) != PRICE * is_paid] == []
+    used = {(tool, steps): PRICE if is_paid else ("progress" in steps) * PRICE // 10 for tool, steps, is_paid in ROWS}
+    assert {row: cost_of(gate, *row) for row in used} == used
+    assert gate.standing(gate.signer("/mcp", call("a")))["credit"] == str(10_000 - sum(PRICE * it[2] for it in ROWS))
 
 
 CANCELLATION = {"jsonrpc": "2.0", "method": "notifications/cancelled", "params": {"requestId": 1}}
@@ -148,8 +158,11 @@ def test_a_stopped_tool_is_charged_if_it_works_on_and_else_pledged_and_a_lost_se
             until("the tool to begin", lambda session=session: session in gate.api.sessions)
             at.send("/mcp", headers={"mcp-session-id": session}, **STOPS[how])
             assert cost.result() == used, session
+    signer = gate.signer("/mcp", call("a"))
+    credit = gate.standing(signer)["credit"]
     for steps in "events progress end", "forget 500", "events forget end", "events id progress forget end":
-        assert cost_of(gate, "a", steps) == 0, steps
+        assert cost_of(gate, "a", steps) == ("progress" in steps) * PRICE // 10, steps
+        assert gate.standing(signer)["credit"] == credit, steps
 
 
 def test_a_payer_that_gives_up_on_a_hung_tool_pays_nothing(fleet):
@@ -212,15 +225,19 @@ def test_a_question_that_is_left_unanswered_in_the_sessions_stream_pledges_a_ten
         assert used.result() == PRICE // 10
 
 
-def test_a_stopping_gateway_gives_a_charged_calls_response_to_its_client(fleet):
+def test_a_stopping_gateway_polls_a_tool_to_its_response(fleet):
     fleet.launch()
     gate = Gateway(fleet, Tools).start("drain_s = 90\n" + SETTINGS.replace("= 5", "= 300") % [])
-    gate.api.sessions = {}
-    assert cost_of(gate, "a", "events id progress end") == PRICE
+    gate.api.sessions, signer = {}, gate.signer("/mcp", call("a"))
+    gate.api.may_answer.clear()
+    answer = gate.send("/mcp", signer.header(PRICE), call("a"), {"mcp-session-id": "events id progress end pending"})
     fleet.processes["gate"].terminate()
     until("the signal", lambda: gate.send("/mcp").status == 503)
-    assert '"result"' in rest_of(gate.send("/mcp", headers={"last-event-id": gate.api.alias}))
-    fleet.kill("gate")
+    assert gate.send("/mcp", headers={"last-event-id": "1", "mcp-session-id": "pending"}).status == 200
+    gate.api.may_answer.set()
+    assert '"result"' in rest_of(answer)
+    assert fleet.processes["gate"].wait(45) == 0
+    assert gate.start(SETTINGS % []).standing(signer)["credit"] == "0"
 
 
 def test_a_stopping_gateway_passes_a_reply_on_to_a_running_tool(fleet):
@@ -253,8 +270,8 @@ def test_a_stop_at_any_gateway_reaches_a_tool_that_has_fallen_silent_and_is_free
     time.sleep(10)
     for session, (at, how) in cases.items():
         assert at.send("/mcp", headers={"mcp-session-id": session}, **STOPS[how]).status in (200, 202)
-    assert [settlement(it.getresponse())["amount"] for it in links] == ["0"] * 4
-    assert gate.standing(signer)["standing"] == str(4 * PRICE // 10)
+    assert not any("data:" in rest_of(it.getresponse()) for it in links)
+    assert [gate.standing(signer)[it] for it in ("credit", "standing")] == ["10000", str(4 * PRICE // 10)]
 
 
 def test_no_flood_of_cancellations_hides_the_end_of_a_session(fleet, shop):
@@ -280,10 +297,28 @@ def test_no_flood_of_cancellations_hides_the_end_of_a_session(fleet, shop):
 
 def test_a_polled_tool_can_be_cancelled_at_any_gateway(fleet, shop):
     gate, other = two_gateways(fleet, shop)
+    gate.api.may_answer.clear()
+    signer = gate.signer("/mcp", call("a"))
     for at in gate, other:
-        assert cost_of(gate, "a", session := f"events id end {at.name}") == PRICE
-        at.send("/mcp", headers={"mcp-session-id": session}, body=CANCELLATION)
+        headers = {"mcp-session-id": (session := f"events id end pending {at.name}")}
+        answer = gate.send("/mcp", signer.header(10_000), call("a"), headers)
+        at.send("/mcp", headers=headers, body=CANCELLATION)
         assert within(30, lambda session=session: gate.api.sessions[session] == 202)
+        rest_of(answer)
+    assert [gate.standing(signer)[it] for it in ("credit", "standing")] == ["10000", str(2 * PRICE // 10)]
+
+
+def test_a_polled_tool_whose_server_then_loses_its_session_is_free(fleet):
+    fleet.launch()
+    gate = Gateway(fleet, Tools).start(SETTINGS % [])
+    gate.api.sessions, signer = {}, gate.signer("/mcp", call("a"))
+    gate.api.may_answer.clear()
+    headers = {"mcp-session-id": (session := "events id end pending")}
+    answer = gate.send("/mcp", signer.header(PRICE), call("a"), headers)
+    assert answer.readline() == b"id: 1\n"
+    gate.api.sessions[session] = 404
+    assert '"result"' not in rest_of(answer)
+    assert [gate.standing(signer)[it] for it in ("credit", "standing")] == [str(PRICE), "0"]
 
 
 def test_a_polled_tools_error_is_free_under_free_errors(fleet):

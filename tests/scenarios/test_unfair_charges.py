@@ -101,7 +101,7 @@ def test_a_request_is_charged_by_what_its_api_does(fleet):
         signer = gate.signer(target)
         with suppress(ConnectionError):
             rest_of(gate.send(target, signer.header(10_000)))
-        charges[target] = int(gate.standing(signer)["standing"]) - sum(charges.values())
+        charges[target] = 10_000 - int(gate.standing(signer)["credit"]) - sum(charges.values())
     assert charges == ROWS
 
 

@@ -123,7 +123,6 @@ def test_a_compressed_body_is_sold_unless_it_names_a_dearer_method(fleet):
     assert status_of(gzip.compress(b" " * (8 << 20)), "gzip") == 400
 
 
-@pytest.mark.xfail(reason="known bug: journal/bugs/gateways/input-beyond-its-bound.md")
 def test_all_input_that_a_server_reports_is_paid_for(fleet, trigger):
     """Trigger: the server's template is longer than the default of `template_tokens`."""
 

@@ -15,4 +15,6 @@ A payer read a reasoning model's short answer, and left before the padding that 
 
 So it is fixed for a server that sends a token in each event, short of padding with very long tokens. Where events hold several, the same bytes, times and report can mean reasoning or a queue, and only the server's tokenizer could tell. The doubt goes to the payer, within [the bound on unpaid work](unpaid-work.md).
 
-The test is `test_padding_does_not_cancel_reasoning_that_the_server_does_not_count`, and `test_padding_in_long_events_does_not_cancel_reasoning` is expected to fail.
+**The bound.** A stream that is left pledges a tenth of what it is spared. So in a day a signer gets work worth at most ten times its credit and charges, and its calls under way. `test_reasoning_that_padding_hides_is_worth_at_most_ten_times_what_was_paid_and_one_call` holds that.
+
+The test of the rule is `test_padding_does_not_cancel_reasoning_that_the_server_does_not_count`, and `test_padding_in_long_events_does_not_cancel_reasoning` is expected to fail.

@@ -14,9 +14,9 @@ pub enum Cause {
     Refused,
     /// The API, the gateway or its store failed.
     Failed,
-    /// The payer made begun work fail: it withheld its upload, held the API up, or stopped a live tool.
+    /// The payer made begun work fail: it withheld its upload, or stopped a live tool.
     Spoiled,
-    /// The payer hung up, or stopped reading.
+    /// The payer hung up, stopped reading, or held up an API that then failed.
     HungUp,
     /// The API failed in a way that a payer can also bring about.
     InDoubt,
@@ -69,10 +69,14 @@ impl Ending {
         Self { cause, sent: Sent::Nothing, price, is_funded: true, is_earned_early: false }
     }
 
-    /// The same ending, for a payer that is gone before the rest of its answer can leave.
-    pub fn after_hang_up(self) -> Self {
-        let cause = if self.cause == Cause::Answered { Cause::HungUp } else { self.cause };
-        Self { cause, ..self }
+    /// The same for an answer of `length` bytes.
+    pub fn of_whole(cause: Cause, price: Amount, length: u64) -> Self {
+        Self { sent: Sent::Bytes { sent: 0, of: Some(length) }, ..Self::new(cause, price) }
+    }
+
+    /// Whether it costs all of its price.
+    pub(super) fn is_earned(self) -> bool {
+        self.charge().amount() == self.price
     }
 
     pub fn charge(self) -> Charge {
@@ -92,6 +96,10 @@ impl Ending {
             (Cause::HungUp, _) if is_earned_early => price,
             _ if is_earned_early => return Charge::Exactly(price),
             (Cause::Failed, Sent::Tokens(worth)) => return Charge::Exactly(worth.min(price)),
+            // A request can make its API fail partway, and its payer keeps the first part.
+            (Cause::Failed, Sent::Bytes { sent: 1.., .. }) => {
+                return Charge::TenthPledged(Amount::ZERO);
+            }
             (Cause::Failed | Cause::Refused, _) => return Charge::Exactly(Amount::ZERO),
             // An answer that goes on and on is a feed, which every payer leaves in the end.
             (Cause::HungUp, _) => share.unwrap_or(price),
@@ -142,7 +150,8 @@ mod tests {
         let rows = [
             (Answered, nothing, Exactly(Amount(100)), 100),
             (Spoiled, nothing, Exactly(Amount(100)), 100),
-            (Failed, third, Exactly(Amount(0)), 100),
+            (Failed, nothing, Exactly(Amount(0)), 100),
+            (Failed, third, TenthPledged(Amount(0)), 100),
             (Failed, tokens, Exactly(Amount(7)), 100),
             (HungUp, nothing, RefundedTo(Amount(0)), 100),
             (HungUp, third, RefundedTo(Amount(34)), 100),

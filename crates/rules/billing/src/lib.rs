@@ -12,6 +12,7 @@
 //! 4. The server's last report gives the [`Outcome`], which is what the call is charged for.
 
 mod charges;
+mod closing;
 mod counts;
 mod events;
 mod json;
@@ -33,6 +34,7 @@ pub mod x402;
 
 pub use self::{
     charges::{Cause, Charge, Ending, Sent},
+    closing::{Closing, Event, Funds, Output, Step},
     events::{Splitter, data as event_data},
     mcp::{MAX_ID_BYTES, Message, RpcError, RpcRequest, ToolPrices},
     meter::{End, MAX_BUFFERED, Meter},
@@ -40,7 +42,7 @@ pub use self::{
     money::{BadCost, CostUnit, Money, dollars},
     origin::Origin,
     quote::Quote,
-    report::{Basis, Outcome, usage_of_answer},
+    report::{BEYOND_BOUND, Basis, Outcome, usage_of_answer},
     request::{BadRequest, Call, Endpoint, PriceTable, Priced},
     server::{Format, Server},
 };

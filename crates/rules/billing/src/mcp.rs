@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use meterline_protocol::Amount;
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{
@@ -16,11 +17,20 @@ use super::{json::Unambiguous, money::Money};
 
 const CALL: &str = "tools/call";
 const CANCEL: &str = "notifications/cancelled";
-/// These do no work, or only follow a call that was paid for. `resources/read` is work, for one.
+/// These do no work, or only follow a call that was paid for. `resources/read` is work, for one, and
+/// `tasks/list` would show each payer the tasks of all others.
 const FREE_METHODS: &str = "initialize server/discover ping tools/list prompts/list resources/list \
-    resources/templates/list logging/setLevel subscriptions/listen tasks/get tasks/result \
-    tasks/cancel notifications/initialized notifications/cancelled notifications/progress \
-    notifications/roots/list_changed";
+    resources/templates/list resources/subscribe resources/unsubscribe logging/setLevel \
+    subscriptions/listen tasks/get tasks/result tasks/update tasks/cancel \
+    notifications/initialized notifications/cancelled notifications/progress \
+    notifications/roots/list_changed notifications/tasks/status";
+/// Where a call's `params` let its server answer with a task, from revision 2026-07-28 on.
+const TASKS_CAPABILITY: [&str; 4] = [
+    "_meta",
+    "io.modelcontextprotocol/clientCapabilities",
+    "extensions",
+    "io.modelcontextprotocol/tasks",
+];
 /// Both are allow-lists, because some parsers take `Method` or `na_me` for the fields that set the price.
 const MESSAGE_FIELDS: &str = "jsonrpc id method params result error";
 const CALL_FIELDS: &str = "name arguments _meta task inputResponses requestState";
@@ -32,9 +42,19 @@ const PARSE_ERROR: i64 = -32700;
 const INVALID_REQUEST: i64 = -32600;
 const METHOD_NOT_FOUND: i64 = -32601;
 const INVALID_PARAMS: i64 = -32602;
+const HEADER_MISMATCH: i64 = -32020;
+const MISSING_CAPABILITY: i64 = -32021;
+const UNSUPPORTED_REVISION: i64 = -32022;
 /// The errors by which a server says that it has not run a call.
-pub(super) const REFUSALS: [i64; 4] =
-    [PARSE_ERROR, INVALID_REQUEST, METHOD_NOT_FOUND, INVALID_PARAMS];
+pub(super) const REFUSALS: [i64; 7] = [
+    PARSE_ERROR,
+    INVALID_REQUEST,
+    METHOD_NOT_FOUND,
+    INVALID_PARAMS,
+    HEADER_MISMATCH,
+    MISSING_CAPABILITY,
+    UNSUPPORTED_REVISION,
+];
 /// JSON-RPC leaves this one to servers. MCP's clients use those down to -32002 for their own faults.
 const SERVER_ERROR: i64 = -32003;
 
@@ -136,8 +156,16 @@ impl ToolPrices {
         if price > Amount::ZERO && id.to_string().len() > MAX_ID_BYTES {
             return refuse(INVALID_REQUEST, "invalid_request", "a paid call's `id` is too long");
         }
-        let cancelled = fields.get("params").and_then(|it| it.get("requestId"));
-        let body = match rewrite(body, method, name, price) {
+        let param = |name| fields.get("params").and_then(|it| it.get(name));
+        // A task is charged for its handle, before anyone knows whether it will fail.
+        let has_free_errors = method == CALL && self.free_errors.iter().any(|it| it == name);
+        if has_free_errors && param("task").is_some_and(|it| !it.is_null()) {
+            let why =
+                format!("the errors of `{name}` are free, so it runs as no task: omit `task`");
+            return refuse(METHOD_NOT_FOUND, "invalid_request", &why);
+        }
+        let cancelled = param("requestId");
+        let body = match rewrite(body, (method, name), price, has_free_errors) {
             Ok(body) => body,
             Err(error) => return refuse(PARSE_ERROR, "invalid_request", &not_json(&error)),
         };
@@ -147,7 +175,7 @@ impl ToolPrices {
             method: method.into(),
             price,
             cancelled: cancelled.filter(|_| method == CANCEL).cloned(),
-            has_free_errors: method == CALL && self.free_errors.iter().any(|it| it == name),
+            has_free_errors,
             body,
         })
     }
@@ -171,12 +199,15 @@ impl Message {
             "mcp-name" if self.method == CALL => &self.name,
             _ => return Ok(()),
         };
-        if value == ours.as_bytes() {
+        let encoded = value.strip_prefix(b"=?base64?").and_then(|it| it.strip_suffix(b"?="));
+        let decoded =
+            encoded.filter(|_| name == "mcp-name").and_then(|it| BASE64_STANDARD.decode(it).ok());
+        if decoded.as_deref().unwrap_or(value) == ours.as_bytes() {
             return Ok(());
         }
         let why = format!("the header `{name}` differs from the body");
         let error = RpcError::new(self.id.clone(), "invalid_request", &why);
-        Err(RpcError { number: INVALID_REQUEST, ..error })
+        Err(RpcError { number: HEADER_MISMATCH, ..error })
     }
 }
 
@@ -224,9 +255,31 @@ fn names(fields: &Map<String, Value>) -> Result<(&str, &str), String> {
     }
 }
 
+type Fields = BTreeMap<String, Box<RawValue>>;
+
+/// Removes the member at this path, if there is one.
+fn remove(fields: &mut Fields, path: &[&str]) -> serde_json::Result<()> {
+    match path {
+        [] => {}
+        [name] => drop(fields.remove(*name)),
+        [name, rest @ ..] => {
+            if let Some(text) = fields.get_mut(*name).filter(|it| it.get().starts_with('{')) {
+                let mut inner = serde_json::from_str(text.get())?;
+                remove(&mut inner, rest)?;
+                *text = to_raw_value(&inner)?;
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Spells the method and the name plainly. Arguments keep their text, and so numbers their precision.
-fn rewrite(body: &[u8], method: &str, name: &str, price: Amount) -> serde_json::Result<Vec<u8>> {
-    type Fields = BTreeMap<String, Box<RawValue>>;
+fn rewrite(
+    body: &[u8],
+    (method, name): (&str, &str),
+    price: Amount,
+    forbids_tasks: bool,
+) -> serde_json::Result<Vec<u8>> {
     let mut fields: Fields = serde_json::from_slice(body)?;
     if price > Amount::ZERO {
         fields.remove("id");
@@ -237,6 +290,9 @@ fn rewrite(body: &[u8], method: &str, name: &str, price: Amount) -> serde_json::
     if let Some(text) = fields.get_mut("params").filter(|_| method == CALL) {
         let mut params: Fields = serde_json::from_str(text.get())?;
         params.insert("name".into(), to_raw_value(name)?);
+        if forbids_tasks {
+            remove(&mut params, &TASKS_CAPABILITY)?;
+        }
         *text = to_raw_value(&params)?;
     }
     serde_json::to_vec(&fields)
@@ -279,9 +335,9 @@ mod tests {
 
     fn check(fields: &str) -> Result<Message, RpcError> {
         let prices = ToolPrices {
-            tools: toml::from_str("dear=9\ngift=0").unwrap(),
+            tools: toml::from_str("dear=9\ngift=0\nkind=1").unwrap(),
             methods: toml::from_str("'resources/read'=2").unwrap(),
-            free_errors: Vec::new(),
+            free_errors: vec!["kind".into()],
         };
         prices.check(format!(r#"{{"jsonrpc":"2.0",{}}}"#, fields.replace('\'', "\"")).as_bytes())
     }
@@ -301,6 +357,44 @@ mod tests {
         }
     }
 
+    /// All that a client can send, from 2024-11-05 to 2026-07-28 and its tasks extension.
+    #[test]
+    fn of_each_revisions_methods_only_those_that_are_work_or_show_others_tasks_need_a_price() {
+        let all = "initialize server/discover ping completion/complete logging/setLevel prompts/get \
+            prompts/list resources/list resources/templates/list resources/read resources/subscribe \
+            resources/unsubscribe subscriptions/listen tools/list tasks/get tasks/result tasks/list \
+            tasks/update tasks/cancel notifications/cancelled notifications/initialized \
+            notifications/progress notifications/roots/list_changed notifications/tasks/status";
+        let is_free = |method: &&str| {
+            check(&format!("'id':1,'method':'{method}'")).is_ok_and(|it| it.price == Amount::ZERO)
+        };
+        let others = Vec::from_iter(all.split(' ').filter(|it| !is_free(it)));
+        assert_eq!(others, ["completion/complete", "prompts/get", "resources/read", "tasks/list"]);
+    }
+
+    #[test]
+    fn a_tool_whose_errors_are_free_cannot_run_as_a_task() {
+        let call = |name, more| {
+            check(&format!("'id':1,'method':'tools/call','params':{{'name':'{name}',{more}}}"))
+        };
+        assert_eq!(call("kind", "'task':{}").unwrap_err().number, METHOD_NOT_FOUND);
+        assert!(call("dear", "'task':{}").is_ok());
+        let meta = "'_meta':{'io.modelcontextprotocol/clientCapabilities':\
+                    {'extensions':{'io.modelcontextprotocol/tasks':{},'other':{}}}}";
+        for (name, may) in [("kind", false), ("dear", true)] {
+            let body = String::from_utf8(call(name, meta).unwrap().body).unwrap();
+            assert_eq!((body.contains("/tasks"), body.contains("other")), (may, true), "{body}");
+        }
+    }
+
+    #[test]
+    fn a_name_in_a_header_may_be_in_base64() {
+        let message = check("'id':1,'method':'tools/call','params':{'name':'dear'}").unwrap();
+        let number = |value| message.check_header("mcp-name", value).err().map(|it| it.number);
+        let values: [&[u8]; 3] = [b"dear", b"=?base64?ZGVhcg==?=", b"=?base64?Z2lmdA==?="];
+        assert_eq!(values.map(number), [None, None, Some(HEADER_MISMATCH)]);
+    }
+
     #[test]
     fn a_message_that_a_server_could_read_otherwise_is_refused() {
         let cases = [
@@ -308,7 +402,10 @@ mod tests {
             ("'id':1,'method':'ping','Method':'tools/call'", "`Method`"),
             ("'id':1,'method':'tools/call','params':{'name':'gift','NAME':'dear'}", "`NAME`"),
             ("'id':1,'method':'tools/call','params':['dear']", "must name a tool"),
-            ("'id':1,'method':'tools/call','params':{'name':'ping'}", "choose from dear, gift"),
+            (
+                "'id':1,'method':'tools/call','params':{'name':'ping'}",
+                "choose from dear, gift, kind",
+            ),
             ("'id':1,'method':'tools/call','params':{'name':'dear'},'result':1", "either"),
             ("'id':1,'method':['tools/call']", "either"),
             ("'id':1,'method':'Tools/Call'", "not on offer"),

@@ -35,7 +35,9 @@ pub struct AnswerReader {
     message: MessageReader,
     /// How many messages came before the response.
     pub interim: usize,
-    /// Whether the last of those was a question.
+    /// How many lines were comments, which servers send as keep-alives.
+    pub comments: usize,
+    /// Whether the last message was a question.
     pub has_asked: bool,
     pub response: Option<Said>,
     /// Whether the event that holds the response has ended too.
@@ -88,6 +90,7 @@ impl AnswerReader {
                 (Some(Line::Name(name)), b':') => {
                     let name = name.strip_prefix("\u{feff}".as_bytes()).unwrap_or(name);
                     self.is_resumable |= name == b"id";
+                    self.comments += usize::from(name.is_empty());
                     self.line = Some(match name {
                         b"data" => Line::Data,
                         b"id" => {

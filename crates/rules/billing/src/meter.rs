@@ -18,7 +18,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use meterline_protocol::Amount;
 
 use super::{
-    Call, Format, NOTE_PREFIX, STEP_TOKENS, Usage,
+    BEYOND_BOUND, Call, Format, NOTE_PREFIX, STEP_TOKENS, Usage,
     counts::Counts,
     events::{self, Splitter},
     json::TextSize,
@@ -84,6 +84,8 @@ pub struct Meter {
     unsent_time: (Duration, Option<Duration>),
     /// The most tokens in all of the text, if an event of one short word is one token.
     most_output: u64,
+    /// Whether the server has counted more input than can be charged.
+    is_beyond_bound: bool,
     end: Option<End>,
 }
 
@@ -133,6 +135,7 @@ impl Meter {
             is_abandoned: false,
             unsent_time: Default::default(),
             most_output: 0,
+            is_beyond_bound: false,
             end: None,
         }
     }
@@ -254,6 +257,10 @@ impl Meter {
         !self.is_counted && self.report.is_some_and(is_faster)
     }
 
+    pub fn is_beyond_bound(&self) -> bool {
+        self.is_beyond_bound
+    }
+
     pub fn end(&self) -> Option<&End> {
         self.end.as_ref()
     }
@@ -363,6 +370,9 @@ impl Meter {
             Some(price) => self.cover_by_time(now).max(Some(price)),
             None => self.cover_by_time(now),
         };
+        if self.is_beyond_bound && !self.has_released_text() && !self.is_abandoned {
+            return self.refuse_to_sell();
+        }
         match event.kind() {
             EventKind::Error => self.fail("it sent an error"),
             EventKind::Last => self.finish(bytes),
@@ -372,6 +382,14 @@ impl Meter {
         if self.is_counted && self.is_abandoned && cover.is_some() {
             self.fail("it was stopped");
         }
+    }
+
+    /// Ends the stream as one of which no work is known, so that it costs nothing.
+    fn refuse_to_sell(&mut self) {
+        (self.report, self.known_input, self.awaiting_count) = (None, None, 0);
+        self.held.clear();
+        self.held_bytes.clear();
+        self.fail(BEYOND_BOUND);
     }
 
     /// Notes the counts in an event. Returns the price so far, if they make a full report.
@@ -387,6 +405,7 @@ impl Meter {
         if event.kind() == EventKind::Start {
             if self.call.counts_input_at_start && usage.all_input() > 0 {
                 self.known_input = Some(Usage { output: 0, ..usage });
+                self.is_beyond_bound |= self.call.is_beyond_bound(usage);
             }
             return None;
         }
@@ -402,6 +421,7 @@ impl Meter {
     fn note_report(&mut self, usage: Usage, arrived: Duration) {
         let (text, least_output) = (self.received_text, self.least_output);
         self.report = Some(Report { usage, arrived, text, least_output });
+        self.is_beyond_bound |= self.call.is_beyond_bound(usage);
     }
 
     /// The cover of an event with no count. It is `None` if the event must wait for the next count.

@@ -8,6 +8,10 @@ use serde_json::value::RawValue;
 
 use super::{BYTES_PER_TOKEN, Call, Format, Model, Quote, Usage, counts::Counts, json::TextSize};
 
+/// Why an answer cannot be sold. A wallet would take its count for a false bill.
+pub const BEYOND_BOUND: &str = "it counted more input than the prompt's bound, so its provider \
+    must raise `template_tokens`, `image_tokens` or `context`";
+
 /// Where the usage on a bill comes from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -47,6 +51,13 @@ impl Call {
         let written = usage.written.min(input_bound - cached);
         let input = usage.input.min(input_bound - cached - written);
         Usage { input, cached, written, output: usage.output.min(output_bound), ..usage }
+    }
+
+    /// Whether a usage has input beyond the bound, and that input has a price.
+    pub fn is_beyond_bound(&self, usage: Usage) -> bool {
+        usage.all_input() > self.quote.input_bound
+            && self.model.price(Usage { output: self.bounded(usage).output, ..usage })
+                > self.price(usage)
     }
 
     /// What the payer owes for a usage. It is never above the quote's `most`.

@@ -339,6 +339,8 @@ pub enum Note {
     /// Nothing more will be released, and the bill must wait for the end of the server's answer.
     Stopped(StreamError),
     Bill(Bill),
+    /// It pushes an unanswered need out of the buffer of any hop on its way.
+    Padding(String),
 }
 
 impl Note {

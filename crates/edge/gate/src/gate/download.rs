@@ -3,29 +3,34 @@
 //! If the API breaks its answer off, that is its own failure, unless the payer did something that
 //! can cause such a break. Otherwise a payer could read nearly all of an answer and pay nothing.
 //!
-//! The API is read ahead of the payer, so a slow payer is to blame only once the spool is full.
+//! The API is read ahead of the payer, so a slow payer holds it up only once the spool is full.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures_util::FutureExt;
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, OptionFuture},
+};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Frame, SizeHint};
 use meterline_protocol::Amount;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{
     answer_copy::AnswerCopy,
+    call_end::CallEnd,
     charge::FundedCall,
     lines::{Answer, is_orderly_close},
     pieces::{self, Piece},
     spool::Spool,
-    tool_charge::{Stop, ToolCall},
+    stream::KEEP_ALIVE,
+    tool_charge::{Polled, Stop, ToolCall},
     upload::Progress,
     whole_answer::MAX_STORED_BYTES,
 };
 use crate::{
-    billing::{Cause, Ending, Sent},
+    billing::{Cause, Ending, Event, Funds, Output, Sent},
     http::End,
 };
 
@@ -38,6 +43,8 @@ const BYTES_PER_SECOND: u32 = 1 << 20;
 const READ_TO_MEASURE: Duration = Duration::from_secs(10);
 /// The same for one that can be kept, while no retry comes. Wallets try to fetch it for this long.
 const READ_TO_KEEP: Duration = Duration::from_secs(60);
+/// A keep-alive that comes sooner than this waits for the tool's first message.
+const QUICK_TOOL: Duration = Duration::from_secs(1);
 
 pub struct Download {
     answer: Answer,
@@ -48,8 +55,10 @@ pub struct Download {
     /// How the API's answer has ended.
     end: Option<End>,
     has_begun: bool,
-    /// Whether the payer has done something that can make the API break off.
-    is_payer_to_blame: bool,
+    /// Whether the payer has read so slowly that the API may have given up.
+    is_payer_behind: bool,
+    /// Whether the payer could choose the rest of its request with some of the answer in hand.
+    has_begun_in_upload: bool,
     /// Whether the API has failed in a way that a sound one can be made to.
     is_in_doubt: bool,
     /// Whether this is a tool's answer whose rest its server may give in another stream.
@@ -64,6 +73,8 @@ pub struct Download {
     stall: Duration,
     /// If this is a tool's answer, its messages decide the charge.
     tool: Option<Box<ToolCall>>,
+    /// The request for the rest of a tool's stream, and how that stream ended.
+    polling: Option<(BoxFuture<'static, Polled>, End)>,
 }
 
 impl Download {
@@ -84,7 +95,8 @@ impl Download {
             upload,
             end,
             has_begun: false,
-            is_payer_to_blame: false,
+            is_payer_behind: false,
+            has_begun_in_upload: false,
             is_in_doubt: false,
             is_resumable: false,
             stopped: None,
@@ -93,6 +105,7 @@ impl Download {
             released_bytes: 0,
             stall: Duration::ZERO,
             tool: None,
+            polling: None,
         }
     }
 
@@ -104,40 +117,24 @@ impl Download {
         })
     }
 
-    /// Reads a tool's answer until it has a whole message, or fills the spool, and releases nothing.
-    /// Says why, if no more of it will be read.
+    /// Reads a tool's answer until it has a whole message or a keep-alive, or fills the spool, and releases
+    /// nothing. Says why, if no more of it will be read.
     pub async fn read_first_message(
         &mut self,
-        call: Box<ToolCall>,
-        patience: Duration,
+        mut call: Box<ToolCall>,
     ) -> (&ToolCall, Option<Stop>) {
+        call.await_message();
         self.tool = Some(call);
-        let reading = async {
-            while self.stop().is_none()
-                && self.tool.as_ref().is_some_and(|it| it.answer.interim == 0)
-                && self.spool.make_room()
-            {
-                self.read_next().await;
-                if let Some(call) = self.tool.as_ref().filter(|_| self.is_whole())
-                    && let Some(rest) = Box::pin(call.poll()).await
-                {
-                    (self.answer, self.end) = (rest, None);
-                }
+        let (began, mut comments) = (Instant::now(), 0);
+        while self.stop().is_none() && self.spool.make_room() {
+            self.read_next().await;
+            let answer = &self.tool.as_ref().expect("it has been set").answer;
+            let has_new_comment = std::mem::replace(&mut comments, answer.comments) < comments;
+            if answer.interim > 0 || (has_new_comment && began.elapsed() >= QUICK_TOOL) {
+                break;
             }
-        };
-        let is_late = timeout(patience, reading).await.is_err();
-        let call = self.tool.as_ref().expect("it has been set");
-        if is_late && call.answer.response.is_some() {
-            self.end = Some(End::Whole);
         }
-        (
-            call,
-            if is_late && call.answer.response.is_none() {
-                Some(Stop::TimedOut)
-            } else {
-                self.stop()
-            },
-        )
+        (self.tool.as_ref().expect("it has been set"), self.stop())
     }
 
     fn stop(&self) -> Option<Stop> {
@@ -181,22 +178,30 @@ impl Download {
         payer: &pieces::Sender,
         price: Amount,
         patience: Duration,
-        call: Option<&FundedCall>,
+        end: &mut CallEnd,
     ) -> Ending {
-        if self.pass_on(payer).await.is_err() {
-            self.read_on(patience, call).await;
+        if self.pass_on(payer, end).await.is_err() {
+            end.note(Event::PayerGone(Cause::HungUp));
+            let funds = end.funds();
+            self.read_on(patience, funds).await;
         }
         let has_broken_upload = self.upload.end.get() == Some(&End::Broken);
         let cause = match (self.tool.take(), self.stop().expect("it has been read to a stop")) {
             (_, Stop::NoRoom) => Cause::NoRoom,
+            (_, Stop::Closed) => Cause::Failed,
             _ if has_broken_upload => Cause::Spoiled,
-            (_, Stop::BrokeOff | Stop::TimedOut) if self.is_payer_to_blame => Cause::Spoiled,
-            (Some(call), _) if self.is_payer_to_blame && call.answer.response.is_none() => {
+            (None, Stop::BrokeOff | Stop::TimedOut) if self.is_payer_behind => Cause::HungUp,
+            (None, Stop::BrokeOff | Stop::TimedOut) if self.has_begun_in_upload => Cause::InDoubt,
+            (Some(call), _) if self.is_payer_behind && call.answer.response.is_none() => {
                 Cause::Spoiled
             }
             (Some(call), stop) => {
                 let cause = call.cause(stop).await;
                 self.is_resumable = call.answer.is_resumable;
+                if call.answer.interim == 0 && call.answer.response.is_none() {
+                    // Keep-alives are no part of an answer.
+                    self.released_bytes = 0;
+                }
                 if matches!(cause, Cause::Failed | Cause::InDoubt) {
                     // The head has named the price, so the answer must not pass for whole.
                     (self.end, self.is_earned_at_first_byte) = (Some(End::Broken), false);
@@ -230,7 +235,7 @@ impl Download {
         self.copy.take().filter(|_| self.is_whole())?.into_bytes().await
     }
 
-    pub fn has_released(&self) -> bool {
+    fn has_released(&self) -> bool {
         self.released_bytes > 0
     }
 
@@ -238,23 +243,23 @@ impl Download {
         if self.is_whole() { Some(self.received_bytes) } else { self.length().exact() }
     }
 
-    pub async fn send_the_end(mut self, payer: pieces::Sender) {
-        while !self.has_only_last_piece() {
-            let Some(bytes) = self.spool.pop() else { return };
-            let Ok(()) = payer.send(Piece::More(bytes)).await else { return };
+    /// The next piece of an answer of which no more is read.
+    pub fn next_piece(&mut self) -> Option<Piece> {
+        match self.has_only_last_piece() {
+            true => Some(Piece::Last(self.spool.pop().unwrap_or_default())),
+            false => self.spool.pop().map(Piece::More),
         }
-        let _ = payer.send(Piece::Last(self.spool.pop().unwrap_or_default())).await;
     }
 
     /// Goes on until the answer breaks off, or must be charged before any more of it leaves.
-    async fn pass_on(&mut self, payer: &pieces::Sender) -> Result<(), HungUp> {
+    async fn pass_on(&mut self, payer: &pieces::Sender, end: &mut CallEnd) -> Result<(), HungUp> {
         // A request's body can make the API fail. If nothing has left by then, nobody need be blamed.
         let mut is_held = self.upload.has_body
             && self.length().exact().is_some()
             && !self.is_earned_at_first_byte;
         while self.end != Some(End::Broken) && self.stopped.is_none() {
             let has_room = self.end.is_none() && self.spool.make_room();
-            is_held &= has_room && !self.is_payer_to_blame;
+            is_held &= has_room && !self.has_begun_in_upload;
             let has_output = (self.spool.pieces() > 0 || self.end.is_some()) && !is_held;
             let began = Instant::now();
             let ready = tokio::select! {
@@ -268,9 +273,14 @@ impl Download {
             };
             if self.end.is_none() && !has_room {
                 self.stall += began.elapsed();
-                self.is_payer_to_blame |= self.stall >= MAX_STALL;
+                self.is_payer_behind |= self.stall >= MAX_STALL;
+                self.tool.iter_mut().for_each(|call| call.deadline = None);
             }
             let ready = ready?;
+            if end.may_send().await != Output::AllButTheEnd {
+                self.hold_the_rest(end).await;
+                break;
+            }
             if self.has_only_last_piece() {
                 break;
             }
@@ -281,6 +291,25 @@ impl Download {
             ready.send(Piece::More(bytes));
         }
         Ok(())
+    }
+
+    /// A call that another instance has closed is charged for an answer that is whole and stored, or is cut.
+    async fn hold_the_rest(&mut self, end: &mut CallEnd) {
+        let may_be_charged = end.may_send().await == Output::NothingYet;
+        let reading = async {
+            while may_be_charged
+                && self.stop().is_none()
+                && self.copy.is_some()
+                && self.spool.make_room()
+            {
+                self.read_next().await;
+            }
+        };
+        let _ = timeout(READ_TO_MEASURE, reading).await;
+        if !(may_be_charged && self.is_whole() && self.copy.is_some()) {
+            end.note(Event::Funds(Funds::Lost));
+            (self.end, self.stopped) = (None, Some(Stop::Closed));
+        }
     }
 
     /// Hanging up neither undoes work nor pays for an API's failure. So what the API does next decides.
@@ -318,9 +347,9 @@ impl Download {
         }
     }
 
-    /// It rises while the API is at work. An MCP server also writes comments for a tool that hangs.
+    /// It rises while the API is at work.
     fn progress(&self) -> u64 {
-        self.tool.as_ref().map_or(self.received_bytes, |call| call.answer.interim as u64)
+        self.tool.as_ref().map_or(self.received_bytes, |call| call.signs_of_life() as u64)
     }
 
     /// Takes in the next frame, unless its copy has no room. It is safe to cancel.
@@ -333,8 +362,38 @@ impl Download {
             }
             return;
         }
-        let frame = self.answer.frame().await;
-        self.receive(frame);
+        let Some(call) = &self.tool else { return self.read_or_poll().await };
+        let (listed, deadline) = (call.listed.clone(), call.deadline);
+        tokio::select! {
+            biased;
+            () = listed.must_close.notified() => self.stopped = Some(Stop::Cancelled),
+            () = self.read_or_poll() => {}
+            Some(()) = OptionFuture::from(deadline.map(sleep_until)) => match self.has_response() {
+                true => self.end = Some(End::Whole),
+                false => self.stopped = Some(Stop::TimedOut),
+            },
+        }
+    }
+
+    async fn read_or_poll(&mut self) {
+        let (Some((polling, end)), Some(call)) = (&mut self.polling, &mut self.tool) else {
+            let frame = self.answer.frame().await;
+            return self.receive(frame);
+        };
+        let (polled, end) = (polling.await, *end);
+        self.polling = None;
+        match polled {
+            Polled::Rest(rest) => {
+                call.note_polled();
+                self.answer = *rest;
+            }
+            Polled::Lost => (self.end, call.answer.is_resumable) = (Some(end), false),
+            Polled::Away => self.end = Some(end),
+        }
+    }
+
+    fn has_response(&self) -> bool {
+        self.tool.as_ref().is_some_and(|it| it.answer.response.is_some())
     }
 
     fn has_only_last_piece(&self) -> bool {
@@ -344,6 +403,7 @@ impl Download {
     /// Reads up to a piece without waiting, so that an end which has come keeps back the last bytes.
     fn read_what_has_come(&mut self) {
         while self.stop().is_none()
+            && self.polling.is_none()
             && self.spool.pieces() <= 1
             && let Some(frame) = self.answer.frame().now_or_never()
         {
@@ -353,10 +413,9 @@ impl Download {
 
     fn receive(&mut self, frame: Option<hyper::Result<Frame<Bytes>>>) {
         match frame {
-            None => self.end = Some(End::Whole),
+            None => self.end_or_poll(End::Whole),
             Some(Err(_)) if self.tool.is_some() => {
-                let is_answered = self.tool.as_ref().is_some_and(|it| it.answer.response.is_some());
-                self.end = Some(if is_answered { End::Whole } else { End::Broken });
+                self.end_or_poll(if self.has_response() { End::Whole } else { End::Broken });
             }
             Some(Err(error)) => {
                 // A sound API that closes with a body unread resets the connection, which drops the end
@@ -365,18 +424,31 @@ impl Download {
                 self.end = Some(End::Broken);
             }
             Some(Ok(frame)) => {
-                let bytes = frame.into_data().unwrap_or_default();
-                self.spool.push(&bytes);
-                self.received_bytes += bytes.len() as u64;
-                self.copy.take_if(|copy| !copy.push(&bytes));
-                self.has_begun = true;
-                // What is still to come of its request, the payer can choose with the work in hand.
-                self.is_payer_to_blame |= self.upload.end.get() != Some(&End::Whole);
-                self.tool.iter_mut().for_each(|call| call.receive(&bytes));
+                self.take_in(&frame.into_data().unwrap_or_default());
                 // Clients hang up at a tool's response, so it must be among the last bytes, which follow the charge.
                 let is_over = self.tool.as_ref().is_some_and(|call| call.answer.is_over);
-                self.end = (is_over || self.answer.is_end_stream()).then_some(End::Whole);
+                if is_over || self.answer.is_end_stream() {
+                    self.end_or_poll(End::Whole);
+                }
             }
+        }
+    }
+
+    fn take_in(&mut self, bytes: &[u8]) {
+        self.spool.push(bytes);
+        self.received_bytes += bytes.len() as u64;
+        self.copy.take_if(|copy| !copy.push(bytes));
+        self.has_begun = true;
+        self.has_begun_in_upload |= self.upload.end.get() != Some(&End::Whole);
+        self.tool.iter_mut().for_each(|call| call.receive(bytes));
+    }
+
+    fn end_or_poll(&mut self, end: End) {
+        self.polling = self.tool.as_mut().and_then(|call| call.poll()).map(|it| (it, end));
+        match self.polling {
+            // The client would have seen this end, if it did the polling.
+            Some(_) => self.take_in(KEEP_ALIVE),
+            None => self.end = Some(end),
         }
     }
 }

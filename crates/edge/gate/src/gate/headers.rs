@@ -75,6 +75,27 @@ pub fn make_private(headers: &mut HeaderMap) {
     headers.insert(header::CACHE_CONTROL, value);
 }
 
+pub fn is_event_stream(headers: &HeaderMap) -> bool {
+    let kind = headers.get(header::CONTENT_TYPE).map(|it| it.as_bytes().to_ascii_lowercase());
+    kind.is_some_and(|it| it.starts_with(b"text/event-stream"))
+}
+
+/// Tells each hop before the gateway to pass a stream's events on as they come. One that compressed or
+/// buffered them would hold back the requests for money, a tool's questions, and keep-alives.
+pub fn keep_events_flowing(headers: &mut HeaderMap) {
+    if !is_event_stream(headers) {
+        return;
+    }
+    headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
+    // Some hops read only the header's first line.
+    let lists = headers.get_all(header::CACHE_CONTROL).iter().filter_map(|it| it.to_str().ok());
+    let others =
+        lists.flat_map(|list| list.split(',')).map(str::trim).filter(|it| *it != "no-transform");
+    let directives = Vec::from_iter(others.chain(["no-transform"])).join(", ");
+    let value = HeaderValue::try_from(directives).expect("it is made of parts of a header");
+    headers.insert(header::CACHE_CONTROL, value);
+}
+
 pub fn remove_if(headers: &mut HeaderMap, is_unwanted: impl Fn(&str) -> bool) {
     for name in Vec::from_iter(headers.keys().filter(|it| is_unwanted(it.as_str())).cloned()) {
         headers.remove(name);

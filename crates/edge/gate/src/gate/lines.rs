@@ -37,7 +37,8 @@ use tokio::{
 use tower_service::Service;
 
 use super::{
-    call_alias::IdRestorer, framing::is_whole_json, key_mask::KeyMask, spool::PIECE_BYTES,
+    call_alias::IdRestorer, departure::Departure, framing::is_whole_json, key_mask::KeyMask,
+    spool::PIECE_BYTES,
 };
 use crate::http::{self, Body, NextFrame};
 
@@ -110,6 +111,7 @@ impl Lines {
                 Some(line) => (line, true),
                 None => (self.connect().await?, false),
             };
+            request.extensions().get().inspect(|it: &&Departure| it.note());
             let mut head = pin!(line.sender.try_send_request(request));
             match poll_fn(|context| line.drive(context, |it| head.as_mut().poll(it))).await {
                 Ok(response) => {

@@ -3,10 +3,12 @@
 mod answer_copy;
 mod base_url;
 mod call_alias;
+mod call_end;
 mod catalog;
 mod charge;
 mod config;
 mod customers;
+mod departure;
 mod download;
 mod fairness;
 mod framing;
@@ -22,6 +24,7 @@ mod model_request;
 mod offer;
 mod orders;
 mod paid_answer;
+mod pauses;
 mod pieces;
 mod priced_request;
 mod probe;
@@ -65,6 +68,7 @@ use self::{
     fairness::{MIN_PAYMENT_TIMEOUT, Places},
     memory::MemoryBudget,
     method_guard::DearerMethods,
+    pauses::Pauses,
     probe::Probes,
     resumed_results::TicketKey,
     routes::{Price, Route},
@@ -137,6 +141,7 @@ pub struct Gate {
     /// One permit for each large answer that may be read at once, beyond each server's own.
     large_answer_slots: Semaphore,
     turns: Turns,
+    pauses: Pauses,
     unsold: Unsold,
     tools: ToolList,
     probes: Probes,
@@ -195,6 +200,7 @@ impl Gate {
             download_spools: SpoolBudget::new(),
             large_answer_slots: Semaphore::new(LARGE_ANSWERS),
             turns: Turns::start(),
+            pauses: Pauses::new(),
             unsold: Unsold::default(),
             tools: ToolList::default(),
             tool_notes: ToolNotes::default(),
@@ -233,7 +239,7 @@ impl Gate {
         let gate = self.clone();
         let answer = move |request| Box::pin(gate.clone().answer(request));
         let calls_ended = async {
-            while self.expects_payments() || self.tools.has_any_within(self.upstream.patience) {
+            while self.expects_payments() || !self.tools.all().is_empty() {
                 sleep(TICK).await;
             }
         };
@@ -241,6 +247,7 @@ impl Gate {
         tokio::select! {
             outcome = self.instance.serve(on, most, answer, shutdown, calls_ended) => outcome,
             never = self.follow_tool_notes() => match never {},
+            never = self.pauses.watch() => match never {},
         }
     }
 

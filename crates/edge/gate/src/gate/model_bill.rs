@@ -1,10 +1,11 @@
 //! Turns what a model server did into a charge and a bill.
 
 use meterline_orders::Work;
-use meterline_protocol::Amount;
+use meterline_protocol::{Amount, PublicKey};
 
+use super::{Gate, unsold::Buyer};
 use crate::{
-    billing::{Call, Charge, Outcome},
+    billing::{BEYOND_BOUND, Call, Charge, Outcome},
     metrics::GateMetrics,
     x402::{Bill, CallBill, Text},
 };
@@ -14,19 +15,12 @@ use crate::{
 pub fn bill(call: &Call, done: Outcome, charge: Charge, metrics: &GateMetrics) -> (Work, Bill) {
     let outcome = Outcome { usage: call.bounded(done.usage), ..done };
     metrics.count_call(&outcome);
-    if done.usage.all_input() > call.quote.input_bound {
-        tracing::warn!(
-            model = call.model.name,
-            tokens = done.usage.all_input(),
-            bound = call.quote.input_bound,
-            "a prompt had more tokens than its bound: raise `template_tokens`, `image_tokens` or `context`"
-        );
-    }
     let price = outcome.cost(&call.model);
     let cost = charge.before_refund(price).min(price);
     // The provider's books also show the work that was beyond the bounds.
     let written_off = done.cost(&call.model) - cost;
-    let work = Work { cost, written_off, pledge: charge.pledge(written_off), ..Work::default() };
+    let pledge = charge.pledge(written_off);
+    let work = Work { cost, written_off, pledge, is_read: true, ..Work::default() };
     let call = CallBill {
         model: call.model.name.clone(),
         outcome,
@@ -37,6 +31,31 @@ pub fn bill(call: &Call, done: Outcome, charge: Charge, metrics: &GateMetrics) -
         unpaid: Text(price - cost),
     };
     (work, Bill { call: Some(call), charged: Text(cost), credit: Text(Amount::ZERO) })
+}
+
+impl Gate {
+    pub(super) fn admits_call(&self, signer: PublicKey, call: &Call) -> bool {
+        self.unsold.admits(&buyer(signer, call))
+    }
+
+    /// Slows a signer whose prompts have more input than can be charged.
+    pub(super) fn note_input(&self, signer: PublicKey, call: &Call, is_beyond_bound: bool) {
+        if is_beyond_bound {
+            let (model, bound) = (&call.model.name, call.quote.input_bound);
+            tracing::warn!(
+                model,
+                bound,
+                "the model server's report cannot be sold: {BEYOND_BOUND}"
+            );
+            self.unsold.note_unsold(buyer(signer, call));
+        } else {
+            self.unsold.note_cheap_sale(&buyer(signer, call));
+        }
+    }
+}
+
+fn buyer(signer: PublicKey, call: &Call) -> Buyer {
+    (signer, call.model.name.as_str().into())
 }
 
 /// The bill for the same work, where the store has decided what is charged for it.

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::{Bytes, BytesMut};
+use futures_util::FutureExt;
 use http_body_util::BodyExt;
 use hyper::{HeaderMap, StatusCode, body::Body, header, http::request::Parts};
 use meterline_orders::{Item, RETENTION_MS, Work};
@@ -14,8 +15,10 @@ use tokio::{
 
 use super::{
     Gate, PROMPT_BYTES, busy,
+    call_end::CallEnd,
     catalog::{Catalog, Catalogs},
-    charge::{Caller, Charged, FundedCall},
+    charge::{Caller, FundedCall},
+    departure::Departure,
     fairness::Place,
     memory::SMALL_BODY,
     model_bill::{bill, with_charge},
@@ -27,7 +30,7 @@ use super::{
     whole_answer::WholeAnswer,
 };
 use crate::{
-    billing::{Call, Cause, Ending, Endpoint, Outcome, usage_of_answer},
+    billing::{BEYOND_BOUND, Call, Cause, Ending, Endpoint, Outcome, usage_of_answer},
     http::{self, RequestBody, Response},
 };
 
@@ -66,7 +69,7 @@ impl Gate {
         catalogs: &Catalogs,
     ) -> Response {
         let _arriving = self.arriving_calls.clone();
-        let (caller, _waiting) = Caller::new();
+        let (caller, waiting) = Caller::new();
         let memory = self.unpaid_requests.reserve(None);
         let admit = async {
             let body = self.read_prompt(body, &memory).await?;
@@ -109,6 +112,8 @@ impl Gate {
             };
             call.run(hyper::Request::from_parts(head, http::full(prompt)), place).await
         });
+        // A stream's early response takes this over, and so shows whether its payer is still there.
+        let served = served.inspect(move |_| drop(waiting));
         let served =
             if streams { stream::respond(Box::pin(served), funded).await } else { served.await };
         self.respond(served, paid)
@@ -128,11 +133,19 @@ impl Gate {
 
 impl ModelCall {
     /// Sends the call to the model server, and makes the payer's response from its answer.
-    async fn run(mut self, request: hyper::Request<http::Body>, place: Place) -> Served {
-        let gate = self.gate.clone();
-        let began = Instant::now();
-        self.funds.running.begin();
-        let (head, body) = match self.upstream.call(request, Some(self.funds.payer)).await {
+    async fn run(mut self, mut request: hyper::Request<http::Body>, place: Place) -> Served {
+        let (gate, signer) = (self.gate.clone(), self.funds.running.signer());
+        if !gate.admits_call(signer, &self.call) {
+            let why = format!("it is asked once a minute, since {BEYOND_BOUND}");
+            return self.fail(StatusCode::BAD_GATEWAY, &why).await;
+        }
+        let (began, departure) = (Instant::now(), Departure::of(request.extensions_mut()));
+        let asking = self.upstream.call(request, Some(self.funds.payer));
+        let answer = match departure.unless_left(&self.caller, &mut self.funds, asking).await {
+            Ok(answer) => answer,
+            Err(left) => return left,
+        };
+        let (head, body) = match answer {
             Ok(answer) => answer.into_parts(),
             Err(silence) => return self.give_for_free(silence.into()).await,
         };
@@ -174,6 +187,10 @@ impl ModelCall {
         let Some(usage) = usage_of_answer(self.call.format, &body) else {
             return self.fail(StatusCode::BAD_GATEWAY, "it did not report its usage").await;
         };
+        gate.note_input(signer, &self.call, self.call.is_beyond_bound(usage));
+        if self.call.is_beyond_bound(usage) {
+            return self.fail(StatusCode::BAD_GATEWAY, BEYOND_BOUND).await;
+        }
         let (done, price) = (Outcome::reported(usage), self.call.price(usage));
         let is_stored = price > self.funds.funded() || gate.config.stores(body.len());
         if is_stored
@@ -190,22 +207,27 @@ impl ModelCall {
     /// the answer waits in the store, and an order at any instance can pay for it.
     async fn sell(self, mut answer: WholeAnswer, done: Outcome, cause: Cause) -> Served {
         let Self { gate, call, funds, caller, .. } = self;
-        let charge = Ending::new(cause, call.price_of(done)).charge();
-        let (work, bill) = bill(&call, done, charge, &gate.metrics);
         // A due answer holds no place and no money, so it can wait out an outage of either side.
         let time_to_pay_ms =
             RETENTION_MS.max(u64::from(gate.config.payment_timeout_s.get()) * 1000);
-        answer.bill = Some(bill);
-        let (signer, is_due) = (funds.running.signer(), work.cost > funds.funded());
-        let stored = (is_due || gate.config.stores(answer.body.len())).then(|| answer.encode());
-        match funds.finish(&gate.instance, Work { time_to_pay_ms, ..work }, stored).await {
-            Ok(Charged { amount, standing, delivery }) => {
+        let ending = Ending::of_whole(cause, call.price_of(done), answer.body.len() as u64);
+        let (signer, is_due) = (funds.running.signer(), ending.price > funds.funded());
+        let sale = |charge| {
+            let (work, bill) = bill(&call, done, charge, &gate.metrics);
+            answer.bill = Some(bill);
+            let stored = (is_due || gate.config.stores(answer.body.len())).then(|| answer.encode());
+            (Work { time_to_pay_ms, ..work }, stored)
+        };
+        let mut end = CallEnd::new(gate.clone(), funds);
+        let charged = end.close(ending, sale).await;
+        match charged {
+            Ok((amount, standing)) => {
                 let room = gate.room_for_answer(signer, answer.body.len()).await;
                 if caller.has_hung_up() {
-                    delivery.settle(Ending::new(Cause::HungUp, amount).charge());
+                    end.send_at_once(true);
                     return answer.into_served(amount).with_standing(standing);
                 }
-                gate.send(answer, amount, delivery, room).with_standing(standing)
+                gate.send(answer, amount, end, room).with_standing(standing)
             }
             Err(served) => {
                 if is_due {
@@ -220,12 +242,16 @@ impl ModelCall {
     async fn refuse_for_room(self, error: Response, done: Outcome, worth: Amount) -> Served {
         let Self { gate, call, funds, .. } = self;
         let is_funded = funds.funded() >= worth;
-        let charge =
-            Ending { is_funded, ..Ending::new(Cause::NoRoom, call.price_of(done)) }.charge();
-        let (work, bill) = bill(&call, done, charge, &gate.metrics);
-        match funds.close(&gate.instance, work, charge).await {
+        let ending = Ending { is_funded, ..Ending::new(Cause::NoRoom, call.price_of(done)) };
+        let mut billed = None;
+        let sale = |charge| {
+            let (work, bill) = bill(&call, done, charge, &gate.metrics);
+            billed = Some(bill);
+            (work, None)
+        };
+        match CallEnd::new(gate.clone(), funds).close(ending, sale).await {
             Ok((charged, standing)) => {
-                let bill = Some(with_charge(bill, charged));
+                let bill = billed.map(|bill| with_charge(bill, charged));
                 Served { bill, ..Served::new(error, charged) }.with_standing(standing)
             }
             Err(served) => served,

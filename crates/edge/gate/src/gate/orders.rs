@@ -213,13 +213,13 @@ impl Gate {
         let (signer, payer, seq) = (order.signer, order.voucher.account, order.seq);
         let (gate, path) = (self.clone(), head.uri.path().to_owned());
         let take = async move {
-            let instance = &gate.instance;
+            let (instance, pauses) = (&gate.instance, gate.pauses.count());
             let entry = instance.unsent.add(signer, id);
             let (accepted, report) =
                 instance.take(order, purpose, instance.processor.new_token()).await;
             let taken = match accepted {
                 Ok(Accepted::Started(running)) => {
-                    Ok(Taken::Started(FundedCall { running, payer, seq, path }.into()))
+                    Ok(Taken::Started(FundedCall { running, payer, seq, path, pauses }.into()))
                 }
                 Ok(Accepted::Running(progress)) => Ok(Taken::Running(progress.funded)),
                 Ok(Accepted::Due { funded, cost }) => {
@@ -283,5 +283,6 @@ fn with_header(
     }
     response.headers_mut().insert(x402::RESPONSE, x402::to_header(settlement));
     headers::make_private(response.headers_mut());
+    headers::keep_events_flowing(response.headers_mut());
     response
 }

@@ -4,6 +4,8 @@
 //! budget, and a large one goes out in pieces. When the budget is full a new answer waits, and only
 //! one whose payer has stopped reading, or has had a long time, is cut off to make room.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use hyper::body::SizeHint;
 use meterline_payments::Refused;
@@ -12,16 +14,13 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     Gate, TICK,
+    call_end::CallEnd,
     memory::{MAX_PAUSE, MAX_PROTECTION, Reservation, SMALL_BODY},
     pieces::{self, Piece},
     served::Served,
     whole_answer::WholeAnswer,
 };
-use crate::{
-    billing::{Cause, Ending, Sent},
-    failure::Failure,
-    instance::Delivery,
-};
+use crate::{failure::Failure, instance::Delivery};
 
 impl Gate {
     /// Waits for the memory in which an answer of `size` bytes is handed over.
@@ -37,27 +36,22 @@ impl Gate {
         &self,
         answer: WholeAnswer,
         charge: Amount,
-        delivery: Delivery,
+        end: CallEnd,
         room: Reservation,
     ) -> Served {
         if answer.body.len() <= SMALL_BODY {
-            delivery.confirm();
+            end.send_at_once(false);
             return answer.into_served(charge);
         }
         let (payer, body) = pieces::channel(SizeHint::with_exact(answer.body.len() as u64));
-        drop(self.instance.detach(send_in_pieces(
-            answer.body.clone(),
-            payer,
-            (charge, delivery),
-            room,
-        )));
+        drop(self.instance.detach(send_in_pieces(answer.body.clone(), payer, end, room)));
         answer.into_served_with(body, charge)
     }
 
     /// As [`Self::send`], for an answer from the store. A payer can ask for one any number of times,
     /// so a copy that waits for room may be dropped. The next retry reads it again.
     pub(super) async fn send_stored(
-        &self,
+        self: &Arc<Self>,
         signer: PublicKey,
         stored: Bytes,
         charge: Amount,
@@ -72,7 +66,8 @@ impl Gate {
         tokio::select! {
             biased;
             room = self.room_for_answer(signer, answer.body.len()) => {
-                Ok(self.send(answer, charge, delivery, room))
+                let end = CallEnd::of_stored(self.clone(), charge, answer.body.len(), delivery);
+                Ok(self.send(answer, charge, end, room))
             }
             () = waiting.evicted() => {
                 // Nothing has left, so the call keeps whatever claim to a refund it had.
@@ -83,36 +78,16 @@ impl Gate {
     }
 }
 
-async fn send_in_pieces(
-    body: Bytes,
-    payer: pieces::Sender,
-    (price, delivery): (Amount, Delivery),
-    room: Reservation,
-) {
+async fn send_in_pieces(body: Bytes, payer: pieces::Sender, end: CallEnd, room: Reservation) {
     let latest = Instant::now() + MAX_PROTECTION;
-    let mut unsent = body.len();
-    for piece in body.chunks(SMALL_BODY) {
-        room.protect_until(latest.min(Instant::now() + MAX_PAUSE));
-        let ready = tokio::select! {
-            biased;
-            () = room.evicted() => Err(Cause::NoRoom),
-            ready = payer.reserve() => ready.map_err(|_| Cause::HungUp),
-        };
-        let ready = match ready {
-            Ok(ready) => ready,
-            Err(cause) => {
-                let sent =
-                    Sent::Bytes { sent: (body.len() - unsent) as u64, of: Some(body.len() as u64) };
-                return delivery.settle(Ending { sent, ..Ending::new(cause, price) }.charge());
-            }
-        };
-        unsent -= piece.len();
+    let protect = || room.protect_until(latest.min(Instant::now() + MAX_PAUSE));
+    let mut unsent = body.chunks(SMALL_BODY);
+    let next = || {
+        protect();
         // A slice would keep all of the answer alive.
-        let piece = Bytes::copy_from_slice(piece);
-        if unsent == 0 {
-            delivery.confirm();
-            return ready.send(Piece::Last(piece));
-        }
-        ready.send(Piece::More(piece));
-    }
+        let piece = Bytes::copy_from_slice(unsent.next()?);
+        Some(if unsent.len() == 0 { Piece::Last(piece) } else { Piece::More(piece) })
+    };
+    protect();
+    end.send_the_rest(payer, next, room.evicted()).await;
 }

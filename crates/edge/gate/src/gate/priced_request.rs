@@ -3,10 +3,10 @@
 //! Once it is passed on, a request runs in a task of its own. So its charge goes by what the API does,
 //! whether or not the payer waits for that.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{future::pending, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use hyper::{StatusCode, http::request::Parts};
+use hyper::{Method, StatusCode, http::request::Parts};
 use meterline_orders::{Item, Work};
 use meterline_payments::Refused;
 use meterline_protocol::Amount;
@@ -16,8 +16,10 @@ use super::{
     Gate, TICK,
     answer_copy::AnswerCopy,
     busy,
+    call_end::{CallEnd, Sale},
     catalog::Catalogs,
-    charge::{Caller, Charged, FundedCall, MAX_STORE_DELAY},
+    charge::{Caller, FundedCall},
+    departure::Departure,
     download::Download,
     fairness::Place,
     lines::Answer,
@@ -42,6 +44,8 @@ pub struct PricedRequest {
     pub gate: Arc<Gate>,
     pub funds: FundedCall,
     pub price: RequestPrice,
+    /// Whether its answer is all that it gives. Any other has had its effect, even if that answer is lost.
+    pub is_read: bool,
 }
 
 impl Gate {
@@ -79,7 +83,8 @@ impl Gate {
         upload.await_body_of(most).await;
         let place = self.open_requests.take(paid.report.signer).filter(|_| paid.has_place());
         let price = RequestPrice { amount: funds.funded(), ..price.clone() };
-        let request = PricedRequest { gate: self.clone(), funds, price };
+        let is_read = matches!(head.method, Method::GET | Method::HEAD);
+        let request = PricedRequest { gate: self.clone(), funds, price, is_read };
         let upload = hyper::Request::from_parts(head, upload);
         self.run_priced(request, paid, |request, caller| request.run(upload, route, place, caller))
             .await
@@ -107,7 +112,7 @@ impl PricedRequest {
     /// Passes the request on, with both bodies streamed, and settles what it costs.
     async fn run(
         mut self,
-        request: hyper::Request<Upload>,
+        mut request: hyper::Request<Upload>,
         route: Arc<str>,
         place: Option<Place>,
         caller: Caller,
@@ -122,12 +127,16 @@ impl PricedRequest {
         if !gate.unsold.admits(&buyer) {
             return self.fail(Silence::Paused.into(), Cause::Refused).await;
         }
-        self.funds.running.begin();
+        let departure = Departure::of(request.extensions_mut());
         let (method, target) = (request.method().clone(), request.uri().clone());
         let holds_no_request = request.body().holds_no_request();
         let payer = Some(self.funds.payer);
         let asking = gate.upstream.pass_on(request.map(http::boxed), payer, holds_no_request);
-        let (mut answer, paused) = count_pauses(asking).await;
+        let asking = departure.unless_left(&caller, &mut self.funds, count_pauses(asking));
+        let (mut answer, paused) = match asking.await {
+            Ok(answer) => answer,
+            Err(left) => return left,
+        };
         if is_withheld(&upload, &answer, paused) {
             let error = broken_upload("the API had begun on the request, so it is charged");
             return self.fail(error, Cause::Spoiled).await;
@@ -182,7 +191,11 @@ impl PricedRequest {
                 .await;
         }
         if length.exact().is_some() && !download.can_be_kept().await && cost > Amount::ZERO {
-            return self.refuse_unkept(answer, cost, download, place).await;
+            let error =
+                busy("the answer cannot be kept for a retry, and the payment is now credit");
+            return self
+                .sell(WholeAnswer::of_error(error).await, Ending::new(Cause::NoRoom, cost), None)
+                .await;
         }
         // Most of this answer will leave before its charge, so it does not begin in an outage.
         if self.funds.running.has_shared_store()
@@ -207,119 +220,45 @@ impl PricedRequest {
         served
     }
 
-    /// The work is done, so a tenth of it is pledged. A payer with nothing left to pledge is charged,
-    /// and then gets the answer although it is not kept.
-    async fn refuse_unkept(
-        self,
-        answer: WholeAnswer,
-        cost: Amount,
-        mut download: Download,
-        place: Place,
-    ) -> Served {
-        let (Self { gate, funds, .. }, work) = (self, Work { cost, ..Work::default() });
-        match funds.close(&gate.instance, work, Ending::new(Cause::NoRoom, cost).charge()).await {
-            Ok((Amount::ZERO, standing)) => {
-                let error =
-                    busy("the answer cannot be kept for a retry, and the payment is now credit");
-                Served::new(error, Amount::ZERO).with_standing(standing)
-            }
-            Ok((charged, standing)) => {
-                let ((payer, body), patience) =
-                    (pieces::channel(download.length()), gate.upstream.patience);
-                drop(gate.instance.detach(async move {
-                    download.send_all_but_the_end(&payer, cost, patience, None).await;
-                    if download.is_whole() {
-                        download.send_the_end(payer).await;
-                    }
-                    drop(place);
-                }));
-                answer.into_served_with(body, charged).with_standing(standing)
-            }
-            Err(served) => served,
-        }
-    }
-
+    /// Charges for an answer that has yet to leave, and is all in memory.
     async fn sell(self, answer: WholeAnswer, ending: Ending, caller: Option<Caller>) -> Served {
-        match self.charge(ending.charge().amount(), Some(&answer)).await {
-            Ok(Charged { amount, standing, delivery }) => {
-                let has_hung_up = caller.is_some_and(|it| it.has_hung_up());
-                delivery.settle(if has_hung_up { ending.after_hang_up() } else { ending }.charge());
-                answer.into_served(amount).with_standing(standing)
-            }
+        let Self { gate, funds, is_read, .. } = self;
+        // The store refunds only what no retry can fetch.
+        let kept = (!matches!(ending.charge(), Charge::RefundedTo(_))).then_some(&answer);
+        let mut end = CallEnd::new(gate.clone(), funds);
+        let charged = end.close(ending, |it| sale(&gate, it, ending.price, is_read, kept)).await;
+        end.send_at_once(caller.is_some_and(|it| it.has_hung_up()));
+        match charged {
+            Ok((amount, standing)) => answer.into_served(amount).with_standing(standing),
             Err(served) => served,
         }
     }
 
     /// `head` has left already.
     async fn sell_in_pieces(
-        mut self,
+        self,
         head: WholeAnswer,
         cost: Amount,
         mut download: Download,
         payer: pieces::Sender,
     ) {
-        let ending = download
-            .send_all_but_the_end(&payer, cost, self.gate.upstream.patience, Some(&self.funds))
-            .await;
+        let Self { gate, funds, is_read, .. } = self;
+        let mut end = CallEnd::new(gate.clone(), funds);
+        let ending =
+            download.send_all_but_the_end(&payer, cost, gate.upstream.patience, &mut end).await;
         if ending.cause == Cause::Failed && download.is_resumable {
             // A call that is dropped costs nothing, but can still be charged if its response is fetched.
             return;
         }
         let answer = download.take_copy().await.map(|body| WholeAnswer { body, ..head });
-        let (charge, if_gone) = (ending.charge(), ending.after_hang_up().charge());
-        let cost = charge.before_refund(cost);
-        let is_earned = charge.amount() == ending.price;
-        let released = self.funds.running.released();
-        let is_shared = download.has_released() && self.funds.running.has_shared_store();
-        let is_ahead = is_earned && is_shared;
-        let owed_anyway = if is_shared { if_gone.amount() } else { Amount::ZERO };
-        if is_ahead && !payer.is_closed() {
-            self.funds.running.note_leaving();
-        }
-        let mut charging = pin!(async move { self.charge(cost, answer.as_ref()).await });
-        let charged = match timeout(MAX_STORE_DELAY, &mut charging).await {
-            Ok(charged) => charged,
-            // To keep the end back for a whole outage would only spoil an answer that has all but left.
-            Err(_) if is_ahead && !payer.is_closed() => {
-                released.raise_to(cost);
-                let confirm = async { charging.await.map(|it| it.delivery.confirm()).ok() };
-                tokio::join!(confirm, download.send_the_end(payer));
-                return;
-            }
-            Err(_) => {
-                released.raise_to(owed_anyway);
-                charging.await
-            }
-        };
-        match charged {
-            Ok(it) if payer.is_closed() => it.delivery.settle(if_gone),
-            Ok(it) => it.delivery.settle(charge),
-            // Another instance has closed the call while this one was cut off.
-            Err(_) if is_ahead && !payer.is_closed() => released.raise_to(cost),
-            Err(_) => return released.raise_to(owed_anyway),
-        }
-        if is_earned || download.is_whole() {
-            download.send_the_end(payer).await;
-        }
+        end.commit(ending, |charge| sale(&gate, charge, cost, is_read, answer.as_ref()));
+        end.send_the_rest(payer, || download.next_piece(), pending()).await;
     }
 
     pub async fn fail(self, error: Response, cause: Cause) -> Served {
         let ending = Ending::new(cause, self.price.amount);
-        if let charge @ Charge::RefundedTo(_) = ending.charge() {
-            let work = Work { cost: ending.price, ..Work::default() };
-            return match self.funds.close(&self.gate.instance, work, charge).await {
-                Ok((charged, standing)) => Served::new(error, charged).with_standing(standing),
-                Err(served) => served,
-            };
-        }
         let bill = self.bill(ending.charge().amount());
         self.sell(WholeAnswer { bill, ..WholeAnswer::of_error(error).await }, ending, None).await
-    }
-
-    async fn charge(self, cost: Amount, answer: Option<&WholeAnswer>) -> Result<Charged, Served> {
-        let Self { gate, funds, .. } = self;
-        let stored = answer.filter(|it| gate.config.stores(it.body.len())).map(WholeAnswer::encode);
-        funds.finish(&gate.instance, Work { cost, ..Work::default() }, stored).await
     }
 
     /// Only a route whose API names the cost has bills.
@@ -327,6 +266,20 @@ impl PricedRequest {
         let bill = Bill { call: None, charged: Text(cost), credit: Text(Amount::ZERO) };
         self.price.cost_header.is_some().then_some(bill)
     }
+}
+
+fn sale(
+    gate: &Gate,
+    charge: Charge,
+    price: Amount,
+    is_read: bool,
+    answer: Option<&WholeAnswer>,
+) -> Sale {
+    let cost = charge.before_refund(price);
+    let pledge = charge.pledge(price - cost);
+    let written_off = if pledge > Amount::ZERO { price - cost } else { Amount::ZERO };
+    let stored = answer.filter(|it| gate.config.stores(it.body.len())).map(WholeAnswer::encode);
+    (Work { cost, written_off, pledge, is_read, ..Work::default() }, stored)
 }
 
 /// Runs `work`, and also returns for how long this process was paused meanwhile.

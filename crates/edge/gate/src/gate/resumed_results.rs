@@ -17,13 +17,8 @@ use sha2::{Digest, Sha256};
 use tokio::time::sleep;
 
 use super::{
-    Gate,
-    call_alias::IdRestorer,
-    charge::{FundedCall, MAX_STORE_DELAY},
-    lines::Answer,
-    routes::Price,
-    tool_call::SESSION,
-    tool_notes::News,
+    Gate, call_alias::IdRestorer, call_end::MAX_STORE_DELAY, charge::FundedCall, lines::Answer,
+    routes::Price, tool_call::SESSION, tool_notes::News,
 };
 use crate::{
     billing::{AnswerReader, Message, RpcError, Said},
@@ -142,7 +137,7 @@ impl SessionStream {
                     frame = answer.frame() => frame,
                     // A client listens for ever, and opens its stream again at another instance.
                     () = sleep(LOOK_INTERVAL), if event.is_empty() => {
-                        if gate.instance.is_stopping() && !gate.tools.has_any_within(gate.upstream.patience) {
+                        if gate.instance.is_stopping() && gate.tools.all().is_empty() {
                             return Ok(None);
                         }
                         continue;

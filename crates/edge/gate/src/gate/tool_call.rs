@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hyper::{
-    HeaderMap, Method, StatusCode,
+    Method, StatusCode,
     header::{self, HeaderValue},
     http::request::Parts,
 };
@@ -16,9 +16,10 @@ use super::{
     call_alias::new_alias,
     catalog::Catalogs,
     charge::Caller,
+    departure::Departure,
     fairness::Place,
     framing::may_hold_request,
-    headers::{make_private, remove_if},
+    headers::{is_event_stream, keep_events_flowing, make_private, remove_if},
     lines::Answer,
     memory::Reservation,
     orders::Payment,
@@ -106,7 +107,8 @@ impl Gate {
             earned_at_first_byte: true,
             allow_unframed: true,
         };
-        let (request, path) = (PricedRequest { gate: self.clone(), funds, price }, path.to_owned());
+        let (request, path) =
+            (PricedRequest { gate: self.clone(), funds, price, is_read: false }, path.to_owned());
         self.run_priced(request, paid, move |request, caller| async move {
             match room {
                 Some(room) => {
@@ -138,6 +140,7 @@ impl Gate {
         };
         // A stream that is resumed has a paid call's result.
         make_private(response.headers_mut());
+        keep_events_flowing(response.headers_mut());
         response
     }
 
@@ -175,20 +178,29 @@ impl Gate {
 }
 
 impl PricedRequest {
-    /// Nothing leaves before the answer's first message, so that the head can say what most calls cost.
+    /// Nothing leaves before the answer's first message or keep-alive, so that the head can say what most calls cost.
     async fn call_tool(
         mut self,
-        head: Parts,
+        mut head: Parts,
         path: &str,
         (message, listed): (&Message, Arc<Listed>),
         (place, body): (Place, Bytes),
         caller: Caller,
     ) -> Served {
         let (gate, price) = (self.gate.clone(), self.price.amount);
-        self.funds.running.begin();
-        let (has_free_errors, answer) = (message.has_free_errors, AnswerReader::default());
-        let mut call = Box::new(ToolCall { gate: gate.clone(), listed, has_free_errors, answer });
-        let answer = gate.send_message(head, path, body, Some(self.funds.payer)).await;
+        let mut call = ToolCall::new(gate.clone(), &self.funds, listed, message.has_free_errors);
+        let payer = Some(self.funds.payer);
+        let departure = Departure::of(&mut head.extensions);
+        let asking = async {
+            tokio::select! {
+                answer = gate.send_message(head, path, body, payer) => answer,
+                () = call.listed.must_close.notified() => Err(Silence::Failed),
+            }
+        };
+        let answer = match departure.unless_left(&caller, &mut self.funds, asking).await {
+            Ok(answer) => answer,
+            Err(left) => return left,
+        };
         let (mut head, body) = match answer {
             Ok(answer) => answer.into_parts(),
             Err(silence) => return self.fail_tool(message, &call, silence).await,
@@ -208,7 +220,7 @@ impl PricedRequest {
             call.answer = AnswerReader::new(is_event_stream(&head.headers));
             // The answer ends with its response, whatever follows that.
             head.headers.remove(header::CONTENT_LENGTH);
-            match download.read_first_message(call, gate.upstream.patience).await {
+            match download.read_first_message(call).await {
                 (_, None | Some(Stop::NoRoom)) => Cause::Answered,
                 (call, Some(Stop::Ended)) => match call.cause(Stop::Ended).await {
                     Cause::Failed => {
@@ -249,11 +261,6 @@ impl PricedRequest {
         let error = RpcError::new(message.id.clone(), code, why).to_json();
         self.fail(http::json(status, &error), cause).await
     }
-}
-
-pub fn is_event_stream(headers: &HeaderMap) -> bool {
-    let kind = headers.get(header::CONTENT_TYPE).map(|it| it.as_bytes().to_ascii_lowercase());
-    kind.is_some_and(|it| it.starts_with(b"text/event-stream"))
 }
 
 /// A wallet reads the terms from the header. This is for a client that has none.

@@ -1,32 +1,51 @@
-//! Finds out why a call of a tool ended, which decides its charge.
+//! Follows a call of a tool to its response, or finds out why it ended without one.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures_util::{FutureExt, future::BoxFuture};
 use hyper::{Method, StatusCode, header::HeaderValue, http::request::Parts};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep, timeout},
+};
 
 use super::{
     Gate,
-    headers::remove_if,
+    charge::FundedCall,
+    headers::{is_event_stream, remove_if},
     lines::Answer,
-    tool_call::is_event_stream,
     tool_list::{Listed, State, Stopped},
     upstream::Silence,
 };
 use crate::billing::{AnswerReader, Cause, Message, Said};
 
-/// A server that is stopping may end its streams just before it closes its port.
-const TIME_TO_STOP: Duration = Duration::from_millis(500);
+/// A server may ask for a longer wait.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a server has for a message of the gateway's own.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A paid call that has been sent to its server.
 pub struct ToolCall {
-    pub gate: Arc<Gate>,
+    gate: Arc<Gate>,
     pub listed: Arc<Listed>,
-    pub has_free_errors: bool,
+    has_free_errors: bool,
     pub answer: AnswerReader,
+    /// When it times out, if it has had no message by then.
+    pub deadline: Option<Instant>,
+    /// How many polls its server has answered.
+    polls: usize,
+    has_polled_since_stop: bool,
+    _looking_for_payer: JoinSet<()>,
+}
+
+/// What a server has made of a poll.
+pub enum Polled {
+    Rest(Box<Answer>),
+    /// It no longer has the stream.
+    Lost,
+    /// It may yet give the rest to the client.
+    Away,
 }
 
 /// Why no more of an answer is read.
@@ -40,20 +59,59 @@ pub enum Stop {
     HungUp,
     /// The gateway cannot keep the answer.
     NoRoom,
+    /// Its payer has given it up, and its server is told so by the closing of its connection.
+    Cancelled,
+    /// Another instance has closed the call, and it cannot be charged in time.
+    Closed,
 }
 
 impl ToolCall {
+    pub fn new(
+        gate: Arc<Gate>,
+        funds: &FundedCall,
+        listed: Arc<Listed>,
+        has_free_errors: bool,
+    ) -> Box<Self> {
+        Box::new(Self {
+            _looking_for_payer: gate.cancel_if_abandoned(funds, listed.clone()),
+            gate,
+            listed,
+            has_free_errors,
+            answer: AnswerReader::default(),
+            deadline: None,
+            polls: 0,
+            has_polled_since_stop: false,
+        })
+    }
+
+    /// It rises while the tool is at work. A server also writes comments for a tool that hangs.
+    pub fn signs_of_life(&self) -> usize {
+        self.answer.interim + self.polls
+    }
+
+    /// Gives the server its time for a first message.
+    pub fn await_message(&mut self) {
+        self.deadline =
+            (self.answer.interim == 0).then(|| Instant::now() + self.gate.upstream.patience);
+    }
+
+    pub fn note_polled(&mut self) {
+        self.polls += 1;
+        self.await_message();
+    }
+
     pub fn receive(&mut self, bytes: &[u8]) {
         let before = self.answer.interim;
         self.answer.push(bytes);
         if self.answer.interim > before {
+            self.deadline = None;
             self.listed.note_life();
         }
     }
 
     /// It also tells the server to stop a call that has timed out.
     pub async fn cause(&self, stop: Stop) -> Cause {
-        let AnswerReader { interim, response, is_resumable, has_asked, .. } = self.answer;
+        let AnswerReader { interim, response, has_asked, .. } = self.answer;
         match response {
             Some(Said::Refusal) if interim == 0 => return Cause::Refused,
             Some(Said::ToolError) if interim == 0 && self.has_free_errors => return Cause::Refused,
@@ -76,55 +134,45 @@ impl ToolCall {
             (Some(_), _) => Cause::InDoubt,
             (None, Stop::TimedOut) if has_asked || was_asked => Cause::InDoubt,
             (None, Stop::TimedOut) => Cause::Failed,
-            _ if is_resumable && (stop == Stop::Ended || interim > 0) => {
-                if self.is_up(stop).await {
-                    self.gate.tools.keep_polled(self.listed.clone());
-                    return Cause::Answered;
-                }
-                // The session may be gone because its client has had the response, and left.
-                self.gate.look_at_notes(&self.listed).await;
-                let has_left = self.listed.state.lock().stopped.is_some();
-                if has_left && self.is_reachable().await { Cause::Spoiled } else { Cause::Failed }
-            }
             _ => Cause::Failed,
         }
     }
 
-    /// The rest of a stream that its server has ended for polling, if the response may yet be a free error.
-    pub async fn poll(&self) -> Option<Answer> {
-        let AnswerReader { interim, response, last_id, retry, .. } = &self.answer;
-        if !self.has_free_errors || *interim > 0 || response.is_some() || last_id.is_empty() {
+    /// Asks for the rest of a stream that has ended before its response, if it can be resumed. A tool
+    /// that its payer has stopped is polled once more, since it may have finished by then.
+    pub fn poll(&mut self) -> Option<BoxFuture<'static, Polled>> {
+        let AnswerReader { response, last_id, retry, is_in_event, .. } = &self.answer;
+        let last_id = last_id.trim_ascii();
+        if response.is_some() || last_id.is_empty() || *is_in_event || self.has_polled_since_stop {
             return None;
         }
+        self.has_polled_since_stop = self.listed.state.lock().stopped.is_some();
         let retry_ms = str::from_utf8(retry).ok().and_then(|it| it.trim().parse().ok());
-        sleep(Duration::from_millis(retry_ms.unwrap_or(0)).max(TIME_TO_STOP)).await;
-        let (mut head, path) = self.listed.request.clone();
+        let wait = Duration::from_millis(retry_ms.unwrap_or(0)).max(MIN_POLL_INTERVAL);
+        let (gate, (mut head, path)) = (self.gate.clone(), self.listed.request.clone());
         head.method = Method::GET;
         remove_if(&mut head.headers, |name| name == "mcp-method" || names_call(name));
-        head.headers.insert("last-event-id", HeaderValue::from_bytes(last_id.trim_ascii()).ok()?);
-        let answer = self.gate.send_message(head, &path, Bytes::new(), None).await.ok()?;
-        (answer.status().is_success() && is_event_stream(answer.headers()))
-            .then(|| answer.into_body().restore_ids())
-    }
-
-    /// Whether the server still has the call's session, in which a client can resume its stream.
-    async fn is_up(&self, stop: Stop) -> bool {
-        sleep(TIME_TO_STOP).await;
-        match self.ping().await {
-            Ok(status) => status != StatusCode::NOT_FOUND && !status.is_server_error(),
-            // One that has ended its stream in good order, and keeps its port open, is busy with the tool.
-            Err(silence) => silence.is_timeout() && stop == Stop::Ended,
-        }
+        head.headers.insert("last-event-id", HeaderValue::from_bytes(last_id).ok()?);
+        let polling = async move {
+            // A client may poll sooner than it is asked to, and this one must before the call times out.
+            sleep(wait.min(gate.upstream.patience / 2)).await;
+            match gate.send_message(head, &path, Bytes::new(), None).await {
+                Ok(rest) if rest.status().is_success() && is_event_stream(rest.headers()) => {
+                    Polled::Rest(rest.into_body().restore_ids().into())
+                }
+                Ok(refusal) if !refusal.status().is_server_error() => Polled::Lost,
+                _ => Polled::Away,
+            }
+        };
+        Some(polling.boxed())
     }
 
     async fn is_reachable(&self) -> bool {
-        self.ping().await.is_ok_and(|it| !it.is_server_error())
-    }
-
-    async fn ping(&self) -> Result<StatusCode, Silence> {
         let id = format!("{}-ping", self.listed.alias);
         let ping = serde_json::json!({"jsonrpc": "2.0", "id": id, "method": "ping"});
-        send(&self.gate, self.listed.request.clone(), "ping", ping.to_string().into()).await
+        send(&self.gate, self.listed.request.clone(), "ping", ping.to_string().into())
+            .await
+            .is_ok_and(|it| !it.is_server_error())
     }
 }
 

@@ -4,27 +4,23 @@
 //! stopped nobody can tell the two apart, so a call that says no more is in doubt.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::HashMap,
     sync::{Arc, Weak},
-    time::Duration,
 };
 
 use hyper::{header::HeaderValue, http::request::Parts};
-use meterline_orders::RETENTION_MS;
 use parking_lot::Mutex;
 use serde_json::Value;
-use tokio::time::Instant;
+use tokio::sync::Notify;
 
 use super::tool_call::SESSION;
 
-/// The most calls that can still be cancelled after their servers have ended their streams.
-const MAX_POLLED: usize = 4096;
+/// From this revision on a call has no session, and is cancelled by closing its connection.
+const FIRST_WITHOUT_SESSIONS: &str = "2026-07-28";
 
 #[derive(Default)]
 pub struct ToolList {
     by_session: Mutex<HashMap<HeaderValue, Vec<Weak<Listed>>>>,
-    /// Oldest first, and since when.
-    polled: Mutex<VecDeque<(Arc<Listed>, Instant)>>,
 }
 
 /// It is listed until it is dropped.
@@ -35,6 +31,8 @@ pub struct Listed {
     /// Its request's head, and the route's spelling of the path.
     pub request: (Parts, String),
     pub state: Mutex<State>,
+    /// Tells whoever reads the call's answer to close its connection.
+    pub must_close: Notify,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -43,8 +41,6 @@ pub struct State {
     pub stopped: Option<Stopped>,
     /// Whether the server has put a question to the client in the session's own stream meanwhile.
     pub was_asked: bool,
-    /// Whether it is charged, and its client is to fetch the response.
-    is_polled: bool,
 }
 
 /// How a tool has been since its payer's stop was passed on.
@@ -58,20 +54,12 @@ impl ToolList {
     pub fn add(&self, mut request: (Parts, String), id: &Value, alias: String) -> Arc<Listed> {
         // A call can outlive its connection.
         request.0.extensions.clear();
-        let call = Arc::new(Listed { alias, id: id.clone(), request, state: Mutex::default() });
+        let (state, must_close) = Default::default();
+        let call = Arc::new(Listed { alias, id: id.clone(), request, state, must_close });
         if let Some(session) = call.session() {
             self.by_session.lock().entry(session.clone()).or_default().push(Arc::downgrade(&call));
         }
         call
-    }
-
-    pub fn keep_polled(&self, call: Arc<Listed>) {
-        call.state.lock().is_polled = true;
-        let mut polled = self.polled.lock();
-        if polled.len() == MAX_POLLED {
-            polled.pop_front();
-        }
-        polled.push_back((call, Instant::now()));
     }
 
     pub fn in_session(&self, session: &HeaderValue) -> Vec<Arc<Listed>> {
@@ -86,7 +74,6 @@ impl ToolList {
 
     /// It also forgets those that have ended, so call it now and then.
     pub fn all(&self) -> Vec<Arc<Listed>> {
-        self.polled.lock().retain(|it| it.1.elapsed() < Duration::from_millis(RETENTION_MS));
         let mut sessions = self.by_session.lock();
         sessions.retain(|_, calls| {
             calls.retain(|it| it.strong_count() > 0);
@@ -94,17 +81,16 @@ impl ToolList {
         });
         sessions.values().flatten().filter_map(Weak::upgrade).collect()
     }
-
-    /// Whether a call runs, or has been left to its client within this time.
-    pub fn has_any_within(&self, time: Duration) -> bool {
-        let is_recent = self.polled.lock().back().is_some_and(|it| it.1.elapsed() < time);
-        is_recent || self.all().iter().any(|it| !it.state.lock().is_polled)
-    }
 }
 
 impl Listed {
     pub fn session(&self) -> Option<&HeaderValue> {
         self.request.0.headers.get(SESSION)
+    }
+
+    pub fn is_cancelled_by_closing(&self) -> bool {
+        let revision = self.request.0.headers.get("mcp-protocol-version");
+        self.session().is_none() && revision.is_some_and(|it| it >= FIRST_WITHOUT_SESSIONS)
     }
 
     pub fn note_life(&self) {

@@ -1,18 +1,42 @@
-//! Passes on a client's cancellation of a call, and its end of a session.
+//! Passes on a client's cancellation of a call, its wallet's word that it has left one, and its end of a session.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use hyper::{StatusCode, http::request::Parts};
+use meterline_orders::{Command, Progress, Verdict};
 use serde_json::Value;
+use tokio::{task::JoinSet, time::sleep};
 
 use super::{
-    Gate, busy, call_alias::is_alias, tool_call::SESSION, tool_charge::cancel, tool_list::Listed,
-    tool_notes::News, upstream::passed_on,
+    Gate, busy, call_alias::is_alias, charge::FundedCall, tool_call::SESSION, tool_charge::cancel,
+    tool_list::Listed, tool_notes::News, upstream::passed_on,
 };
 use crate::http::{self, Response};
 
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+
 impl Gate {
+    /// Cancels the call once its payer lists it as unanswered, at any instance. It looks until the set is dropped.
+    pub(super) fn cancel_if_abandoned(
+        self: &Arc<Self>,
+        funds: &FundedCall,
+        listed: Arc<Listed>,
+    ) -> JoinSet<()> {
+        let (gate, signer, call) = (self.clone(), funds.running.signer(), funds.running.id());
+        JoinSet::from_iter([async move {
+            loop {
+                sleep(LOOK_INTERVAL).await;
+                let store = gate.instance.keeper.orders();
+                let read = store.run(signer, Command::Read { call }, None);
+                let verdict = Box::pin(read).await.map(|it| it.verdict);
+                if let Ok(Verdict::Running(Progress { is_abandoned: true, .. })) = verdict {
+                    return gate.cancel_soon(&listed);
+                }
+            }
+        }])
+    }
+
     pub(super) async fn cancel_call(
         self: &Arc<Self>,
         head: Parts,
@@ -41,6 +65,9 @@ impl Gate {
             return;
         }
         call.note_stop();
+        if call.is_cancelled_by_closing() {
+            return call.must_close.notify_one();
+        }
         let (gate, call) = (self.clone(), call.clone());
         tokio::spawn(async move { cancel(&gate, &call).await });
     }

@@ -13,17 +13,26 @@ const MAX_IN_A_ROW: u32 = 3;
 const PAUSE: Duration = Duration::from_secs(60);
 const MAX_ENTRIES: usize = 4096;
 
-/// A signer, and a route's pattern.
+/// A signer, and a route's pattern or a model's name.
 pub type Buyer = (PublicKey, Arc<str>);
 
-/// How many answers in a row were not sold, and when the last request passed.
 #[derive(Default)]
-pub struct Unsold(Mutex<HashMap<Buyer, (u32, Instant)>>);
+pub struct Unsold(Mutex<HashMap<Buyer, Entry>>);
+
+struct Entry {
+    /// How many answers were not sold.
+    count: u32,
+    last_unsold: Instant,
+    last_passed: Instant,
+}
 
 impl Unsold {
     pub fn admits(&self, buyer: &Buyer) -> bool {
         let mut all = self.0.lock();
-        let Some((MAX_IN_A_ROW.., last)) = all.get_mut(buyer) else { return true };
+        let Some(Entry { count: MAX_IN_A_ROW.., last_passed: last, .. }) = all.get_mut(buyer)
+        else {
+            return true;
+        };
         let is_due = last.elapsed() >= PAUSE;
         if is_due {
             *last = Instant::now();
@@ -35,12 +44,28 @@ impl Unsold {
         self.0.lock().remove(buyer);
     }
 
+    /// For a model, whose payer can put a tiny call between the others. A sale then forgives only one
+    /// unsold answer for each [`PAUSE`] since the last.
+    pub fn note_cheap_sale(&self, buyer: &Buyer) {
+        let mut all = self.0.lock();
+        let Some(entry) = all.get_mut(buyer) else { return };
+        let forgiven = (entry.last_unsold.elapsed().as_secs() / PAUSE.as_secs()) as u32;
+        entry.count = entry.count.min(MAX_IN_A_ROW).saturating_sub(forgiven);
+        entry.last_unsold += PAUSE * forgiven;
+        if entry.count == 0 {
+            all.remove(buyer);
+        }
+    }
+
     pub fn note_unsold(&self, buyer: Buyer) {
         let mut all = self.0.lock();
         if all.len() >= MAX_ENTRIES {
             all.clear();
         }
-        let count = all.get(&buyer).map_or(0, |it| it.0);
-        all.insert(buyer, (count.saturating_add(1), Instant::now()));
+        let (count, now) = (all.get(&buyer).map_or(0, |it| it.count), Instant::now());
+        all.insert(
+            buyer,
+            Entry { count: count.saturating_add(1), last_unsold: now, last_passed: now },
+        );
     }
 }

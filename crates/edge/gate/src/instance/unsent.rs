@@ -21,8 +21,6 @@ use meterline_payments::{Processor, Unavailable, Unconfirmed};
 use meterline_protocol::{Amount, LedgerId, ProviderId, PublicKey};
 use parking_lot::Mutex;
 
-use crate::billing::Charge;
-
 /// No slot crosses a page, so a kill cannot leave one half written.
 const SLOT_BYTES: usize = 64;
 
@@ -172,9 +170,8 @@ impl Delivery {
         charge.confirm_then(|| drop(entry));
     }
 
-    /// Confirms the charge, or has it lowered unless a retry can fetch the answer.
-    pub fn settle(self, decided: Charge) {
-        let Charge::RefundedTo(part) = decided else { return self.confirm() };
+    /// Has the charge lowered to `part`, unless a retry can fetch the answer.
+    pub fn break_off(self, part: Amount) {
         let Self { entry, charge } = self;
         charge.break_off_then(part, || drop(entry));
     }

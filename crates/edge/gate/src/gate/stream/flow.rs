@@ -20,7 +20,10 @@ use meterline_payments::RunningCall;
 use meterline_protocol::{Amount, PublicKey};
 use tokio::{sync::Notify, time::Instant};
 
-use super::{KEEP_ALIVE, KEEP_ALIVE_INTERVAL};
+use super::{
+    KEEP_ALIVE, KEEP_ALIVE_INTERVAL,
+    padding::{PAD_AFTER, PADDING},
+};
 use crate::{
     billing::{Call, MAX_BUFFERED, Meter, STEP_TOKENS},
     gate::{Gate, TICK, charge::FundedCall, lines::Answer, memory::Reservation},
@@ -40,6 +43,13 @@ pub enum Withheld {
     InOutage,
 }
 
+/// A checkpoint that the store has, and the gateway's count of pauses when it was sent.
+#[derive(Clone, Copy)]
+pub struct Saved {
+    pub checkpoint: Amount,
+    pub pauses: u64,
+}
+
 pub struct Flow {
     pub gate: Arc<Gate>,
     pub call: Call,
@@ -53,6 +63,8 @@ pub struct Flow {
     pub withheld: Option<Withheld>,
     /// What the call is charged if this instance dies.
     pub checkpoint: Amount,
+    /// The gateway's count of pauses when a shared store last showed that the call runs.
+    pauses: Option<u64>,
     /// Whether the next checkpoint has failed or is late. Nothing is released meanwhile.
     pub is_store_away: bool,
     /// Whether a tick has found input that the payer's connection had left unread. The stream's task then
@@ -73,6 +85,8 @@ pub struct Flow {
     asked: Amount,
     /// When that request was made, as a time since `began`.
     asked_at: Duration,
+    /// Whether padding has followed it.
+    is_padded: bool,
     /// For how long the payer's slow reading has kept us from the server, less the time since.
     lag: Duration,
     /// Whether the payer has let the buffer fill since the last tick.
@@ -114,6 +128,7 @@ impl Flow {
             is_store_away: false,
             is_payer_behind: false,
             checkpoint: Amount::ZERO,
+            pauses: funds.running.has_shared_store().then_some(funds.pauses),
             needs_store: Arc::default(),
             has_asked_for_checkpoint: false,
             id: funds.running.id(),
@@ -124,6 +139,7 @@ impl Flow {
             last_read: now,
             asked: Amount::ZERO,
             asked_at: Duration::ZERO,
+            is_padded: false,
             lag: Duration::ZERO,
             was_full: false,
             last_taken: now,
@@ -176,7 +192,8 @@ impl Flow {
         }
     }
 
-    pub fn note_saved(&mut self, checkpoint: Amount) {
+    pub fn note_saved(&mut self, Saved { checkpoint, pauses }: Saved) {
+        self.pauses = self.pauses.and(Some(pauses));
         (self.checkpoint, self.is_store_away) = (checkpoint, false);
         self.has_asked_for_checkpoint = false;
         if self.meter.waiting_since().is_some() {
@@ -228,6 +245,8 @@ impl Flow {
     }
 
     fn release(&mut self) {
+        // Another instance may have closed the call, which the next checkpoint will show.
+        self.is_store_away |= self.pauses.is_some_and(|it| it != self.gate.pauses.count());
         let funds = if self.is_store_away { Amount::ZERO } else { self.progress.funded };
         if self.meter.waiting_since().is_some() {
             let cover = self.meter.cover();
@@ -279,7 +298,7 @@ impl Flow {
             return;
         }
         self.asked = with_tokens(ahead + STEP_TOKENS);
-        self.asked_at = self.began.elapsed();
+        (self.asked_at, self.is_padded) = (self.began.elapsed(), false);
         let need = Need::new(&self.path, self.id, funded, self.asked);
         let least = (cover < self.asked).then_some(Text(cover));
         Note::Need(Need { least, ..need }).write(&mut self.out);
@@ -343,6 +362,11 @@ impl Flow {
             self.stop("payment_declined", "there was no memory to keep its next tokens");
         } else if self.wants_input() && self.last_read.elapsed() >= self.gate.upstream.patience {
             self.meter.fail("it fell silent");
+        }
+        let is_unanswered = self.is_paused && self.expects_order() && !self.is_declined;
+        if is_unanswered && self.began.elapsed() >= self.asked_at + PAD_AFTER && !self.is_padded {
+            self.out.extend_from_slice(&PADDING);
+            self.is_padded = true;
         }
         if self.out.is_empty() && self.last_taken.elapsed() >= KEEP_ALIVE_INTERVAL {
             self.out.extend_from_slice(KEEP_ALIVE);

@@ -6,6 +6,7 @@
 
 mod body;
 mod flow;
+mod padding;
 mod slow_start;
 
 use std::{future::poll_fn, sync::Arc, task::Poll, time::Duration};
@@ -25,17 +26,18 @@ use tokio::{
 pub use self::slow_start::respond;
 use self::{
     body::{Ending, StreamBody},
-    flow::{Flow, Withheld},
+    flow::{Flow, Saved, Withheld},
 };
 use super::{
     Gate, TICK,
-    charge::{FundedCall, MAX_STORE_DELAY},
+    call_end::{CallEnd, MAX_STORE_DELAY},
+    charge::FundedCall,
     fairness::Place,
     lines::Answer,
     model_bill::{bill, with_charge},
 };
 use crate::{
-    billing::{self, Call, Cause, End, Meter, Sent},
+    billing::{self, Call, Cause, End, Event, Meter, Sent},
     failure::Failure,
     http::Body,
     instance::CutOff,
@@ -44,7 +46,7 @@ use crate::{
 
 /// Proxies cut a response that is silent for about a minute, which would count as a hang-up.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
-const KEEP_ALIVE: &[u8] = b": keep-alive\n\n";
+pub const KEEP_ALIVE: &[u8] = b": keep-alive\n\n";
 
 /// How long released tokens wait for a checkpoint, when too few have come to make one due.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
@@ -83,7 +85,7 @@ struct Stream {
     flow: Arc<Mutex<Flow>>,
     funds: FundedCall,
     /// The checkpoint that is on its way to the store, and when it is late. It gives `None` if it fails.
-    saving: Option<(BoxFuture<'static, Option<Amount>>, Instant)>,
+    saving: Option<(BoxFuture<'static, Option<Saved>>, Instant)>,
     /// The newest checkpoint that was sent to the store, and when.
     last_sent: (Amount, Instant),
 }
@@ -91,9 +93,10 @@ struct Stream {
 impl Stream {
     async fn run(mut self, body_ended: oneshot::Receiver<Payer>, mut cut_off: CutOff) {
         let Some(payer) = cut_off.unless(self.follow(body_ended)).await else {
-            // That is not the payer's doing, so it pays only for what it has had.
-            let released = self.flow.lock().meter.released_share();
-            return self.funds.running.released().raise_to(released);
+            let Flow { ref gate, ref meter, .. } = *self.flow.lock();
+            let mut end = CallEnd::new(gate.clone(), self.funds);
+            end.note(Event::TokensLeft(meter.released_share()));
+            return end.note(Event::CutOff);
         };
         if let (Some(ending), Some(payer)) = (cut_off.unless(self.charge()).await, payer) {
             let _ = payer.send(ending);
@@ -130,8 +133,11 @@ impl Stream {
                 () = needs_store.notified() => self.save_checkpoint(false),
                 Some(saved) = OptionFuture::from(self.saving.as_mut().map(|it| &mut it.0)) => {
                     self.saving = None;
+                    // Its reply shows whether another instance has closed the call.
+                    self.funds.running.refresh();
+                    self.flow.lock().note_orders(&self.funds.running);
                     match saved {
-                        Some(checkpoint) => self.flow.lock().note_saved(checkpoint),
+                        Some(saved) => self.flow.lock().note_saved(saved),
                         None => self.flow.lock().is_store_away = true,
                     }
                 }
@@ -154,12 +160,14 @@ impl Stream {
 
     /// Saves the cost of what was released, if that is due, or `is_urgent` and anything is unsaved.
     fn save_checkpoint(&mut self, is_urgent: bool) {
-        let Flow { ref meter, ref out, checkpoint, is_store_away, .. } = *self.flow.lock();
+        let Flow { ref gate, ref meter, ref out, checkpoint, is_store_away, .. } =
+            *self.flow.lock();
         let released = meter.released_share().max(checkpoint);
         let is_urgent = is_urgent && (released > checkpoint || is_store_away);
         if (is_urgent || meter.wants_checkpoint(checkpoint)) && self.saving.is_none() {
+            let saved = Saved { checkpoint: released, pauses: gate.pauses.count() };
             let saving = self.funds.running.checkpoint(released);
-            let saving = saving.map(move |is_saved| is_saved.then_some(released)).boxed();
+            let saving = saving.map(move |is_saved| is_saved.then_some(saved)).boxed();
             self.saving = Some((saving, Instant::now() + MAX_STORE_DELAY));
         } else if released > self.last_sent.0
             && out.is_empty()
@@ -173,13 +181,13 @@ impl Stream {
         self.last_sent = (released, Instant::now());
     }
 
-    async fn charge(mut self) -> Ending {
+    async fn charge(self) -> Ending {
         let flow = Arc::into_inner(self.flow).expect("the body has let go of it").into_inner();
         let Flow { gate, call, meter, upstream, mut out, stopped, withheld, .. } = flow;
         let model = &call.model.name;
         let (price, funded) = (call.price_of(meter.outcome()), self.funds.funded());
         let (cause, worth) = cause_and_worth(&meter, withheld, stopped.as_ref(), price);
-        let charge = billing::Ending {
+        let ending = billing::Ending {
             cause,
             sent: Sent::Tokens(worth),
             price: price.min(funded),
@@ -187,8 +195,8 @@ impl Stream {
             is_earned_early: call.model.earned_at_first_byte
                 && meter.has_released_text()
                 && withheld.is_none(),
-        }
-        .charge();
+        };
+        gate.note_input(self.funds.running.signer(), &call, meter.is_beyond_bound());
         let mut last_event = match (stopped, meter.end()) {
             (Some(error), _) => Err(error),
             (None, Some(End::Done(last))) => Ok(last.clone()),
@@ -208,28 +216,31 @@ impl Stream {
         // Closing the connection stops the server. After a whole answer it is kept a moment longer, so
         // that the response can end and the connection be reused.
         let _upstream = last_event.is_ok().then_some(upstream);
-        let (mut work, bill) = bill(&call, meter.outcome(), charge, &gate.metrics);
-        if cause == Cause::Unpaid && meter.has_running_counts() {
-            // No count shows what the server did in a silence, but it was taken to pass the funds.
-            work.written_off = work.written_off.max(funded.saturating_sub(work.cost));
-            work.pledge = work.written_off;
-        }
-        self.funds.running.released().raise_to(meter.released_share().min(charge.amount()));
-        match self.funds.close(&gate.instance, work, charge).await {
-            Ok((charged, standing)) => {
-                let bill = Bill { credit: Text(standing.credit), ..with_charge(bill, charged) };
-                Note::Bill(bill).write(&mut out);
+        let mut billed = None;
+        let sale = |charge| {
+            let (mut work, bill) = bill(&call, meter.outcome(), charge, &gate.metrics);
+            if cause == Cause::Unpaid && meter.has_running_counts() {
+                // No count shows what the server did in a silence, but it was taken to pass the funds.
+                work.written_off = work.written_off.max(funded.saturating_sub(work.cost));
+                work.pledge = work.written_off;
             }
-            Err(served) => {
-                let failure = served.amount.expect_err("only a call with an answer becomes due");
-                // After any other failure the charge is unknown, and no bill may guess it.
-                if let (Failure::Closed(charge), Some(standing)) = (&failure, served.standing) {
-                    let bill = Bill { credit: Text(standing.credit), ..with_charge(bill, *charge) };
-                    Note::Bill(bill).write(&mut out);
-                }
-                last_event =
-                    Err(StreamError { code: failure.code(), message: failure.to_string() });
-            }
+            billed = Some(bill);
+            (work, None)
+        };
+        let mut end = CallEnd::new(gate.clone(), self.funds);
+        end.note(Event::TokensLeft(meter.released_share()));
+        let charged = end.close(ending, sale).await;
+        end.send_at_once(false);
+        let known = charged.map(Some).unwrap_or_else(|served| {
+            let failure = served.amount.expect_err("only a call with an answer becomes due");
+            last_event = Err(StreamError { code: failure.code(), message: failure.to_string() });
+            // After any other failure the charge is unknown, and no bill may guess it.
+            let Failure::Closed(charge) = failure else { return None };
+            Some((charge, served.standing?))
+        });
+        if let Some((bill, (charged, standing))) = billed.zip(known) {
+            let bill = Bill { credit: Text(standing.credit), ..with_charge(bill, charged) };
+            Note::Bill(bill).write(&mut out);
         }
         gate.metrics.ends.count(last_event.as_ref().map_or_else(|error| error.code, |_| "done"));
         match &last_event {

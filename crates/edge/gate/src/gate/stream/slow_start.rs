@@ -24,13 +24,10 @@ use crate::{
 
 /// The response to a call that streams: the one that `started` gives, unless that is slow to come.
 pub async fn respond(mut started: BoxFuture<'static, Served>, funded: Amount) -> Served {
-    let mut served = match timeout(KEEP_ALIVE_INTERVAL, &mut started).await {
+    match timeout(KEEP_ALIVE_INTERVAL, &mut started).await {
         Ok(served) => served,
         Err(_) => Served::new(early_response(started), funded),
-    };
-    // An nginx in front of the gateway would otherwise hold back its requests for money.
-    served.response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
-    served
+    }
 }
 
 fn early_response(started: BoxFuture<'static, Served>) -> Response {
