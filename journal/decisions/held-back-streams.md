@@ -25,6 +25,8 @@ Nothing left before a tool's first message, so that the head could name the true
 
 To begin the response after 15 s, as for models, would have cured that one case. But a server that pings every 2 s may have clients that allow 5. So the first keep-alive after one second now starts the response. Such a head names the price, as it already did after progress, and a call that then fails is cut, so that its wallet asks what it cost.
 
+That second was first counted from the server's head, and the test still failed: under 2026-07-28 the official server sends its head together with its first keep-alive. It now counts from the call.
+
 ## MCP's methods
 
 A paid task could not get its input, since `tasks/update` had no price. The list was checked against the official Python package's table of each revision, and against the tasks extension. `notifications/tasks/status` and the two methods of resource subscriptions were missing too. `tasks/list` stays out: behind a gateway all payers are one client, so it would show each the others' tasks.

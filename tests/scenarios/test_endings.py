@@ -4,12 +4,15 @@ import json
 import signal
 import socket
 from contextlib import suppress
+from pathlib import Path
 from threading import Event
 
 import pytest
 
+from file_systems import preloading
 from fleet import require, until, within
 from gateways import CHAT, Api, Gateway, rest_of, settlement
+from test_tool_charges import call
 from test_unfair_charges import QUESTION, SETTINGS, begin
 from test_unpaid_work import SETTINGS as UNCOUNTED
 from test_unpaid_work import Model
@@ -50,6 +53,35 @@ def test_one_price_buys_the_first_parts_of_ten_failed_answers_and_of_one_more(fl
         rest_of(answer)
         gate.api.may_answer.clear()
     assert (parts, answer.status, books(gate, signer)[0]) == (11, 402, 250)
+
+
+def test_a_kept_answer_that_nobody_fetches_is_free_unless_its_request_has_had_an_effect(fleet):
+    class Late(Api):
+        do_HEAD = Api.do_GET
+
+        def answer(self, asked):
+            self.server.may_answer.wait(120)
+            super().answer(asked)
+
+    fleet.launch()
+    routes = [f'{{ path = "/{it}", per_request = {it} }}' for it in (10, 100, 1000)]
+    routes += ['{ path = "/mcp", tools = { a = 10000 } }']
+    model = '{ name = "tiny", input = 0, output = "$1 / 1M", max_output = 1000 }'
+    gate = Gateway(fleet, Late).start(f'server = "vllm"\nmodel = [{model}]\nroute = [{", ".join(routes)}]')
+    gate.api.may_answer.clear()
+    reads = [("GET", "/10", None), ("HEAD", "/100", None), ("POST", CHAT, {**QUESTION, "stream": False})]
+    for number, (method, path, body) in enumerate([*reads, ("POST", "/1000", {"a": 1}), ("POST", "/mcp", call("a"))]):
+        link = gate.ask(path, (signer := gate.signer(path, body)).header(20_000), body, method=method)
+        until("the API", lambda number=number: len(gate.api.seen) > number)
+        link.sock.shutdown(socket.SHUT_WR)
+        require(link.sock.recv(1) == b"", "the gateway closes its side once it has seen the hang-up")
+    gate.api.may_answer.set()
+    until("the charges", lambda: books(gate, signer) == (20_000 - 11_111, 11_111))
+    fleet.kill("gate", how=signal.SIGTERM)
+    fleet.processes["gate"].wait(60)
+    fleet.spawn("gate", "gate gate.toml", env=preloading(Path(__file__).with_name("clock_ahead.c"), fleet.folder))
+    until("the gateway", lambda: gate.log().count("listening on") == 2)
+    assert within(30, lambda: books(gate, signer)[0] == 20_000 - 11_000), books(gate, signer)
 
 
 # known limit: journal/bugs/gateways/slow-reader-pays-for-a-crash.md

@@ -43,6 +43,7 @@ class Hop(BaseHTTPRequestHandler):
         answer = gateway.getresponse()
         is_spared = kind == "polite" and "no-transform" in answer.getheader("cache-control", "")
         gzip = kind != "buffer" and not is_spared and zlib.compressobj(wbits=31)
+        self.server.has_compressed |= bool(gzip) and "event-stream" in answer.getheader("content-type", "")
         self.send_response_only(answer.status)
         for name, value in answer.getheaders():
             if name.lower() not in ("connection", "content-length", "transfer-encoding"):
@@ -79,13 +80,13 @@ def test_a_stream_is_paid_for_and_whole_behind_a_hop_that_holds_bytes_back(fleet
     url = f"http://{fleet.host}:8080"
     gate = Gateway(fleet, Counting).start(f'origins = ["{url}"]\npayment_timeout_s = 20\n{MODEL}')
     with ThreadingHTTPServer((fleet.host, 8080), Hop) as hop, paying_client(wallet_of(fleet)) as client:
-        hop.gateway, hop.kind = gate.address, kind
+        hop.gateway, hop.kind, hop.has_compressed = gate.address, kind, False
         Thread(target=hop.serve_forever, daemon=True).start()
         with client.stream("POST", url + CHAT, json={**QUESTION, "stream": True}) as answer:
             text = answer.read().decode()
         hop.shutdown()
     assert (text.count('"word"'), "padding" in text) == (600, False)
-    assert ("content-encoding" in answer.headers) == (kind == "compressor")
+    assert hop.has_compressed == (kind == "compressor")
     assert fleet.spent() - int(fleet.metrics("gate")["till_owed"]) == 9003
 
 
@@ -248,12 +249,12 @@ def test_a_request_whose_payer_leaves_while_its_api_is_dialled_is_not_sent(fleet
         # A full queue of connections drops each further one's first packet, as a dead machine does.
         gate.api.socket.listen(0)
         queue.enter_context(socket.create_connection((fleet.host, 8000)))
-        link = gate.ask(path, signer.header(10_000, call=name, seq=1), body)
-        until("the call", lambda: 0 < int(gate.standing(signer)["credit"]) < 10_000)
+        link = gate.ask(path, signer.header(20_000, call=name, seq=1), body)
+        until("the call", lambda: 0 < int(gate.standing(signer)["credit"]) < 20_000)
         link.sock.shutdown(socket.SHUT_WR)
         require(link.sock.recv(1) == b"", "the gateway closes its side once it has seen the hang-up")
     gate.api.socket.listen(8)
     Thread(target=gate.api.serve_forever, daemon=True).start()
-    until("the call's end", lambda: gate.api.seen or gate.standing(signer)["credit"] == "10000")
+    until("the call's end", lambda: gate.api.seen or gate.standing(signer)["credit"] == "20000")
     assert gate.api.seen == []
-    assert (gate.send(path, signer.header(10_000, call=name, seq=2), body).status, len(gate.api.seen)) == (200, 1)
+    assert (gate.send(path, signer.header(20_000, call=name, seq=2), body).status, len(gate.api.seen)) == (200, 1)

@@ -43,7 +43,7 @@ const BYTES_PER_SECOND: u32 = 1 << 20;
 const READ_TO_MEASURE: Duration = Duration::from_secs(10);
 /// The same for one that can be kept, while no retry comes. Wallets try to fetch it for this long.
 const READ_TO_KEEP: Duration = Duration::from_secs(60);
-/// A keep-alive that comes sooner than this waits for the tool's first message.
+/// A keep-alive that comes sooner than this after its call waits for the tool's first message.
 const QUICK_TOOL: Duration = Duration::from_secs(1);
 
 pub struct Download {
@@ -124,8 +124,9 @@ impl Download {
         mut call: Box<ToolCall>,
     ) -> (&ToolCall, Option<Stop>) {
         call.await_message();
+        let began = call.began;
         self.tool = Some(call);
-        let (began, mut comments) = (Instant::now(), 0);
+        let mut comments = 0;
         while self.stop().is_none() && self.spool.make_room() {
             self.read_next().await;
             let answer = &self.tool.as_ref().expect("it has been set").answer;

@@ -31,6 +31,7 @@ pub struct ToolCall {
     pub listed: Arc<Listed>,
     has_free_errors: bool,
     pub answer: AnswerReader,
+    pub began: Instant,
     /// When it times out, if it has had no message by then.
     pub deadline: Option<Instant>,
     /// How many polls its server has answered.
@@ -78,6 +79,7 @@ impl ToolCall {
             listed,
             has_free_errors,
             answer: AnswerReader::default(),
+            began: Instant::now(),
             deadline: None,
             polls: 0,
             has_polled_since_stop: false,
