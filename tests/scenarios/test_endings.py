@@ -78,10 +78,10 @@ def test_a_kept_answer_that_nobody_fetches_is_free_unless_its_request_has_had_an
     gate.api.may_answer.set()
     until("the charges", lambda: books(gate, signer) == (20_000 - 11_111, 11_111))
     fleet.kill("gate", how=signal.SIGTERM)
-    fleet.processes["gate"].wait(60)
-    fleet.spawn("gate", "gate gate.toml", env=preloading(Path(__file__).with_name("clock_ahead.c"), fleet.folder))
+    an_hour_later = preloading(Path(__file__).with_name("clock_ahead.c"), fleet.folder)
+    fleet.spawn("gate", f"gate gate.toml --http {fleet.monitor('gate')}", env=an_hour_later)
     until("the gateway", lambda: gate.log().count("listening on") == 2)
-    assert within(30, lambda: books(gate, signer)[0] == 20_000 - 11_000), books(gate, signer)
+    assert within(30, lambda: fleet.metrics("gate")["till_owed"] == 20_000 - 11_000), gate.log()
 
 
 # known limit: journal/bugs/gateways/slow-reader-pays-for-a-crash.md
