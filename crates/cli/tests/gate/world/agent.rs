@@ -235,12 +235,22 @@ pub enum Event {
     Need(Need),
     Stopped(serde::de::IgnoredAny),
     Bill(Bill),
+    Padding(serde::de::IgnoredAny),
     /// `[DONE]`, or an error's code.
     End(String),
 }
 
 impl Reader {
     pub async fn next(&mut self) -> Event {
+        loop {
+            match self.next_or_padding().await {
+                Event::Padding(_) => {}
+                event => return event,
+            }
+        }
+    }
+
+    async fn next_or_padding(&mut self) -> Event {
         while !self.text.contains("\n\n") {
             let data = self.body.frame().await.unwrap().unwrap().into_data().unwrap();
             self.text.push_str(str::from_utf8(&data).unwrap());
@@ -288,7 +298,7 @@ impl Reader {
     pub async fn read_to(&mut self, tokens: usize) {
         while self.delays.len() < tokens {
             match self.next().await {
-                Event::Token | Event::KeepAlive => {}
+                Event::Token | Event::KeepAlive | Event::Padding(_) => {}
                 Event::Need(need) => self.pay(need),
                 other => panic!("{other:?} after {} tokens", self.delays.len()),
             }
