@@ -5,7 +5,7 @@ use meterline_ledger_client::{Error, Ledger};
 use meterline_protocol::{
     AccountId, Amount, Attestation, Height, HubId, ProviderId,
     feed::{Cursor, Event},
-    ledger::{Action, Failure, provider_key_message},
+    ledger::{Action, Effect, Failure, Repayment, StorePosition, provider_key_message},
 };
 
 use crate::{
@@ -58,6 +58,35 @@ async fn a_mirror_with_no_checkpoint_starts_from_a_node_that_prunes() {
         async |mirrors| world.client(mirrors).feed(HubId(0), first).await.unwrap().unwrap().events;
     assert_eq!(within(60, events(&[0])).await, None, "it must not pass for empty");
     assert_eq!(within(60, events(&[0, 1])).await, Some(events(&[1]).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_float_its_ceiling_and_the_count_of_refunds_outlast_the_history() {
+    let (world, provider, account) = (history().await, ProviderId(0), "0/0".parse().unwrap());
+    let (whole, ledger) = (world.start(1, &[world.node()]), world.client(&[1]));
+    let (amount, zero) = (Amount(70), Amount::ZERO);
+    let position = StorePosition { store: 7, generation: 0, records: 0 };
+    let (origin, before, seen, totals) = (7, zero, zero, zero);
+    let repayment =
+        Box::new(Repayment { provider, position, origin, account, amount, before, seen, totals });
+    let hot_key = Attestation::sign(&key(4), &repayment.message(ledger.id()));
+    world.fund(&key(4), FUNDS);
+    for (sender, action) in [
+        (3, Action::FundFloat { provider, amount }),
+        (1, Action::SetRefundCeiling { provider, ceiling: Amount(9) }),
+        (4, Action::NameStore { store: Some(7) }),
+        (3, Action::Repay { repayment, hot_key }),
+    ] {
+        ledger.execute(&key(sender), action).await.unwrap();
+    }
+    whole.kill().await;
+    pass(5).await;
+    let (_mirror, ledger) = (start_pruned(&world), world.client(&[0]));
+    assert_eq!(ledger.refunded(provider, account).await, Ok(amount + Amount(FEE)));
+    let set = ledger.execute(&key(4), Action::SetFloat { provider, target: Amount(50) }).await;
+    assert_eq!(set, Ok(Effect::FloatSet { provider, target: Amount(50), released: Amount(20) }));
+    let float = ledger.float(provider).await.unwrap().unwrap();
+    assert_eq!((float.held, float.ceiling), (Amount(50), Amount(9)));
 }
 
 #[tokio::test(start_paused = true)]
