@@ -5,6 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http.client import HTTPException
+from itertools import count
 from threading import Event
 
 import pytest
@@ -126,7 +127,9 @@ def test_a_charge_whose_instance_died_before_answering_buys_the_answer_or_is_cre
     shop.kill(0)
     has_worked.clear()
     if is_retried:
-        assert fleet.buy(other, shop.signer(other).header(2 * PRICE, call=call, seq=2)) == (200, "work")
+        # The dead instance is the answer's sender until its lease ends.
+        retries = (fleet.buy(other, shop.signer(other).header(2 * PRICE, call=call, seq=it)) for it in count(2))
+        assert until("the lease's end", lambda: (it := next(retries))[0] != 409 and it, 30) == (200, "work")
     else:
         assert within(30, lambda: fleet.buy(other, shop.signer(other).header(0, unanswered=[call], seq=0))[0] == 200)
     assert (has_worked.is_set(), shop.books()) == (not is_retried, (2 * PRICE, 2 * PRICE))
