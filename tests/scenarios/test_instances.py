@@ -5,7 +5,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http.client import HTTPException
-from itertools import count
 from threading import Event
 
 import pytest
@@ -128,7 +127,7 @@ def test_a_charge_whose_instance_died_before_answering_buys_the_answer_or_is_cre
     has_worked.clear()
     if is_retried:
         # The dead instance is the answer's sender until its lease ends.
-        retries = (fleet.buy(other, shop.signer(other).header(2 * PRICE, call=call, seq=it)) for it in count(2))
+        retries = (fleet.buy(other, shop.signer(other).header(2 * PRICE, call=call, seq=it)) for it in range(2, 10_000))
         assert until("the lease's end", lambda: (it := next(retries))[0] != 409 and it, 30) == (200, "work")
     else:
         assert within(30, lambda: fleet.buy(other, shop.signer(other).header(0, unanswered=[call], seq=0))[0] == 200)
