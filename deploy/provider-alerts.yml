@@ -41,10 +41,29 @@ groups:
           summary: "{{ $labels.instance }} can take no payment through hub {{ $labels.hub }}: it is down, frozen or at its cap."
 
       - alert: FeeMoneyLow
-        expr: meterline_till_fee_balance < 1000000
+        expr: meterline_till_fee_balance < 1000000 or meterline_till_lacks_fees == 1
         labels: { severity: page }
         annotations:
-          summary: "The hot key of {{ $labels.instance }} has under 1.00 for fees. Without fees it can neither claim nor present."
+          summary: "The hot key of {{ $labels.instance }} has under 1.00 for fees, or none for another pair. Without fees it can neither claim nor present."
+
+      - alert: RefundsUnsigned
+        expr: meterline_till_refunds_unsigned > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has stopped selling: its float has paid refunds that it did not sign. The hot key may be stolen."
+
+      - alert: RefundsAtCeiling
+        expr: max_over_time(meterline_till_refunds_at_ceiling[1m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "Refunds at {{ $labels.instance }} wait for the payee's daily ceiling."
+
+      - alert: RefundsUnfunded
+        expr: max_over_time(meterline_till_refunds_unfunded[1m]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Refunds at {{ $labels.instance }} wait for money in the float, or for fees on the hot key."
 
       - alert: PaymentsSlow
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(meterline_till_wait_seconds_bucket[5m]))) > 0.2

@@ -21,8 +21,13 @@ def test_what_each_provider_is_finally_paid_equals_its_receipts(world, account, 
     # Nobody runs `meterline claim`: the gates and facilitators do that by themselves.
     for provider, key in enumerate(world.provider_keys):
 
-        def balance(payee=world.payee_keys[provider]):
-            return world.run("status", "--key", payee)["balance"]
+        def balance(payee=world.payee_keys[provider], key=key):
+            """The payers' credit stays in the float, or has gone back from there."""
+            while True:
+                before = world.run("float", "--key", key)
+                paid = world.run("status", "--key", payee)["balance"]
+                if world.run("float", "--key", key) == before:
+                    return paid + before["held"] + before["refunded"]
 
         until(lambda due=earned[provider]: balance() >= due, f"provider {provider} to be paid {earned[provider]}")
         assert world.run("claim", "--wait", "--key", key)["paid"] == 0

@@ -35,17 +35,16 @@ PAYERS = 4
 
 
 class Shop:
-    """A new provider, with one gateway on a file or two on a database. Its refund key starts empty."""
+    """A new provider, with one gateway on a file or two on a database."""
 
     def __init__(self, market: Market, name: str) -> None:
-        self.market, self.name, self.refund_key = market, name, f"{name}-refund.key"
+        self.market, self.name = market, name
         self.upstream = market.spawn(f"{name}-upstream", "node", HERE / "servers/upstream.js").url
-        self.public = market.run("keys", "new", self.refund_key)["public"]
         with ThreadPoolExecutor() as threads:
             accounts = threads.submit(market.open_accounts, [1_000_000] * PAYERS)
             market.new_key(f"{name}.key")
-            payee = market.run("keys", "new", f"{name}-payee.key")["public"]
-            self.id = market.run("register", "--key", f"{name}.key", "--payee", payee)["provider"]
+            self.payee = market.run("keys", "new", f"{name}-payee.key")["public"]
+            self.id = market.run("register", "--key", f"{name}.key", "--payee", self.payee)["provider"]
             self.accounts: list[Account] = accounts.result()
         self.fee_money = self.balance(f"{name}.key")
         self.database = market.databases.new("refunds") if name == "postgres" else None
@@ -53,10 +52,9 @@ class Shop:
         self.urls = [f"http://127.0.0.1:{port}" for port in self.ports]
         self.gateways: list[Any] = []
 
-    def restart(self, *settings: str, refunds: bool = True) -> None:
+    def restart(self, *settings: str) -> None:
         self.kill()
         lines = [f'store = "{self.database}"' if self.database else f'folder = "{self.name}"', *settings]
-        lines += [f'refund_key_file = "{self.refund_key}"'] * refunds
         for port in self.ports:
             name = f"{self.name}-{len(self.gateways)}"
             config = GATE.format(port=port, upstream=self.upstream, name=self.name) + "\n".join(lines)
@@ -75,8 +73,9 @@ class Shop:
     def open_refunds(self) -> Any:
         return self.market.run("refunds", "--key", f"{self.name}.key", "--receipts", self.store)["refunds"]
 
-    def fund(self, amount: int) -> None:
-        self.market.run("transfer", amount, "--to", self.public, "--key", ".meterline/spare.key")
+    def set_ceiling(self, amount: int) -> None:
+        self.market.run("transfer", FEE, "--to", self.payee, "--key", ".meterline/spare.key")
+        self.market.run("float", "--provider", self.id, "--ceiling", amount, "--key", f"{self.name}-payee.key")
 
     def balance(self, key: str | Path) -> int:
         return int(self.market.run("status", "--key", key)["balance"])
@@ -117,9 +116,9 @@ def test_each_client_gets_its_credit_back_once_through_kills_and_an_outage(
     market: Market, shop: Shop, tmp_path: Path
 ) -> None:
     (python, typescript, proxied, by_hand), gains = shop.accounts, shop.watch_owners()
-    shop.restart(refunds=False)
+    shop.set_ceiling(0)
+    shop.restart()
     wallet = shop.call(python)
-    assert [it.error.code for it in wallet.close() if it.error] == ["no_refunds"]
     assert until(lambda: balance_at(wallet, shop.urls[0]), "a balance") == Balance(LEFT, CREDIT)
 
     shop.restart()
@@ -134,11 +133,11 @@ def test_each_client_gets_its_credit_back_once_through_kills_and_an_outage(
 
     # While the provider cannot pay, the requests stand and the credit stays.
     shop.restart()
-    shop.gateways[-1].prints("the refund key .* lacks")
+    shop.gateways[-1].prints("beyond the daily ceiling")
     assert [(it["amount"], it["transaction"]) for it in shop.open_refunds()] == [(CREDIT, None)] * 3
 
-    # It has money to pay each of them twice.
-    shop.fund(3 * PAYERS * CREDIT)
+    # The ceiling would let it pay each of them twice.
+    shop.set_ceiling(3 * PAYERS * CREDIT)
     until(lambda: sum(not it["transaction"] for it in shop.open_refunds()) < 3, "a transfer to begin")
     shop.restart()
     with paused(market, "ledger"):
@@ -151,7 +150,7 @@ def test_each_client_gets_its_credit_back_once_through_kills_and_an_outage(
     assert market.run("refund", "--to", shop.urls[0], "--key", by_hand.key)["refunded"] == 0
     until(lambda: not shop.open_refunds(), "the refunds to end")
     assert gains() == [CREDIT - FEE] * PAYERS
-    assert shop.balance(shop.refund_key) == 2 * PAYERS * CREDIT
+    assert market.run("float", "--provider", shop.id)["refunded"] == PAYERS * CREDIT
 
     # Idle credit goes back unasked, but only once a root holds the payment. The wallet goes on without its credit.
     shop.restart("refund_after_s = 2")
@@ -170,7 +169,6 @@ def test_each_client_gets_its_credit_back_once_through_kills_and_an_outage(
 def test_a_restored_backup_does_not_refund_its_credit_a_second_time(market: Market, tmp_path: Path) -> None:
     shop = Shop(market, "restored")
     (refunded, owed, *_), gains = shop.accounts, shop.watch_owners()
-    shop.fund(3 * CREDIT)
     shop.restart()
     for account in refunded, owed:
         shop.call(account)
@@ -202,7 +200,7 @@ def test_a_restored_backup_does_not_refund_its_credit_a_second_time(market: Mark
 
 def check_books(market: Market, shop: Shop, calls: int) -> None:
     received = calls * (COST + CREDIT)
-    until(lambda: shop.balance(f"{shop.name}-payee.key") == received, "the last claim")
+    until(lambda: shop.balance(f"{shop.name}-payee.key") == calls * COST, "the last claim")
     shop.kill()
 
     def fees() -> int:

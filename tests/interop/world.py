@@ -109,7 +109,6 @@ class World:
         config = GATE.format(upstream=self.upstream, key=self.provider_keys[0], store=stores[0])
         (self.folder / f"{gate}.toml").write_text(config)
         options = ["--key", self.provider_keys[1], "--store", stores[1], "--listen=127.0.0.1:0", "--claim-every-s=2"]
-        options += ["--refund-key=.meterline/spare.key"]
         # A facilitator must know its services' origins, and they need it running before they can start.
         ports = {"express": reserve_port(), "fastapi": reserve_port()}
         options += [f"--origin=http://127.0.0.1:{port}" for port in ports.values()]

@@ -11,7 +11,7 @@ from meterline import Signer
 from meterline.messages import encode_header
 
 import ledger
-from agents import PATIENCE, decode, tokens_in
+from agents import PATIENCE, Payer, decode, tokens_in
 from cluster import BALANCE, HEALING_S, PAYMENT_TIMEOUT_S, PROVIDERS, until
 from history import History, by, is_served, read
 from record import note
@@ -36,6 +36,7 @@ class Audit:
         )
         async with self.http:
             await self.ask_about_calls(History(read(os.environ["RECORD"])))
+            await asyncio.gather(*(self.take_credit_back(it, at) for it in payers for at in it.gateways))
             await asyncio.gather(*(self.read_credit(payer, at) for payer in payers for at in payer.gateways))
         await asyncio.gather(*map(self.read_books, PROVIDERS))
         await asyncio.gather(*map(self.take_out, payers))
@@ -114,12 +115,33 @@ class Audit:
             "asked", call=call.call, charged=charged and int(charged), is_whole=is_whole, code=answer.get("errorReason")
         )
 
+    async def take_credit_back(self, payer: Payer, gateway: str) -> None:
+        """Asks once more, and waits until no transfer is under way or could begin."""
+
+        async def has_ended() -> bool:
+            listed = (await self.cluster.must("refunds", *self.cluster.as_provider(gateway)))["refunds"]
+            return not any(it["account"] for it in listed if it["signer"] == self.cluster.public_keys[payer.key])
+
+        if payer.asks_for_refunds:
+            assert await payer.ask_for_refund(gateway) in (0, 3), f"with no fault, {gateway} refused a refund"
+            if not await until(has_ended, HEALING_S):
+                note("stuck", what=f"{gateway} did not refund {payer.account} after the faults")
+            await payer.ask_for_refund(gateway)
+
     async def read_credit(self, payer, gateway):
         extra = await self.inquire(payer.key, payer.account, gateway)
         note("credit", payer=payer.key, gateway=gateway, credit=int(extra["credit"]))
 
     async def balance(self, key):
         return (await self.cluster.must("status", "--key", self.cluster.key(key)))["balance"]
+
+    async def paid_out(self, provider: str) -> tuple[int, dict[str, int]]:
+        """What the payee has, the float holds and its refunds have taken, at one moment. And that float."""
+        read = partial(self.cluster.must, "float", "--key", self.cluster.key(provider))
+        while True:
+            before, payee, it = await read(), await self.balance(f"{provider}-payee"), await read()
+            if before == it:
+                return payee + it["held"] + it["refunded"], it
 
     async def are_windows_closed(self):
         return all(hub["window_closed"] for hub in (await self.cluster.must("status"))["hubs"] if hub["frozen"])
@@ -141,11 +163,11 @@ class Audit:
             return lines and all(line["claimable"] == 0 and line["receipted"] <= line["paid"] for line in lines)
 
         await until(is_at_rest, HEALING_S if cluster.balances[provider] == BALANCE else 0)
-        unasked = await self.balance(f"{provider}-payee")
+        unasked, _ = await self.paid_out(provider)
         claims = [await self.claim(provider, "--wait"), await self.claim(provider)]
         await until(is_at_rest, 10)
-        paid = await self.balance(f"{provider}-payee")
-        note("provider", provider=provider, paid_unasked=unasked, claims=claims, paid=paid, lines=lines)
+        paid, kept = await self.paid_out(provider)
+        note("provider", provider=provider, float=kept, paid_unasked=unasked, claims=claims, paid=paid, lines=lines)
         if gateways := PROVIDERS[provider]:
             owed = [await cluster.nodes[name].metric("till_owed") for name in gateways]
             note("sales", provider=provider, **await cluster.must("sales", *own), owed=owed, is_lost=False)
@@ -169,6 +191,10 @@ class Audit:
                 note("root_posted", at=at, hub=effect["hub"], epoch=effect["epoch"])
             elif effect["is"] == "Presented":
                 note("receipts_paid", at=at, provider=effect["provider"], paid=effect["paid"])
+            elif effect["is"] == "Repaid":
+                account = "{hub}/{index}".format(**effect["account"])
+                about = dict(provider=list(PROVIDERS)[effect["provider"]], account=account, amount=effect["amount"])
+                note("repaid", at=at, to=next(name for name, key in keys.items() if key == effect["to"]), **about)
         effects = by(transactions, lambda it: it[0])
         for name, key in keys.items():
             note("sent", key=name, effects=Counter(effect["is"] for _, effect, _ in effects[key]))

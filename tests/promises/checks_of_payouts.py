@@ -3,7 +3,7 @@
 from history import Rising, by, promise
 
 
-@promise("B7 G17", "a provider is paid exactly its highest receipted totals, once")
+@promise("B7 G17", "a provider is paid exactly its highest receipted totals, once, to its payee and its float")
 def providers_are_paid(h):
     for provider, it in h.books.items():
         due = sum(total for (_, name), total in h.final.items() if name == provider)
@@ -15,7 +15,7 @@ def providers_are_paid(h):
 def money_is_conserved(h):
     for it in h.of["ended"]:
         lost = sum(h.run.balance - payer.balance - h.fees_of(payer.payer) for payer in h.of["payer"])
-        gained = sum(books.paid for books in h.books.values())
+        gained = sum(books.paid for books in h.books.values()) - sum(it.amount for it in h.of["repaid"])
         yield lost == gained or f"payers lost {lost}, and providers gained {gained}"
         yield not any(it.pools) or f"the pools still hold {it.pools}"
 
@@ -62,6 +62,7 @@ def withdrawals_are_exact(h):
     for payer in h.of["payer"]:
         spent = sum(total for (account, _), total in h.final.items() if h.payer_of(account) == payer.payer)
         lost, fees = h.run.balance - payer.balance, h.fees_of(payer.payer)
+        spent -= sum(it.amount for it in h.of["repaid"] if it.to == payer.payer)
         yield lost == spent + fees or f"{payer.payer} is down by {lost}, and spent {spent} and {fees} in fees"
     for account, withdrawals in by(h.of["withdraw"], lambda it: it.account).items():
         asked = Rising((it.began, it.amount or h.run.balance) for it in withdrawals)

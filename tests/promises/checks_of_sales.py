@@ -65,13 +65,15 @@ def charged_in_store(h, payer, provider):
     return sum(int(it["charged"]) for it in sales.sold if h.payer_of(it["payer"]) == payer)
 
 
-@promise("G1 G3 B12", "all that a payer has paid a provider is work or credit, to the unit, after every fault")
+@promise(
+    "G1 G3 B12", "all that a payer has paid a provider is work, credit or refunded, to the unit, after every fault"
+)
 def payments_are_work_or_credit(h):
     yield from (f"{it.gateway} had {it.count} undecided payments, long after the faults" for it in h.of["undecided"])
     for (payer, provider), pairs in pairs_by_payer(h):
         if provider != "cli" and provider not in h.wiped:
             paid, credit = sum(h.final[pair] for pair in pairs), h.credit[payer, provider]
-            rest = paid - charged_in_store(h, payer, provider) - credit
+            rest = paid - charged_in_store(h, payer, provider) - credit - h.refunded(payer, provider)
             yield not rest or f"{pairs} paid {paid}, and has {credit} of credit: {rest:+} is neither that nor work"
 
 
@@ -109,10 +111,14 @@ def verdicts_are_repeated(h):
             yield len({*outcomes, *["paid"] * is_served(call)}) <= 1 or h.describe(call)
 
 
-@promise("G6 G26", "what a store has received, less what it has charged, is the credit that every instance tells of")
+@promise(
+    "G6 G26",
+    "what a store has received, less what it has charged or refunded, is the credit that every instance tells of",
+)
 def books_balance(h):
     for it in h.of["sales"]:
         left = sum(int(row["amount"]) for row in it.received) - sum(int(row["charged"]) for row in it.sold)
+        left -= sum(int(row["amount"]) for row in it.refunded)
         credit = sum(amount for (_, provider), amount in h.credit.items() if provider == it.provider)
         if it.is_lost:
             yield left >= 0 or f"the lost store of {it.provider} had charged {-left} more than it had received"

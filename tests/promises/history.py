@@ -146,6 +146,11 @@ class History:
     def payer_of(self, account):
         return self.accounts[account].payer
 
+    def refunded(self, payer: str, provider: str) -> int:
+        """By the ledger's blocks, with the fees."""
+        ours = (it for it in self.of["repaid"] if (self.payer_of(it.account), it.provider) == (payer, provider))
+        return sum(it.amount + self.run.terms["fee"] for it in ours)
+
     def fees_of(self, key):
         """By the blocks. After a window, an owner that settles a reservation gets that fee back."""
         effects = Counter(next(it.effects for it in self.of["sent"] if it.key == key))

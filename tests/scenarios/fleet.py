@@ -166,6 +166,20 @@ class Fleet:
     def balance(self, name):
         return int(self.json(f"status --key {name}.key")["balance"])
 
+    def float(self):
+        return self.json("float --provider 0")
+
+    def earned(self):
+        """All that the ledger has paid out for provider 0: what its payee has, and what its float has kept."""
+        while True:
+            before, payee, it = self.float(), self.balance("payee"), self.float()
+            if before == it:
+                return payee + it["kept"] - it["released"]
+
+    def leave_fees(self, count):
+        """Takes all but so many fees off the hot key."""
+        self.do(f"transfer {self.balance('shop') - (count + 1) * FEE} --to {self.keys['owner']} --key shop.key")
+
     def spent(self):
         """What payer.key has been charged, on its hub's word."""
         return self.json("status --key payer.key")["account"]["spent"]

@@ -124,6 +124,6 @@ class Shop:
             self.fleet.get(f"{gate}/work", self.signer(gate, payer).header(total * PRICE), timeout=2)
 
     def require_rooted(self, calls):
-        """Waits until the payee has been paid that many times the price."""
-        is_paid = lambda: self.fleet.claim() or self.fleet.balance("payee") == calls * PRICE  # noqa: E731
-        require(within(30, is_paid), f"the payee has {self.fleet.balance('payee')}")
+        """Waits until the provider has been paid that many times the price."""
+        is_paid = lambda: self.fleet.claim() or self.fleet.earned() == calls * PRICE  # noqa: E731
+        require(within(30, is_paid), f"the provider has {self.fleet.earned()}")

@@ -6,7 +6,7 @@ import pytest
 
 from fleet import FEE, PRICE, SHORT_WINDOW, VALIDATORS, until, within
 from meterline import new_call_id
-from test_refunds_once import CALLS, CREDIT, REFUNDS
+from test_refunds_once import CALLS, CREDIT
 from test_shared_store import status_of
 
 FLIP = "body = set_bit(body, 20, 1 - get_bit(body, 20))"
@@ -89,12 +89,12 @@ def refund(fleet, gate):
 
 def test_a_repair_turns_no_credit_of_a_backup_into_cash(fleet, shop):
     fleet.launch()
-    shop.sell(gate := shop.start(0, REFUNDS), CALLS)
+    shop.sell(gate := shop.start(0), CALLS)
     shop.database.dump()
     shop.stop(0)
     shop.database.restore()
     shop.do("forget-store")
-    shop.start(0, REFUNDS)
+    shop.start(0)
     shop.database.sql(f"UPDATE meterline.signer SET {FLIP}")
     said = shop.do("repair-store")
     assert (refund(fleet, gate), shop.credit(gate)) == (0, CREDIT)
@@ -103,12 +103,12 @@ def test_a_repair_turns_no_credit_of_a_backup_into_cash(fleet, shop):
 
 def test_a_lost_stores_refund_is_not_debited_from_credit_that_was_pledged_after_the_restore(fleet, shop):
     fleet.launch()
-    shop.sell(gate := shop.start(0, REFUNDS), 1)
+    shop.sell(gate := shop.start(0), 1)
     shop.database.dump()
     shop.sell(gate, 1 + CALLS)
     assert refund(fleet, gate) == CREDIT
     shop.stop(0), shop.database.restore(), shop.do("forget-store")
-    shop.sell(shop.start(0, REFUNDS), 1 + 2 * CALLS)
+    shop.sell(shop.start(0), 1 + 2 * CALLS)
     shop.database.sql(f"UPDATE meterline.signer SET {FLIP}")
     shop.do("repair-store")
     shop.do(f"refunds --release {fleet.keys['payer']}")
@@ -117,11 +117,11 @@ def test_a_lost_stores_refund_is_not_debited_from_credit_that_was_pledged_after_
 
 def test_a_release_after_a_repair_repeats_no_refund_of_a_lost_store(fleet, shop):
     fleet.launch()
-    shop.sell(gate := shop.start(0, REFUNDS), CALLS)
+    shop.sell(gate := shop.start(0), CALLS)
     shop.database.dump()
     assert refund(fleet, gate) == CREDIT
     shop.stop(0), shop.database.restore(), shop.do("forget-store")
-    shop.sell(shop.start(0, REFUNDS), CALLS + 11)
+    shop.sell(shop.start(0), CALLS + 11)
     shop.database.sql(f"UPDATE meterline.signer SET {FLIP}")
     shop.do("repair-store")
     for released in 10 * PRICE, 0:
@@ -130,21 +130,21 @@ def test_a_release_after_a_repair_repeats_no_refund_of_a_lost_store(fleet, shop)
 
 def test_a_repaired_signers_credit_goes_back_unasked_although_it_had_a_refund_before(fleet, shop):
     fleet.launch()
-    shop.sell(gate := shop.start(0, REFUNDS), CALLS)
+    shop.sell(gate := shop.start(0), CALLS)
     assert refund(fleet, gate) == CREDIT
     fleet.sell(gate, shop.signer(gate).header(2 * CALLS * PRICE))
     shop.stop(0)
     before = fleet.balance("payer")
     shop.database.sql(f"UPDATE meterline.signer SET {FLIP}")
     shop.do("repair-store")
-    shop.start(0, f"{REFUNDS}\nrefund_after_s = 1")
+    shop.start(0, "refund_after_s = 1")
     assert within(60, lambda: fleet.balance("payer") - before) == CREDIT - FEE
 
 
 def test_a_repair_of_several_rows_gives_each_hub_and_each_kind_its_own(fleet, shop):
     fleet.launch(hubs=2)
     fleet.do("deposit 1000000 --hub 1 --key other.key")
-    shop.sell(gate := shop.start(0, REFUNDS), CALLS)
+    shop.sell(gate := shop.start(0), CALLS)
     fleet.sell(gate, fleet.payment(gate, 3 * PRICE, payer="other"))
     assert refund(fleet, gate) == CREDIT
     shop.stop(0)
@@ -217,7 +217,7 @@ def test_a_damaged_memo_costs_no_credit(fleet, shop):
     shop.stop(0)
     shop.database.sql(f"UPDATE meterline.record SET {FLIP} WHERE starts_with(name, 'memo ')")
     assert "forget-store" not in shop.do("repair-store")
-    assert refund(fleet, shop.start(0, REFUNDS)) == CREDIT
+    assert refund(fleet, shop.start(0)) == CREDIT
 
 
 def test_a_repair_does_not_take_a_migrated_store_for_a_backup(fleet, shop):
@@ -227,13 +227,13 @@ def test_a_repair_does_not_take_a_migrated_store_for_a_backup(fleet, shop):
     fleet.do(f"migrate-store --key shop.key --receipts {fleet.store()} --to {shop.database.url()}")
     shop.database.sql(f"UPDATE meterline.signer SET {FLIP}")
     shop.do("repair-store")
-    assert refund(fleet, shop.start(0, REFUNDS)) == CREDIT
+    assert refund(fleet, shop.start(0)) == CREDIT
 
 
 def test_a_refund_that_was_unsent_when_its_row_was_damaged_is_not_lost(fleet, shop):
     """The very commit that debits the refund is damaged. The repair waits ten minutes for its transfer to expire."""
     fleet.launch()
-    shop.sell(gate := shop.start(0, REFUNDS), CALLS)
+    shop.sell(gate := shop.start(0), CALLS)
     shop.database.sql(
         "CREATE FUNCTION meterline.damage() RETURNS trigger LANGUAGE plpgsql AS"
         " 'BEGIN NEW.body := NEW.key; RETURN NEW; END'; CREATE TRIGGER damage BEFORE UPDATE ON meterline.signer"

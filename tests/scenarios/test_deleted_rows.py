@@ -8,7 +8,7 @@ import pytest
 from fleet import PRICE, within
 from servers import Postgres
 from test_damaged_rows import refund
-from test_refunds_once import CALLS, CREDIT, REFUNDS
+from test_refunds_once import CALLS, CREDIT
 
 
 def test_a_deleted_row_does_not_silently_cost_its_payer_the_credit(fleet, shop, trigger):
@@ -32,7 +32,7 @@ def test_instances_stop_at_lost_rows_and_a_repair_gives_each_payer_its_credit(fl
     assert within(90, lambda: shop.has_ended(0)) and "repair-store" in shop.log(0) + shop.refusal()
     assert len(fleet.json(shop.line("repair-store"))["repairs"]) == 2
     assert shop.do("repair-store") == "No row is damaged."
-    assert refund(fleet, shop.start(0, REFUNDS)) == 0
+    assert refund(fleet, shop.start(0)) == 0
     shop.do(f"refunds --release {fleet.keys['payer']}")
     assert (refund(fleet, gate), shop.spend_credit(gate, "other")) == (CREDIT, 2)
 

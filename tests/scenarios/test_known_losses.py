@@ -125,15 +125,11 @@ def buy_from_service(fleet, trigger, response, status=0, around=lambda app: app,
         assert within(5, lambda: facilitator.books() == (PRICE, 0 if trigger else PRICE)), facilitator.books()
 
 
-NO_KEY = pytest.mark.xfail(reason="known bug: journal/bugs/refunds/no-refund-key.md")
-
-
-@pytest.mark.parametrize("cause", [pytest.param("no refund key", marks=NO_KEY), "under 0.10"])
-def test_unused_credit_goes_back_when_its_payer_asks(fleet, trigger, cause):
-    """Without its trigger, the gateway has a refund key and the credit is 0.20."""
+@pytest.mark.parametrize("credit", [200_000, 90_000])
+def test_unused_credit_goes_back_when_its_payer_asks(fleet, credit):
+    """The gateway has only its default settings."""
     fleet.launch()
-    has_key, credit = not trigger or cause != "no refund key", 90_000 if trigger and cause == "under 0.10" else 200_000
-    gate = fleet.gate(settings='refund_key_file = "other.key"' * has_key)
+    gate = fleet.gate()
     fleet.sell(gate, fleet.payment(gate, step=PRICE + credit))
     before = fleet.balance("payer")
     said = fleet.run(f"refund --to {gate} --key payer.key --account 0/0")

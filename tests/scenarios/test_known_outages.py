@@ -33,7 +33,6 @@ def test_a_gateway_starts_on_its_newest_store_in_a_new_container(fleet, trigger)
     assert has_started, fleet.log("gate")
 
 
-@pytest.mark.xfail(reason="known bug: journal/bugs/validators/deleted-leaves-fail-a-paid-providers-claim.md")
 def test_a_provider_that_was_paid_needs_no_leaves_of_a_retired_hub(fleet, trigger):
     """Trigger: every validator's store is emptied, as an earlier release did."""
     fleet.launch(SHORT_WINDOW)
@@ -49,6 +48,8 @@ def test_a_provider_that_was_paid_needs_no_leaves_of_a_retired_hub(fleet, trigge
     fleet.start(*VALIDATORS)
     said = fleet.run(f"claim --wait --key shop.key --receipts {fleet.store()}")
     assert said.code == 0, said
+    said = fleet.run(f"statement --key shop.key --receipts {fleet.store()}")
+    assert (said.code, "only sums were compared" in said.err) == (0, trigger), said
 
 
 def stop_the_hub_between_roots(fleet, validator):

@@ -27,10 +27,10 @@ def test_a_running_gateway_gets_every_receipt_paid_after_a_freeze(fleet, trigger
     assert within(20, lambda: fleet.balance("payee") == PRICE)
 
 
-@pytest.mark.parametrize("helper", ["a refund key", "a late transfer", "the old store"])
+@pytest.mark.parametrize("helper", ["a late transfer", "the old store"])
 def test_such_a_receipt_is_paid_with_help_within_the_window(fleet, helper):
     fleet.launch()
-    gate = fleet.gate(settings='refund_key_file = "other.key"' * (helper == "a refund key"))
+    gate = fleet.gate()
     fleet.lose_the_hub(lambda: fleet.sell(gate))
     if helper == "the old store":
         fleet.kill("gate"), fleet.freeze(), fleet.do("forget-store --lost --key shop.key"), fleet.gate("next")
@@ -43,7 +43,6 @@ def test_such_a_receipt_is_paid_with_help_within_the_window(fleet, helper):
     assert within(60, lambda: fleet.balance("payee") == PRICE)
 
 
-@pytest.mark.xfail(reason="known bug: journal/bugs/stores/no-presenting-without-the-standby.md")
 def test_an_instance_presents_while_the_synchronous_standby_is_down(fleet, shop, trigger):
     fleet.launch()
     standby, gate = shop.database.standby(fleet.address()), shop.start(0)
@@ -74,17 +73,6 @@ def test_a_lost_folder_costs_a_payer_only_its_credit_and_the_provider_nothing(fl
     shop.sell(gate, 4)
     shop.require_rooted(4)
     assert int(fleet.spent()) == 4 * PRICE
-
-
-def test_credit_with_no_refund_key_stays_whole_and_goes_back_once_there_is_one(fleet, shop):
-    fleet.launch()
-    fleet.sell(gate := fleet.gate(), fleet.payment(gate, step=2 * PRICE + 200_000))
-    before, line = fleet.balance("payer"), f"refund --to {gate} --key payer.key --account 0/0"
-    assert fleet.run(line).code == 1
-    shop.sell(gate, 0)
-    assert (shop.credit(gate), fleet.balance("payer")) == (200_000, before)
-    fleet.kill("gate"), fleet.gate(settings='refund_key_file = "other.key"'), fleet.do(line)
-    assert (shop.credit(gate), fleet.balance("payer")) == (0, before + 200_000 - FEE)
 
 
 def test_marks_cannot_vouch_for_a_store_in_a_new_container(fleet, shop):

@@ -11,7 +11,7 @@ from test_retention import AN_HOUR_LATER
 from test_unpaid_work import Model
 
 PRICE = 1_000_000
-SETTINGS = f'refund_key_file = "other.key"\nroute = [{{ path = "/work", per_request = {PRICE} }}]'
+SETTINGS = f'route = [{{ path = "/work", per_request = {PRICE} }}]'
 
 
 @pytest.mark.parametrize("store", ["file", "database"])

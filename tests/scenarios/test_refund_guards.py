@@ -1,7 +1,6 @@
 """What a refund is paid from, and what it waits for."""
 
 import os
-import signal
 from concurrent.futures import ThreadPoolExecutor
 
 from protocol import Key
@@ -12,29 +11,9 @@ from fleet import FEE, PRICE, SHORT_WINDOW, VALIDATORS, Fleet, until, within
 CREDIT = 200_000
 
 
-def test_a_gateway_does_not_pay_refunds_from_its_hot_key(fleet: Fleet) -> None:
-    fleet.launch()
-    fleet.write_gate_config(settings='refund_key_file = "shop.key"')
-    said = fleet.run("gate gate.toml")
-    assert said.code == 1 and "a key of their own" in said.err, said
-
-
-def test_the_refund_key_cannot_become_the_hot_key(fleet: Fleet) -> None:
-    fleet.launch()
-    refunds = 'refund_key_file = "other.key"'
-    fleet.gate(settings=refunds)
-    fleet.write_gate_config(settings=f'{refunds}\nnext_key_file = "other.key"')
-    fleet.kill("gate", how=signal.SIGHUP)
-    until("the reload", lambda: any(it in fleet.log("gate") for it in ("reloaded the prices", "a key of their own")))
-    assert "reloaded the prices" not in fleet.log("gate")
-    fleet.kill("gate", how=signal.SIGTERM)
-    said = fleet.run("gate gate.toml")
-    assert said.code == 1 and "a key of their own" in said.err, said
-
-
 def test_credit_that_only_a_presented_receipt_holds_is_refunded(fleet: Fleet) -> None:
     fleet.launch()
-    gate, before = fleet.gate(settings='refund_key_file = "other.key"'), fleet.balance("payer")
+    gate, before = fleet.gate(), fleet.balance("payer")
     fleet.sell(gate)
     fleet.lose_the_hub(lambda: fleet.sell(gate, fleet.payment(gate, PRICE + CREDIT)))
     fleet.freeze()
@@ -50,7 +29,7 @@ def test_a_receipt_that_a_frozen_hub_never_paid_holds_back_only_its_own_amount(f
     fleet.lose_the_hub(lambda: fleet.sell(gate, fleet.payment(gate, PRICE + 50_000)))
     fleet.kill("gate")
     fleet.reach(fleet.freeze() + 1)
-    fleet.gate(settings='refund_key_file = "other.key"')
+    fleet.gate()
     said, owed = fleet.json(f"refund --to {gate} --key payer.key --account 0/0"), CREDIT - PRICE
     assert (said["refunded"], fleet.balance("payer")) == (owed, before + owed - FEE)
     assert fleet.json(f"refund --to {gate} --key payer.key --account 0/0")["refunded"] == 0
@@ -58,7 +37,7 @@ def test_a_receipt_that_a_frozen_hub_never_paid_holds_back_only_its_own_amount(f
 
 def test_a_refund_waits_behind_a_reserved_receipt(fleet: Fleet) -> None:
     fleet.launch(SHORT_WINDOW)
-    gate, before = fleet.gate(settings='refund_key_file = "other.key"'), fleet.balance("payer")
+    gate, before = fleet.gate(), fleet.balance("payer")
     fleet.sell(gate)
     until("the root", lambda: fleet.json("statement --key payer.key")["lines"][0]["sealed"])
     # With so few fees, the gateway reserves and does not settle.
@@ -93,5 +72,5 @@ def test_idle_credit_goes_back_although_a_full_page_of_other_refunds_cannot_be_p
         list(threads.map(prepay, range(len(keys))))
     fleet.kill("gate")
     before = fleet.balance("other")
-    fleet.gate(settings='refund_key_file = "payer.key"\nrefund_after_s = 1')
+    fleet.gate(settings="refund_after_s = 1")
     assert within(60, lambda: fleet.balance("other") == before + 20)

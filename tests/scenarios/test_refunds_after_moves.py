@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from fleet import FEE, PRICE, SHORT_WINDOW, VALIDATORS, until, within
-from test_refunds_once import CREDIT, REFUNDS
+from test_refunds_once import CREDIT
 from test_stores import back_up, restore
 
 
@@ -15,13 +15,13 @@ def go_on_from_a_backup(fleet):
     back_up(fleet, "gate")
     restore(fleet, "gate")
     fleet.do("forget-store --key shop.key")
-    fleet.gate(settings=REFUNDS)
+    fleet.gate()
 
 
 def release(fleet):
     fleet.kill("gate", how=signal.SIGTERM)
     fleet.do(f"refunds --key shop.key --receipts {fleet.store()} --release {fleet.keys['payer']}")
-    fleet.gate(settings=REFUNDS)
+    fleet.gate()
 
 
 def refunded(fleet, gate):
@@ -54,7 +54,7 @@ def test_a_refund_is_unknown_while_the_hub_that_its_credit_came_from_is_away(fle
 
 def test_a_second_restore_takes_nothing_for_a_refund_from_before_the_first(fleet):
     fleet.launch()
-    gate = fleet.gate(settings=REFUNDS)
+    gate = fleet.gate()
     back_up(fleet, "gate")
     fleet.sell(gate, fleet.payment(gate, CREDIT + PRICE))
     assert refunded(fleet, gate) == CREDIT
@@ -83,7 +83,7 @@ def launch_two_hubs_with_their_own_validators(fleet):
 @pytest.mark.parametrize("is_restored", [False, True])
 def test_a_refund_needs_no_validator_of_a_hub_that_has_paid_out(fleet, is_restored):
     launch_two_hubs_with_their_own_validators(fleet)
-    fleet.sell(gate := fleet.gate(settings=REFUNDS), fleet.payment(gate, CREDIT + PRICE))
+    fleet.sell(gate := fleet.gate(), fleet.payment(gate, CREDIT + PRICE))
     if is_restored:
         go_on_from_a_backup(fleet)
         release(fleet)
@@ -97,32 +97,41 @@ def test_a_refund_needs_no_validator_of_a_hub_that_has_paid_out(fleet, is_restor
 
 
 def refund_after_a_hub_has_left_another_payers_sum_unpaid(fleet, do_validators_go_first):
+    """That sum is never presented: the gateway is away for the whole window, or has no fee."""
     launch_two_hubs_with_their_own_validators(fleet)
     fleet.do("deposit 100000 --hub 0 --key other.key")
     fleet.sell(gate := fleet.gate(), fleet.payment(gate, CREDIT + PRICE))
     fleet.claim(fleet.store())
     unpaid = fleet.payment(gate, 20 * PRICE, payer="other")
     fleet.lose_the_hub(lambda: (fleet.sell(gate, unpaid), fleet.kill("gate")))
-    fleet.reach(fleet.freeze() + 4)
+    if do_validators_go_first:
+        fleet.leave_fees(0)
+    closes = fleet.freeze()
+    if do_validators_go_first:
+        fleet.gate()
+        until("the proofs", lambda: "saved the proofs for refunds" in fleet.log("gate"))
+        fleet.kill("gate")
+    fleet.reach(closes + 4)
     fleet.do(f"hub wind-up {fleet.as_owner()}")
     if not do_validators_go_first:
         fleet.gate()
         until("the hub's end", lambda: "will never pay" in fleet.log("gate"))
         fleet.kill("gate", how=signal.SIGTERM)
     fleet.kill(*VALIDATORS)
-    return refunded(fleet, fleet.gate(settings=REFUNDS))
+    fleet.do(f"transfer {100 * FEE} --to {fleet.keys['shop']} --key other.key")
+    assert fleet.earned() == CREDIT + PRICE
+    return refunded(fleet, fleet.gate())
 
 
 def test_a_sum_that_a_hub_left_unpaid_does_not_count_against_its_other_payers(fleet):
     assert refund_after_a_hub_has_left_another_payers_sum_unpaid(fleet, False) == CREDIT
 
 
-@pytest.mark.xfail(reason="known bug: journal/bugs/refunds/unpaid-sum-holds-back-refunds.md")
-def test_an_unpaid_sum_spares_other_payers_although_the_validators_went_first(fleet, trigger):
-    assert refund_after_a_hub_has_left_another_payers_sum_unpaid(fleet, trigger) == CREDIT
+def test_an_unpaid_sum_spares_other_payers_although_the_validators_went_first(fleet):
+    assert refund_after_a_hub_has_left_another_payers_sum_unpaid(fleet, True) == CREDIT
 
 
 def test_a_payer_with_no_credit_is_not_told_that_the_provider_keeps_it(fleet):
     fleet.launch()
-    fleet.sell(gate := fleet.gate(settings=REFUNDS))
+    fleet.sell(gate := fleet.gate())
     assert fleet.do(f"refund --to {gate} --key payer.key") == f"Nothing to refund: no credit is left at {gate}."

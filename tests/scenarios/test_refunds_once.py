@@ -13,7 +13,6 @@ from test_stores import back_up, restore
 
 CALLS = 801
 CREDIT = (CALLS - 1) * PRICE
-REFUNDS = 'refund_key_file = "other.key"'
 
 
 def refund(fleet, gate):
@@ -35,7 +34,7 @@ def assert_refuses_to_refund(fleet, name, gate):
 def test_a_copy_of_a_database_does_not_refund_again(fleet, shop, copy):
     fleet.launch()
     database, url = shop.database, shop.database.url()
-    shop.sell(gate := shop.start(0, REFUNDS), CALLS)
+    shop.sell(gate := shop.start(0), CALLS)
     if copy == "a base backup":
         database.snapshot()
     else:
@@ -46,22 +45,22 @@ def test_a_copy_of_a_database_does_not_refund_again(fleet, shop, copy):
     shop.kill(0)
     if copy == "a base backup":
         database.roll_back()
-    shop.spawn(1, REFUNDS, url)
+    shop.spawn(1, "", url)
     assert_refuses_to_refund(fleet, shop.names[1], f"http://{fleet.host}:8403")
 
 
 @pytest.mark.parametrize("first", ["is asked", "is idle", "is asked at the same time"])
 def test_two_primaries_refund_once_and_the_busier_goes_on(fleet, shop, first):
     fleet.launch()
-    shop.sell(gate := shop.start(0, REFUNDS), CALLS)
+    shop.sell(gate := shop.start(0), CALLS)
     first_url = shop.database.url()
     standby, before = shop.database.standby(fleet.address(), is_synchronous=False), fleet.balance("payer")
     standby.promote()
-    second = shop.start(1, REFUNDS, url := first_url.replace(shop.database.address, standby.address))
+    second = shop.start(1, url=(url := first_url.replace(shop.database.address, standby.address)))
     for _ in range(30):
         shop.sell(second, 0)
     if first == "is idle":
-        shop.kill(0), shop.spawn(0, f"{REFUNDS}\nrefund_after_s = 1", first_url)
+        shop.kill(0), shop.spawn(0, "refund_after_s = 1", first_url)
         until("the first's end", lambda: "old copy" in fleet.log(shop.names[0]) or fleet.balance("payer") > before)
     for asked in {"is asked": [gate], "is idle": [second]}.get(first, [gate, second]):
         fleet.run(f"refund --to {asked} --key payer.key --account 0/0 --wait-s 0")
@@ -71,20 +70,23 @@ def test_two_primaries_refund_once_and_the_busier_goes_on(fleet, shop, first):
     assert json.loads(ask(second).out)["credit"] == 0
     assert fleet.balance("payer") - before in (CREDIT - FEE, CREDIT - 30 * PRICE - FEE)
     shop.kill(0, 1)
-    shop.sell(shop.start(1, REFUNDS, url), 2 * CALLS)
+    # The first one's refund included what the second had sold, so the second cannot tell it from a thief's.
+    if fleet.balance("payer") - before == CREDIT - FEE:
+        fleet.do(f"refunds --vouch --key shop.key --receipts {url}")
+    shop.sell(shop.start(1, url=url), 2 * CALLS)
     assert refund(fleet, second) == CREDIT
 
 
 def test_the_providers_word_releases_no_credit_that_was_refunded(fleet):
     fleet.launch()
-    gate = fleet.gate(settings=REFUNDS)
+    gate = fleet.gate()
     fleet.sell(gate, fleet.payment(gate, CALLS * PRICE))
     back_up(fleet, "gate")
     require(refund(fleet, gate) == CREDIT)
     fleet.kill("gate"), restore(fleet, "gate")
     fleet.do("forget-store --key shop.key")
     fleet.gate(), fleet.kill("gate")
-    assert (release(fleet)["released"], refund(fleet, fleet.gate(settings=REFUNDS))) == (0, 0)
+    assert (release(fleet)["released"], refund(fleet, fleet.gate())) == (0, 0)
 
 
 def release(fleet, name="gate"):
@@ -93,7 +95,7 @@ def release(fleet, name="gate"):
 
 def test_a_backup_refunds_whatever_an_unrelated_store_did_and_its_original_does_not_again(fleet):
     fleet.launch()
-    gate, before = fleet.gate("unrelated", settings=REFUNDS), fleet.balance("payer")
+    gate, before = fleet.gate("unrelated"), fleet.balance("payer")
     fleet.sell(gate, fleet.payment(gate, CALLS * PRICE))
     require(refund(fleet, gate) == CREDIT)
     fleet.kill("unrelated"), fleet.do("forget-store --key shop.key")
@@ -103,9 +105,9 @@ def test_a_backup_refunds_whatever_an_unrelated_store_did_and_its_original_does_
     shutil.copy(fleet.folder / "copy.receipts", spare / "provider.receipts")
     fleet.do("forget-store --key shop.key"), fleet.gate("spare"), fleet.kill("spare")
     assert release(fleet, "spare")["released"] == CREDIT
-    assert refund(fleet, fleet.gate("spare", settings=REFUNDS)) == CREDIT
+    assert refund(fleet, fleet.gate("spare")) == CREDIT
     fleet.kill("spare"), fleet.do("forget-store --key shop.key")
-    assert refund(fleet, fleet.gate(settings=REFUNDS)) == 0
+    assert refund(fleet, fleet.gate()) == 0
     assert fleet.balance("payer") - before == 2 * (CREDIT - FEE)
 
 
@@ -114,7 +116,7 @@ def test_a_copy_from_before_a_refund_of_idle_credit_does_not_sell_it(fleet, shop
     shop.sell(shop.start(0), CALLS)
     shop.stop(0), shop.database.snapshot()
     before = fleet.balance("payer")
-    shop.start(0, f"{REFUNDS}\nrefund_after_s = 1")
+    shop.start(0, "refund_after_s = 1")
     until("the refund", lambda: fleet.balance("payer") > before)
     shop.kill(0), shop.database.roll_back(), shop.spawn(0)
     assert not shop.has_started(0)
@@ -122,7 +124,7 @@ def test_a_copy_from_before_a_refund_of_idle_credit_does_not_sell_it(fleet, shop
 
 def refund_and_restore_the_machine(fleet):
     fleet.launch()
-    gate = fleet.gate(settings=REFUNDS)
+    gate = fleet.gate()
     fleet.sell(gate, fleet.payment(gate, CALLS * PRICE))
     fleet.kill("gate", how=signal.SIGTERM)
     shutil.copytree(data := fleet.folder / "gate-data", snapshot := fleet.folder / "snapshot")
@@ -132,7 +134,7 @@ def refund_and_restore_the_machine(fleet):
         for file, folder in records_in(Path(place))
         if folder.is_relative_to(data.resolve())
     }
-    require(refund(fleet, fleet.gate(settings=REFUNDS)) == CREDIT)
+    require(refund(fleet, fleet.gate()) == CREDIT)
     fleet.kill("gate")
     shutil.rmtree(data)
     snapshot.rename(data)
@@ -152,7 +154,7 @@ def test_a_machine_that_is_restored_with_its_file_does_not_refund_again(fleet):
 def test_a_forgotten_database_whose_server_has_restarted_is_a_backup_unless_it_is_adopted(fleet, shop, is_backup):
     """The ledger has no position that could tell."""
     fleet.launch()
-    shop.sell(gate := shop.start(0, REFUNDS), CALLS + 1)
+    shop.sell(gate := shop.start(0), CALLS + 1)
     shop.database.snapshot()
     fleet.sell(gate, used := shop.signer(gate).header(0))
     shop.kill(0), shop.database.kill()
@@ -160,16 +162,8 @@ def test_a_forgotten_database_whose_server_has_restarted_is_a_backup_unless_it_i
     shop.do("forget-store")
     if not is_backup:
         shop.do("adopt-store")
-    shop.start(0, REFUNDS)
+    shop.start(0)
     assert (fleet.buy(gate, used)[0], refund(fleet, gate)) == (402, 0 if is_backup else CREDIT)
-
-
-def test_a_refund_needs_no_money_on_the_hot_key(fleet):
-    fleet.launch()
-    gate, before = fleet.gate(settings=REFUNDS), fleet.balance("payer")
-    fleet.do(f"transfer {fleet.balance('shop') - FEE} --to {fleet.keys['owner']} --key shop.key")
-    fleet.sell(gate, fleet.payment(gate, CALLS * PRICE))
-    assert (refund(fleet, gate), fleet.balance("payer")) == (CREDIT, before + CREDIT - FEE)
 
 
 def test_a_machines_snapshot_that_is_named_after_another_store_does_not_refund_again(fleet, trigger):
@@ -180,18 +174,18 @@ def test_a_machines_snapshot_that_is_named_after_another_store_does_not_refund_a
     if not trigger:
         back_up(fleet, "gate"), restore(fleet, "gate")
     fleet.do("forget-store --key shop.key")
-    assert refund(fleet, fleet.gate(settings=REFUNDS)) == 0
+    assert refund(fleet, fleet.gate()) == 0
 
 
 def test_a_restored_database_that_had_refunded_refunds_new_credit(fleet, shop):
     fleet.launch()
-    shop.sell(gate := shop.start(0, REFUNDS), CALLS)
+    shop.sell(gate := shop.start(0), CALLS)
     for total in range(1, 31):
         shop.sell(gate, CALLS + total)
     require(refund(fleet, gate) == CREDIT)
     shop.kill(0), shop.database.dump(), shop.database.restore()
     shop.do("forget-store")
-    shop.sell(shop.start(0, REFUNDS), 2 * CALLS + 30)
+    shop.sell(shop.start(0), 2 * CALLS + 30)
     assert refund(fleet, gate) == CREDIT
 
 
@@ -204,4 +198,4 @@ def test_a_forgotten_database_of_the_earlier_release_refunds_only_if_it_is_adopt
     shop.do("forget-store")
     if is_adopted:
         shop.do("adopt-store")
-    assert refund(fleet, shop.start(0, REFUNDS)) == CREDIT * is_adopted
+    assert refund(fleet, shop.start(0)) == CREDIT * is_adopted

@@ -47,4 +47,4 @@ def test_every_call_is_paid_for_once_through_the_whole_upgrade(fleet):
     fleet.claim(fleet.store())
     sold = fleet.json(f"sales --key shop.key --receipts {fleet.store()}")["sold"]
     assert sum(int(row["charged"]) for row in sold) == PRICE * len(worked)
-    assert fleet.balance("payee") == fleet.received() == int(fleet.spent())
+    assert fleet.earned() == fleet.received() == int(fleet.spent())

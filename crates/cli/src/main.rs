@@ -125,6 +125,8 @@ enum Command {
     Claim(Reported<provider::Claim>),
     /// As a provider: list the refunds that are open, or decide one that the ledger has forgotten
     Refunds(Reported<commands::refund::List>),
+    /// Show or fund the float from which a provider refunds. As its payee: set the daily ceiling
+    Float(Reported<commands::float::Args>),
     /// As a provider: prove what one account has paid, under a root on the ledger
     Proof(Reported<provider::Proof>),
     /// As a provider: charge for an HTTP API, from a reverse proxy in front of it
@@ -283,6 +285,7 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
         Command::Withdraw(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Refund(it) => it.run(async |args| args.run(|| network.client()).await).await,
         Command::Refunds(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::Float(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::BuyPairs(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Move(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::ReplaceKey(it) => it.run(async |args| args.run(&network.client()?).await).await,

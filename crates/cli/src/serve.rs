@@ -11,7 +11,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use meterline_client::{Client, Network};
 use meterline_gate::{
-    Config, Facilitator, Gate, Origin, SHARED_COUNT_UPGRADE, SLOW_PAYMENT_MS, Settings,
+    Config, Facilitator, Gate, Origin, REFUND_KEY_UPGRADE, SHARED_COUNT_UPGRADE, SLOW_PAYMENT_MS,
+    Settings,
 };
 use meterline_host::{Probe, keyfile};
 use meterline_metrics::{Process, Vitals};
@@ -129,8 +130,8 @@ pub struct FacilitatorArgs {
     /// takings there, and at least 1000000000]
     #[arg(long)]
     cap: Option<Amount>,
-    /// The key that pays unused credit back. Without it there are no refunds
-    #[arg(long, value_name = "FILE")]
+    /// It is read only to be refused with the steps of the upgrade.
+    #[arg(long, hide = true)]
     refund_key: Option<PathBuf>,
     /// Credit that is idle for this long is refunded unasked
     #[arg(long, default_value_t = 86_400, value_parser = clap::value_parser!(u32).range(1..))]
@@ -149,6 +150,7 @@ impl FacilitatorArgs {
             self.count_listen.is_empty(),
             "remove --count-listen and --count-address; {SHARED_COUNT_UPGRADE}"
         );
+        ensure!(self.refund_key.is_none(), "remove --refund-key; {REFUND_KEY_UPGRADE}");
         let token = self.token_file.as_deref().map(read_token).transpose()?;
         ensure!(
             token.is_some() || port.address.ip().is_loopback(),
@@ -167,7 +169,6 @@ impl FacilitatorArgs {
             cap: self.cap,
             drain: FACILITATOR_DRAIN,
             slow_payment: Duration::from_millis(SLOW_PAYMENT_MS.into()),
-            refund_key: self.refund_key.as_deref().map(keyfile::read).transpose()?,
             refund_after: Duration::from_secs(self.refund_after_s.into()),
         };
         let mut facilitator = Facilitator::open(client, settings).await?;

@@ -73,7 +73,9 @@ pub use owned::Owned;
 pub use payer::{Keys, Payer};
 pub use proofs::{Proven, ProvenLeaf, ProvenPair};
 pub use protocol::validator::proofs::MAX_KEYS as MAX_PROOFS;
-pub use provider::{Claim, Earnings, Exit, ExitProof, Inclusion, KEPT_FEES, Provider};
+pub use provider::{
+    Claim, Earnings, Exit, ExitProof, Inclusion, KEPT_FEES, PreparedClaim, Provider,
+};
 pub use retire::WoundUp;
 pub use route::Route;
 pub use trouble::Trouble;

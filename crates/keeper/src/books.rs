@@ -7,7 +7,7 @@ use meterline_client::{Client, Provider};
 use meterline_host::keyfile;
 use meterline_protocol::{
     Amount, Height, HubId,
-    ledger::{HubInfo, ProviderInfo},
+    ledger::{Float, HubInfo, ProviderInfo},
 };
 use tokio::time::{Instant, sleep};
 
@@ -31,6 +31,7 @@ pub struct Books {
     pub trading: Trading,
     pub payouts: Payouts,
     pub hubs: BTreeMap<HubId, AtHub>,
+    pub float: Float,
     /// Whether the store's witnesses could be asked. If not, it may be an old copy.
     pub is_witnessed: bool,
 }
@@ -73,7 +74,7 @@ impl Books {
         let is_witnessed = hubs.witnesses.check_by_token(store, us.key, &infos).await?;
         let presented = try_join_all(infos.iter().map(|info| hubs.presented(info))).await?;
         let roots = try_join_all(infos.iter().map(|info| hubs.earnings(info))).await?;
-        let trading = store.trading().await?;
+        let (float, trading) = (hubs.float().await?, store.trading().await?);
         payouts.note(Day::today(), &reading);
         let at_hubs = infos.iter().zip(roots).zip(presented).map(|((info, root), presented)| {
             let due = takings.get(&info.id).map_or(Amount::ZERO, |it| it.due(root.epoch));
@@ -96,7 +97,7 @@ impl Books {
             };
             (info.id, at_hub)
         });
-        Ok(Self { hubs: at_hubs.collect(), trading, payouts, is_witnessed })
+        Ok(Self { hubs: at_hubs.collect(), trading, payouts, float, is_witnessed })
     }
 }
 

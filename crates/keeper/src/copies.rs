@@ -97,7 +97,7 @@ impl Keeper {
     pub(crate) async fn record_position_if_funded(&self) -> Result<(), Error> {
         let us = self.provider().info().await?;
         // Positions stop before claims do.
-        if !self.has_fees(&us, 2 * KEPT_FEES).await? {
+        if !self.has_fees(&us, KEPT_FEES + self.hubs.known_kept_fees()).await? {
             return Ok(());
         }
         record_position(self.provider(), self.store(), &us).await

@@ -1,67 +1,230 @@
-//! The hot key's money for fees. Receipts at a frozen hub have a deadline, so whatever can wait leaves
-//! them [`KEPT_FEES`], and a key that has run dry gets some from another.
+//! The hot key's money for fees. Receipts at a frozen hub have a deadline, and their payout goes to the
+//! payee. So the key keeps one fee for each pair with an open receipt, which is what Solana takes to
+//! present it. Whatever can wait leaves those alone, and no further pair is taken without one.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, pin::pin, time::Duration};
 
-use meterline_client::{Claim, KEPT_FEES};
-use meterline_protocol::{
-    Amount, SecretKey,
-    ledger::{Action, BLOCK_INTERVAL, HubInfo},
+use foldhash::HashMap;
+use meterline_client::KEPT_FEES;
+use meterline_protocol::{AccountId, HubId};
+use parking_lot::Mutex;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, timeout_at},
 };
-use tokio::time::sleep;
 
-use crate::{Error, Keeper, hubs::Hubs};
+use crate::{Error, Keeper, Storage, hubs::Hubs, pace::rest_after, watch::KEY_INTERVAL};
 
-/// How long a claim waits for other instances' claims.
-const CLAIM_PATIENCE: Duration = Duration::from_secs(120);
+/// The longest that a new pair's payment waits for the key's balance, and for a count of the pairs.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// The pairs are counted again once they have doubled, and grown by this many.
+const SLACK: usize = 1 << 16;
 
-impl Hubs {
-    /// Every claim that nobody has asked for is made here. It is `None` if it must wait for fees.
-    pub async fn claim_with_spare_fees(&self, hubs: &[HubInfo]) -> Result<Option<Claim>, Error> {
-        Box::pin(self.store.in_turn("claim", CLAIM_PATIENCE, Box::pin(self.claim_now(hubs)))).await
+#[derive(Default)]
+pub struct Fees {
+    pairs: Mutex<OpenPairs>,
+    is_wanted: Notify,
+    has_looked: Notify,
+}
+
+/// The pairs that may have an open receipt. Only a count in the store removes one.
+#[derive(Default)]
+struct OpenPairs {
+    /// Each has the number of counts that had begun when it was last known to be open.
+    seen: HashMap<AccountId, u64>,
+    counts: u64,
+    /// What the last count found.
+    counted: Option<usize>,
+    /// How many fees the hot key had, when the ledger last answered.
+    fees: Option<u64>,
+    looked: Option<Instant>,
+}
+
+impl OpenPairs {
+    fn is_full(&self) -> bool {
+        self.fees.is_some_and(|fees| self.seen.len() as u64 >= fees)
     }
 
-    async fn claim_now(&self, hubs: &[HubInfo]) -> Result<Option<Claim>, Error> {
-        let client = self.provider.client();
-        let balance = client.ledger().balance(self.provider.key().public()).await?;
-        let fees = balance.0.checked_div(client.terms().await?.fee.0).unwrap_or(u64::MAX);
-        let spare = fees.saturating_sub(KEPT_FEES) as usize;
-        let claim = self.provider.claim_for_at_most(hubs, spare).await?;
-        Ok((spare > 0 || claim.rows.is_empty()).then_some(claim))
+    fn note(&mut self, account: AccountId) {
+        self.seen.insert(account, self.counts);
+    }
+
+    fn begin_count(&mut self) -> u64 {
+        self.counts += 1;
+        self.counts
+    }
+
+    /// A pair that has paid since the count began stays, whatever the count found.
+    fn end_count(&mut self, count: u64, open: &[AccountId]) {
+        self.seen.retain(|_, seen| *seen >= count);
+        for account in open {
+            self.seen.entry(*account).or_insert(count);
+        }
+        self.counted = Some(self.seen.len());
     }
 }
 
 impl Keeper {
-    /// It gives at most once for each frozen hub, since a thief may be the one who empties the hot key.
-    pub async fn keep_sponsoring(&self, sponsor: &SecretKey) -> Infallible {
-        let mut helped = Vec::new();
-        loop {
-            sleep(BLOCK_INTERVAL).await;
-            let waiting = self.hubs.all().into_iter().find(|hub| {
-                let it = hub.standing.lock();
-                let is_unpaid = it.takings.beyond(it.rooted()) > it.presented;
-                it.info.frozen.is_some() && !it.is_retired && is_unpaid && !helped.contains(&hub.id)
-            });
-            let Some(hub) = waiting else { continue };
-            match self.sponsor_if_dry(sponsor).await {
-                Ok(has_given) => helped.extend(has_given.then_some(hub.id)),
-                Err(error) => tracing::warn!(%error, "cannot give the hot key fees just now"),
+    /// Call it for each receipt that an order brings.
+    pub fn note_open_pair(&self, account: AccountId) {
+        self.hubs.note_open_pair(account);
+    }
+
+    /// Whether new pairs are refused, since the hot key could not pay for presenting their receipts.
+    pub fn lacks_fees_for_new_pairs(&self) -> bool {
+        let pairs = self.hubs.fees.pairs.lock();
+        if pairs.is_full() && pairs.looked.is_none_or(|it| it.elapsed() >= KEY_INTERVAL) {
+            self.hubs.fees.is_wanted.notify_one();
+        }
+        pairs.is_full()
+    }
+}
+
+impl Hubs {
+    pub fn note_open_pair(&self, account: AccountId) {
+        self.fees.pairs.lock().note(account);
+    }
+
+    /// Whether a receipt of this pair could be presented. While the ledger is away, its last word counts.
+    pub async fn has_fee_for(&self, account: AccountId) -> bool {
+        let Fees { pairs, is_wanted, has_looked } = &self.fees;
+        let must_wait = {
+            let pairs = pairs.lock();
+            if pairs.seen.contains_key(&account) {
+                return true;
             }
+            let must_wait = pairs.is_full() || pairs.looked.is_none();
+            if !must_wait && pairs.looked.is_some_and(|it| it.elapsed() >= KEY_INTERVAL) {
+                is_wanted.notify_one();
+            }
+            must_wait
+        };
+        if !must_wait {
+            return true;
+        }
+        // It is boxed, or the state of this rare step would be part of every payment.
+        Box::pin(async {
+            let mut looked = pin!(has_looked.notified());
+            looked.as_mut().enable();
+            is_wanted.notify_one();
+            let _ = timeout_at(Instant::now() + PATIENCE, looked).await;
+            let mut pairs = pairs.lock();
+            pairs.looked.get_or_insert_with(Instant::now);
+            !pairs.is_full() || pairs.seen.contains_key(&account)
+        })
+        .await
+    }
+
+    /// Looks whenever a payment asks for that, and rests in between.
+    pub async fn keep_counting_pairs(&self) -> Infallible {
+        let mut was_full = false;
+        loop {
+            self.fees.is_wanted.notified().await;
+            let began = Instant::now();
+            if let Err(error) = self.look_at_fees().await {
+                tracing::debug!(%error, "cannot count the fees for presenting just now");
+            }
+            let (is_full, open) = {
+                let mut pairs = self.fees.pairs.lock();
+                pairs.looked = Some(Instant::now());
+                (pairs.is_full(), pairs.seen.len())
+            };
+            self.fees.has_looked.notify_waiters();
+            if !std::mem::replace(&mut was_full, is_full) && is_full {
+                tracing::warn!(
+                    open,
+                    "new pairs wait for money on the hot key: it needs a fee for each pair with an open receipt"
+                );
+            }
+            sleep(rest_after(began).max(PATIENCE / 2)).await;
         }
     }
 
-    async fn sponsor_if_dry(&self, sponsor: &SecretKey) -> Result<bool, Error> {
-        let (us, ledger) = (self.provider().info().await?, self.client().ledger());
-        if us.key != self.provider().key().public() || self.has_fees(&us, 1).await? {
-            return Ok(false);
+    async fn look_at_fees(&self) -> Result<(), Error> {
+        let fees = self.read_fees().await?;
+        let must_count = {
+            let pairs = self.fees.pairs.lock();
+            let open = pairs.seen.len();
+            open as u64 >= fees || pairs.counted.is_none_or(|counted| open > 2 * counted + SLACK)
+        };
+        // Only a count shows the pairs of other instances.
+        if must_count || matches!(self.store, Storage::Postgres(_)) {
+            self.count_open_pairs().await?;
         }
-        let fee = self.client().terms().await?.fee;
-        let spare = ledger.balance(sponsor.public()).await?.saturating_sub(fee);
-        let amount = spare.min(Amount(fee.0.saturating_mul(KEPT_FEES)));
-        if amount >= fee {
-            ledger.execute(sponsor, Action::Transfer { to: us.key, amount }).await?;
-            tracing::warn!(%amount, "the hot key had no fee for presenting, and got some from the refund key");
+        self.fees.pairs.lock().fees = Some(fees);
+        Ok(())
+    }
+
+    /// How many fees the hot key can pay.
+    pub async fn read_fees(&self) -> Result<u64, Error> {
+        let client = self.provider.client();
+        let balance = client.ledger().balance(self.provider.key().public()).await?;
+        Ok(balance.0.checked_div(client.terms().await?.fee.0).unwrap_or(u64::MAX))
+    }
+
+    async fn count_open_pairs(&self) -> Result<Vec<AccountId>, Error> {
+        let (count, mut open) = (self.fees.pairs.lock().begin_count(), Vec::new());
+        for (hub, takings) in self.store.takings().await? {
+            if takings.is_open() {
+                open.extend(self.store.receipts(hub).await?.iter().map(|it| it.0.account));
+            }
         }
-        Ok(amount >= fee)
+        open.sort_unstable();
+        open.dedup();
+        self.fees.pairs.lock().end_count(count, &open);
+        Ok(open)
+    }
+
+    /// How many fees must stay on the hot key. The windows of the `closed` hubs are over.
+    pub async fn kept_fees(&self, closed: &[HubId]) -> Result<u64, Error> {
+        let open = self.count_open_pairs().await?;
+        Ok(KEPT_FEES.max(open.iter().filter(|it| !closed.contains(&it.hub)).count() as u64))
+    }
+
+    /// As [`Self::kept_fees`], without reading the store. It may be too high.
+    pub fn known_kept_fees(&self) -> u64 {
+        KEPT_FEES.max(self.known_open_pairs())
+    }
+
+    pub fn known_open_pairs(&self) -> u64 {
+        self.fees.pairs.lock().seen.len() as u64
+    }
+
+    /// How many fees the hot key has beyond the kept ones. It counts the pairs only if they leave none.
+    pub async fn spare_fees(&self) -> Result<u64, Error> {
+        let (fees, has_counted) =
+            (self.read_fees().await?, self.fees.pairs.lock().counted.is_some());
+        match fees.saturating_sub(self.known_kept_fees()) {
+            spare if has_counted && (spare > 0 || fees <= KEPT_FEES) => Ok(spare),
+            _ => Ok(fees.saturating_sub(self.kept_fees(&[]).await?)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meterline_protocol::AccountIndex;
+
+    use super::*;
+
+    #[test]
+    fn a_count_removes_only_the_pairs_that_have_not_paid_since_it_began() {
+        let [closed, open, during] =
+            [0, 1, 2].map(|it| AccountId { hub: HubId(0), index: AccountIndex(it) });
+        let mut pairs = OpenPairs { fees: Some(3), ..OpenPairs::default() };
+        pairs.note(closed);
+        pairs.note(open);
+        let count = pairs.begin_count();
+        pairs.note(during);
+        assert!(pairs.is_full());
+        pairs.end_count(count, &[open]);
+        assert_eq!(
+            [closed, open, during].map(|it| pairs.seen.contains_key(&it)),
+            [false, true, true]
+        );
+        assert!(!pairs.is_full());
+        let count = pairs.begin_count();
+        pairs.end_count(count, &[]);
+        assert!(pairs.seen.is_empty());
     }
 }

@@ -6,16 +6,17 @@ use std::{collections::BTreeSet, sync::Arc};
 use meterline_client::{Error as ClientError, Exit};
 use meterline_host::{Os, System};
 use meterline_protocol::{
-    Amount, Height, HubId,
+    AccountIndex, Amount, Height, HubId,
     ledger::{BLOCK_INTERVAL, Freeze, HubInfo, Terms},
 };
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     Error, Keeper,
     hubs::{Hub, Hubs},
     pace::Slots,
+    presenting::Backoff,
     standing::Standing,
     watch::KEY_INTERVAL,
 };
@@ -55,6 +56,7 @@ impl Keeper {
         self.await_freeze(hub).await?;
         let mut receipts = self.store().receipts(hub).await?;
         let proofs = self.store().exit_proofs(hub).await?;
+        self.hubs.raise_float_to_present(receipts.len()).await;
         // The covered receipts need a validator, so the open ones do not wait for them.
         let (exit, left_out) = tokio::join!(self.provider().exit(hub, &receipts, &proofs), async {
             self.hubs.left_out_or_reserve(&self.client().hub(hub).await?, &receipts).await
@@ -107,20 +109,58 @@ impl Hubs {
     /// Makes sure that the store has the proofs of all its open receipts, under the hub's newest
     /// root. Returns whether there are any such receipts.
     async fn save_exit_proofs(&self, info: &HubInfo) -> Result<bool, Error> {
-        let mut proofs = self.store.exit_proofs(info.id).await?;
-        proofs.retain(|proof| Some(proof.root) == info.newest.map(|newest| newest.root));
         let receipts = self.store.receipts(info.id).await?;
-        let mut missing = BTreeSet::from_iter(receipts.iter().map(|it| it.0.account.index));
-        for proof in &proofs {
-            missing.remove(&proof.account);
-        }
-        if !missing.is_empty() {
-            proofs.extend(self.provider.exit_proofs(info, &Vec::from_iter(missing)).await?);
-            let pairs = proofs.len();
-            self.store.save_exit_proofs(info.id, proofs).await?;
+        let accounts = receipts.iter().map(|it| it.0.account.index).collect();
+        if let Some(pairs) = self.save_proofs(info, accounts).await? {
             tracing::info!(hub = %info.id, pairs, "a root is late: saved proofs");
         }
         Ok(!receipts.is_empty())
+    }
+
+    /// A refund needs its pair's proof, and a frozen hub's validators need not outlast its credit.
+    async fn save_refund_proofs(&self, info: &HubInfo) -> Result<(), Error> {
+        let accounts = self.accounts_with_credit(info.id).await?;
+        if let Some(pairs) = self.save_proofs(info, accounts).await? {
+            tracing::info!(hub = %info.id, pairs, "the hub is frozen: saved the proofs for refunds");
+        }
+        Ok(())
+    }
+
+    /// Returns how many the store has now, if any were `missing`.
+    async fn save_proofs(
+        &self,
+        info: &HubInfo,
+        mut missing: BTreeSet<AccountIndex>,
+    ) -> Result<Option<usize>, Error> {
+        let Some(newest) = info.newest else { return Ok(None) };
+        let mut proofs = self.store.exit_proofs(info.id).await?;
+        proofs.retain(|proof| proof.root == newest.root);
+        for proof in &proofs {
+            missing.remove(&proof.account);
+        }
+        if missing.is_empty() {
+            return Ok(None);
+        }
+        proofs.extend(self.provider.exit_proofs(info, &Vec::from_iter(missing)).await?);
+        let pairs = proofs.len();
+        self.store.save_exit_proofs(info.id, proofs).await.map(|()| Some(pairs))
+    }
+
+    /// Keeps only the proofs that refunds need: those of accounts with credit, and those that say whose
+    /// receipts were left `unpaid`. Once the hub has paid out, its validators are not waited for.
+    async fn keep_last_proofs(&self, info: &HubInfo, unpaid: Amount) -> Result<(), Error> {
+        let mut needed = self.accounts_with_credit(info.id).await?;
+        if unpaid > Amount::ZERO {
+            let kept = self.store.uncompared_receipts(info.id).await?;
+            needed.extend(kept.iter().map(|it| it.0.account.index));
+        }
+        match self.save_proofs(info, needed.clone()).await {
+            Err(Error::Client(_)) if info.has_paid_out() && unpaid == Amount::ZERO => {}
+            saved => drop(saved?),
+        }
+        let mut proofs = self.store.exit_proofs(info.id).await?;
+        proofs.retain(|it| needed.contains(&it.account));
+        self.store.save_exit_proofs(info.id, proofs).await
     }
 }
 
@@ -135,9 +175,9 @@ pub struct Guard {
     freeze: Option<Freeze>,
     /// The takings when we last presented. Another process may add receipts.
     presented: Option<Amount>,
-    /// Every try at presenting pays fees, so failures back off exponentially.
-    present_from: Height,
-    present_backoff: u64,
+    backoff: Backoff,
+    /// The takings when we last saved the proofs for refunds.
+    proven: Option<Amount>,
 }
 
 impl Guard {
@@ -155,8 +195,8 @@ impl Guard {
             prefetch: None,
             freeze: None,
             presented: None,
-            present_from: Height(0),
-            present_backoff: 1,
+            backoff: Backoff::default(),
+            proven: None,
         }
     }
 
@@ -229,36 +269,35 @@ impl Guard {
         if now >= freeze.closes {
             return self.retire().await;
         }
-        if self.presented == Some(standing.takings.total) || now < self.present_from {
+        let presented = self.present_if_due(standing, now, freeze).await;
+        if self.proven != Some(standing.takings.total) {
+            // Presenting must get its next try in time.
+            let patience = BLOCK_INTERVAL * ((freeze.closes.0 - now.0) / 8).clamp(1, 300) as u32;
+            if let Ok(saved) = timeout(patience, self.hubs.save_refund_proofs(&standing.info)).await
+            {
+                self.proven = saved.is_ok().then_some(standing.takings.total);
+                return presented.and(saved);
+            }
+        }
+        presented
+    }
+
+    async fn present_if_due(
+        &mut self,
+        standing: &Standing,
+        now: Height,
+        freeze: Freeze,
+    ) -> Result<(), Error> {
+        if self.presented == Some(standing.takings.total) || !self.backoff.is_due(now, &freeze) {
             return Ok(());
         }
-        self.present_from = Height(now.0 + self.present_backoff.min((freeze.closes.0 - now.0) / 2));
-        self.present_backoff = self.present_backoff.saturating_mul(2);
-
         // Half of the window stays ours, whatever the instance whose turn it is does.
         let patience =
             BLOCK_INTERVAL * u32::try_from(freeze.closes.0 - now.0).unwrap_or(u32::MAX) / 2;
         let name = format!("present at {}", self.hub.id);
-        let present = Box::pin(self.present(standing, freeze));
+        let present = Box::pin(self.hubs.present(&standing.info, &freeze));
         Box::pin(self.hubs.store.in_turn(&name, patience, present)).await?;
         self.presented = Some(standing.takings.total);
-        Ok(())
-    }
-
-    async fn present(&self, standing: &Standing, freeze: Freeze) -> Result<(), Error> {
-        let Hubs { provider, store, .. } = &*self.hubs;
-        let hub = self.hub.id;
-        let receipts = store.receipts(hub).await?;
-        let proofs = store.exit_proofs(hub).await?;
-        let (paid, left_out) = tokio::join!(
-            provider.present(hub, &freeze, &receipts, &proofs),
-            self.hubs.left_out_or_reserve(&standing.info, &receipts),
-        );
-        let left_out = left_out?;
-        let paid = provider.present(hub, &freeze, &left_out, &proofs).await? + paid?;
-        if !receipts.is_empty() || !left_out.is_empty() {
-            tracing::warn!(%hub, %paid, "the hub is frozen, as {}: presented", freeze.cause);
-        }
         Ok(())
     }
 
@@ -266,8 +305,20 @@ impl Guard {
     async fn retire(&self) -> Result<(), Error> {
         // A frozen hub is not followed, but its pool still changes.
         let info = &self.hubs.provider.client().hub(self.hub.id).await?;
+        if !self
+            .hubs
+            .provider
+            .client()
+            .ledger()
+            .reserved(info.id, self.hubs.provider.id())
+            .await?
+            .is_empty()
+        {
+            self.hubs.raise_float_to_present(0).await;
+        }
         // Receipts that must wait do not hold up the claim.
-        let settled = self.hubs.provider.settle_reserved(info.id).await;
+        let kept = self.hubs.kept_fees(&[info.id]).await?;
+        let settled = self.hubs.provider.settle_reserved_keeping(info.id, kept).await;
         let Some(mut claim) = self.hubs.claim_with_spare_fees(std::slice::from_ref(info)).await?
         else {
             sleep(KEY_INTERVAL).await;
@@ -279,11 +330,10 @@ impl Guard {
         settled?;
         let claimed = self.hubs.provider.info().await?.paid_by(info.id);
         let unpaid = self.hubs.unpaid(info, claimed).await?;
+        self.hubs.keep_last_proofs(info, unpaid).await?;
         if unpaid > Amount::ZERO {
-            self.hubs.note_unrooted_accounts(info).await?;
             tracing::error!(hub = %info.id, %unpaid, "the frozen hub will never pay some receipts");
         }
-        self.hubs.store.save_exit_proofs(info.id, Vec::new()).await?;
         self.hubs
             .store
             .update_hub(info.id, move |view| view.record.retire(&mut view.takings, unpaid))

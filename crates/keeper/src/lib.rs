@@ -25,6 +25,7 @@ mod compare;
 mod copies;
 mod exposure;
 mod fees;
+mod float;
 mod guard;
 mod hubs;
 mod intervals;
@@ -39,6 +40,7 @@ mod pace;
 pub mod payouts;
 pub mod postgres;
 mod predecessor;
+mod presenting;
 mod recovery;
 pub mod refunds;
 mod repair;
@@ -273,6 +275,8 @@ impl Keeper {
             let pause = despite_outages(|| database.check_for_lost_rows()).await?;
             tasks.spawn(database.clone().keep_checking_for_lost_rows(pause));
         }
+        despite_outages(|| Box::pin(hubs.vet_restored_credit())).await?;
+        despite_outages(|| Box::pin(hubs.check_refunds(Amount::ZERO))).await?;
         let noting = hubs.clone();
         tasks.spawn(async move { noting.keep_noting_payouts().await });
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
@@ -348,6 +352,8 @@ fn start(provider: Provider, store: Storage, policy: Policy) -> (Arc<Hubs>, Join
     let mut tasks = JoinSet::new();
     let following = hubs.clone().follow();
     tasks.spawn(async { drop(following.await) });
+    let counting = hubs.clone();
+    tasks.spawn(async move { match counting.keep_counting_pairs().await {} });
     let deciding = hubs.clone();
     tasks.spawn(async move { match deciding.keep_deciding().await {} });
     tasks.spawn(async move {

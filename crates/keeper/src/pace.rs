@@ -79,6 +79,11 @@ impl Slots {
     }
 }
 
+/// How long to rest after work that grows with the store, so that it takes a fiftieth of the time.
+pub fn rest_after(began: Instant) -> Duration {
+    began.elapsed() * 49
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -1,4 +1,4 @@
-//! Pays unused credit back, by transfers on the ledger.
+//! Pays unused credit back, from the [float](crate::float) on the ledger.
 //!
 //! Only a transaction that the store holds is ever sent, and it stays there until the ledger has
 //! executed it or never can. So any instance may do any step, at any time, and do it again.
@@ -7,9 +7,16 @@
 //! all that its signer has had back, and the ledger, which counts that too, refuses one that is behind.
 
 mod earlier;
-mod unpaid;
+mod funds;
+mod secured;
+mod unsigned;
 
-use std::{collections::BTreeMap, convert::Infallible, pin::pin, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    pin::pin,
+    time::Duration,
+};
 
 use futures_util::{StreamExt, future::join_all, stream};
 use meterline_client::ledger::Error as LedgerError;
@@ -18,13 +25,18 @@ use meterline_orders::{Command, RefundStep, Refunds};
 pub use meterline_orders::{MIN_REFUND, OpenRefund, Transfer};
 use meterline_payments::Unavailable;
 use meterline_protocol::{
-    AccountId, AccountIndex, Amount, HubId, PublicKey, SecretKey,
-    ledger::{Action, BLOCK_INTERVAL, HubInfo, Rejection, Repaid, Repayment, TransactionId},
+    AccountId, Amount, Height, HubId, PublicKey,
+    ledger::{Action, BLOCK_INTERVAL, Failure, Rejection, Repaid, Repayment, TransactionId},
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Error, Keeper, exposure::sum};
+use self::{
+    funds::Funds,
+    secured::{Next, Proof},
+};
+pub use self::{funds::Waiting, unsigned::Unsigned};
+use crate::{Error, Keeper, exposure::sum, pace::rest_after, watch::KEY_INTERVAL};
 
 /// The most refunds in one round, which is a sixth of a block.
 const PAGE: usize = 1000;
@@ -32,14 +44,25 @@ const PAGE: usize = 1000;
 const MAX_SENDING: usize = 4 * PAGE;
 /// All signers are searched this many times in an idle period: by default, every ten minutes.
 const SEARCHES_PER_PERIOD: u32 = 144;
-/// The longest that one hub's validators hold up the refunds at other hubs.
-const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+/// A claim for a refund costs us fees, at a payer's bidding. So there is one in this time, and this many at once.
+const REFILLS: (Duration, u32) = (Duration::from_secs(60), 16);
+
+/// What an instance last knew of its refunds.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Vitals {
+    /// What the float holds.
+    pub float: Amount,
+    pub waiting: Waiting,
+    /// What it has refunded beyond all that the store has debited.
+    pub unsigned: Amount,
+    has_baseline: bool,
+    /// Whether the last claim for those that wait for the float has brought nothing.
+    is_dry: bool,
+}
 
 #[derive(Clone)]
 pub struct RefundPolicy {
-    /// It pays, since earnings go to the cold payee and the hot key must keep its fees (S9).
-    pub key: SecretKey,
     /// Credit that has not changed for this long goes back unasked.
     pub idle: Duration,
 }
@@ -47,8 +70,16 @@ pub struct RefundPolicy {
 /// Why some refund must wait.
 #[derive(Debug, thiserror::Error)]
 pub enum Obstacle {
-    #[error("the refund key {key} lacks at least {lack}: transfer money to it")]
-    Unfunded { key: PublicKey, lack: Amount },
+    #[error(
+        "refunds of {0} are beyond the daily ceiling: the payee can raise it with `meterline float --ceiling`"
+    )]
+    AtCeiling(Amount),
+    #[error(
+        "the float lacks the money for refunds of {0}: later earnings fill it, and so does `meterline float --fund`"
+    )]
+    Unfunded(Amount),
+    #[error("the hot key cannot spare the fees for refunds of {0}: transfer money to it")]
+    NoFees(Amount),
     #[error(
         "the ledger no longer knows whether signer {0} had its refund: see `meterline refunds`"
     )]
@@ -70,14 +101,9 @@ pub enum Obstacle {
 }
 
 type Result<T = (), E = Obstacle> = std::result::Result<T, E>;
+/// A transfer that was executed and not paid has a failure.
+type Paid = Result<(), Option<Failure>>;
 type Page = [(PublicKey, OpenRefund)];
-
-/// How much of a pair's total the ledger pays us.
-#[derive(Clone, Copy, Default)]
-struct Secured {
-    total: Amount,
-    is_final: bool,
-}
 
 /// When and where the search for idle credit goes on. A signer that cannot be paid stays idle.
 struct Search {
@@ -91,6 +117,10 @@ struct Progress {
     sending: BTreeMap<TransactionId, Amount>,
     /// The last trouble of any of them.
     obstacle: Option<Obstacle>,
+    /// Accounts whose receipts were presented before there was a float. The ledger has no note of those.
+    unnoted: BTreeSet<AccountId>,
+    /// Refunds that wait for money are not proven again until then.
+    rests_until: Option<Instant>,
 }
 
 impl RefundPolicy {
@@ -107,9 +137,8 @@ impl Keeper {
         let start = (Search { at: Instant::now(), after: None }, None, Instant::now());
         let rounds = stream::unfold(start, |(mut search, mut after, mut warn_at)| async move {
             sleep(BLOCK_INTERVAL / 2).await;
-            let promised = sum(progress.lock().sending.values().copied());
             let requested = self.request_for_idle(policy, &mut search).await;
-            let begun = self.begin_transfers(policy, promised, after).await;
+            let begun = self.begin_transfers(policy, progress, after).await;
             let mut unsent = Vec::new();
             let found = self.find_unsent(progress, &mut after).await.map(|it| unsent = it);
             let obstacles =
@@ -124,7 +153,7 @@ impl Keeper {
         });
         // No round waits for a transfer, so one that is stuck holds up only its own signer.
         let send = |(signer, transfer): (PublicKey, Transfer)| async move {
-            let mut sending = pin!(self.send_transfer(signer, &transfer));
+            let mut sending = pin!(self.send_transfer(signer, &transfer, progress));
             let sent = loop {
                 match timeout(WARNING_INTERVAL, &mut sending).await {
                     Ok(sent) => break sent,
@@ -138,8 +167,53 @@ impl Keeper {
             progress.obstacle = sent.err().or(progress.obstacle.take());
         };
         let refunding = rounds.flatten().for_each_concurrent(MAX_SENDING, send);
-        tokio::join!(refunding, self.count_earlier_refunds(policy));
+        tokio::join!(
+            Box::pin(refunding),
+            Box::pin(self.count_earlier_refunds()),
+            Box::pin(self.keep_raising_the_float()),
+            Box::pin(self.keep_refilling()),
+            Box::pin(self.keep_checking_refunds()),
+        );
         unreachable!("the rounds never end")
+    }
+
+    pub fn refund_vitals(&self) -> Vitals {
+        *self.hubs.refunds.lock()
+    }
+
+    /// Credit is in the float only once it has been claimed, so a refund does not wait for the next claim.
+    async fn keep_refilling(&self) -> Infallible {
+        let (mut paid_until, (interval, burst)) = (Instant::now(), REFILLS);
+        loop {
+            sleep(BLOCK_INTERVAL / 4).await;
+            let is_short = self.refund_vitals().waiting.for_float > Amount::ZERO;
+            self.hubs.refunds.lock().is_dry &= is_short;
+            if !is_short || paid_until > Instant::now() + interval * burst {
+                continue;
+            }
+            let refilled = self.refill().await;
+            self.hubs.refunds.lock().is_dry = matches!(refilled, Ok(false));
+            match refilled {
+                Ok(true) => paid_until = paid_until.max(Instant::now()) + interval,
+                Ok(false) => sleep(KEY_INTERVAL).await,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot claim for refunds just now");
+                    paid_until = paid_until.max(Instant::now()) + interval;
+                    sleep(BLOCK_INTERVAL).await;
+                }
+            }
+            // The next round shows whether that was enough.
+            sleep(BLOCK_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether anything was claimed.
+    async fn refill(&self) -> Result<bool, Error> {
+        let (takings, mut hubs) =
+            (self.store().takings().await?, self.client().ledger().hubs().await?);
+        hubs.retain(|hub| takings.get(&hub.id).is_some_and(|it| it.total > Amount::ZERO));
+        let claim = self.hubs.claim_with_spare_fees(&hubs).await?;
+        Ok(claim.is_some_and(|it| !it.rows.is_empty()))
     }
 
     /// All refunds that are requested or under way.
@@ -154,7 +228,7 @@ impl Keeper {
         transfer: &Transfer,
         is_paid: bool,
     ) -> Result<bool> {
-        let is_paid = self.outcome_of(signer, transfer).await?.unwrap_or(is_paid);
+        let is_paid = self.outcome_of(signer, transfer).await?.map_or(is_paid, |it| it.is_ok());
         self.end_transfer(signer, transfer, is_paid).await.map(|()| is_paid)
     }
 
@@ -174,7 +248,7 @@ impl Keeper {
         self.step(signer, RefundStep::Release).await?;
         let kept = read().await?.unwrap_or_default().balance.pledged;
         if kept > Amount::ZERO {
-            tracing::warn!(%kept, "some credit stays pledged, since another copy may have refunded it");
+            tracing::warn!(%kept, "some credit stays pledged, since another copy or an earlier release may have refunded it");
         }
         Ok(Some(rows.balance.pledged.saturating_sub(kept)))
     }
@@ -193,62 +267,82 @@ impl Keeper {
             .await
     }
 
-    /// The transfers under way may yet take what is `promised` of the key's money.
     async fn begin_transfers(
         &self,
         policy: &RefundPolicy,
-        promised: Amount,
+        progress: &Mutex<Progress>,
         after: Option<PublicKey>,
     ) -> Result {
-        let mut page = self.store().open_refunds(after, PAGE).await?;
-        page.retain(|(_, refund)| refund.row.transfer.is_none());
-        if page.is_empty() {
+        if progress.lock().rests_until.is_some_and(|it| Instant::now() < it) {
             return Ok(());
         }
+        let mut page = self.store().open_refunds(after, PAGE).await?;
+        // These are read before the float, so a transfer that is paid meanwhile counts twice, and never not at all.
+        let mut under_way = progress.lock().sending.clone();
+        let transfers = page.iter().filter_map(|it| it.1.row.transfer.as_ref());
+        under_way.extend(transfers.map(|it| (it.transaction.id(), it.amount)));
+        page.retain(|(_, refund)| refund.row.transfer.is_none());
+        if page.is_empty() {
+            self.hubs.refunds.lock().waiting = Waiting::default();
+            return Ok(());
+        }
+        let began = Instant::now();
         self.hubs.become_named().await?;
-        let fee = self.client().terms().await?.fee;
+        let (ledger, fee) = (self.client().ledger(), self.client().terms().await?.fee);
         let ancestors = self.store().ancestors().await?;
         let behind =
             join_all(page.iter().map(|(signer, it)| self.catch_up(*signer, &it.row, &ancestors)));
         let mut behind = behind.await.into_iter().collect::<Result<Vec<_>>>()?.into_iter();
         page.retain(|_| behind.next() == Some(false));
-        let key = policy.key.public();
-        let balance = self.client().ledger().balance(key).await?;
-        let mut money = balance.saturating_sub(promised);
-        let rents = self.read_rents(&page).await?;
-        let cost = |(account, amount): (AccountId, Amount)| {
-            amount.saturating_add(rents.get(&account).copied().unwrap_or_default())
-        };
-        let cost_of = |refund: &OpenRefund| refund.next.map_or(Amount::ZERO, cost);
-        let lack = sum(page.iter().map(|it| cost_of(&it.1))).saturating_sub(balance);
-        page.retain(|(_, refund)| cost_of(refund) <= money);
-        let (secured, read_all) = self.read_secured(&page).await;
-        let (mut transfers, mut dismissals) = (Vec::new(), Vec::new());
-        for (signer, refund) in &page {
-            let must_wait = totals(refund).any(|(account, total)| {
-                secured.get(&account).is_none_or(|it| it.total < total && !it.is_final)
-            });
-            let version = refund.row.version;
-            match next_transfer(refund, &secured).filter(|(_, amount)| *amount > fee) {
-                None => dismissals.push(self.step(*signer, RefundStep::Dismiss { version })),
-                Some(next) if cost(next) > money || must_wait => {}
-                Some((account, amount)) => {
-                    money -= cost((account, amount));
-                    transfers.push((*signer, refund, account, amount));
-                }
+        let (page, too_small): (Vec<_>, Vec<_>) =
+            page.into_iter().partition(|it| it.1.next.is_some_and(|(_, amount)| amount > fee));
+        let unnoted = progress.lock().unnoted.clone();
+        let (mut secured, mut read_all) = self.read_secured(&page, &unnoted).await;
+        let (mut ready, mut dismissed) = (Vec::new(), Vec::from_iter(&too_small));
+        for open @ (signer, refund) in &page {
+            match secured::next(refund, &secured, fee) {
+                Next::Pay(account, amount) => ready.push((*signer, refund, account, amount)),
+                Next::AwaitRoot => {}
+                Next::AwaitProof(hub) => read_all = read_all.and(Err(Obstacle::NoProofs(hub))),
+                Next::Dismiss => dismissed.push(open),
             }
         }
+        let (mut transfers, mut waiting) = (Vec::new(), Waiting::default());
+        if !ready.is_empty() {
+            // One that goes in parts takes all that is left, so it comes last.
+            ready.sort_by_key(|it| it.3);
+            let rents = ready.iter().map(|it| ledger.repay_rent(self.provider().id(), it.2));
+            let rents = join_all(Vec::from_iter(rents)).await;
+            let spare = self.hubs.spare_fees().await?.saturating_sub(under_way.len() as u64);
+            let spare =
+                if fee > Amount::ZERO { Amount(fee.0.saturating_mul(spare)) } else { Amount::MAX };
+            let (float, now) = (self.hubs.float().await?, ledger.reach(Height(0)).await?);
+            let mut funds = Funds::new(&float, now, sum(under_way.into_values()), spare, fee);
+            funds.is_dry = self.refund_vitals().is_dry;
+            for ((signer, refund, account, wanted), rent) in ready.into_iter().zip(rents) {
+                if let Some(amount) = funds.take(wanted, rent?) {
+                    let proof = secured.remove(&account).and_then(|it| it.proof);
+                    transfers.push((signer, refund, account, amount, proof));
+                }
+            }
+            waiting = funds.waiting;
+        }
+        self.hubs.refunds.lock().waiting = waiting;
+        if transfers.is_empty() && waiting != Waiting::default() {
+            progress.lock().rests_until =
+                Some(Instant::now() + rest_after(began).min(KEY_INTERVAL));
+        }
+        let dismiss = |(signer, it): &(PublicKey, OpenRefund)| {
+            self.step(*signer, RefundStep::Dismiss { version: it.row.version })
+        };
+        let dismissals = Vec::from_iter(dismissed.into_iter().map(dismiss));
         self.sign_transfers(policy, transfers).await.and(all(dismissals).await).and(read_all)?;
-        if lack > Amount::ZERO { Err(Obstacle::Unfunded { key, lack }) } else { Ok(()) }
-    }
-
-    /// What the key must pay on Solana beside each next transfer.
-    async fn read_rents(&self, page: &Page) -> Result<BTreeMap<AccountId, Amount>> {
-        let accounts = Vec::from_iter(page.iter().filter_map(|it| Some(it.1.next?.0)));
-        let rents = accounts.into_iter().map(|account| async move {
-            Ok((account, self.client().ledger().repay_rent(self.provider().id(), account).await?))
-        });
-        join_all(rents).await.into_iter().collect()
+        match waiting {
+            Waiting { for_ceiling: it, .. } if it > Amount::ZERO => Err(Obstacle::AtCeiling(it)),
+            Waiting { for_fees: it, .. } if it > Amount::ZERO => Err(Obstacle::NoFees(it)),
+            Waiting { for_float: it, .. } if it > Amount::ZERO => Err(Obstacle::Unfunded(it)),
+            _ => Ok(()),
+        }
     }
 
     /// Tells the store what its other copies have refunded, and returns whether `row` was behind that.
@@ -269,7 +363,7 @@ impl Keeper {
     async fn sign_transfers(
         &self,
         policy: &RefundPolicy,
-        transfers: Vec<(PublicKey, &OpenRefund, AccountId, Amount)>,
+        transfers: Vec<(PublicKey, &OpenRefund, AccountId, Amount, Proof)>,
     ) -> Result {
         if transfers.is_empty() {
             return Ok(());
@@ -285,13 +379,13 @@ impl Keeper {
         let position = self.store().durable_position().await?;
         let origin = self.origin(&self.store().ancestors().await?);
         let mut steps = Vec::new();
-        for (signer, refund, account, amount) in transfers {
+        for (signer, refund, account, amount, proof) in transfers {
             steps.push(async move {
                 let (counts, row) = (self.repaid(signer, origin).await?, &refund.row);
                 if !row.news_in(&counts).is_empty() {
                     return Ok(());
                 }
-                let action = self.provider().repay(Repayment {
+                let repayment = Box::new(Repayment {
                     provider,
                     position,
                     origin,
@@ -301,82 +395,14 @@ impl Keeper {
                     seen: Repaid::sum(&counts, origin),
                     totals: sum(totals(refund).map(|it| it.1)),
                 });
-                let transaction = self.client().ledger().sign(&policy.key, action).await?.into();
+                let (key, action) =
+                    (self.provider().key(), Action::RepayFromFloat { repayment, proof });
+                let transaction = self.client().ledger().sign(&key, action).await?.into();
                 let version = row.version;
                 self.step(signer, RefundStep::Begin { version, account, amount, transaction }).await
             });
         }
         all(steps).await
-    }
-
-    /// It leaves out the pairs of hubs that cannot be asked, and says why.
-    async fn read_secured(&self, page: &Page) -> (BTreeMap<AccountId, Secured>, Result) {
-        let mut by_hub = BTreeMap::<_, BTreeMap<_, _>>::new();
-        for (account, total) in page.iter().flat_map(|(_, refund)| totals(refund)) {
-            by_hub.entry(account.hub).or_default().insert(account.index, total);
-        }
-        let reads = by_hub.into_iter().map(|(hub, accounts)| async move {
-            let read = timeout(PROOF_TIMEOUT, self.read_secured_at(hub, accounts)).await;
-            read.unwrap_or(Err(Obstacle::NoProofs(hub)))
-        });
-        let (mut secured, mut outcome) = (BTreeMap::new(), Ok(()));
-        for read in join_all(reads).await {
-            outcome = outcome.and(read.map(|pairs| secured.extend(pairs)));
-        }
-        (secured, outcome)
-    }
-
-    async fn read_secured_at(
-        &self,
-        hub: HubId,
-        accounts: BTreeMap<AccountIndex, Amount>,
-    ) -> Result<Vec<(AccountId, Secured)>> {
-        let info = &self.client().hub(hub).await?;
-        let leaves = self.read_rooted(info, accounts).await?;
-        // A reserved receipt is still to be paid. This is read first, since settling makes it a presented one.
-        let reserved = &match info.window_closed {
-            true => BTreeMap::from_iter(
-                self.client().ledger().reserved(hub, self.provider().id()).await?,
-            ),
-            false => BTreeMap::new(),
-        };
-        let pairs = leaves.into_iter().map(|(index, mut total)| async move {
-            let account = AccountId { hub, index };
-            if info.frozen.is_some() {
-                let presented = self.client().ledger().presented(account, self.provider().id());
-                total = total.max(presented.await?.unwrap_or_default());
-            }
-            let is_final = info.window_closed && !reserved.contains_key(&account);
-            Ok((account, Secured { total, is_final }))
-        });
-        join_all(pairs).await.into_iter().collect()
-    }
-
-    /// The pairs' leaves. A hub that has paid out may have no validator left, and then each of these
-    /// `totals` counts as short by all that the hub left unpaid, unless its root is known to hold it.
-    async fn read_rooted(
-        &self,
-        info: &HubInfo,
-        mut totals: BTreeMap<AccountIndex, Amount>,
-    ) -> Result<BTreeMap<AccountIndex, Amount>> {
-        let accounts = Vec::from_iter(totals.keys().copied());
-        let leaves = self.hubs.read_leaves(info, &accounts);
-        if !info.has_paid_out() {
-            return Ok(leaves.await?.1);
-        }
-        let unpaid = self.hubs.unpaid_by_sums(info, self.hubs.earnings(info).await?.earned).await?;
-        if unpaid > Amount::ZERO
-            && let Ok(Ok((_, leaves))) = timeout(PROOF_TIMEOUT / 2, leaves).await
-        {
-            return Ok(leaves);
-        }
-        let unrooted = self.hubs.unrooted_accounts(info.id).await?;
-        for (account, total) in &mut totals {
-            if unrooted.as_ref().is_none_or(|it| it.contains(account)) {
-                *total = total.saturating_sub(unpaid);
-            }
-        }
-        Ok(totals)
     }
 
     /// Takes on one page's transfers that are not being sent, and moves `after` on to the next page.
@@ -402,23 +428,34 @@ impl Keeper {
         Ok(unsent)
     }
 
-    async fn send_transfer(&self, signer: PublicKey, transfer: &Transfer) -> Result {
-        let is_paid =
+    async fn send_transfer(
+        &self,
+        signer: PublicKey,
+        transfer: &Transfer,
+        progress: &Mutex<Progress>,
+    ) -> Result {
+        let outcome =
             self.outcome_of(signer, transfer).await?.ok_or(Obstacle::Forgotten(signer))?;
-        self.end_transfer(signer, transfer, is_paid).await
+        if let Err(Some(Failure::NeverPaid { .. })) = outcome {
+            progress.lock().unnoted.insert(transfer.account);
+        }
+        self.end_transfer(signer, transfer, outcome.is_ok()).await
     }
 
     /// Sends the transfer, and says whether it was paid. The ledger can forget that only of a plain
     /// transfer, which release 0.2.0 made.
-    async fn outcome_of(&self, signer: PublicKey, transfer: &Transfer) -> Result<Option<bool>> {
+    async fn outcome_of(&self, signer: PublicKey, transfer: &Transfer) -> Result<Option<Paid>> {
         match self.client().ledger().send(&transfer.transaction).await {
-            Ok(executed) => Ok(Some(executed.outcome.is_ok())),
-            Err(LedgerError::Rejected(why)) if why.is_final() => Ok(Some(false)),
+            Ok(executed) => Ok(Some(executed.outcome.map(drop).map_err(Some))),
+            Err(LedgerError::Rejected(why)) if why.is_final() => Ok(Some(Err(None))),
             Err(LedgerError::Undecided(it)) if it.why == Rejection::Forgotten.into() => {
-                let Action::Repay { repayment, .. } = &transfer.transaction.body.action else {
+                let (Action::Repay { repayment, .. } | Action::RepayFromFloat { repayment, .. }) =
+                    &transfer.transaction.body.action
+                else {
                     return Ok(None);
                 };
-                Ok(Some(repayment.is_within(&self.repaid(signer, repayment.origin).await?)))
+                let is_paid = repayment.is_within(&self.repaid(signer, repayment.origin).await?);
+                Ok(Some(if is_paid { Ok(()) } else { Err(None) }))
             }
             Err(error) => Err(error.into()),
         }
@@ -439,28 +476,6 @@ impl Keeper {
         self.orders().run(signer, Command::Refund(step), None).await?;
         Ok(())
     }
-}
-
-/// As [`OpenRefund::next`], but what a frozen hub never paid us stays credit.
-fn next_transfer(
-    refund: &OpenRefund,
-    secured: &BTreeMap<AccountId, Secured>,
-) -> Option<(AccountId, Amount)> {
-    let unpaid = |(account, total): (AccountId, Amount)| {
-        secured
-            .get(&account)
-            .filter(|it| it.is_final)
-            .map_or(Amount::ZERO, |it| total.saturating_sub(it.total))
-    };
-    let withheld = sum(totals(refund).map(unpaid));
-    if withheld == Amount::ZERO {
-        return refund.next;
-    }
-    let share = |it: (AccountId, Amount)| {
-        ((it.1 - unpaid(it)).saturating_sub(refund.row.paid_for(it.0)), it.0)
-    };
-    let (share, account) = totals(refund).map(share).max()?;
-    Some((account, share.min(refund.free.saturating_sub(withheld))))
 }
 
 /// The totals that roots must hold. A pair whose first voucher is undecided has none yet.

@@ -41,6 +41,10 @@ impl Exposure for Keeper {
         }))
     }
 
+    async fn has_fee_for(&self, account: AccountId) -> bool {
+        self.hubs.has_fee_for(account).await
+    }
+
     fn floor_ms(&self) -> u64 {
         self.hubs.witnesses.floor_ms()
     }

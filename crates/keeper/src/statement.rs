@@ -6,11 +6,11 @@
 use std::{fmt, time::Duration};
 
 use futures_util::future::try_join_all;
-use meterline_client::{Client, Identity, Inquirer, Payer};
+use meterline_client::{Client, Error as ClientError, Identity, Inquirer, Payer};
 use meterline_protocol::{
     AccountLeaf, Amount, Height, HubId, ProviderId, SecretKey,
     hub::{Finding, Party, Query},
-    ledger::{AccountInfo, HubInfo},
+    ledger::{AccountInfo, Float, HubInfo},
 };
 
 use crate::{Error, Keeper, exposure::Earnings, hubs::Hubs, store::HubView};
@@ -79,6 +79,11 @@ impl Keeper {
         self.hubs.check_store(&us).await?;
         let hubs = self.client().ledger().hubs().await?;
         try_join_all(hubs.iter().map(|hub| self.line(hub, us.paid_by(hub.id)))).await
+    }
+
+    /// The part of what was paid that has not reached the payee, and what has gone back from it.
+    pub async fn float(&self) -> Result<Float, Error> {
+        self.hubs.float().await
     }
 
     /// Whether this store may have receipts that no root of `hub` holds.
@@ -157,10 +162,22 @@ impl Hubs {
     pub async fn unpaid(&self, info: &HubInfo, earned: Amount) -> Result<Amount, Error> {
         let Self { provider, store, .. } = self;
         let by_sums = self.unpaid_by_sums(info, earned).await?;
-        let (mut receipts, proofs) =
-            (store.receipts(info.id).await?, store.exit_proofs(info.id).await?);
-        receipts.extend(self.left_out(info).await?);
-        Ok(provider.unpaid(info, &receipts, &proofs).await?.max(by_sums))
+        let by_pairs = async {
+            let (mut receipts, proofs) =
+                (store.receipts(info.id).await?, store.exit_proofs(info.id).await?);
+            receipts.extend(self.left_out(info).await?);
+            Ok(provider.unpaid(info, &receipts, &proofs).await?.max(by_sums))
+        };
+        match by_pairs.await {
+            // Nothing more can be claimed, and validators need not keep such a hub's leaves.
+            Err(Error::Client(error))
+                if info.has_paid_out() && !matches!(error, ClientError::Ledger(_)) =>
+            {
+                tracing::warn!(hub = %info.id, %error, "only sums were compared: the hub has paid out, and its leaves cannot be had");
+                Ok(by_sums)
+            }
+            unpaid => unpaid,
+        }
     }
 
     /// As [`Self::unpaid`], with no validator's help.

@@ -182,6 +182,14 @@ impl Storage {
         }
     }
 
+    /// The error of a command that could not be run.
+    pub(crate) fn unavailable(&self, why: meterline_payments::Unavailable) -> Error {
+        match self.location() {
+            Location::File(file) => Error::Store { file, why: why.0 },
+            Location::Postgres(url) => Error::Unavailable { url, why: why.0 },
+        }
+    }
+
     pub(crate) fn orders(&self) -> Arc<dyn meterline_payments::Store> {
         match self.clone() {
             Self::File(store) => Arc::new(store),

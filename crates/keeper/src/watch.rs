@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use meterline_client::{Error as ClientError, KEPT_FEES, STRAGGLERS};
+use meterline_client::{Error as ClientError, STRAGGLERS};
 use meterline_host::{Os, System};
 use meterline_protocol::{
     Amount, Height, HubId,
@@ -70,7 +70,9 @@ impl Keeper {
             error = self.key_replaced() => error,
             Err(error) = self.keep_sweeping() => error,
             Err(error) = self.keep_guarding() => error,
+            Err(error) = Box::pin(self.keep_presenting_in_outages()) => error,
             Err(error) = self.keep_claiming() => error,
+            Err(error) = Box::pin(self.keep_releasing_the_float()) => error,
             Err(error) = self.keep_reading_our_record() => error,
             Err(error) = self.keep_recording_position() => error,
         }
@@ -129,7 +131,10 @@ impl Keeper {
                     for info in hubs {
                         self.hubs.learn(info);
                     }
-                    let interval = self.policy.age_on(&self.terms().await?).max(MIN_SWEEP_INTERVAL);
+                    let terms = self.terms().await?;
+                    // A freeze must be noticed within its window, while validators still have the leaves.
+                    let longest = BLOCK_INTERVAL * terms.presentation.div_ceil(3).max(1);
+                    let interval = self.policy.age_on(&terms).max(MIN_SWEEP_INTERVAL).min(longest);
                     let _ = timeout(interval, self.keep_noticing_new_hubs()).await;
                 }
                 Err(error) => outlast("list the hubs", Err(error.into())).await?,
@@ -240,11 +245,12 @@ impl Keeper {
     ) -> Result<(), Error> {
         let due = claims.due();
         // Earnings in a root can wait for ever, and receipts at a frozen hub cannot.
-        let lacks_fees = !self.has_fees(&self.provider().info().await?, KEPT_FEES + 1).await?;
+        let kept = self.hubs.kept_fees(&[]).await?;
+        let lacks_fees = !self.has_fees(&self.provider().info().await?, kept + 1).await?;
         if !std::mem::replace(&mut claims.lacks_fees, lacks_fees) && lacks_fees {
             tracing::warn!(
                 %due,
-                "claims wait for money on the hot key: its last {KEPT_FEES} fees are kept for presenting"
+                "claims wait for money on the hot key: its last {kept} fees are kept for presenting"
             );
         }
         if lacks_fees {

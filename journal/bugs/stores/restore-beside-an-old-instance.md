@@ -15,3 +15,7 @@ A restore by this release, or the import of a restored file, raises the format, 
 Test: `test_a_restore_beside_an_old_instance_repeats_no_refund_and_invents_none`, in `tests/upgrade`. It used to ask the later old instance for a refund's status, and now requires its refusal.
 
 **Later.** Every database is now converted to format 3, which all earlier releases refuse, so none of them runs beside this one. The early note of the name and that test are gone. `test_an_earlier_instance_and_this_one_never_share_a_database` holds the refusal.
+
+**The remnant** was a backup that 0.2.0 restored before any instance of this release had seen it. It has no ancestors, but it has a predecessor, so [its credit is never released](../refunds/lost-store-knew-of-a-refund.md) now.
+
+Test: `test_a_backup_that_the_earlier_release_has_restored_releases_nothing`, in `tests/upgrade`.

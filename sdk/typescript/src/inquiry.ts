@@ -58,7 +58,7 @@ export async function requestRefund(inquiry: Omit<Inquiry, "fits"> & { pair: str
   try {
     const extra = await inquire({ ...inquiry, fits: (terms) => terms.pair === inquiry.pair }, REFUND_SEQ);
     const pending = whole(fields(extra.refund).pending);
-    if (pending === undefined) throw new PaymentError("no_refunds", `${origin} does not pay credit back`);
+    if (pending === undefined) throw new PaymentError("bad_response", `${origin} gave no word on the refund`);
     return { origin, provider, pending };
   } catch (error) {
     return { origin, provider, pending: 0n, error: error as PaymentError };

@@ -307,6 +307,10 @@ fn reconcile(books: &Books, ever: Sums) -> (Figures, Vec<String>) {
         ("claimable", claimable),
         ("unsealed", unsealed),
         ("missing", missing),
+        ("float", wide(books.float.held)),
+        ("float_funded", wide(books.float.funded)),
+        ("float_refunded", wide(books.float.refunded)),
+        ("to_payee", paid + wide(books.float.released) - wide(books.float.kept)),
     ];
     (figures, troubles)
 }
@@ -350,8 +354,8 @@ mod tests {
 
     #[test]
     fn a_payout_of_an_unknown_day_counts_only_in_a_period_that_surely_has_it() {
-        let (trading, payouts, hubs) = Default::default();
-        let mut books = Books { trading, payouts, hubs, is_witnessed: true };
+        let (trading, payouts, hubs, float) = Default::default();
+        let mut books = Books { trading, payouts, hubs, float, is_witnessed: true };
         let [first, last] = ["2028-01-31", "2028-02-01"].map(|it| day(it).unwrap());
         let sums = OnLedger { payouts: Amount(20), fees: Amount(1) };
         books.payouts.gaps.push(Gap { first, last, sums, may_hide_fees: false });
@@ -386,6 +390,7 @@ mod tests {
                 trading,
                 payouts: Default::default(),
                 hubs: [(HubId(0), at_hub)].into(),
+                float: Default::default(),
                 is_witnessed: true,
             };
             let period = Period::new(&books, &month("2028-2").unwrap(), By::Day);

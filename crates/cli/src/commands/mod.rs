@@ -4,6 +4,7 @@ pub mod accept;
 pub mod accounts;
 pub mod books;
 pub mod exit;
+pub mod float;
 pub mod keys;
 pub mod member;
 pub mod migrate;

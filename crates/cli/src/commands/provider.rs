@@ -214,11 +214,19 @@ impl Claim {
             return self.keep_claiming(client).await;
         }
         let provider = Provider::resume_to_settle(client, self.files.key.read()?).await?;
+        let mut keeper = None;
         if self.files.receipts.is_some() {
-            open_store(client, &self.files).await?;
+            keeper = Some(open_store(client, &self.files).await?);
         }
         let unsettled = if self.wait { await_roots(&provider).await? } else { Vec::new() };
-        let claim = provider.claim().await?;
+        // Only the store knows how much must stay in the float.
+        let claim = match keeper {
+            Some(keeper) => keeper.claim().await.map_err(|error| match error {
+                meterline_keeper::Error::Client(error) => anyhow::Error::from(error),
+                error => error.into(),
+            })?,
+            None => provider.claim().await?,
+        };
         let mut lines = vec![format!("Provider {} was paid {}.", provider.id(), units(claim.paid))];
         let (mut rows, mut missed) = (Vec::new(), Vec::new());
         for &Earnings { hub, epoch, earned, due } in &claim.rows {

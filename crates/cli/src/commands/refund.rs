@@ -67,7 +67,7 @@ impl Request {
         if pending > Amount::ZERO {
             let text = format!(
                 "{origin} has yet to refund {waiting}. That waits for the hub's next root, and for \
-                 money on the provider's key. The request stands."
+                 the provider's float and its daily ceiling. The request stands."
             );
             return Ok(Report::new(text, json).unknown());
         }
@@ -87,7 +87,8 @@ impl Request {
     }
 }
 
-/// Gateways pay refunds by themselves. They need your word only on credit from a backup, and on a transfer
+/// Gateways pay refunds by themselves. They need your word only on credit from a backup, on refunds that their store
+/// did not sign, and on a transfer
 /// that release 0.2.0 left under way for over ten minutes, which a busy ledger forgets.
 #[derive(clap::Args)]
 pub struct List {
@@ -102,6 +103,9 @@ pub struct List {
     /// This signer's pledged credit, such as a backup brings back, is owed and may be refunded
     #[arg(long, value_name = "SIGNER", conflicts_with_all = ["paid", "unpaid"])]
     release: Option<PublicKey>,
+    /// The refunds that this store did not sign were your own, so selling may go on
+    #[arg(long, conflicts_with_all = ["paid", "unpaid", "release"])]
+    vouch: bool,
 }
 
 impl List {
@@ -120,6 +124,11 @@ impl List {
 
     pub async fn run(self, client: &Client) -> Result<Report> {
         let open = self.files.inspect(client).await?.open_refunds().await?;
+        if self.vouch {
+            self.open_to_sell(client).await?.vouch_for_refunds().await?;
+            let text = "All refunds so far count as this store's. Its gateways sell again within a minute.";
+            return Ok(Report::new(text, json!({ "vouched": true })));
+        }
         if let Some(signer) = self.release {
             return self.release(client, signer).await;
         }

@@ -8,7 +8,8 @@ use meterline_client::Client;
 use meterline_host::keyfile;
 use meterline_keeper::statement;
 use meterline_protocol::{
-    AccountId, Amount, HubId, ProviderId, PublicKey, SecretKey, ledger::AccountInfo,
+    AccountId, Amount, HubId, ProviderId, PublicKey, SecretKey,
+    ledger::{AccountInfo, Float},
 };
 use serde_json::{Value, json};
 
@@ -53,29 +54,36 @@ struct Paid {
 
 impl Args {
     pub async fn run(self, client: &Client) -> Result<Report> {
-        let lines = self.lines(client).await?;
+        let (lines, float) = self.lines(client).await?;
         let paid = Vec::from_iter(lines.iter().flat_map(|line| &line.providers));
         let text = match (self.csv, self.by_provider) {
             (true, true) => providers_csv(&paid),
             (true, false) => csv(&lines),
-            (false, _) => table(&lines) + &providers_table(&paid),
+            (false, _) => table(&lines) + &float_line(float) + &providers_table(&paid),
         };
         let objects = Vec::from_iter(lines.iter().map(object));
-        let report = Report::new(text, json!({ "lines": objects, "providers": paid }));
+        let mut json = json!({ "lines": objects, "providers": paid });
+        if let Some(float) = float {
+            json["float"] = json!(float);
+        }
+        let report = Report::new(text, json);
         let troubles: Vec<_> = lines.iter().filter_map(|line| line.trouble.as_ref()).collect();
         troubles.iter().for_each(|trouble| eprintln!("{trouble}"));
         Ok(if troubles.is_empty() { report } else { report.failed() })
     }
 
     /// One key may be both a provider and a payer.
-    async fn lines(&self, client: &Client) -> Result<Vec<Line>> {
+    async fn lines(&self, client: &Client) -> Result<(Vec<Line>, Option<Float>)> {
         let (key, mut lines) = (self.files.key.read()?, Vec::new());
         let provider = client.ledger().provider_of(key.public()).await?;
         let accounts = super::payer::owned_accounts(client, key.public()).await?;
         let known = provider.is_some() || !accounts.is_empty();
         ensure!(known, "this key is no provider and owns no account: register, or deposit");
+        let mut float = None;
         if provider.is_some() {
-            for it in self.files.inspect(client).await?.statement().await? {
+            let keeper = self.files.inspect(client).await?;
+            float = Some(keeper.float().await?);
+            for it in keeper.statement().await? {
                 let amounts = [None, Some(it.receipted), it.sealed, it.claimable, Some(it.paid)];
                 lines.push(Line {
                     role: "provider",
@@ -93,7 +101,7 @@ impl Args {
             payers_line(client, account, its_signer.unwrap_or(&key))
         });
         lines.extend(payers.buffered(ACCOUNTS_AT_ONCE).try_collect::<Vec<_>>().await?);
-        Ok(lines)
+        Ok((lines, float))
     }
 }
 
@@ -115,6 +123,17 @@ async fn payers_line(client: &Client, account: &AccountInfo, key: &SecretKey) ->
         }
     }
     Ok(Line { role: "payer", hub: it.hub, account: Some(account.id), amounts, trouble, providers })
+}
+
+fn float_line(float: Option<Float>) -> String {
+    let Some(it) = float.filter(|it| it.kept.max(it.funded) > Amount::ZERO) else {
+        return String::new();
+    };
+    let [held, refunded, funded] = [it.held, it.refunded, it.funded].map(units);
+    format!(
+        "\nThe float holds {held} for refunds, and has refunded {refunded}. It was funded with \
+         {funded}. The payee has had the rest of what was paid.\n"
+    )
 }
 
 fn providers_csv(paid: &[&Paid]) -> String {

@@ -7,10 +7,9 @@ use std::{
 
 use async_trait::async_trait;
 use meterline_client::{
-    Outcome, Provider,
+    KEPT_FEES, Outcome, Provider,
     ledger::{Error, Ledger, Undecided},
 };
-use meterline_host::keyfile;
 use meterline_keeper::{Keeper, Location, Policy, refunds::RefundPolicy};
 use meterline_orders::{Command, RefundStep};
 use meterline_protocol::{Amount, ledger::*};
@@ -36,7 +35,9 @@ struct Forgetful {
 #[async_trait]
 impl Faults for Forgetful {
     async fn send(&self, real: &dyn Ledger, transaction: &Transaction) -> Result<Executed, Error> {
-        let Action::Repay { repayment, .. } = &transaction.body.action else { panic!() };
+        let Action::RepayFromFloat { repayment, .. } = &transaction.body.action else {
+            return real.send(transaction).await;
+        };
         match repayment.account.index.0 {
             STUCK => {
                 self.is_stuck.store(true, Relaxed);
@@ -54,12 +55,17 @@ async fn start() -> (Shop, RefundPolicy) {
     let shop = Shop::start_with(|plan| {
         plan.hubs[0].accounts.iter_mut().for_each(|it| it.deposit = Amount(CREDIT));
     });
-    (shop.await, RefundPolicy { key: keyfile::generate(), idle: Duration::ZERO })
+    (shop.await, RefundPolicy { idle: Duration::ZERO })
 }
 
-async fn fund(shop: &Shop, policy: &RefundPolicy, amount: u64) {
-    let fund = Action::Transfer { to: policy.key.public(), amount: Amount(amount) };
-    shop.fleet.ledger().execute(&shop.key, fund).await.unwrap();
+/// Leaves the hot key so much. The rest goes to a payer.
+async fn leave_fees(shop: &Shop, amount: Amount) {
+    let ledger = shop.fleet.ledger();
+    let amount = ledger.balance(shop.key.public()).await.unwrap() - amount - Terms::default().fee;
+    ledger
+        .execute(&shop.key, Action::Transfer { to: shop.payers[1].public(), amount })
+        .await
+        .unwrap();
 }
 
 async fn open(shop: &Shop, provider: Provider) -> Keeper {
@@ -75,7 +81,6 @@ async fn leave_credit(shop: &Shop, keeper: &Keeper, payer: u32) {
 #[tokio::test]
 async fn forgotten_refunds_are_paid_once_and_a_stuck_one_holds_up_no_other() {
     let (shop, policy) = start().await;
-    fund(&shop, &policy, 5 * CREDIT).await;
     let (provider, ledger) = shop.provider_through(Forgetful::default());
     let keeper = open(&shop, provider).await;
     let signer = |payer: u32| shop.payers[payer as usize].public();
@@ -116,20 +121,23 @@ impl Faults for Rent {
 }
 
 #[tokio::test]
-async fn credit_stays_spendable_while_the_refund_key_lacks_only_the_rent() {
+async fn credit_stays_spendable_while_the_hot_key_lacks_only_the_rent() {
     let (shop, policy) = start().await;
-    fund(&shop, &policy, CREDIT).await;
     let (provider, ledger) = shop.provider_through(Rent(0.into()));
     let keeper = open(&shop, provider).await;
     let signer = shop.payers[0].public();
     let credit = async || keeper.store().accounts().await.unwrap().signers[&signer].balance.unspent;
+    let fund = Action::FundFloat { provider: keeper.provider().id(), amount: Amount(CREDIT) };
+    ledger.execute(&shop.key, fund).await.unwrap();
+    leave_fees(&shop, Amount((KEPT_FEES + 1) * Terms::default().fee.0)).await;
     let payer = async {
         leave_credit(&shop, &keeper, 0).await;
         let is_debited = async || credit().await == Amount::ZERO;
         until("eight rounds", async || ledger.faults.0.load(Relaxed) > 8 || is_debited().await)
             .await;
         assert_eq!(credit().await, Amount(CREDIT));
-        fund(&shop, &policy, 1).await;
+        let rent = Action::Transfer { to: shop.key.public(), amount: Amount(1) };
+        ledger.execute(&shop.payers[1], rent).await.unwrap();
         until("the refund", is_debited).await;
     };
     tokio::select! {
@@ -143,7 +151,6 @@ async fn a_refund_that_the_earlier_release_made_enters_the_ledgers_count() {
     let (shop, policy) = start().await;
     let (keeper, ledger) = (open(&shop, shop.provider()).await, shop.fleet.ledger());
     let (signer, amount, fee) = (shop.payers[0].public(), Amount(CREDIT), Terms::default().fee);
-    fund(&shop, &policy, fee.0).await;
     leave_credit(&shop, &keeper, 0).await;
     let step = async |step| keeper.orders().run(signer, Command::Refund(step), None).await.unwrap();
     step(RefundStep::RequestIfIdle { since_s: u32::MAX }).await;

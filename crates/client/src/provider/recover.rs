@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use super::{Provider, settle::transactions};
 use crate::{Error, MAX_PROOFS, Proven, ProvenPair, ledger};
 
-/// Settling reserved pairs and routine claims have no deadline. So they leave this many fees on the hot
+/// Settling reserved pairs and routine claims have no deadline. So they leave at least this many fees on the hot
 /// key, for presenting and for fraud proofs. For settling the ledger enforces that, since it costs a
 /// fee for each pair, and any number of instances may be settling at once.
 pub const KEPT_FEES: u64 = 50;
@@ -252,13 +252,13 @@ impl Provider {
         let reserved = BTreeMap::from_iter(self.client.ledger().reserved(hub.id, self.id).await?);
         let rows = Vec::from_iter(rows.into_iter().map(|it| it.0));
         let actions = self.reservations(hub, &rows, &reserved);
-        self.send_at_most(actions, self.spare_fees().await?.0).await.map(drop)
+        self.send_at_most(actions, self.spare_fees(KEPT_FEES).await?.0).await.map(drop)
     }
 
-    /// How many fees the hot key has beyond the kept ones, and what the kept ones come to.
-    async fn spare_fees(&self) -> Result<(usize, Amount), Error> {
+    /// How many fees the hot key has beyond the `kept` ones, and what those come to.
+    async fn spare_fees(&self, kept: u64) -> Result<(usize, Amount), Error> {
         let fee = self.client.terms().await?.fee;
-        let keep = Amount(fee.0.saturating_mul(KEPT_FEES));
+        let keep = Amount(fee.0.saturating_mul(kept));
         let spare = self.client.ledger().balance(self.key().public()).await?.saturating_sub(keep);
         Ok((spare.0.checked_div(fee.0).unwrap_or(u64::MAX) as usize, keep))
     }
@@ -283,11 +283,16 @@ impl Provider {
     /// If the hot key is short of fees, it settles the largest dues, and then fails with
     /// [`Error::FeesKept`].
     pub async fn settle_reserved(&self, hub: HubId) -> Result<(), Error> {
+        self.settle_reserved_keeping(hub, KEPT_FEES).await
+    }
+
+    /// The same, for a caller that needs more than [`KEPT_FEES`] for receipts at other hubs.
+    pub async fn settle_reserved_keeping(&self, hub: HubId, fees: u64) -> Result<(), Error> {
         let reserved = self.client.ledger().reserved(hub, self.id).await?;
         if reserved.is_empty() {
             return Ok(());
         }
-        let (affordable, keep) = self.spare_fees().await?;
+        let (affordable, keep) = self.spare_fees(fees).await?;
         if affordable == 0 {
             return Err(Error::FeesKept { hub, pairs: reserved.len() });
         }

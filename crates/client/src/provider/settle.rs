@@ -24,6 +24,18 @@ pub struct Claim {
     pub missed: Vec<(HubId, Error)>,
 }
 
+pub struct PreparedClaim {
+    claim: Claim,
+    rows: Vec<ClaimRow>,
+}
+
+impl PreparedClaim {
+    /// Whether nothing is known to be due.
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty()
+    }
+}
+
 /// What a hub's newest root proves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Earnings {
@@ -57,11 +69,12 @@ impl Provider {
     }
 
     /// The same, for no more than so many `fees`. The rows that need more stay due.
-    pub async fn claim_for_at_most(
-        &self,
-        hubs: &[HubInfo],
-        mut fees: usize,
-    ) -> Result<Claim, Error> {
+    pub async fn claim_for_at_most(&self, hubs: &[HubInfo], fees: usize) -> Result<Claim, Error> {
+        self.send_prepared_claim(self.prepare_claim(hubs).await?, fees).await
+    }
+
+    /// Fetches the proofs of a claim. It then pays for no later root, whenever it is sent.
+    pub async fn prepare_claim(&self, hubs: &[HubInfo]) -> Result<PreparedClaim, Error> {
         let info = self.info().await?;
         let hubs = Vec::from_iter(hubs.iter().filter(|hub| self.may_owe(hub)));
         let leaves = join_all(hubs.iter().map(|hub| self.leaf(hub))).await;
@@ -84,6 +97,14 @@ impl Provider {
                 self.paid_off.lock().insert(hub.id);
             }
         }
+        Ok(PreparedClaim { claim, rows })
+    }
+
+    pub async fn send_prepared_claim(
+        &self,
+        PreparedClaim { mut claim, rows }: PreparedClaim,
+        mut fees: usize,
+    ) -> Result<Claim, Error> {
         let mut failures = Vec::new();
         for rows in transactions(rows, 0) {
             fees -= self.send_claim(rows, fees, &mut claim, &mut failures).await?;

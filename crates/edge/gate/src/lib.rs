@@ -26,7 +26,9 @@ mod vitals;
 
 pub use facilitator::Facilitator;
 pub use gate::{Config, Gate};
-pub use instance::{SHARED_COUNT_UPGRADE, SLOW_PAYMENT_MS, Settings, has_unsent_answers};
+pub use instance::{
+    REFUND_KEY_UPGRADE, SHARED_COUNT_UPGRADE, SLOW_PAYMENT_MS, Settings, has_unsent_answers,
+};
 use meterline_billing as billing;
 pub use meterline_billing::{Basis, Origin, Outcome, Quote, Usage, x402};
 pub use vitals::Vitals;

@@ -68,6 +68,9 @@ impl meterline_metrics::Vitals for Vitals {
         if let Some(why) = &health.store_trouble {
             return Some(format!("cannot use its store: {why}"));
         }
+        if let Err(why) = keeper.check_refunds_are_ours() {
+            return Some(format!("has stopped selling: {why}"));
+        }
         if self.instance.sync_delay() > STALLED_SYNC {
             return Some("is waiting for its disk".into());
         }
@@ -105,6 +108,26 @@ impl meterline_metrics::Vitals for Vitals {
             let balance = balance as f64;
             sheet.gauges(&[("till_fee_balance", "What the hot key has for fees", balance)])?;
         }
+        let refunds = keeper.refund_vitals();
+        let [float, at_ceiling, unfunded, unsigned] = [
+            refunds.float,
+            refunds.waiting.for_ceiling,
+            refunds.waiting.for_float.saturating_add(refunds.waiting.for_fees),
+            refunds.unsigned,
+        ]
+        .map(|it| it.0 as f64);
+        let lacks_fees = keeper.lacks_fees_for_new_pairs().into();
+        sheet.gauges(&[
+            ("till_lacks_fees", "1 if the hot key has no fee for another open pair", lacks_fees),
+            ("till_float", "What the ledger holds for refunds", float),
+            ("till_refunds_at_ceiling", "Refunds that wait for the daily ceiling", at_ceiling),
+            ("till_refunds_unfunded", "Refunds that wait for the float, or for fees", unfunded),
+            (
+                "till_refunds_unsigned",
+                "Refunds from the float that this store did not sign",
+                unsigned,
+            ),
+        ])?;
         let hubs = keeper.exposure();
         let by_hub = |value: &dyn Fn(&Exposure) -> Amount| {
             let gauge = |it: &Exposure| (it.hub.to_string(), ConstGauge::new(value(it).0 as f64));

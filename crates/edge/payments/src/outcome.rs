@@ -25,6 +25,21 @@ pub struct Outcome {
     pub is_handed_back: bool,
 }
 
+impl Outcome {
+    /// For an order that is refused before it reaches the store.
+    pub fn refused(why: Refused) -> Self {
+        Self {
+            result: Err(why),
+            standing: None,
+            now_ms: None,
+            ended: Vec::new(),
+            receipt: None,
+            store_time: Duration::ZERO,
+            is_handed_back: false,
+        }
+    }
+}
+
 pub enum Accepted {
     /// This request does the work.
     Started(RunningCall),

@@ -69,6 +69,11 @@ pub trait Exposure: Send + Sync {
     /// It is asked before each commit that can take money. `None` means that there is no such hub.
     async fn limits(&self, hub: HubId) -> Result<Option<HubLimits>, Unavailable>;
 
+    /// Whether the provider could pay for presenting a receipt of this pair. If not, it has no room for one.
+    async fn has_fee_for(&self, _account: AccountId) -> bool {
+        true
+    }
+
     /// A store that was lost or restored may have run any call that is dated no later than this.
     fn floor_ms(&self) -> u64 {
         0

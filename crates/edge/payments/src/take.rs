@@ -189,7 +189,13 @@ impl Request {
         }
         loop {
             let hub = self.hub();
-            let limits = self.limits().await?.ok_or(Reason::UnknownHub(hub))?;
+            let mut limits = self.limits().await?.ok_or(Reason::UnknownHub(hub))?;
+            if matches!(self.take.payment, Payment::Unsent(_))
+                && !(limits.is_frozen || self.take.order.is_inquiry())
+                && !self.shared.exposure.has_fee_for(self.take.order.voucher.account).await
+            {
+                limits.allowance.limit = Amount::ZERO;
+            }
             if limits.is_frozen && matches!(self.take.payment, Payment::Unsent(_)) {
                 self.check_signer().await?;
                 self.note(Sent::Refused(Reason::Hub(Refusal::Frozen).into()));

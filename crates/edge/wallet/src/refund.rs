@@ -94,9 +94,6 @@ impl<T: Transport> RefundRequest<T> {
     fn failure(&self, reply: Reply<T::Body>) -> PaymentError {
         let (origin, status) = (&self.origin, reply.status());
         match (reply.settlement.and_then(|it| it.error), reply.response) {
-            (Some(error), _) if error.code == "meterline_inquiry" => {
-                PaymentError::new("no_refunds", format!("{origin} does not pay credit back"))
-            }
             (Some(error), _) => error,
             (None, Err(lost)) => lost.into(),
             (None, Ok(_)) => PaymentError::new(

@@ -46,6 +46,15 @@ impl Database {
         self.shared.checked(read).await
     }
 
+    /// The sum of all payers' balances.
+    pub(crate) async fn unspent(&self) -> Result<Amount, Error> {
+        let read = async {
+            let sql = "SELECT coalesce(sum(unspent), 0)::int8 FROM signer";
+            Ok(self.shared.reads.query(sql, &[]).await?[0].try_get::<_, i64>(0)?)
+        };
+        Ok(Amount(self.shared.checked(read).await?.cast_unsigned()))
+    }
+
     pub(crate) async fn payouts(&self) -> Result<Payouts, Error> {
         let read = self.shared.update_record(PAYOUTS, |it: &mut Option<Payouts>| it.clone());
         if let Some(payouts) = self.shared.checked(read).await? {

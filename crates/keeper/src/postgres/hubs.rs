@@ -126,7 +126,7 @@ impl Shared {
             SELECT body, account, epoch, log_id FROM receipt WHERE hub = $1
             UNION ALL SELECT body, NULL, NULL, NULL FROM hub WHERE id = $1";
         let (id, mut record, mut kept) = (i32::from(hub.0), HubRecord::default(), Vec::new());
-        for row in self.scans.query(sql, &[&id]).await? {
+        for row in self.reads.query(sql, &[&id]).await? {
             let Some(account) = row.try_get::<_, Option<i64>>(1)? else {
                 record = read_body(hub, row.try_get(0)?)?.1;
                 continue;

@@ -83,6 +83,8 @@ struct Shared {
     renewals: Session,
     /// For statements that can take long.
     scans: Session,
+    /// For what presenting needs. It never writes, so it never waits for a standby.
+    reads: Session,
     /// Whether this process keeps a lease.
     is_selling: AtomicBool,
     lease: Mutex<Lease>,
@@ -102,6 +104,7 @@ impl Shared {
         let target = Arc::new(Target { url, head, timelines, server_check });
         let [orders, records, renewals, scans] = [PATIENCE, PATIENCE, PATIENCE, SCAN_PATIENCE]
             .map(|patience| Session::new(target.clone(), patience));
+        let reads = Session::new(target.clone(), SCAN_PATIENCE);
         let (is_selling, lease, figures, progress, outage, failure) = Default::default();
         Self {
             target,
@@ -109,6 +112,7 @@ impl Shared {
             records,
             renewals,
             scans,
+            reads,
             is_selling,
             lease,
             figures,

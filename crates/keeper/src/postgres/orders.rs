@@ -111,7 +111,7 @@ impl Database {
         let (after, most) = (after.as_ref().map(encode).unwrap_or_default(), most as i64);
         let read = async {
             let mut open = Vec::new();
-            for row in self.shared.scans.query(sql, &[&after, &most]).await? {
+            for row in self.shared.reads.query(sql, &[&after, &most]).await? {
                 let signer = Signer::read_unless_damaged(row.try_get(0)?, row.try_get(1)?);
                 open.extend(signer.and_then(|it| Some((it.key, it.rows.open_refund()?))));
             }

@@ -86,7 +86,7 @@ impl Shared {
 
     pub async fn exit_proofs(&self, hub: HubId) -> Result<Vec<ExitProof>> {
         let name = format!("proofs {hub}");
-        let rows = self.scans.query("SELECT body FROM record WHERE name = $1", &[&name]).await?;
+        let rows = self.reads.query("SELECT body FROM record WHERE name = $1", &[&name]).await?;
         let Some(row) = rows.first() else { return Ok(Vec::new()) };
         Ok(unseal("record", name, row.try_get(0)?).unwrap_or_else(|_| {
             tracing::warn!(%hub, "saved proofs are damaged, and will be fetched again");

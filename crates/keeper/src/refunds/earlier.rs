@@ -1,25 +1,21 @@
-//! Has the ledger count the refunds that release 0.2.0 made by plain transfers, so that no older copy
-//! of the store repeats them. A repeat of this changes nothing, so it needs no record but of how far it has come.
+//! What earlier releases have left. Release 0.2.0 refunded by plain transfers, which name no refund.
+//!
+//! The ledger is made to count those that the store knows, so that no older copy repeats them. Credit
+//! that an old backup has brought back may have gone by one that nobody knows, so it is never released.
 
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meterline_host::{Os, System};
-use meterline_orders::{Item, Rows};
+use meterline_orders::{Command, Item, RefundStep, Rows};
 use meterline_protocol::{
     Amount, PublicKey,
     ledger::{Action, Rejection, Repaid, Repayment, StorePosition},
 };
 use tokio::time::sleep;
 
-use super::{Obstacle, RefundPolicy, Result, WARNING_INTERVAL};
-use crate::{
-    Keeper,
-    exposure::sum,
-    sales::Day,
-    storage::{Memo, Storage},
-};
+use super::{Obstacle, Result, WARNING_INTERVAL};
+use crate::{Error, Keeper, exposure::sum, hubs::Hubs, sales::Day, storage::Memo};
 
 const SIGNERS_AT_ONCE: usize = 32;
 /// A refund is dated by the store's clock, which may be this far behind ours.
@@ -29,7 +25,6 @@ const SLACK_MS: u64 = 3600 * 1000;
 struct AreCounted {
     /// All that had been begun by then are counted.
     until_ms: Option<u64>,
-    /// A database is never done, since an instance of that release may refund from it at any time.
     is_done: bool,
 }
 
@@ -38,13 +33,49 @@ impl Memo for AreCounted {
     const ID: u64 = 20;
 }
 
+/// Only this release writes it, so a backup that lacks it is an earlier one's.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct IsVetted(bool);
+
+impl Memo for IsVetted {
+    const NAME: &str = "restored credit is vetted";
+    const ID: u64 = 23;
+}
+
+impl Hubs {
+    /// It must come before the store's first sale under this release. A store that has replaced another
+    /// may be a backup, even if it knows no ancestor: release 0.2.0 noted none.
+    pub async fn vet_restored_credit(&self) -> Result<(), Error> {
+        let Self { store, .. } = self;
+        if store.update(|it: &mut IsVetted| it.0).await? {
+            return Ok(());
+        }
+        if !store.ancestors().await?.is_empty() || store.predecessor().await?.is_some() {
+            let doubts =
+                store.accounts().await?.signers.into_iter().filter_map(|(signer, rows)| {
+                    let transfer = rows.refunds.and_then(|it| it.transfer).map(|it| it.amount);
+                    let pledged = rows.balance.pledged;
+                    let amount = pledged.saturating_add(transfer.unwrap_or_default());
+                    (amount > Amount::ZERO)
+                        .then_some((signer, RefundStep::Doubt { pledged, amount }))
+                });
+            let doubt = |(signer, step)| async move {
+                let saved = store.orders().run(signer, Command::Refund(step), None).await;
+                saved.map(drop).map_err(|why| store.unavailable(why))
+            };
+            let doubts = stream::iter(Vec::from_iter(doubts)).map(Ok);
+            doubts.try_for_each_concurrent(SIGNERS_AT_ONCE, doubt).await?;
+        }
+        store.update(|it: &mut IsVetted| it.0 = true).await
+    }
+}
+
 impl Keeper {
-    pub(super) async fn count_earlier_refunds(&self, policy: &RefundPolicy) {
+    pub(super) async fn count_earlier_refunds(&self) {
         // A try may read every signer's row.
         for pause in (0..).map(|tries: u32| WARNING_INTERVAL * (1 << tries.min(6))) {
-            match self.try_to_count(policy).await {
-                Ok(true) => return,
-                Ok(false) => {}
+            match self.try_to_count().await {
+                Ok(()) => return,
                 Err(why) => {
                     tracing::warn!(%why, "the ledger does not count all earlier refunds yet")
                 }
@@ -53,27 +84,21 @@ impl Keeper {
         }
     }
 
-    /// Returns whether no further refund can be missing.
-    async fn try_to_count(&self, policy: &RefundPolicy) -> Result<bool> {
-        let now_ms = Os.unix_ms();
-        let is_last = !matches!(self.store(), Storage::Postgres(_));
+    async fn try_to_count(&self) -> Result {
         let (was_done, until_ms) =
             self.store().update(|it: &mut AreCounted| (it.is_done, it.until_ms)).await?;
-        if was_done && is_last {
-            return Ok(true);
+        if was_done {
+            return Ok(());
         }
         let refunded =
             self.refunded_since(Day::of(until_ms.unwrap_or(0).saturating_sub(SLACK_MS))).await?;
         let unfinished = refunded.iter().find(|it| has_plain_transfer(&it.1)).map(|it| it.0);
-        let count = |(signer, rows)| self.count_refunds_of(signer, rows, policy);
+        let count = |(signer, rows)| self.count_refunds_of(signer, rows);
         stream::iter(refunded).map(Ok).try_for_each_concurrent(SIGNERS_AT_ONCE, count).await?;
         if let Some(signer) = unfinished {
             return Err(Obstacle::Undecided(signer));
         }
-        self.store()
-            .update(move |it| *it = AreCounted { until_ms: Some(now_ms), is_done: is_last })
-            .await?;
-        Ok(is_last)
+        Ok(self.store().update(|it: &mut AreCounted| it.is_done = true).await?)
     }
 
     async fn refunded_since(&self, day: Day) -> Result<Vec<(PublicKey, Rows)>> {
@@ -97,12 +122,7 @@ impl Keeper {
             .collect())
     }
 
-    async fn count_refunds_of(
-        &self,
-        signer: PublicKey,
-        rows: Rows,
-        policy: &RefundPolicy,
-    ) -> Result {
+    async fn count_refunds_of(&self, signer: PublicKey, rows: Rows) -> Result {
         let (ledger, provider) = (self.client().ledger(), self.provider().id());
         let (row, origin) =
             (rows.refunds.unwrap_or_default(), self.origin(&self.store().ancestors().await?));
@@ -119,6 +139,9 @@ impl Keeper {
             if ledger.repay_rent(provider, account).await? > Amount::ZERO {
                 return Err(Obstacle::Ledger(Rejection::QueueFull.into()));
             }
+            if self.hubs.spare_fees().await? < SIGNERS_AT_ONCE as u64 {
+                return Err(Obstacle::NoFees(before));
+            }
             self.hubs.become_named().await?;
             // This may be a copy that nobody uses, so it must outdate no other.
             let position =
@@ -126,7 +149,7 @@ impl Keeper {
             let (amount, seen) = (Amount::ZERO, Repaid::sum(&counts, origin));
             let repayment =
                 Repayment { provider, position, origin, account, amount, before, seen, totals };
-            ledger.execute(&policy.key, self.provider().repay(repayment)).await?;
+            ledger.execute(&self.provider().key(), self.provider().repay(repayment)).await?;
         }
         Ok(())
     }

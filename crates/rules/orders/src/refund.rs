@@ -73,6 +73,9 @@ pub enum RefundStep {
     CatchUp { counts: Vec<Repaid>, ancestors: Vec<u64> },
     /// The provider's word that the signer's pledged credit is owed, and may be refunded.
     Release,
+    /// A refund that no count shows may have taken `amount`, of which `pledged` is credit now. No
+    /// release frees that.
+    Doubt { pledged: Amount, amount: Amount },
 }
 
 /// What a payer is told. Both amounts include the fees.

@@ -45,7 +45,7 @@ def request_refund(http: httpx2.Client, signer: Signer, pair: tuple[str, int], o
     try:
         extra = _retry(lambda: _ask(http, signer, lambda terms: terms.pair == pair, origin, site, REFUND_SEQ))
         if (pending := whole(fields(extra.get("refund")).get("pending"))) is None:
-            raise PaymentError("no_refunds", f"{origin} does not pay credit back")
+            raise PaymentError("bad_response", f"{origin} gave no word on the refund")
     except PaymentError as error:
         return Refund(origin, pair[1], error=error)
     return Refund(origin, pair[1], pending)

@@ -261,8 +261,13 @@ impl Shop {
     pub async fn assert_earned(&self, amount: u64) {
         let root = timeout(EVER, self.fleet.client().settled(HubId(0))).await.unwrap().unwrap();
         assert_eq!(root.providers.sum, amount);
-        let is_claimed =
-            async || self.fleet.ledger().balance(self.payee).await == Ok(Amount(amount));
+        // The payers' credit stays in the float.
+        let is_claimed = async || {
+            let ledger = self.fleet.ledger();
+            let float =
+                ledger.float(meterline_protocol::ProviderId(0)).await.unwrap().unwrap_or_default();
+            ledger.balance(self.payee).await.map(|it| it + float.held) == Ok(Amount(amount))
+        };
         until("the claim", is_claimed).await;
         self.fleet.crashed().unwrap();
     }

@@ -21,7 +21,7 @@ use super::{
 use crate::{
     Origin,
     billing::{Model, STEP_TOKENS, Server, dollars},
-    instance::{SHARED_COUNT_UPGRADE, SLOW_PAYMENT_MS},
+    instance::{REFUND_KEY_UPGRADE, SHARED_COUNT_UPGRADE, SLOW_PAYMENT_MS},
 };
 
 /// The settings that a reload may change.
@@ -75,11 +75,10 @@ pub struct Config {
     _instance: Option<String>,
     pub claim_every_s: Option<NonZeroU32>,
     pub cap: Option<Amount>,
-    /// The key that pays unused credit back. Without it there are no refunds.
-    pub refund_key_file: Option<PathBuf>,
     #[serde(default = "seconds::<86_400>")]
     pub refund_after_s: NonZeroU32,
-    /// These two are read only to be refused with the steps of the upgrade.
+    /// These three are read only to be refused with the steps of the upgrade.
+    refund_key_file: Option<IgnoredAny>,
     count_listen: Option<IgnoredAny>,
     count_address: Option<IgnoredAny>,
     #[serde(default = "seconds::<60>")]
@@ -129,12 +128,7 @@ impl Config {
         let read = || Self::parse(&fs::read(path)?);
         let mut config = read().with_context(|| format!("gate file {}", path.display()))?;
         let files = [&mut config.network_file, &mut config.key_file];
-        let optional = [
-            &mut config.folder,
-            &mut config.next_key_file,
-            &mut config.api_key_file,
-            &mut config.refund_key_file,
-        ];
+        let optional = [&mut config.folder, &mut config.next_key_file, &mut config.api_key_file];
         for file in files.into_iter().chain(optional.into_iter().flatten()) {
             *file = path.parent().unwrap_or(path).join(&file);
         }
@@ -152,6 +146,7 @@ impl Config {
             config.count_listen.or(config.count_address).is_none(),
             "remove `count_listen` and `count_address`; {SHARED_COUNT_UPGRADE}"
         );
+        ensure!(config.refund_key_file.is_none(), "remove `refund_key_file`; {REFUND_KEY_UPGRADE}");
         ensure!(
             config.folder.is_some() || config.store.is_some(),
             "set `folder` to where this gateway keeps its store, or `store` if there are several"

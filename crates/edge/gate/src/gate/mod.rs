@@ -177,7 +177,6 @@ impl Gate {
             cap: config.cap,
             drain: Duration::from_secs(config.drain_s.into()),
             slow_payment: Duration::from_millis(config.slow_payment_ms.into()),
-            refund_key: config.refund_key_file.as_deref().map(keyfile::read).transpose()?,
             refund_after: Duration::from_secs(config.refund_after_s.get().into()),
         };
         let client = Client::connect(&Network::read(&config.network_file)?);

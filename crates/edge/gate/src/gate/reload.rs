@@ -21,7 +21,7 @@ impl Gate {
             "neither `key_file` nor `next_key_file` holds the hot key that is in use, {in_use}, so \
              this gateway could not start again: make that key the `key_file`, and restart"
         );
-        self.instance.expect_key(next_key)?;
+        self.instance.expect_key(next_key);
         let grace = Duration::from_secs(config.price_grace_s.into());
         let mut catalogs = self.catalogs.write();
         self.keep_replaced_prices(catalogs.current.prices.clone(), grace);

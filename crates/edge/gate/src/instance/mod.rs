@@ -18,7 +18,7 @@ use meterline_client::Client;
 use meterline_host::Os;
 use meterline_keeper::{Keeper, Location, Policy, refunds::RefundPolicy};
 use meterline_orders::{Order, Purpose, RETENTION_MS, Token};
-use meterline_payments::{Accepted, Outcome, Processor, Refused};
+use meterline_payments::{Accepted, Outcome, Processor, Refused, Unavailable};
 use meterline_protocol::{Amount, HubId, LedgerId, PublicKey, SecretKey, ledger::BLOCK_INTERVAL};
 use parking_lot::Mutex;
 use tokio::{
@@ -50,6 +50,10 @@ pub const SHARED_COUNT_UPGRADE: &str = "instances now share one store, and no lo
     them all, merge their folders with `meterline migrate-store`, and give each the same PostgreSQL \
     URL as its `store`. CHANGELOG.md has the steps";
 
+/// What to do about a refund key.
+pub const REFUND_KEY_UPGRADE: &str = "credit now goes back from the provider's float. Move that key's \
+    balance there with `meterline float --provider ID --fund all --key FILE`";
+
 pub struct Settings<'a> {
     /// The hot key of a registered provider.
     pub key: SecretKey,
@@ -69,8 +73,7 @@ pub struct Settings<'a> {
     pub drain: Duration,
     /// A payment that takes this long is logged.
     pub slow_payment: Duration,
-    /// It pays unused credit back: when asked, and once that has been idle for `refund_after`.
-    pub refund_key: Option<SecretKey>,
+    /// Credit that has been idle for this long goes back unasked.
     pub refund_after: Duration,
 }
 
@@ -83,7 +86,7 @@ pub struct Instance {
     pub closed_hubs: ClosedHubs,
     drain: Duration,
     slow_payments: SlowPayments,
-    refunds: Option<RefundPolicy>,
+    refunds: RefundPolicy,
     is_stopping: AtomicBool,
     /// Tells paid work to end at once. Each task that does such work holds a receiver.
     is_cut_off: watch::Sender<bool>,
@@ -94,9 +97,6 @@ pub struct Instance {
 impl Instance {
     pub async fn open(client: Client, settings: Settings<'_>) -> Result<Arc<Self>> {
         let Settings { key, next_key, origins, store, folder, claim_every, cap, .. } = settings;
-        let Settings { refund_key, refund_after, .. } = settings;
-        let refunds = refund_key.map(|key| RefundPolicy { key, idle: refund_after });
-        next_key.iter().chain([&key]).try_for_each(|it| check_hot_key(it, refunds.as_ref()))?;
         let shared = store.map(parse_store).transpose()?;
         let folder = folder.filter(|_| shared.is_none());
         let _lock = folder.map(|it| lock(it).with_context(|| about(it))).transpose()?;
@@ -133,7 +133,7 @@ impl Instance {
             closed_hubs: ClosedHubs::default(),
             drain: settings.drain,
             slow_payments: SlowPayments::new(settings.slow_payment),
-            refunds,
+            refunds: RefundPolicy { idle: settings.refund_after },
             is_stopping: AtomicBool::new(false),
             is_cut_off: watch::Sender::new(false),
             warned_of_cap: Mutex::default(),
@@ -142,10 +142,8 @@ impl Instance {
     }
 
     /// Names the key with which to go on once the hot key is replaced.
-    pub fn expect_key(&self, next_key: Option<SecretKey>) -> Result<()> {
-        next_key.iter().try_for_each(|it| check_hot_key(it, self.refunds.as_ref()))?;
+    pub fn expect_key(&self, next_key: Option<SecretKey>) {
         self.keeper.provider().expect_key(next_key);
-        Ok(())
     }
 
     pub fn ledger(&self) -> LedgerId {
@@ -165,14 +163,10 @@ impl Instance {
     /// As [`Processor::take`], and keeps the metrics.
     pub async fn take(
         &self,
-        mut order: Order,
+        order: Order,
         purpose: Purpose,
         token: Token,
     ) -> (Result<Accepted, Failure>, OrderReport) {
-        if self.refunds.is_none() && order.asks_for_refund() {
-            // The answer to a plain inquiry promises nothing.
-            order.seq = 0;
-        }
         let (Order { signer, voucher, .. }, began) = (&order, Instant::now());
         let (signer, voucher, call) = (*signer, *voucher, order.call);
         let asks_for_balance = order.asks_for_balance();
@@ -186,7 +180,7 @@ impl Instance {
             mut receipt,
             store_time,
             is_handed_back,
-        } = self.processor.take(order, purpose, token).await;
+        } = self.take_unless_stopped(order, purpose, token).await;
         self.metrics.latency.observe(began.elapsed().as_secs_f64());
         if is_inquiry
             && result.is_ok()
@@ -201,6 +195,7 @@ impl Instance {
         if receipt.is_some() {
             self.metrics.payments.count("paid");
             self.verifier.remember(signer);
+            self.keeper.note_open_pair(voucher.account);
         } else if is_later_order
             && result.is_ok()
             && let Some(newest) = standing.and_then(|it| it.newest)
@@ -211,7 +206,7 @@ impl Instance {
         let hub = voucher.account.hub;
         match &result {
             Err(Refused::Voucher { reason, .. }) => self.closed_hubs.note(hub, reason),
-            Err(Refused::AtCap) => self.warn_of_cap(hub),
+            Err(Refused::AtCap) if !self.keeper.lacks_fees_for_new_pairs() => self.warn_of_cap(hub),
             _ => {}
         }
         let timing = self.slow_payments.note(call, voucher.account, began.elapsed(), store_time);
@@ -239,6 +234,17 @@ impl Instance {
             is_handed_back,
         };
         (result.map_err(Failure::Refused), report)
+    }
+
+    /// Once selling has stopped, calls under way still end, and credit still goes back.
+    async fn take_unless_stopped(&self, order: Order, purpose: Purpose, token: Token) -> Outcome {
+        use Purpose::{Escrow, Settle, Start};
+        let is_new = matches!(purpose, Start { .. } | Escrow { .. } | Settle { .. });
+        if is_new && !order.is_inquiry() && self.keeper.check_refunds_are_ours().is_err() {
+            let why = Unavailable("selling has stopped, and the log says why".into());
+            return Outcome::refused(why.into());
+        }
+        self.processor.take(order, purpose, token).await
     }
 
     /// What to tell the payer of a failure. It is counted here.
@@ -289,12 +295,4 @@ fn lock(folder: &Path) -> Result<File> {
 
 fn about(folder: &Path) -> String {
     format!("folder {}", folder.display())
-}
-
-fn check_hot_key(key: &SecretKey, refunds: Option<&RefundPolicy>) -> Result<()> {
-    ensure!(
-        refunds.is_none_or(|it| it.key.public() != key.public()),
-        "refunds could take the hot key's money for fees: give them a key of their own"
-    );
-    Ok(())
 }

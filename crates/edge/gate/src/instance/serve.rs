@@ -82,7 +82,7 @@ impl Instance {
             unfinished = &mut serving => Ok(unfinished),
             never = self.processor.sweep() => match never {},
             () = self.keep_looking_for_next_key() => unreachable!("it never ends"),
-            () = self.keep_refunding() => unreachable!("it never ends"),
+            never = self.keeper.keep_refunding(&self.refunds) => match never {},
             () = self.keep_connecting() => unreachable!("it never ends"),
             () = self.closed_hubs.keep_looking(&self.keeper) => unreachable!("it never ends"),
             error = watching => Err(error),
@@ -140,18 +140,6 @@ impl Instance {
                 let _ = self.keeper.provider().check_key().await;
             }
         }
-    }
-
-    async fn keep_refunding(&self) {
-        let Some(policy) = &self.refunds else {
-            tracing::info!("there is no refund key, so unused credit is not paid back");
-            return pending().await;
-        };
-        let keeper = &self.keeper;
-        match tokio::select! {
-            never = keeper.keep_refunding(policy) => never,
-            never = keeper.keep_sponsoring(&policy.key) => never,
-        } {}
     }
 
     /// Connects to each hub that has paid us, so that we know before any payer whether it is there.

@@ -75,12 +75,20 @@ impl Transaction<'_> {
                 }
             }
             RefundStep::CatchUp { ref counts, ref ancestors } => self.catch_up(counts, ancestors),
+            RefundStep::Doubt { pledged, amount } => {
+                let row = self.refunds();
+                row.uncounted = row.uncounted.max(amount);
+                // The pledge may have ended just now, since an earlier release noted no doubt.
+                let balance = &mut self.rows.balance;
+                balance.pledged = balance.pledged.max(pledged).min(balance.unspent);
+                balance.doubted = balance.pledged;
+            }
             RefundStep::Release => {
                 let kept = self
                     .rows
                     .refunds
                     .as_ref()
-                    .map(|it| it.paid_for(MAYBE_REFUNDED).min(it.total()));
+                    .map(|it| it.paid_for(MAYBE_REFUNDED).min(it.total()).max(it.uncounted));
                 self.rows.balance.pledged = self.rows.balance.pledged.min(kept.unwrap_or_default());
                 self.rows.balance.doubted = self.rows.balance.pledged;
                 if self.rows.refunds.as_ref().is_some_and(|it| it.paid.contains_key(&RESTORED)) {

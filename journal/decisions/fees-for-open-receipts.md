@@ -1,0 +1,28 @@
+# A fee for each open pair
+
+## The problem
+
+The hot key kept 50 fees for presenting, [however many pairs had unrooted receipts](../bugs/stores/kept-fees-present-few-pairs.md). Reading the ledger's limits showed it: 64 rows in a transaction, and on Solana as few as one.
+
+## How many to keep
+
+| Option | Outcome |
+|---|---|
+| A larger constant | It is wrong again for a larger provider, and blocks a small one's claims. |
+| Pairs divided by the rows in a transaction | That depends on the ledger and on the depth of the proofs, which grows. And a receipt that had to be reserved takes a fee of its own to settle. |
+| Take the fee from the payout | [The ledger would work unpaid](../bugs/stores/receipts-that-nobody-presents.md). |
+| **One for each pair, and at least 50** | It holds on both ledgers. A thousand open pairs tie up 1.00, which is where `FeeMoneyLow` pages already. |
+
+A new pair needs only its own fee, and not the 50, so a key with a few fees still sells to a few payers.
+
+## How to count
+
+A count in each commit would be exact. But the stores keep no row for "open", which ends when a root is read, so every root would have to rewrite pairs. Instead each process keeps the set of pairs that have paid it, which can only be too large. It replaces that set by the store's open receipts at its first payment, when the set fills the fees or has doubled, and before each claim. On a database it also does so about every ten seconds while new pairs come, for the other instances' pairs. That work takes at most a fiftieth of the time.
+
+A pair enters the set with its receipt, and not with its voucher, or forged vouchers could hold all the fees. So payments that arrive together can pass the limit by their number. Outside Solana a fee presents many pairs, which covers that.
+
+While the ledger is away its last balance counts, and a process that has none yet sells on. Refusing would turn an outage of the ledger into one of sales.
+
+## Presenting without commits
+
+Making the guards independent of the store's count would have touched every decision that they take. A second loop runs only while the store is unavailable, needs only the ledger and reads, and calls the same code to present.
