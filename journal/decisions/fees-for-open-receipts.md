@@ -13,13 +13,13 @@ The hot key kept 50 fees for presenting, [however many pairs had unrooted receip
 | Take the fee from the payout | [The ledger would work unpaid](../bugs/stores/receipts-that-nobody-presents.md). |
 | **One for each pair, and at least 50** | It holds on both ledgers. A thousand open pairs tie up 1.00, which is where `FeeMoneyLow` pages already. |
 
-A new pair needs only its own fee, and not the 50, so a key with a few fees still sells to a few payers.
+A new pair does not need the 50, so a key with a few fees still sells to a few payers. At first it needed only its own fee. A review showed that the watcher spends one on the freeze, so one fee and one pair presented nothing, and that the float's target takes another. So two more are kept.
 
 ## How to count
 
 A count in each commit would be exact. But the stores keep no row for "open", which ends when a root is read, so every root would have to rewrite pairs. Instead each process keeps the set of pairs that have paid it, which can only be too large. It replaces that set by the store's open receipts at its first payment, when the set fills the fees or has doubled, and before each claim. On a database it also does so about every ten seconds while new pairs come, for the other instances' pairs. That work takes at most a fiftieth of the time.
 
-A pair enters the set with its receipt, and not with its voucher, or forged vouchers could hold all the fees. So payments that arrive together can pass the limit by their number. Outside Solana a fee presents many pairs, which covers that.
+A pair enters the set with its receipt, and not with its voucher, or forged vouchers could hold all the fees. So payments that arrive together can pass the limit by their number. Outside Solana a fee presents up to 64 pairs, which covers most of that. The cap bounds the rest.
 
 While the ledger is away its last balance counts, and a process that has none yet sells on. Refusing would turn an outage of the ledger into one of sales.
 

@@ -20,7 +20,7 @@ SETTINGS_PAGES = {
     "": ("docs/configuration.md",),
 }
 #: These are read only to be refused with the steps of an upgrade.
-REMOVED_SETTINGS = {"count_address", "count_listen"}
+REMOVED_SETTINGS = {"count_address", "count_listen", "refund_key_file"}
 ERROR_PAGES = ("docs/errors.md", "docs/x402.md", "docs/agents.md", "docs/proxy.md", "docs/mcp.md")
 ERROR_SOURCES = r"(crates/edge/\w+|crates/rules/billing|sdk/\w+)/src/(?!.*\btests\b).*\.(rs|py|ts)"
 #: What comes before a code wherever an error is made.

@@ -30,7 +30,7 @@ def test_no_pair_is_taken_without_a_fee_to_present_it(fleet, shop, store):
     fleet.launch()
     start = fleet.gate if store == "a file" else lambda: shop.start(0)
     buy = open_payers(fleet, gate := start(), 5)
-    fleet.sell(gate), fleet.claim(), fleet.leave_fees(3)
+    fleet.sell(gate), fleet.claim(), fleet.leave_fees(5)
     fleet.reach(fleet.height() + 2)
     fleet.kill(*VALIDATORS)
     name = "gate" if store == "a file" else shop.names[0]
@@ -59,9 +59,9 @@ def test_claims_leave_a_fee_for_each_open_pair(fleet):
             assert set(threads.map(buy, range(60))) == {200}
 
     fleet.lose_the_hub(sell_to_all)
-    fleet.kill("gate"), fleet.leave_fees(60), fleet.gate(settings="claim_every_s = 1")
+    fleet.kill("gate"), fleet.leave_fees(62), fleet.gate(settings="claim_every_s = 1")
     until("the claim", lambda: "claims wait for money" in fleet.log("gate") or fleet.earned())
-    assert (fleet.balance("shop"), fleet.earned()) == (60 * FEE, 0)
+    assert (fleet.balance("shop"), fleet.earned()) == (62 * FEE, 0)
     fleet.do(f"transfer {2 * FEE} --to {fleet.keys['shop']} --key other.key")
     assert within(60, lambda: fleet.earned() == PRICE)
 

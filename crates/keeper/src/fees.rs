@@ -17,6 +17,8 @@ use crate::{Error, Keeper, Storage, hubs::Hubs, pace::rest_after, watch::KEY_INT
 
 /// The longest that a new pair's payment waits for the key's balance, and for a count of the pairs.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// Beside the pairs' own: one to freeze the hub or prove its fraud, and one to set the float's target.
+const FURTHER_FEES: u64 = 2;
 /// The pairs are counted again once they have doubled, and grown by this many.
 const SLACK: usize = 1 << 16;
 
@@ -42,7 +44,7 @@ struct OpenPairs {
 
 impl OpenPairs {
     fn is_full(&self) -> bool {
-        self.fees.is_some_and(|fees| self.seen.len() as u64 >= fees)
+        self.fees.is_some_and(|fees| self.seen.len() as u64 + FURTHER_FEES >= fees)
     }
 
     fn note(&mut self, account: AccountId) {
@@ -145,7 +147,8 @@ impl Hubs {
         let must_count = {
             let pairs = self.fees.pairs.lock();
             let open = pairs.seen.len();
-            open as u64 >= fees || pairs.counted.is_none_or(|counted| open > 2 * counted + SLACK)
+            open as u64 + FURTHER_FEES >= fees
+                || pairs.counted.is_none_or(|counted| open > 2 * counted + SLACK)
         };
         // Only a count shows the pairs of other instances.
         if must_count || matches!(self.store, Storage::Postgres(_)) {
@@ -178,12 +181,13 @@ impl Hubs {
     /// How many fees must stay on the hot key. The windows of the `closed` hubs are over.
     pub async fn kept_fees(&self, closed: &[HubId]) -> Result<u64, Error> {
         let open = self.count_open_pairs().await?;
-        Ok(KEPT_FEES.max(open.iter().filter(|it| !closed.contains(&it.hub)).count() as u64))
+        let pairs = open.iter().filter(|it| !closed.contains(&it.hub)).count() as u64;
+        Ok(KEPT_FEES.max(pairs + FURTHER_FEES))
     }
 
     /// As [`Self::kept_fees`], without reading the store. It may be too high.
     pub fn known_kept_fees(&self) -> u64 {
-        KEPT_FEES.max(self.known_open_pairs())
+        KEPT_FEES.max(self.known_open_pairs() + FURTHER_FEES)
     }
 
     pub fn known_open_pairs(&self) -> u64 {
@@ -211,7 +215,7 @@ mod tests {
     fn a_count_removes_only_the_pairs_that_have_not_paid_since_it_began() {
         let [closed, open, during] =
             [0, 1, 2].map(|it| AccountId { hub: HubId(0), index: AccountIndex(it) });
-        let mut pairs = OpenPairs { fees: Some(3), ..OpenPairs::default() };
+        let mut pairs = OpenPairs { fees: Some(3 + FURTHER_FEES), ..OpenPairs::default() };
         pairs.note(closed);
         pairs.note(open);
         let count = pairs.begin_count();
