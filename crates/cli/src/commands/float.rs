@@ -3,9 +3,12 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use meterline_client::Client;
+use meterline_client::{Client, ledger::Error};
 use meterline_host::keyfile;
-use meterline_protocol::{Amount, Height, ProviderId, ledger::Action};
+use meterline_protocol::{
+    Amount, Height, ProviderId,
+    ledger::{Action, Failure},
+};
 use serde_json::json;
 
 use super::positive;
@@ -79,7 +82,17 @@ impl Args {
                 .or(self.ceiling.map(|ceiling| Action::SetRefundCeiling { provider, ceiling }))
                 .or(self.target.map(|target| Action::SetFloat { provider, target }));
             if let Some(action) = action {
-                ledger.execute(key, action).await?;
+                match (ledger.execute(key, action).await, self.fund) {
+                    // A refund that this key had signed came first, so all is now less.
+                    (
+                        Err(Error::Failed(Failure::InsufficientFunds { balance, .. })),
+                        Some(Funding::All),
+                    ) => {
+                        let amount = balance.saturating_sub(client.terms().await?.fee);
+                        ledger.execute(key, Action::FundFloat { provider, amount }).await?
+                    }
+                    (outcome, _) => outcome?,
+                };
             }
         }
         let float = ledger.float(provider).await?.unwrap_or_default();
