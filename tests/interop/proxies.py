@@ -42,7 +42,8 @@ class Proxy:
 
     def command(self, **options: object) -> list[str]:
         options = self.options | options
-        return [PROGRAM, "proxy", *(f"--{name.replace('_', '-')}={value}" for name, value in options.items())]
+        words = (f"--{name.replace('_', '-')}" + ("" if it is True else f"={it}") for name, it in options.items())
+        return [PROGRAM, "proxy", *words]
 
     def start(self, **options: object) -> Process:
         self.options |= options

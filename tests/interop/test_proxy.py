@@ -183,7 +183,7 @@ def test_proxies_that_share_an_account_have_a_budget_each(
     market: Market, proxy: Proxy, payer: Account, tag: str
 ) -> None:
     for name in "abab":
-        proxy.start(state=proxy.state.with_suffix(f".{name}"), budget=2 * PRICE)
+        proxy.start(state=proxy.state.with_suffix(f".{name}"), budget=2 * PRICE, own_budget=True)
         assert proxy.get(f"/work?tag={tag}").text == "work"
         proxy.kill()
     assert market.charged(payer) == 4 * PRICE

@@ -32,6 +32,8 @@ def bounds(h, call):
     runs = len(h.work[call.call])  # two only if a lost store and its successor have each run it
     if not runs:
         return 0, 0
+    if call.is_named:  # it is made again only if it cost nothing
+        runs = 1
     if is_served(call):
         return call.cost, runs * call.cost
     struck, has_hung_up = struck_at(h, call), call.hung_up or bool(lost_answers(h, call))

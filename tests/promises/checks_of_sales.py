@@ -23,7 +23,7 @@ def copies_are_worthless(h):
 
 @promise("B6 G22", "a call runs once, however often it is sent")
 def calls_run_once(h):
-    for call in h.calls:
+    for call in (it for it in h.calls if not it.is_named):  # A16 has the others
         lost_at = h.wiped[call.provider].undone if call.provider in h.wiped else 0
         for runs in by(h.work[call.call], lambda it, lost_at=lost_at: it.at > lost_at).values():  # in each store
             yield len(runs) == 1 or f"the API worked {len(runs)} times: {h.describe(call)}"

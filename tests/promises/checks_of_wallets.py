@@ -14,6 +14,24 @@ def wallets_count(h):
         yield from (it.spent <= it.budget or f"{account} spent {it.spent} of {it.budget}" for it in wallets)
 
 
+@promise("A15", "a budget holds over all restarts, and at one provider even if its file is lost each time")
+def budgets_last(h):
+    for account, wallets in by(h.of["wallet"], lambda it: it.account).items():
+        if h.accounts[account].role in ("crashing", "diskless"):
+            paid = sum(total for (payer, _), total in h.final.items() if payer == account)
+            yield paid <= wallets[0].budget or f"{account} paid {paid} in {len(wallets)} runs, of {wallets[0].budget}"
+
+
+@promise("A16", "a call with an idempotency key runs again only after its provider has said that it cost nothing")
+def keys_are_charged_once(h):
+    """The checks of charges hold all its runs to one price."""
+    for call in (it for it in h.calls if it.is_named):
+        closed = (it for it in h.by_call[call.call] if it.outcome == "meterline_closed")
+        free = {it.id for it in closed if it.extra.get("bill", {}).get("charged") == "0"}
+        runs = len(h.work[call.call])
+        yield runs <= 1 + len(free) or f"it ran {runs} times, and {len(free)} were free: {h.describe(call)}"
+
+
 @promise("A2 G13", "an answer that ends with no error is whole")
 def answers_are_whole(h):
     for it in h.calls:

@@ -122,6 +122,7 @@ class History:
             for it in sales.sold:
                 self.charged[it["payer"], sales.provider, it["route"]] += int(it["charged"])
         for it in self.calls:
+            it.is_named = getattr(it, "is_named", False)
             it.provider = self.provider_of[it.gateway]
             it.route = "/v1/chat/completions" if it.kind in ("chat", "stream") else f"/{it.kind}"
             it.sale = (it.account, it.provider, "facilitator" if it.provider == "facilitator" else it.route)

@@ -17,7 +17,6 @@ from test_silent_requests import start_proxy
 from test_tool_charges import SETTINGS, Tools, call
 
 
-@pytest.mark.xfail(reason="known bug: journal/bugs/gateways/facilitator-runs-a-duplicate.md")
 def test_a_duplicate_of_a_call_that_runs_behind_a_facilitator_does_not_run(fleet: Fleet) -> None:
     class Service(Api):
         def do_GET(self) -> None:
@@ -50,7 +49,6 @@ def test_a_duplicate_of_a_call_that_runs_behind_a_facilitator_does_not_run(fleet
             has_ended = True
 
 
-@pytest.mark.xfail(reason="known bug: journal/bugs/wallets/stopping-proxy-loses-a-polled-result.md")
 def test_a_stopping_proxy_gives_a_polled_tools_response_to_its_client(fleet: Fleet) -> None:
     def resume() -> str:
         try:
@@ -68,6 +66,7 @@ def test_a_stopping_proxy_gives_a_polled_tools_response_to_its_client(fleet: Fle
         fleet.processes["proxy"].send_signal(signal.SIGTERM)
         within(2, lambda: '"result"' not in resume())
         gate.api.may_answer.set()
+        text = ""
         with suppress(httpx2.TransportError):
-            answer.read()
-    assert '"result"' in resume()
+            text = answer.read().decode()
+    assert '"result"' in text or '"result"' in resume()

@@ -40,11 +40,11 @@ def wallet_of(fleet, **options):
     return Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", per_run=10**5, **options)
 
 
-def start_proxy(fleet, origin, limits=""):
+def start_proxy(fleet, origin, limits="", state="proxy-state", budget=100_000):
     (keys := fleet.folder / "api.keys").touch(0o600)
     keys.write_text((key := "k" * 32) + limits)
-    files = "--key payer.key --state proxy-state --api-key-file api.keys"
-    fleet.spawn("proxy", f"proxy --to {origin} --listen {fleet.host}:8405 --account 0/0 --budget 100000 {files}")
+    files = f"--key payer.key --state {state} --api-key-file api.keys"
+    fleet.spawn("proxy", f"proxy --to {origin} --listen {fleet.host}:8405 --account 0/0 --budget {budget} {files}")
     until("the proxy", lambda: "listening on" in fleet.log("proxy"))
     return httpx2.Client(base_url=f"http://{fleet.host}:8405", headers={"x-api-key": key}, timeout=90, trust_env=False)
 

@@ -36,9 +36,12 @@ pub struct Args {
     /// The account's owner, whose moves the proxy follows [default: the key itself]
     #[arg(long, value_name = "PUBLIC_KEY", requires = "account")]
     owner: Option<PublicKey>,
-    /// The most to pay over the life of the state folder, such as 5usd, '$5' or 5000000
+    /// The most that the key is ever to have paid the provider, such as 5usd, '$5' or 5000000
     #[arg(long, value_name = "AMOUNT", value_parser = input::amount)]
     budget: Amount,
+    /// Count only this folder's payments in --budget. A new folder then has a new budget
+    #[arg(long)]
+    own_budget: bool,
     /// The most to pay in one day, from midnight in UTC
     #[arg(long, value_name = "AMOUNT", value_parser = input::amount)]
     daily: Option<Amount>,
@@ -68,7 +71,8 @@ impl Args {
         let api_keys = ApiKeys::open(&self.api_key_file, &signer)?;
         let (account, ledger) = signers_account(self.account, client, signer.public()).await?;
         let limits = Options::new(Budget { total: budget, daily: daily.unwrap_or(Amount::MAX) });
-        let limits = Options { per_call, ledger, owner: self.owner, ..limits };
+        let limits =
+            Options { per_call, ledger, owner: self.owner, counts_all: !self.own_budget, ..limits };
         let listener = listen(&input::listen_address(&self.listen)).await?;
         let settings = Settings {
             to: to.clone(),
@@ -80,7 +84,7 @@ impl Args {
             forgive: self.forgive,
         };
         let proxy = Proxy::open(settings, listener.local_addr()?)?;
-        let (spent, budget) = (dollars(proxy.books().signed.total.0), dollars(budget.0));
+        let (spent, budget) = (dollars(proxy.wallet().spent().0), dollars(budget.0));
         let shutdown = ready(&listener)?;
         // Whoever started the proxy may have read the first line and closed the pipe.
         let _ =

@@ -1,17 +1,22 @@
-# A budget starts again with a new wallet
+# A budget starts again with a new budget file or folder
 
 State: open
-Symptom: A budget starts again with its records: at each restart of a Rust `Payer` or of an SDK's wallet with no `budget_file`, and with a new or restored file or a new folder. So does a proxy's on a restored machine, if another wallet on its account has paid since. Only the deposit bounds what is spent.
+Symptom: A new or lost `budget_file` is a new budget, and so is a proxy's new folder for `--own-budget`, `--daily` and each API key. Only the deposit bounds those. If the file beside a key is lost, each provider can get one budget.
 Found by: a review of the documents' limits
 
-[The proxy now has a witness](proxy-budget-is-renewed-with-its-machine.md). It sees only the pair's newest voucher, which another wallet can replace.
+A budget used to start again at each restart of a Rust `Payer`, or of an SDK's wallet with no `budget_file`, and with a proxy's new folder. That is cured: see [the decision](../../decisions/lasting-budgets-and-keys.md). An SDK's `budget` is kept beside its key, and it and the proxy's `--budget` count the totals that a provider shows. A `Payer` counts its hub's `spent`.
 
-For an SDK no witness would help. A program that crashes in a loop and one that its owner runs twice make the same calls, with the same key and options. The second is promised a budget for each run, as the examples assume.
-To count the pair's total would refuse that run, and every wallet on a shared account. So a lasting budget needs a name from its owner, which is the proxy's folder or [a file](sdk-budget-is-renewed.md). A new name is how an owner grants a new budget, so it cannot also mean the old one.
+**What is left, and why.** An owner who grants more names a new file or folder. So does one whose records are lost. The wallet starts with the same key, options and empty records in both histories, and providers show the same totals. To count those would refuse the first owner, so a named grant cannot also be the old one. An API key's spending and a day's are in no voucher at all.
 
-Two defaults were weighed, and not built. A file beside the key turns each documented budget for a run into one for the account's life, so a daily job soon stops for good, and a new container loses the file anyway.
-To carry over only a run that did not end in order needs a call of `close`, which no documented program has to make. An exit hook would also run after the exception that makes a program loop.
+With the key's own file lost, a wallet learns a provider's total only by calling it. At provider B, a key that has paid A and one that has not look alike.
 
-A restarted `Payer` also forgets the vouchers that its hub has not seen. It goes on from the hub's total, so old and new vouchers overlap, and the pair pays the higher of the two and not their sum.
+| What is lost | The bound | Its test |
+|---|---|---|
+| A named file or folder | The deposit | `test_each_new_budget_file_is_a_grant_and_all_are_within_the_deposit` |
+| The key's own file, or the folder of a plain `--budget` | One budget for each provider and account | `test_a_program_that_loses_its_file_at_each_run_gives_each_provider_one_budget`, `test_a_proxy_on_a_new_folder_goes_on_with_its_budget` |
 
-Tests: `test_a_budget_outlasts_the_loss_of_its_records` is expected to fail. `test_restarts_spend_no_more_than_the_deposit` holds the bound.
+A provider gains nothing by hiding its newest voucher: the next total then counts from 0, so none above the budget is signed. A site that registers many providers gets a budget for each.
+
+A restarted `Payer` forgets the vouchers that its hub has not seen. Old and new ones overlap within a pair, so its budget can be passed only by those that were under way to other providers.
+
+Test, expected to fail: `test_a_budget_outlasts_the_loss_of_its_records`, with an API key's budget and a new folder.

@@ -20,6 +20,7 @@ PAID, FREE = {"success": True, "amount": "5"}, {"success": True, "amount": "0"}
 FAILED = {**FREE}
 AT_AN_OLD_PRICE = {"success": True, "extra": {"bill": {"charged": "9"}}}
 CLOSED, EXPIRED = ({"success": False, "errorReason": f"meterline_{it}"} for it in ("closed", "expired"))
+CLOSED_FREE, CLOSED_CHARGED = ({**CLOSED, "extra": {"bill": {"charged": it}}} for it in "05")
 
 
 @pytest.mark.parametrize(
@@ -29,7 +30,7 @@ CLOSED, EXPIRED = ({"success": False, "errorReason": f"meterline_{it}"} for it i
         ([AT_AN_OLD_PRICE], [0]),
         ([FAILED, PAID], [0, 1]),
         ([FREE, FREE], [0, 0]),
-        ([CLOSED, PAID, PAID], [0, 1, 1]),
+        ([CLOSED_FREE, PAID, PAID], [0, 1, 1]),
         ([EXPIRED, PAID], [0, 1]),
     ],
 )
@@ -48,6 +49,24 @@ def test_a_name_keeps_its_id_until_that_has_failed(replies, ids):
         for reply in filter(lambda it: it["success"], replies):
             assert client.get("http://localhost", headers={"idempotency-key": name}).is_success == (reply is not FAILED)
     assert list(map(calls.index, calls)) == ids
+
+
+@pytest.mark.parametrize("closed", [CLOSED, CLOSED_CHARGED])
+def test_a_name_that_may_stand_charged_is_not_made_again(closed):
+    calls = []
+
+    def answer(request):
+        if not (payment := request.headers.get("payment-signature")):
+            return httpx2.Response(402, headers={"payment-required": encode_header({"accepts": [TERMS]})})
+        calls.append(decode_header(payment)["payload"]["order"]["call"])
+        return httpx2.Response(410, headers={"payment-response": encode_header(closed)})
+
+    key = str(uuid.UUID(f"{time.time_ns() // 10**6:012x}70008000{0:012x}"))
+    transport = PayingTransport(Wallet(Signer(bytes(32), "0/0"), per_run=5), httpx2.MockTransport(answer))
+    for _ in range(2):
+        refusal = httpx2.Client(transport=transport).get("http://localhost/", headers={"idempotency-key": key})
+        assert (refusal.status_code, refusal.json()["error"]["code"]) == (402, "idempotency_key_reused")
+    assert calls == calls[:1] * 2
 
 
 def test_a_name_whose_ids_have_all_expired_takes_no_random_one():

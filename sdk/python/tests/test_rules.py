@@ -95,7 +95,7 @@ class Caller:
 
 
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case.splitlines()[0][2:])
-def test_rules(case, monkeypatch):
+def test_rules(case, monkeypatch, tmp_path):
     calls, told, total, now = {}, [], "0", 0
     monkeypatch.setattr(time, "monotonic", lambda: now)
     monkeypatch.setattr(time, "time", lambda: now)
@@ -114,8 +114,10 @@ def test_rules(case, monkeypatch):
                 settings["network"] = NETWORK if origins == "any" else None
                 if "owner" in options:
                     settings["owner"] = key_of(options.pop("owner")).public_key().public_bytes_raw().hex()
+                settings["budget" if options.pop("lasting", None) else "per_run"] = int(budget)
                 limits = {name: int(value) for name, value in options.items()}
-                wallet = Wallet(SIGNER, per_run=int(budget), on_payment=told.append, **settings, **limits)
+                (signer := SIGNER.for_account(SIGNER.account)).file = str(tmp_path / "key")
+                wallet = Wallet(signer, on_payment=told.append, **settings, **limits)
             case ["known", total]:
                 (caller := Caller(wallet, "1", **options)).name_terms()
                 caller.settle("meterline_refused", total=total, standing=total)
@@ -182,8 +184,7 @@ def test_one_instance_with_no_store_costs_little_time_and_a_whole_outage_few_req
     assert sum(pause_after_outage() for _ in range(15)) > 10
 
 
-@pytest.mark.xfail(reason="known bug: journal/bugs/wallets/stream-near-its-budget-waits.md")
-def test_a_stream_pays_what_is_left_without_waiting_for_another_call(monkeypatch):
+def test_a_stream_pays_what_is_left_without_waiting_for_another_call(monkeypatch, tmp_path):
     case = """#
 wallet 230 exclusive=yes
 known 0
@@ -192,4 +193,4 @@ a paid total=100 -> done
 b costs 10 -> 110/10
 a needs 300 least=180 -> 110/300
 a meterline_short total=110 need=310 -> 230/220"""
-    test_rules(case, monkeypatch)
+    test_rules(case, monkeypatch, tmp_path)

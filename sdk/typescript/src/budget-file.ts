@@ -10,6 +10,7 @@ import { dirname, resolve } from "node:path";
 import { max, min, NETWORK_PREFIX, PaymentError } from "./messages.js";
 
 const RECORD = /^(mline:[0-9a-f]{16} \d+) ([\d/]+) (\d+) (\d+);$/;
+const UNFINISHED = /^mline:[0-9a-f /]+$/;
 
 type Span = [bigint, bigint];
 
@@ -61,7 +62,7 @@ export class BudgetFile {
         const spans = this.#spans.get(`${pair} ${account}`) ?? [];
         this.#spans.set(`${pair} ${account}`, spans);
         this.totals.set(pair, (this.totals.get(pair) ?? 0n) + addSpan(spans, BigInt(low), BigInt(high)));
-      } else if (line.includes(";") || !NETWORK_PREFIX.startsWith(line.slice(0, NETWORK_PREFIX.length))) {
+      } else if (!NETWORK_PREFIX.startsWith(line) && !UNFINISHED.test(line)) {
         // A record with no end is fine: it is still being written, or a crash came before its voucher.
         throw new Error("it has a line that no wallet wrote");
       }

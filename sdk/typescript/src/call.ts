@@ -5,7 +5,7 @@
 import { isDeepStrictEqual } from "node:util";
 
 import { CallName } from "./call-name.js";
-import { rpcItem, rpcRequest } from "./mcp.js";
+import { ResponseFinder, rpcItem, rpcRequest } from "./mcp.js";
 import {
   billsByUsage,
   decodeHeader,
@@ -52,8 +52,11 @@ export class Call {
   readonly #url: URL;
   readonly #body: Uint8Array;
   readonly #name?: CallName;
+  /** It is there while an MCP request awaits its response. A named one is kept for its retry, and never left. */
+  #finder?: ResponseFinder;
   #quote?: Quote;
   #isStored = false;
+  #isStream?: boolean;
   /** It is undefined until the route has named a price for this request. */
   #payer?: Payer;
 
@@ -62,10 +65,12 @@ export class Call {
     this.#wallet = wallet;
     this.#offers = offers;
     this.#approved = approved;
-    this.#route = `${method} ${url.origin}${url.pathname}${rpcItem(rpcRequest(body))}`;
+    const message = rpcRequest(body);
+    this.#route = `${method} ${url.origin}${url.pathname}${rpcItem(message)}`;
     this.#url = url;
     this.#body = body;
     this.#name = CallName.parse(idempotencyKey, method, url.href, body);
+    if (!this.#name && message && "id" in message && "method" in message) this.#finder = new ResponseFinder();
   }
 
   /** Makes the caller's request, and pays for it. The last response is the caller's. */
@@ -151,6 +156,21 @@ export class Call {
 
   noteBody(chunk?: Uint8Array): void {
     this.#payer!.noteBody(chunk);
+    if (chunk && this.#finder?.feed(chunk)) this.noteEnd();
+  }
+
+  /** The answer has ended, and not by its caller's doing. */
+  noteEnd(): void {
+    this.#finder = undefined;
+  }
+
+  /** The caller has closed the call. If that leaves a tool running, this says so at once, which stops it. */
+  leave(): Flow<void> | undefined {
+    const [payer, finder] = [this.#payer, this.#finder];
+    this.#finder = undefined;
+    if (!finder || !(payer?.hasBegun || payer?.isInDoubt)) return;
+    payer.purchase.giveUp();
+    return payer.leave(this.path);
   }
 
   fetchAgain(): Flow<void> {
@@ -159,7 +179,7 @@ export class Call {
 
   /** The answer broke off. If its gateway died before it had left, the charge will be credit. */
   noteUnanswered(): void {
-    this.#payer!.purchase.giveUp();
+    this.#payer!.purchase.giveUp(this.isMeteredStream);
   }
 
   /** Ends a call that has had no bill. It does nothing to one that has. */
@@ -167,7 +187,7 @@ export class Call {
     const payer = this.#payer;
     if (!payer || payer.isClosed) return;
     const mayBeCharged = payer.hasBegun || payer.isInDoubt;
-    if (mayBeCharged || payer.mayBeRecorded) payer.purchase.giveUp();
+    if (mayBeCharged || payer.mayBeRecorded) payer.purchase.giveUp(this.isMeteredStream);
     payer.end(mayBeCharged ? undefined : 0n, mayBeCharged);
   }
 
@@ -187,6 +207,7 @@ export class Call {
     if (settlement.error) throw settlement.error;
 
     this.#isStored = reply.isStored;
+    if (reply.headers.has("content-length")) this.noteEnd();
     const isEventStream = reply.headers.get("content-type")?.startsWith("text/event-stream");
     if (this.#quote && isEventStream && !settlement.bill) {
       this.isMeteredStream = true;
@@ -231,7 +252,7 @@ export class Call {
     try {
       while (refused.length <= MAX_TRIES) {
         const payer = yield* this.#adopt(terms);
-        const reply: Reply = yield* payer.pay({});
+        const reply: Reply = yield* payer.pay({ isStream: this.#asksForStream() });
         // A stock middleware says so with no settlement.
         if (!reply.namesTerms || (reply.settlement && reply.code !== "invalid_payment_requirements")) return reply;
         const [presentQuote, offered] = [this.#quote, this.#readOffer(reply)];
@@ -256,8 +277,7 @@ export class Call {
     if (this.#payer?.purchase.terms.pair !== terms.pair) {
       this.close();
       const opened = this.#wallet.open(terms, this.#url.origin, this.#payer?.purchase.used);
-      // A stream cannot be fetched again.
-      if (this.#name && !this.#asksForStream()) opened.renewId(this.#name);
+      if (this.#name) opened.renewId(this.#name);
       opened.noteRoute(this.#route.split(" ")[0]!, this.path);
       this.#payer = new Payer(this.#wallet, opened, this.#url.href);
     }
@@ -274,7 +294,9 @@ export class Call {
   }
 
   #asksForStream(): boolean {
-    return parseJson(new TextDecoder().decode(this.#body)).stream === true;
+    const bytes = Buffer.from(this.#body.buffer, this.#body.byteOffset, this.#body.length);
+    return (this.#isStream ??=
+      bytes.includes('"stream"') && parseJson(new TextDecoder().decode(bytes)).stream === true);
   }
 
   #readOffer(reply: Reply): Terms {

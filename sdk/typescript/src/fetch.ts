@@ -21,6 +21,9 @@ import { errorEvent, StreamReader } from "./stream.js";
 import { ReadAhead } from "./vercel.js";
 import type { Wallet } from "./wallet.js";
 
+/** How long the report that a call was left may keep its program from ending. */
+const TIME_TO_LEAVE_MS = 2000;
+
 /** Ends the call of a stream that its program has let go of. */
 const droppedStreams = new FinalizationRegistry((close: () => unknown) => close());
 
@@ -45,6 +48,16 @@ export async function payFor(
 
   const call = new Call(payer, method, url, body ?? new Uint8Array(), headers.get("idempotency-key") ?? "");
   const sender = new Sender(payer.inner, url, () => options);
+  // A payment does not take the caller's signal, so that `onPayment` is told how it ended. Nor does a report.
+  const aside = (ms: number) =>
+    new Sender(payer.inner, url, () => ({ ...init, headers, signal: AbortSignal.timeout(ms) }));
+  function leave(): void {
+    const report = call.leave();
+    if (report)
+      aside(TIME_TO_LEAVE_MS)
+        .run(report)
+        .then(discard, () => {});
+  }
   let response: Response;
   try {
     response = await sender.run(call.start());
@@ -58,6 +71,7 @@ export async function payFor(
     }
   } catch (error) {
     call.close();
+    if (signal?.aborted) leave();
     if (!(error instanceof PaymentError)) throw error;
     const message = rpcRequest(body);
     // That call was paid for, and the provider lost its answer. Clients try again after a 502.
@@ -65,16 +79,9 @@ export async function payFor(
       status: error.code === "meterline_closed" ? 502 : 402,
     });
   }
-  if (call.isPaidAnswer) return watchedResponse(response, call, sender, body, signal);
+  if (call.isPaidAnswer) return watchedResponse(response, call, sender, body, leave, signal);
   if (!call.isMeteredStream) return response;
-
-  // A payment does not take the caller's signal, so that `onPayment` is told how it ended.
-  const payments = new Sender(payer.inner, url, () => ({
-    ...init,
-    headers,
-    signal: AbortSignal.timeout(PAYMENT_TIMEOUT_MS),
-  }));
-  return meteredResponse(response, call, payments, new ReadAhead(headers), signal);
+  return meteredResponse(response, call, aside(PAYMENT_TIMEOUT_MS), new ReadAhead(headers), signal);
 }
 
 /** A paid answer. If it breaks off it is fetched again, and if that fails its call is told. */
@@ -83,6 +90,7 @@ function watchedResponse(
   call: Call,
   sender: Sender,
   asked: Uint8Array | null,
+  leave: () => void,
   signal?: AbortSignal,
 ): Response {
   // No Response can be made with a higher status, and such an answer is credit anyway.
@@ -119,7 +127,7 @@ function watchedResponse(
   async function pull(controller: ReadableByteStreamController): Promise<void> {
     const part = await read().catch(async (error) => {
       call.noteUnanswered();
-      call.noteBody();
+      end();
       const lost = new PaymentError("meterline_closed", "the answer broke off, and the provider did not repeat it");
       const event = message && !signal?.aborted && ender.lastEvent(message, lost);
       if (event) {
@@ -129,7 +137,8 @@ function watchedResponse(
       }
       throw error;
     });
-    call.noteBody(part);
+    if (part) call.noteBody(part);
+    else end();
     if (part && message) ender.feed(part);
     // A stream of bytes takes over a chunk's buffer, which may hold other data too.
     if (part) return controller.enqueue(new Uint8Array(part));
@@ -137,10 +146,18 @@ function watchedResponse(
     controller.byobRequest?.respond(0);
   }
 
-  function cancel(reason: unknown): Promise<void> {
+  function end(): void {
+    signal?.removeEventListener("abort", leave);
     call.noteBody();
+    call.noteEnd();
+  }
+
+  function cancel(reason: unknown): Promise<void> {
+    leave();
+    end();
     return source.cancel(reason);
   }
+  if (rpcRequest(asked)) signal?.addEventListener("abort", leave);
   const body = new ReadableStream({ type: "bytes", pull, cancel });
   return withSource(new Response(body, response), response);
 }

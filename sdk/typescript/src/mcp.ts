@@ -23,6 +23,8 @@ const FAILED = "Payment settlement failed: ";
 export const RECEIPT_FOLLOWS = "meterline-receipt-follows";
 const RECEIPT = /"x402\/payment-response".{0,4096}?"receipt": ?"((?:[0-9a-f]{2}){34,2048})"/s;
 const LONGEST_MATCH = 16 << 10;
+/** A longer response is not recognised, which costs a needless report at most. */
+const LONGEST_EVENT = 64 << 10;
 
 /** Finds the receipt in a result of any size, as that passes. No string in JSON can hold these bare quotes. */
 export class ReceiptFinder {
@@ -32,6 +34,17 @@ export class ReceiptFinder {
     const seen = this.#tail + Buffer.from(chunk).toString("latin1");
     this.#tail = seen.slice(-LONGEST_MATCH);
     return RECEIPT.exec(seen)?.[1];
+  }
+}
+
+/** Sees the response in a stream of events. A client may close the stream once it has that. */
+export class ResponseFinder {
+  #unfinished = "";
+
+  feed(chunk: Uint8Array): boolean {
+    const events = (this.#unfinished + Buffer.from(chunk).toString("latin1").replaceAll("\r", "")).split("\n\n");
+    this.#unfinished = events.pop()!.slice(-LONGEST_EVENT);
+    return events.map((it) => firstMessage(`${it}\n\n`) ?? {}).some((it) => "id" in it && !("method" in it));
   }
 }
 

@@ -43,6 +43,9 @@ const MAX_POLL_MS = 1000;
 const PAY_FOR_OTHERS_AFTER_MS = 1000;
 /** These decide nothing about the call. */
 const SEND_AGAIN = new Set<unknown>(["settlement_pending", "meterline_busy", "meterline_replay"]);
+const ALREADY_MADE =
+  "the call with this Idempotency-Key has been made, and its answer is not kept: " +
+  "a new key makes a new call, which is charged";
 
 /** A request for the transport to make. By default it is the caller's own. */
 export interface Send {
@@ -54,6 +57,8 @@ export interface Send {
   readonly payment?: string;
   /** Whether it repeats a request that is still under way. */
   readonly isCopy?: boolean;
+  /** Whether its answer may ask for money as it goes. A hop that compressed it would hold that back. */
+  readonly isStream?: boolean;
 }
 
 /** The network error that came in place of a response. */
@@ -114,6 +119,8 @@ export class Payer {
   hasNextNeed = false;
   /** The longest that the server has said it waits for the call's money. */
   #timeToPayMs = 0;
+  /** While it pays a need: the lowest limit that would let more output through. */
+  #leastPart?: bigint;
   /** When each copy of its answer broke off. */
   readonly #breaks: number[] = [];
   /** The last order that may have paid, while `onPayment` has not been told of it. */
@@ -138,7 +145,7 @@ export class Payer {
     const { purchase } = this;
     purchase.joinQueue(this.hasBegun);
     try {
-      while (!this.isClosed && performance.now() < since + TIME_TO_PAY_MS) {
+      while (!this.isClosed && !this.hasNextNeed && performance.now() < since + TIME_TO_PAY_MS) {
         if (purchase.isFirstInQueue()) {
           if (isReady()) return true;
           if (!evenAlone && purchase.isAlone()) break;
@@ -192,6 +199,11 @@ export class Payer {
     yield { path, method: "DELETE", payment: this.#header(this.purchase.sign(false).payload) };
   }
 
+  /** If this is lost, the wallet's next order there says the same. */
+  async *leave(path: string): Flow<void> {
+    yield { path: path + QUERY, method: "POST", payment: this.#header(this.purchase.signLeaving()) };
+  }
+
   /** Asks for the stored answer of a call that has ended. The last response has it, unless this throws. */
   async *fetchAgain(): Flow<void> {
     const since = performance.now();
@@ -221,9 +233,32 @@ export class Payer {
     }
   }
 
-  /** Pays the need. If only its tokens ahead are beyond reach, it pays as far as it may, and also returns why. */
+  /**
+   * If only the need's tokens ahead are beyond reach, it pays what it can at once.
+   *
+   * It then waits for other calls to free the rest, and also returns why, if they do not.
+   */
   async *payNeed(need: Need): Flow<[Reply, PaymentError | undefined]> {
+    const [{ purchase }, since] = [this, performance.now()];
+    let [reply, obstacle] = yield* this.#payPart(need);
+    while (obstacle && obstacle.code !== "over_ceiling" && reply.settlement && !reply.code) {
+      const paid = purchase.limit;
+      if (!(yield* this.waitUntil(() => purchase.mayHaveFunds(), since))) break;
+      try {
+        [reply, obstacle] = yield* this.#payPart(need);
+      } catch (error) {
+        if (!(error instanceof PaymentError)) throw error;
+        purchase.setLimit(paid);
+        return [reply, error];
+      }
+    }
+    return [reply, obstacle];
+  }
+
+  /** It waits for other calls only if no part that it can pay would let more output through. */
+  async *#payPart(need: Need): Flow<[Reply, PaymentError | undefined]> {
     const before = this.purchase.limit;
+    const least = (this.#leastPart = max(before + 1n, need.least || need.limit));
     let limit = max(before, need.limit);
     let obstacle: PaymentError | undefined;
     for (let tries = 1; ; tries++) {
@@ -233,8 +268,7 @@ export class Payer {
       } catch (error) {
         if (!(error instanceof PaymentError)) throw error;
         [limit, obstacle] = [limit - error.excess, error];
-        const isOfUse = error.excess && limit > before && limit >= (need.least || need.limit);
-        if (!isOfUse || this.isClosed || tries > MAX_TRIES) throw error;
+        if (!error.excess || limit < least || this.isClosed || tries > MAX_TRIES) throw error;
         this.purchase.setLimit(before);
       }
     }
@@ -248,8 +282,11 @@ export class Payer {
       const isNew = !this.hasBegun && !this.isInDoubt;
       const reply = yield* this.#sendOrder(send);
       const [{ code, settlement }, { name }] = [reply, this.purchase];
-      if (code === "meterline_closed" || reply.isFreeFailure) this.purchase.noteFailure();
-      const hadEnded = code === "meterline_closed" || (reply.isStored && reply.isFreeFailure);
+      // A key is charged once, so only a call that cost nothing is made again.
+      if (isNew && name && standsCharged(reply)) throw new PaymentError("idempotency_key_reused", ALREADY_MADE);
+      const wasFree = code === "meterline_closed" && !standsCharged(reply);
+      if (wasFree || reply.isFreeFailure) this.purchase.noteFailure();
+      const hadEnded = wasFree || (reply.isStored && reply.isFreeFailure);
       if (isNew && hadEnded && name && performance.now() < since + RETRY_FOR_MS) {
         this.hasBegun = false;
         this.purchase.renewId(name);
@@ -274,7 +311,7 @@ export class Payer {
       } else if (code === "meterline_expired" && name && (isNew || this.#hasAgedUnused(reply, since))) {
         this.isInDoubt = false;
         this.purchase.replaceExpiredId();
-      } else if (this.#canRepeat(send, reply) || (isCancelling && mayBeCancelled(reply))) {
+      } else if (this.#canRepeat(send, reply) || (isCancelling && standsCharged(reply))) {
         // A service that has lost a `success` cancels it, and the call can then be settled again.
         isCancelling ||= code === "settlement_pending";
         // The answer may be stored, and a client's own retry would be charged as a new call.
@@ -368,6 +405,8 @@ export class Payer {
       if (!this.hasBegun && purchase.limit < purchase.most && canFundAll) {
         await this.approve(purchase.most - purchase.limit);
         purchase.setLimit(purchase.most);
+      } else if (obstacle.excess && this.#leastPart && purchase.limit - obstacle.excess >= this.#leastPart) {
+        throw obstacle;
       } else if (!(yield* this.waitUntil(() => purchase.mayHaveFunds(), since))) {
         throw obstacle;
       }
@@ -452,7 +491,7 @@ function timeToRun(reply: Reply): number {
   return RETRY_FOR_MS + (reply.settlement?.timeToRunMs ?? 0);
 }
 
-function mayBeCancelled(reply: Reply): boolean {
+function standsCharged(reply: Reply): boolean {
   return reply.code === "meterline_closed" && reply.settlement?.bill?.charged !== "0";
 }
 

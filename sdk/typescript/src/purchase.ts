@@ -368,9 +368,9 @@ export class Purchase {
   }
 
   /** Has later orders tell the server that no answer came, so that it ends the call or takes its charge back. */
-  giveUp(): void {
+  giveUp(isMetered = false): void {
     // To list a model's call would drop its due answer, which a retry would have made again.
-    if (this.name && billsByUsage(this.terms)) this.#site.giveUpLater(this.id);
+    if (this.name && billsByUsage(this.terms) && !isMetered) this.#site.giveUpLater(this.id);
     else this.#site.giveUp(this.id);
   }
 
@@ -415,6 +415,12 @@ export class Purchase {
   /** The payload that asks what is left of the deposit. */
   signInquiry(): Json {
     const call = { call: this.id, seq: BALANCE_SEQ, unanswered: this.#site.listUnanswered() };
+    return this.#signer.order(this.terms.ledger, this.terms.provider, 0n, this.#origin, 0n, call);
+  }
+
+  /** The payload of an inquiry that only says that the call's caller has left it. */
+  signLeaving(): Json {
+    const call = { call: newCallId(Date.now() + this.#site.skewMs), seq: BALANCE_SEQ, unanswered: [this.id] };
     return this.#signer.order(this.terms.ledger, this.terms.provider, 0n, this.#origin, 0n, call);
   }
 

@@ -85,7 +85,7 @@ export class Sender {
     }
   }
 
-  #optionsFor({ method, payment, isCopy }: Send): RequestInit {
+  #optionsFor({ method, payment, isCopy, isStream }: Send): RequestInit {
     const options = method ? { ...this.options(), method, body: undefined } : this.options();
     const headers = new Headers(
       [...new Headers(options.headers)].filter(([name]) => !(method && ABOUT_THE_BODY.test(name))),
@@ -93,6 +93,7 @@ export class Sender {
     if (!payment) return { ...options, headers };
     headers.set("payment-signature", payment);
     if (isCopy) headers.set("meterline-copy", "1");
+    if (isStream) headers.set("accept-encoding", "identity");
     // After `Connection: close`, Node takes an answer that breaks off for a whole one.
     headers.delete("connection");
     // The order names this origin, so a redirect could only hand the voucher to a stranger.

@@ -2,7 +2,8 @@
 
 import assert from "node:assert/strict";
 import { createPrivateKey, sign } from "node:crypto";
-import { readFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
 import { test } from "node:test";
 
 import { Call } from "../src/call.js";
@@ -141,8 +142,10 @@ for (const rules of CASES.trim().split("\n\n").slice(1)) {
           it ? BigInt(it) : undefined,
         );
         const settings = { origins: options.origins?.split(",") ?? "any", exclusive: Boolean(options.exclusive) };
-        wallet = new Wallet(SIGNER, {
-          perRun: BigInt(verb),
+        const folder = mkdtempSync(`${tmpdir()}/meterline-`);
+        context.after(() => rmSync(folder, { recursive: true }));
+        wallet = new Wallet(Object.assign(SIGNER.forAccount(SIGNER.account), { file: `${folder}/key` }), {
+          [options.lasting ? "budget" : "perRun"]: BigInt(verb),
           perProvider,
           perCall,
           ...settings,

@@ -124,8 +124,12 @@ async fn a_payer_that_lost_its_state_or_a_voucher_carries_on() {
     assert_eq!(buy(&payer, &provider).await.statement.total, Amount(40));
     assert_eq!(payer.left(), DEPOSIT - Amount(50), "a refused voucher stays spendable");
 
-    payer.set_budget(Amount(5));
+    let restarted = rig.payer(0).await;
+    restarted.set_budget(Amount(45));
     let over = Err(Error::OverBudget { left: Amount(5) });
+    assert_eq!(restarted.pay(provider.id(), PRICE).await, over, "earlier runs count");
+
+    payer.set_per_run(Amount(5));
     assert_eq!(payer.pay(ProviderId(1), PRICE).await, over);
     rig.assert_paid(Amount(40)).await;
     assert_eq!(provider.prove(account(0)).await.unwrap().total, Amount(40));

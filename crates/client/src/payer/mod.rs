@@ -161,9 +161,15 @@ impl Payer {
         Ok(total)
     }
 
-    /// Refuses to sign for more than `amount` from now on, so a looping agent cannot drain the deposit.
+    /// Refuses to take the account's spending past `amount`. What the hub shows as spent counts, so an
+    /// agent that crashes in a loop cannot drain the deposit.
     pub fn set_budget(&self, amount: Amount) {
         self.purse.lock().budget(amount);
+    }
+
+    /// Refuses to sign for more than `amount` from now on. That starts again with the program.
+    pub fn set_per_run(&self, amount: Amount) {
+        self.purse.lock().per_run(amount);
     }
 
     /// How much may still be signed for. Signed vouchers count, receipted or not (R3).

@@ -10,7 +10,9 @@ use meterline_protocol::{AccountLeaf, Amount, ProviderId};
 pub struct Purse {
     /// The account as its hub last showed it.
     standing: Option<AccountLeaf>,
+    /// Each is a bound on `signed`.
     budget: Amount,
+    end_of_run: Amount,
     /// The most that all vouchers together can cost, those of pairs not met yet included.
     signed: Amount,
     pairs: BTreeMap<ProviderId, Pair>,
@@ -24,7 +26,13 @@ struct Pair {
 
 impl Purse {
     pub fn new() -> Self {
-        Self { standing: None, budget: Amount::MAX, signed: Amount::ZERO, pairs: BTreeMap::new() }
+        Self {
+            standing: None,
+            budget: Amount::MAX,
+            end_of_run: Amount::MAX,
+            signed: Amount::ZERO,
+            pairs: BTreeMap::new(),
+        }
     }
 
     pub fn standing(&self) -> Option<AccountLeaf> {
@@ -37,12 +45,20 @@ impl Purse {
     }
 
     pub fn left(&self) -> Amount {
-        self.funds().min(self.budget).saturating_sub(self.signed)
+        self.funds().min(self.most()).saturating_sub(self.signed)
+    }
+
+    fn most(&self) -> Amount {
+        self.budget.min(self.end_of_run)
+    }
+
+    pub fn budget(&mut self, in_all: Amount) {
+        self.budget = in_all;
     }
 
     /// Allows only `more` from now on, however large the deposit.
-    pub fn budget(&mut self, more: Amount) {
-        self.budget = self.signed.checked_add(more).unwrap_or(Amount::MAX);
+    pub fn per_run(&mut self, more: Amount) {
+        self.end_of_run = self.signed.checked_add(more).unwrap_or(Amount::MAX);
     }
 
     pub fn knows(&self, provider: ProviderId) -> bool {
@@ -68,7 +84,7 @@ impl Purse {
         let pair = &self.pairs[&provider];
         let more = pair.last.checked_add(price).map(|total| total.saturating_sub(pair.highest));
         let signed = more.and_then(|more| self.signed.checked_add(more));
-        signed.is_some_and(|signed| self.funds() < signed && signed <= self.budget)
+        signed.is_some_and(|signed| self.funds() < signed && signed <= self.most())
     }
 
     /// The pair's next total, if it is affordable. The pair must be known.
@@ -90,6 +106,7 @@ mod tests {
     enum Then {
         Hub(u32, u64),
         Budget(u64),
+        PerRun(u64),
         Sign(u32, u64, Option<u64>),
     }
 
@@ -109,14 +126,16 @@ mod tests {
             ("a new pair", Hub(1, 0), 50),
             ("one unit too many", Sign(1, 51, None), 50),
             ("an overflow", Sign(0, u64::MAX, None), 50),
-            ("a budget below the deposit", Budget(5), 5),
+            ("a budget counts what earlier runs have spent", Budget(70), 20),
+            ("a limit for this run does not", PerRun(5), 5),
             ("binds", Sign(1, 6, None), 5),
             ("to the unit", Sign(1, 5, Some(5)), 0),
         ];
         for (name, then, left) in story {
             match then {
                 Hub(provider, total) => purse.learn_total(ProviderId(provider), Amount(total)),
-                Budget(more) => purse.budget(Amount(more)),
+                Budget(in_all) => purse.budget(Amount(in_all)),
+                PerRun(more) => purse.per_run(Amount(more)),
                 Sign(provider, price, total) => {
                     let signed = purse.step(ProviderId(provider), Amount(price));
                     assert_eq!(signed, total.map(Amount), "{name}");

@@ -9,13 +9,16 @@ use hyper::body::{Body as _, Frame};
 use meterline_gate::{shared::Answer, x402::StreamError};
 use meterline_http::{Body, BodyError, boxed, full};
 use meterline_wallet::{
-    AnswerProgress, Call, Content, Delivery, Need, PaymentError, StreamReader, Taken,
+    AnswerProgress, Content, Delivery, Need, PaymentError, StreamReader, Taken,
 };
 use tokio::{task::JoinHandle, time::timeout};
 
-use crate::upstream::{ANSWER_TIMEOUT, Forwarder, PAYMENT_TIMEOUT};
+use crate::{
+    tool_calls::Followed,
+    upstream::{ANSWER_TIMEOUT, PAYMENT_TIMEOUT},
+};
 
-pub fn deliver(call: Call<Forwarder>, content: Content<Answer>, delivery: Delivery) -> Body {
+pub fn deliver(call: Followed, content: Content<Answer>, delivery: Delivery) -> Body {
     match (delivery, content) {
         (Delivery::Metered, content) => {
             let (call, reader) = (Arc::new(call), StreamReader::default());
@@ -68,7 +71,7 @@ pub async fn read(body: &mut Body) -> Result<Option<Bytes>, BodyError> {
 
 /// Any answer but a model's stream. One that was paid for is fetched again if it breaks off.
 struct Download {
-    call: Call<Forwarder>,
+    call: Followed,
     body: Body,
     progress: Option<AnswerProgress>,
     /// How many bytes of a paid answer are yet to be passed on, if it has a length.
@@ -78,7 +81,11 @@ struct Download {
 impl Source for Download {
     /// The log has a call's end before its client has, so that no restart lists it as unanswered.
     async fn next(&mut self) -> Result<Option<Bytes>, BodyError> {
-        let part = self.next_part().await?;
+        let part = self.next_part().await.inspect_err(|_| self.call.note_end())?;
+        match &part {
+            Some(part) => self.call.note_body(part),
+            None => self.call.note_end(),
+        }
         let length = part.as_ref().map_or(0, |it| it.len() as u64);
         self.left = self.left.map(|left| left.saturating_sub(length));
         if self.progress.is_some() && (part.is_none() || self.left == Some(0)) {
@@ -113,7 +120,7 @@ impl Download {
 
 /// A model's stream. It pays in a task of its own, so that reading goes on meanwhile.
 struct Metered {
-    call: Arc<Call<Forwarder>>,
+    call: Arc<Followed>,
     body: Body,
     reader: StreamReader,
     payment: Option<JoinHandle<()>>,

@@ -20,6 +20,7 @@ mod rpc_streams;
 mod server;
 mod silence;
 mod state;
+mod tool_calls;
 mod upstream;
 
 pub use api_keys::ApiKeys;

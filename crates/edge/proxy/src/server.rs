@@ -1,6 +1,14 @@
 //! Takes clients' requests, and makes a call of each.
 
-use std::{net::SocketAddr, path::Path, pin::pin, sync::Arc};
+use std::{
+    net::SocketAddr,
+    path::Path,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use anyhow::Result;
 use hyper::{StatusCode, Version, body::Body as _, header::CONTENT_LENGTH};
@@ -14,6 +22,7 @@ use meterline_wallet::{Books, Call, Delivery, Options, PaymentError, Wallet};
 use tokio::{
     net::TcpListener,
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    time::{Instant, timeout_at},
 };
 
 use crate::{
@@ -23,6 +32,7 @@ use crate::{
     retries::Fingerprints,
     rpc_streams,
     state::{Log, Writer},
+    tool_calls::{Followed, ToolCalls, continues_a_call},
     upstream::{Forwarder, Upstream},
 };
 
@@ -58,6 +68,8 @@ struct Handler {
     upstream: Arc<Upstream>,
     body_bytes: Arc<Semaphore>,
     held_bytes: Arc<Semaphore>,
+    tool_calls: ToolCalls,
+    is_stopping: AtomicBool,
 }
 
 impl Proxy {
@@ -72,8 +84,18 @@ impl Proxy {
         let access = Access { keys: api_keys, is_on_loopback: address.ip().is_loopback() };
         let body_bytes = Semaphore::new(BODIES_BYTES).into();
         let held_bytes = Semaphore::new(lengths::HELD_BYTES).into();
-        let handler =
-            Handler { access, fingerprints, wallet, log, upstream, body_bytes, held_bytes };
+        let (tool_calls, is_stopping) = Default::default();
+        let handler = Handler {
+            access,
+            fingerprints,
+            wallet,
+            log,
+            upstream,
+            body_bytes,
+            held_bytes,
+            tool_calls,
+            is_stopping,
+        };
         Ok(Self { handler: handler.into(), writer })
     }
 
@@ -88,16 +110,20 @@ impl Proxy {
     /// It also stops, with an error, once the state folder cannot be written.
     pub async fn serve(self, on: TcpListener, shutdown: impl Future<Output = ()>) -> Result<()> {
         let Self { handler, writer } = self;
-        let log = handler.log.clone();
+        let stopping = handler.clone();
         let stop = async {
             tokio::select! {
                 () = shutdown => {}
-                () = log.failed() => {}
+                () = stopping.log.failed() => {}
             }
+            stopping.is_stopping.store(true, Relaxed);
+            let deadline = Instant::now() + meterline_http::DRAIN;
+            let _ = timeout_at(deadline, stopping.tool_calls.ended()).await;
+            deadline
         };
         let most = fit_connections(MAX_CONNECTIONS, 1 + UPSTREAM_PER_CALL);
         let answer = move |request| Box::pin(handler.clone().answer(request));
-        meterline_http::serve(on, most, answer, stop).await.shutdown().await;
+        meterline_http::serve_until(on, most, answer, stop).await.shutdown().await;
         writer.finish()
     }
 }
@@ -109,6 +135,8 @@ impl Handler {
             Ok(spender) => spender,
             Err((status, code, message)) => return error(status, code, message),
         };
+        // A request that has begun to arrive is under way.
+        let is_late = self.is_stopping.load(Relaxed);
         let protection = head.extensions.get().map(Connection::protect);
         let most = body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_BODY_BYTES.into());
         let (body, memory) = match self.read_body(body, most as usize).await {
@@ -117,6 +145,9 @@ impl Handler {
         };
         if let Some(response) = self.log_failure() {
             return response;
+        }
+        if is_late && !continues_a_call(&head, &body) {
+            return error(StatusCode::SERVICE_UNAVAILABLE, "stopping", "the proxy is stopping");
         }
         let client = lengths::Client::of(&head.headers);
         self.upstream.prepare_request(&mut head.headers, &body);
@@ -130,12 +161,13 @@ impl Handler {
         };
         let (upstream, log, sent) = (self.upstream.clone(), self.log.clone(), body.clone());
         let forwarder = Forwarder { upstream, log, head, body, _resources: (memory, protection) };
-        let mut call = Call::new(self.wallet.clone(), request, forwarder);
+        let mut call = self.tool_calls.follow(Call::new(self.wallet.clone(), request, forwarder));
         match call.start().await {
             Ok(answer) => self.pass_on(call, answer, client).await.unwrap_or_else(|why| {
                 refusal(&PaymentError::new("meterline_closed", why.to_string()), &sent)
             }),
             Err(failure) => {
+                call.note_end();
                 drop(call);
                 self.log.flush().await;
                 self.log_failure().unwrap_or_else(|| refusal(&failure, &sent))
@@ -183,11 +215,12 @@ impl Handler {
 
     async fn pass_on(
         &self,
-        call: Call<Forwarder>,
+        mut call: Followed,
         (answer, delivery): (meterline_wallet::Response<Answer>, Delivery),
         client: lengths::Client,
     ) -> Result<Response, BodyError> {
         let (mut head, content) = answer.into_parts();
+        call.note_head(&head.headers, &content);
         self.upstream.prepare_response(&mut head.headers);
         head.version = Version::HTTP_11;
         if head.status.is_redirection() {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{AccountId, Amount, ProviderId};
 
-use crate::{SentCall, SentCalls, Units, units};
+use crate::{Options, SentCall, SentCalls, Units, units};
 
 /// Each day has its own sum, so a clock that is wrong for a while neither renews nor blocks one.
 const DAYS_KEPT: usize = 8;
@@ -30,9 +30,9 @@ impl Budget {
     pub const UNLIMITED: Self = Self { total: Amount::MAX, daily: Amount::MAX };
 
     /// The name, the size and the used part of whichever limit has less left.
-    pub(crate) fn tightest(&self, used: &Tally, day: Day) -> (&'static str, Units, Units) {
-        let total = ("total budget", units(self.total), units(used.total));
-        let daily = ("daily budget", units(self.daily), units(used.on(day)));
+    pub(crate) fn tightest(&self, in_all: Amount, today: Amount) -> (&'static str, Units, Units) {
+        let total = ("total budget", units(self.total), units(in_all));
+        let daily = ("daily budget", units(self.daily), units(today));
         if daily.1 - daily.2 < total.1 - total.2 { daily } else { total }
     }
 }
@@ -170,6 +170,14 @@ impl Entry {
 }
 
 impl Books {
+    /// What the total budget has counted.
+    pub(crate) fn spent(&self, options: &Options) -> Amount {
+        match options.counts_all {
+            true => self.pairs.values().fold(Amount::ZERO, |sum, it| sum.saturating_add(it.total)),
+            false => self.signed.total,
+        }
+    }
+
     pub fn apply(&mut self, entry: &Entry) {
         match entry {
             Entry::Opened { call, .. } => self.calls = *call,

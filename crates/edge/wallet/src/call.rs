@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use http::{Method, header::CONTENT_TYPE};
+use http::{
+    Method,
+    header::{CONTENT_TYPE, HeaderValue},
+};
 use meterline_billing::{
     Origin, PriceTable, Priced, RpcRequest,
     x402::{self, Bill},
@@ -91,11 +94,12 @@ impl<T: Transport> Call<T> {
     pub async fn start(&mut self) -> Result<(Response<T::Body>, Delivery), PaymentError> {
         let mut result = self.fetch().await;
         // After a retry that has been asked to pay, a new call would have the ceiling a second time.
-        let is_stale = |payer: &mut Payer| {
+        let is_stale = |payer: &Payer| {
             let mut purchase = payer.purchase();
-            purchase.highest_need == 0 && purchase.end_if_stale()
+            Ok::<_, PaymentError>(purchase.highest_need == 0 && purchase.end_if_stale()?)
         };
-        while result.is_err() && self.payer.take_if(is_stale).is_some() {
+        while result.is_err() && self.payer.as_ref().map_or(Ok(false), is_stale)? {
+            self.payer = None;
             result = self.fetch().await;
         }
         if !matches!(result, Ok((_, Delivery::Metered))) {
@@ -146,6 +150,12 @@ impl<T: Transport> Call<T> {
     /// The answer broke off. If its gateway died before it had left, the charge will be credit.
     pub fn note_unanswered(&self) {
         self.payer().purchase().give_up();
+    }
+
+    /// The caller has left the call. Returns the payment of [an inquiry](Target::Inquire) that says so,
+    /// unless nothing was paid for, or a retry with its key may still come for the answer.
+    pub fn leave(&self) -> Option<HeaderValue> {
+        self.payer.as_ref()?.leave()
     }
 
     /// The last bytes of a paid answer are about to be passed on.
@@ -203,6 +213,7 @@ impl<T: Transport> Call<T> {
         let is_arriving = matches!(response.body(), Content::Arriving(_));
         match (&self.priced, &settlement.bill) {
             (Some(_), None) if has_events => {
+                payer.purchase().is_metered = true;
                 self.note_reading(false);
                 return Ok((response, Delivery::Metered));
             }
@@ -266,7 +277,6 @@ impl<T: Transport> Call<T> {
             (ledger, provider) == (terms.ledger, terms.provider)
         });
         if !is_same_pair {
-            self.request.fingerprint.take_if(|_| priced.as_ref().is_some_and(|it| it.streams));
             let used = self.payer.take().map_or(0, |payer| payer.purchase().used());
             self.payer = Some(self.open(&terms, used).await?);
         }

@@ -79,6 +79,10 @@ pub struct CallState {
     pub seq: u32,
     pub releases_seen: u64,
     pub is_stream: bool,
+    /// Whether its answer has begun, as a model's event stream.
+    pub is_metered: bool,
+    /// While it pays a need: the lowest limit that would let more output through.
+    pub least_part: Option<Units>,
     pub is_given_up: bool,
     /// The last order that may have paid, while the environment has not been told of it.
     pub untold: Option<Sent>,

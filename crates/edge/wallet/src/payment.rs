@@ -110,7 +110,11 @@ impl Payer {
         loop {
             {
                 let mut purchase = self.purchase();
-                let waits = purchase.awaits_spender(limit) && self.now() < deadline;
+                let can_pay_part =
+                    purchase.least_part.is_some_and(|it| purchase.spender_allows(it));
+                let waits = purchase.awaits_spender(limit)
+                    && !(can_pay_part || purchase.has_next_need)
+                    && self.now() < deadline;
                 purchase.note_awaiting_spender(waits);
                 if !waits {
                     return purchase.set_limit(limit);
@@ -166,6 +170,17 @@ impl Payer {
         let _ = via.send(target, Some(self.sign(false).0)).await;
     }
 
+    pub fn leave(&self) -> Option<HeaderValue> {
+        let mut purchase = self.purchase();
+        if !(purchase.has_begun || purchase.is_in_doubt) || purchase.fingerprint.is_some() {
+            return None;
+        }
+        purchase.give_up();
+        let (order, terms) = (purchase.draft_leaving(), purchase.terms.clone());
+        drop(purchase);
+        Some(self.header(order, terms))
+    }
+
     /// Asks for the stored answer of a call that has ended.
     pub async fn fetch_again<T: Transport>(&self, via: &T) -> Option<Reply<T::Body>> {
         let since = self.now();
@@ -211,15 +226,47 @@ impl Payer {
         result
     }
 
-    /// Raises the limit to the need's, or as far as it may if only tokens ahead are left out. It then
-    /// returns why.
+    /// Raises the limit to the need's. If only tokens ahead are beyond reach, it pays what it can at once,
+    /// and then waits for other calls to free the rest. It returns why, if they do not.
     pub async fn pay_need<T: Transport>(
         &self,
         via: &T,
         need: Need,
     ) -> Result<(Reply<T::Body>, Option<PaymentError>), PaymentError> {
-        let (before, least) = (self.purchase().limit, units(need.least.unwrap_or(need.limit)));
+        let since = self.now();
+        let (mut reply, mut obstacle) = self.pay_part(via, need).await?;
+        while let Some(error) = obstacle.as_ref().filter(|_| reply.is_funded()) {
+            let paid = self.purchase().limit;
+            let may_rise = if !self.purchase().spender_allows(paid + 1) {
+                self.purchase().awaits_spender(units(need.limit))
+            } else {
+                error.code != "over_ceiling"
+                    && self.wait_until(via, since, false, |it| Ok(it.may_have_funds())).await?
+            };
+            if !may_rise {
+                break;
+            }
+            match self.pay_part(via, need).await {
+                Ok(next) => (reply, obstacle) = next,
+                Err(error) => {
+                    self.purchase().set_limit(paid)?;
+                    return Ok((reply, Some(error)));
+                }
+            }
+        }
+        Ok((reply, obstacle))
+    }
+
+    /// It waits for other calls only if no part that it can pay would let more output through.
+    async fn pay_part<T: Transport>(
+        &self,
+        via: &T,
+        need: Need,
+    ) -> Result<(Reply<T::Body>, Option<PaymentError>), PaymentError> {
+        let before = self.purchase().limit;
+        let least = units(need.least.unwrap_or(need.limit)).max(before + 1);
         let (mut limit, mut obstacle, mut tries) = (before.max(units(need.limit)), None, 0);
+        self.purchase().least_part = Some(least);
         loop {
             let pay = async {
                 self.set_limit(via, limit).await?;
@@ -230,8 +277,8 @@ impl Payer {
                 Err(error) => error,
             };
             (limit, tries) = (limit - error.excess, tries + 1);
-            let is_of_use = error.excess > 0 && limit > before && limit >= least;
-            if !is_of_use || self.purchase().has_ended || tries > MAX_TRIES {
+            if error.excess == 0 || limit < least || self.purchase().has_ended || tries > MAX_TRIES
+            {
                 return Err(error);
             }
             self.purchase().set_limit(before)?;
@@ -360,7 +407,7 @@ impl Payer {
             {
                 let mut purchase = self.purchase();
                 let is_first = purchase.is_first_in_queue();
-                if purchase.has_ended {
+                if purchase.has_ended || purchase.has_next_need {
                     break;
                 } else if is_first && is_ready(&mut purchase)? {
                     return Ok(true);
@@ -427,6 +474,10 @@ impl Payer {
                 && (rest <= 0 || check(report.total + rest).is_ok());
             if !purchase.has_begun && purchase.limit < most && can_fund_all {
                 return purchase.set_limit(most).map(|()| Remedy::Send);
+            }
+            let part = purchase.limit - obstacle.excess;
+            if obstacle.excess > 0 && purchase.least_part.is_some_and(|least| part >= least) {
+                return Err(obstacle);
             }
             return Ok(Remedy::Wait(obstacle));
         }

@@ -35,7 +35,6 @@ pub struct SentCall {
     pub(crate) day: crate::Day,
     /// What counts against its spender's budget.
     pub(crate) held: Amount,
-    /// A stream has none, since it cannot be fetched again.
     pub(crate) fingerprint: Option<Fingerprint>,
     /// How often a retry has taken it over.
     pub(crate) resumptions: u8,

@@ -27,6 +27,9 @@ const MAX_SITES: usize = 4096;
 pub struct Options {
     /// The most that the wallet will sign away.
     pub budget: Budget,
+    /// Whether the total budget also counts what providers show that the key has signed outside these
+    /// books, so that to lose them renews little. Without it, the books are a grant of their own.
+    pub counts_all: bool,
     pub per_provider: Amount,
     pub per_call: Amount,
     /// With these, it pays at no other origin.
@@ -46,6 +49,7 @@ impl Options {
         let (per_provider, per_call) = (Amount::MAX, DEFAULT_CEILING);
         Self {
             budget,
+            counts_all: true,
             per_provider,
             per_call,
             origins: None,
@@ -184,6 +188,11 @@ impl Wallet {
 
     pub fn books(&self) -> Books {
         self.shared.lock().books.clone()
+    }
+
+    /// How much of the total budget is gone.
+    pub fn spent(&self) -> Amount {
+        self.shared.lock().books.spent(&self.options)
     }
 
     pub(crate) fn check_origin(&self, origin: &Origin) -> Result<(), PaymentError> {

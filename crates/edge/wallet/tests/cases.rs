@@ -249,6 +249,7 @@ impl<'a> Case<'a> {
         options.per_call = words.get("per_call").map_or(options.per_call, |it| parse(it));
         options.per_provider = words.get("per_provider").map_or(Amount::MAX, |it| parse(it));
         options.origins = words.get("origins").map(|it| it.split(',').map(parse).collect());
+        options.counts_all = words.contains_key("lasting");
         options.exclusive = words.contains_key("exclusive");
         options.owner = words.get("owner").map(|it| SecretKey::from_seed([parse(it); 32]).public());
         let signer = SecretKey::from_seed([1; 32]);
@@ -304,7 +305,7 @@ impl<'a> Case<'a> {
             }
             ["after", seconds] => self.world.0.lock().now += Duration::from_secs(parse(seconds)),
             ["day", day] => self.world.0.lock().day = parse(day),
-            ["spent", amount] => assert_eq!(books.signed.total, parse(amount)),
+            ["spent", amount] => assert_eq!(self.wallet.as_ref().unwrap().spent(), parse(amount)),
             ["used", name, amount] => assert_eq!(books.spenders[name].total, parse(amount)),
             ["told", ref payments @ ..] => assert_eq!(self.world.0.lock().told.clone(), payments),
             [name, "lists", ref others @ ..] => {

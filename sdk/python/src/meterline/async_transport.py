@@ -10,6 +10,7 @@ import httpx2
 from .answer import AnswerProgress
 from .backlog import Backlog
 from .call import Call
+from .keepalive import keep_alive
 from .mcp_transport import McpTransport
 from .messages import Need, PaymentError, Terms
 from .payment import AnswerTimeout, Flow, Reply, Send
@@ -19,6 +20,7 @@ from .transport import (
     LIMITS,
     MAX_OFFER_BYTES,
     SLOW_PAYMENT,
+    TIME_TO_LEAVE_S,
     TIMEOUT,
     TransportBase,
     is_compressed_on_the_way,
@@ -43,6 +45,7 @@ class AsyncNetwork(httpx2.AsyncBaseTransport):
         self._client = client
 
     async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
+        keep_alive(request, is_async=True)
         return await self._client.send(request, stream=True, auth=None)
 
     async def aclose(self) -> None:
@@ -57,6 +60,7 @@ class AsyncPayingTransport(TransportBase, httpx2.AsyncBaseTransport):
         self._inner = inner or AsyncNetwork(httpx2.AsyncClient(limits=LIMITS))
         if self.httpx is httpx2:
             self._inner = McpTransport(self._inner)
+        self._reports: set[asyncio.Task[None]] = set()
 
     async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
         return await self.pay_for(request)
@@ -68,12 +72,24 @@ class AsyncPayingTransport(TransportBase, httpx2.AsyncBaseTransport):
             response = await self.run(call.start(), request)
         except PaymentError as error:
             response = self._refusal(request, error)
+        except (self.httpx.TimeoutException, asyncio.CancelledError):
+            self.leave(call, request)
+            raise
         self._end(request, call, response)
         if call.is_metered_stream:
             response = self._with_body(response, self._stream(call, request, response))
         elif call.is_paid_answer:
             response = self._with_answer(response, self._answer(call, request, response))
         return response
+
+    def leave(self, call: Call, request: httpx2.Request) -> None:
+        async def send(report: Flow[None]) -> None:
+            with suppress(Exception):
+                await (await asyncio.wait_for(self.run(report, request), TIME_TO_LEAVE_S)).aclose()
+
+        if report := call.leave():
+            self._reports.add(task := asyncio.create_task(send(report)))
+            task.add_done_callback(self._reports.discard)
 
     async def run(self, flow: Flow[Any], request: httpx2.Request) -> httpx2.Response:
         """Makes the requests that a flow asks for, and returns the last response."""
@@ -128,7 +144,10 @@ class AsyncPayingTransport(TransportBase, httpx2.AsyncBaseTransport):
         return AsyncAnswer(self, call, request, response)
 
     async def aclose(self) -> None:
-        await self._inner.aclose()
+        try:
+            await asyncio.gather(*self._reports)
+        finally:
+            await self._inner.aclose()
 
 
 class AsyncAnswer(httpx2.AsyncByteStream):
@@ -147,8 +166,12 @@ class AsyncAnswer(httpx2.AsyncByteStream):
             async for chunk in self._rest(AnswerProgress()):
                 self._call.note_body(chunk)
                 yield chunk
-        except (Exception, asyncio.CancelledError):
+            self._call.note_end()
+        except (Exception, asyncio.CancelledError) as error:
             self._call.note_unanswered()
+            if isinstance(error, (self._transport.httpx.TimeoutException, asyncio.CancelledError)):
+                self._transport.leave(self._call, self._request)
+            self._call.note_end()
             raise
         finally:
             self._call.note_body(None)
@@ -163,7 +186,8 @@ class AsyncAnswer(httpx2.AsyncByteStream):
         except self._transport.httpx.TransportError as error:
             if isinstance(error, self._transport.httpx.TimeoutException) or not progress.restart():
                 raise
-            await self.aclose()
+            self._call.note_body(None)
+            await self._body.aclose()
             with suppress(PaymentError):
                 self._response = await self._transport.run(self._call.fetch_again(), self._request)
                 self._body = self._response.stream
@@ -175,6 +199,7 @@ class AsyncAnswer(httpx2.AsyncByteStream):
 
     async def aclose(self) -> None:
         self._call.note_body(None)
+        self._transport.leave(self._call, self._request)
         await self._body.aclose()
 
 

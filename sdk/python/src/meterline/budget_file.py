@@ -13,6 +13,7 @@ from collections import Counter
 from .messages import NETWORK_PREFIX, PaymentError
 
 _RECORD = re.compile(r"(mline:[0-9a-f]{16}) ([0-9]+) ([0-9/]+) ([0-9]+) ([0-9]+);")
+_UNFINISHED = re.compile(r"mline:[0-9a-f /]+")
 
 
 class BudgetFile:
@@ -57,7 +58,7 @@ class BudgetFile:
                 spans = self._spans.setdefault(record.groups()[:3], [])
                 self.totals[record[1], int(record[2])] += _add_span(spans, int(record[4]), int(record[5]))
             # A record with no end is still being written, or a crash came before its voucher.
-            elif ";" in line or not NETWORK_PREFIX.startswith(line[: len(NETWORK_PREFIX)]):
+            elif not (NETWORK_PREFIX.startswith(line) or _UNFINISHED.fullmatch(line)):
                 raise ValueError("it has a line that no wallet wrote")
         self._length += text.rfind(";") + 1
 

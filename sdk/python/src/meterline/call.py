@@ -6,10 +6,11 @@ This is the agent's side of docs/x402.md. It does no I/O: payment.py explains it
 import math
 import time
 import weakref
+from functools import cached_property
 from urllib.parse import urlsplit
 
 from .call_name import CallName
-from .mcp import rpc_request
+from .mcp import ResponseFinder, rpc_request
 from .messages import Json, Need, PaymentError, Terms, decode_header, fields, items, parse_json, whole
 from .offers import Offer, OfferCache, Route
 from .payment import BACKOFF_S, MAX_TRIES, TIME_TO_PAY_S, Flow, Payer, Reply, Send, is_undecided
@@ -55,6 +56,8 @@ class Call:
         self._url = url
         self._body = body
         self._name = CallName.parse(idempotency_key, route[0], url, body)
+        #: It is there while an MCP request awaits its response. A named one is kept for its retry, and never left.
+        self._finder = ResponseFinder() if not self._name and {"id", "method"} <= rpc_request(body).keys() else None
         self._approved = approved
         self._used_before = used
         self._patience_s = patience_s
@@ -70,6 +73,10 @@ class Call:
     @property
     def is_closed(self) -> bool:
         return not self._payer or self._payer.is_closed
+
+    @cached_property
+    def _asks_for_stream(self) -> bool:
+        return b'"stream"' in self._body and parse_json(self._body).get("stream") is True
 
     def start(self) -> Flow[None]:
         """Makes the caller's request, and pays for it. The last response is the caller's."""
@@ -153,6 +160,20 @@ class Call:
     def note_body(self, chunk: bytes | None) -> None:
         assert self._payer
         self._payer.note_body(chunk)
+        if chunk and self._finder and self._finder.feed(chunk):
+            self.note_end()
+
+    def note_end(self) -> None:
+        """The answer has ended, and not by its caller's doing."""
+        self._finder = None
+
+    def leave(self) -> Flow[None] | None:
+        """The caller has closed the call. If that leaves a tool running, this says so at once, which stops it."""
+        payer, finder, self._finder = self._payer, self._finder, None
+        if not (finder and payer and (payer.has_begun or payer.is_in_doubt)):
+            return None
+        payer.purchase.give_up()
+        return payer.leave(self.path)
 
     def fetch_again(self) -> Flow[None]:
         assert self._payer
@@ -161,7 +182,7 @@ class Call:
     def note_unanswered(self) -> None:
         """The answer broke off. If its gateway died before it had left, the charge will be credit."""
         assert self._payer
-        self._payer.purchase.give_up()
+        self._payer.purchase.give_up(self.is_metered_stream)
 
     def close(self) -> None:
         """Ends a call that has had no bill. It does nothing to one that has."""
@@ -169,7 +190,7 @@ class Call:
             return
         may_be_charged = payer.has_begun or payer.is_in_doubt
         if may_be_charged or payer.may_be_recorded:
-            payer.purchase.give_up()
+            payer.purchase.give_up(self.is_metered_stream)
         payer.end(None if may_be_charged else 0, had_funds=may_be_charged)
 
     def _start(self) -> Flow[None]:
@@ -188,6 +209,8 @@ class Call:
             raise settlement.error
 
         self._is_stored = reply.is_stored
+        if "content-length" in reply.headers:
+            self.note_end()
         is_event_stream = reply.headers.get("content-type", "").startswith("text/event-stream")
         if self._quote and is_event_stream and not settlement.bill:
             self.is_metered_stream = True
@@ -214,7 +237,7 @@ class Call:
         try:
             while len(refused) <= MAX_TRIES:
                 payer = yield from self._adopt(terms)
-                reply = yield from payer.pay(Send())
+                reply = yield from payer.pay(Send(is_stream=self._asks_for_stream))
                 # A stock middleware says so with no settlement.
                 if not reply.names_terms or (reply.settlement and reply.code != "invalid_payment_requirements"):
                     return reply
@@ -251,15 +274,14 @@ class Call:
         if not self._payer or self._payer.purchase.terms.pair != terms.pair:
             self.close()
             purchase = self._wallet.open(terms, self._origin, self.used)
-            # A stream cannot be fetched again.
-            if self._name and parse_json(self._body).get("stream") is not True:
+            if self._name:
                 purchase.renew_id(self._name)
             purchase.note_route(self._route[0], self.path)
             self._payer = Payer(self._wallet, purchase, self._url, self._patience_s, self._timeout_s)
         payer, purchase = self._payer, self._payer.purchase
         purchase.terms, purchase.most = terms, self._quote.most if self._quote else terms.price
         payer.approve(terms.price if terms.price > purchase.limit else 0)
-        if purchase.limit or terms.price == purchase.most or parse_json(self._body).get("stream") is not True:
+        if purchase.limit or terms.price == purchase.most or not self._asks_for_stream:
             purchase.set_limit(terms.price)
         else:
             yield from payer.start_stream(self.path)

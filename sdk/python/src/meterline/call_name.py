@@ -13,6 +13,8 @@ _FORM = re.compile(rb"(--[ -~]{1,70})\r\n")
 _AHEAD_MS = 60_000
 #: Any id up to the present may have expired. So a name has one for each span by which an id may be ahead.
 _SPAN_MS = _AHEAD_MS
+#: A key with no time passes all the expired ids at each try, so it has fewer. A server takes at least two of them.
+_TIMELESS_SPAN_MS = 300_000
 #: No server is taken to have the answer to an id that is this old.
 _OLDEST_MS = 2_400_000
 _SEQS_PER_MS = 16
@@ -24,17 +26,20 @@ class CallName:
 
     unix_ms: int
     digest: str
+    span_ms: int
     failures: int = 0
 
     @classmethod
     def parse(cls, idempotency_key: str, method: str, url: str, body: bytes) -> Self | None:
-        """An id begins with its time, so only a key that has one will do."""
-        if not (key := _UUID_7.fullmatch(idempotency_key.strip('"').lower())):
+        """An id begins with its time. A key that has none counts as made in 1970."""
+        if not (key := idempotency_key.strip().strip('"')):
             return None
-        made_ms = int(key[1] + key[2], 16)
-        digest = hashlib.sha256(f"{key[0]} {method} {url}\n".encode() + _without_boundary(body)).hexdigest()
-        spans = max(0, unix_ms() - made_ms - _OLDEST_MS) // _SPAN_MS
-        return cls(made_ms + spans * _SPAN_MS, digest)
+        made_ms, span_ms = 0, _TIMELESS_SPAN_MS
+        if timed := _UUID_7.fullmatch(key.lower()):
+            key, made_ms, span_ms = timed[0], int(timed[1] + timed[2], 16), _SPAN_MS
+        digest = hashlib.sha256(f"{key} {method} {url}\n".encode() + _without_boundary(body)).hexdigest()
+        spans = max(0, unix_ms() - made_ms - _OLDEST_MS) // span_ms
+        return cls(made_ms + spans * span_ms, digest, span_ms)
 
     def id(self) -> str:
         return f"{self.unix_ms:012x}{hashlib.sha256(f'{self.digest} {self.failures}'.encode()).hexdigest():.20}"
@@ -47,7 +52,7 @@ class CallName:
         return replace(self, failures=self.failures + 1)
 
     def after_expiry(self, now_ms: int) -> Self | None:
-        later = replace(self, unix_ms=self.unix_ms + _SPAN_MS, failures=0)
+        later = replace(self, unix_ms=self.unix_ms + self.span_ms, failures=0)
         return later if later.unix_ms <= max(unix_ms() + _AHEAD_MS, min(now_ms, unix_ms() + _OLDEST_MS)) else None
 
     def seq(self) -> int:

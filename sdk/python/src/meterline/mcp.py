@@ -16,6 +16,8 @@ _FAILED = "Payment settlement failed: "
 RECEIPT_FOLLOWS = "meterline-receipt-follows"
 _RECEIPT = re.compile(rb'"x402/payment-response".{0,4096}?"receipt": ?"((?:[0-9a-f]{2}){34,2048})"', re.DOTALL)
 _LONGEST_MATCH = 16 << 10
+#: A longer response is not recognised, which costs a needless report at most.
+_LONGEST_EVENT = 64 << 10
 
 
 class ReceiptFinder:
@@ -28,6 +30,19 @@ class ReceiptFinder:
         match = _RECEIPT.search(seen := self._tail + chunk)
         self._tail = seen[-_LONGEST_MATCH:]
         return match[1].decode() if match else None
+
+
+class ResponseFinder:
+    """Sees the response in a stream of events. A client may close the stream once it has that."""
+
+    def __init__(self) -> None:
+        self._unfinished = b""
+
+    def feed(self, chunk: bytes) -> bool:
+        *events, rest = (self._unfinished + chunk.replace(b"\r", b"")).split(b"\n\n")
+        self._unfinished = rest[-_LONGEST_EVENT:]
+        messages = (first_message(it + b"\n\n") or {} for it in events)
+        return any("id" in it and "method" not in it for it in messages)
 
 
 def rpc_request(body: bytes) -> Json:

@@ -4,6 +4,7 @@ It does no I/O, so that the blocking and the asyncio transport can share it. Eac
 `Send` for every HTTP request, and is resumed with the `Reply`. It yields a number to pause for that many seconds.
 """
 
+import math
 import time
 from collections.abc import Callable, Generator, Mapping
 from dataclasses import dataclass, field, replace
@@ -40,6 +41,10 @@ MAX_POLL_S = 1.0
 PAY_FOR_OTHERS_AFTER_S = 1.0
 #: These decide nothing about the call.
 SEND_AGAIN = ("settlement_pending", "meterline_busy", "meterline_replay")
+_ALREADY_MADE = (
+    "the call with this Idempotency-Key has been made, and its answer is not kept: "
+    "a new key makes a new call, which is charged"
+)
 
 
 @dataclass(frozen=True)
@@ -54,6 +59,8 @@ class Send:
     payment: str | None = None
     #: Whether it repeats a request that is still under way.
     is_copy: bool = False
+    #: Whether its answer may ask for money as it goes. A hop that compressed it would hold that back.
+    is_stream: bool = False
 
 
 @dataclass(frozen=True)
@@ -120,6 +127,8 @@ class Payer:
         self._timeout_s = timeout_s
         #: The longest that the server has said it waits for the call's money.
         self._time_to_pay_s = 0
+        #: While it pays a need: the lowest limit that would let more output through.
+        self._least_part = math.inf
         #: When each copy of its answer broke off.
         self._breaks: list[float] = []
         #: The last order that may have paid, while `on_payment` has not been told of it.
@@ -137,7 +146,7 @@ class Payer:
         purchase, deadline = self.purchase, deadline or time.monotonic() + self._patience_s
         purchase.join_queue(self.has_begun)
         try:
-            while not self.is_closed and time.monotonic() < deadline:
+            while not (self.is_closed or self.has_next_need) and time.monotonic() < deadline:
                 if purchase.is_first_in_queue():
                     is_alone = purchase.is_alone()
                     if is_ready():
@@ -189,6 +198,10 @@ class Payer:
         """If this is lost, the gateway ends the call at its timeout."""
         yield Send(path, "DELETE", self._header(self.purchase.sign(pays=False).payload))
 
+    def leave(self, path: str) -> Flow[None]:
+        """If this is lost, the wallet's next order there says the same."""
+        yield Send(path + QUERY, "POST", self._header(self.purchase.sign_leaving()))
+
     def fetch_again(self) -> Flow[None]:
         """Asks for the stored answer of a call that has ended. The last response has it, unless this raises."""
         since = running_at = time.monotonic()
@@ -218,17 +231,35 @@ class Payer:
             self._tell_unknown()
 
     def pay_need(self, need: Need) -> Flow[tuple[Reply, PaymentError | None]]:
-        """Pays the need. If only its tokens ahead are beyond reach, it pays as far as it may, and also returns why."""
+        """If only the need's tokens ahead are beyond reach, it pays what it can at once.
+
+        It then waits for other calls to free the rest, and also returns why, if they do not.
+        """
+        purchase, deadline = self.purchase, time.monotonic() + self._patience_s
+        reply, obstacle = yield from self._pay_part(need)
+        while obstacle and obstacle.code != "over_ceiling" and reply.settlement and not reply.code:
+            paid = purchase.limit
+            if not (yield from self.wait_until(purchase.may_have_funds, deadline)):
+                break
+            try:
+                reply, obstacle = yield from self._pay_part(need)
+            except PaymentError as error:
+                purchase.set_limit(paid)
+                return reply, error
+        return reply, obstacle
+
+    def _pay_part(self, need: Need) -> Flow[tuple[Reply, PaymentError | None]]:
+        """It waits for other calls only if no part that it can pay would let more output through."""
         before = self.purchase.limit
         limit, obstacle, tries = max(before, need.limit), None, 0
+        self._least_part = max(before + 1, need.least or need.limit)
         while True:
             try:
                 self.purchase.set_limit(limit)
                 return (yield from self.pay(Send(need.path, "POST"))), obstacle
             except PaymentError as error:
                 limit, obstacle, tries = limit - error.excess, error, tries + 1
-                is_of_use = error.excess and limit > before and limit >= (need.least or need.limit)
-                if not is_of_use or self.is_closed or tries > MAX_TRIES:
+                if not error.excess or limit < self._least_part or self.is_closed or tries > MAX_TRIES:
                     raise
                 self.purchase.set_limit(before)
 
@@ -239,9 +270,13 @@ class Payer:
             is_new = not (self.has_begun or self.is_in_doubt)
             reply = yield from self._send_order(send)
             code, settlement, name = reply.code, reply.settlement, self.purchase.name
-            if code == "meterline_closed" or reply.is_free_failure:
+            # A key is charged once, so only a call that cost nothing is made again.
+            if is_new and name and _stands_charged(reply):
+                raise PaymentError("idempotency_key_reused", _ALREADY_MADE)
+            was_free = code == "meterline_closed" and not _stands_charged(reply)
+            if was_free or reply.is_free_failure:
                 self.purchase.note_failure()
-            had_ended = code == "meterline_closed" or (reply.is_stored and reply.is_free_failure)
+            had_ended = was_free or (reply.is_stored and reply.is_free_failure)
             if is_new and had_ended and name and time.monotonic() < since + RETRY_FOR_S:
                 self.has_begun = False
                 self.purchase.renew_id(name)
@@ -266,7 +301,7 @@ class Payer:
             elif code == "meterline_expired" and name and (is_new or self._has_aged_unused(reply, since)):
                 self.is_in_doubt = False
                 self.purchase.replace_expired_id()
-            elif self._can_repeat(send, reply) or (is_cancelling and _may_be_cancelled(reply)):
+            elif self._can_repeat(send, reply) or (is_cancelling and _stands_charged(reply)):
                 # A service that has lost a `success` cancels it, and the call can then be settled again.
                 is_cancelling |= code == "settlement_pending"
                 tries += 1
@@ -355,6 +390,8 @@ class Payer:
             if not self.has_begun and purchase.limit < purchase.most and can_fund_all:
                 self.approve(purchase.most - purchase.limit)
                 purchase.set_limit(purchase.most)
+            elif obstacle.excess and purchase.limit - obstacle.excess >= self._least_part:
+                raise obstacle
             elif not (yield from self.wait_until(purchase.may_have_funds, since + self._patience_s)):
                 raise obstacle
             return
@@ -426,7 +463,7 @@ def _time_to_run_s(reply: Reply) -> int:
     return RETRY_FOR_S + (reply.settlement.time_to_run_s if reply.settlement else 0)
 
 
-def _may_be_cancelled(reply: Reply) -> bool:
+def _stands_charged(reply: Reply) -> bool:
     is_free = reply.settlement and reply.settlement.bill.get("charged") == "0"
     return reply.code == "meterline_closed" and not is_free
 

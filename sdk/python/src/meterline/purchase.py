@@ -343,11 +343,11 @@ class Purchase:
         with self._limits.lock:
             self._pair.releases += 1
 
-    def give_up(self) -> None:
+    def give_up(self, is_metered: bool = False) -> None:
         """Has later orders tell the server that no answer came, so that it ends the call or takes its charge back."""
         with self._limits.lock:
             # To list a model's call would drop its due answer, which a retry would have made again.
-            if self.name and self.terms.bills_by_usage:
+            if self.name and self.terms.bills_by_usage and not is_metered:
                 self._site.give_up_later(self.id)
             else:
                 self._site.give_up(self.id)
@@ -398,6 +398,11 @@ class Purchase:
         with self._limits.lock:
             order = (self._origin, 0, self.id, BALANCE_SEQ, self._site.list_unanswered())
             return self._signer.order(self.terms.ledger, self.terms.provider, 0, *order)
+
+    def sign_leaving(self) -> Json:
+        """The payload of an inquiry that only says that the call's caller has left it."""
+        order = (self._origin, 0, new_call_id(unix_ms() + self._site.skew_ms), BALANCE_SEQ, [self.id])
+        return self._signer.order(self.terms.ledger, self.terms.provider, 0, *order)
 
     def hear_deposit(self, report: Report | None) -> None:
         """What cannot be learnt holds no stream back."""

@@ -17,6 +17,7 @@ import httpx2
 from .answer import MAX_KEPT_BYTES, AnswerProgress
 from .backlog import Backlog
 from .call import Call
+from .keepalive import keep_alive
 from .mcp import rpc_error, rpc_item, rpc_request
 from .messages import Need, PaymentError, Terms, whole
 from .offers import OfferCache
@@ -34,6 +35,8 @@ MAX_OFFER_BYTES = 4 << 20
 #: The longest that a stream waits for a payment of its own, however slowly a site answers it. One that goes on
 #: waits twice as long, so that a payment whose reply has timed out can be sent again.
 PAYMENT_WAIT_S = 30
+#: The longest that the report of a closed call holds its program up.
+TIME_TO_LEAVE_S = 2
 _PAYMENT_TIMEOUT = httpx2.Timeout(30, connect=5)
 _ABOUT_THE_BODY = (b"content-", b"transfer-encoding", b"expect")
 SLOW_PAYMENT = "the provider asks for more before it has answered the last payment"
@@ -63,6 +66,7 @@ class _Network(httpx2.BaseTransport):
         self._client = httpx2.Client(limits=LIMITS)
 
     def handle_request(self, request: httpx2.Request) -> httpx2.Response:
+        keep_alive(request)
         return self._client.send(request, stream=True, auth=None)
 
     def close(self) -> None:
@@ -106,6 +110,8 @@ class TransportBase:
             built.headers["payment-signature"] = send.payment
         if send.is_copy:
             built.headers["meterline-copy"] = "1"
+        if send.is_stream:
+            built.headers["accept-encoding"] = "identity"
         return built
 
     def _silence(self, request: httpx2.Request, send: Send) -> Silence:
@@ -166,12 +172,25 @@ class PayingTransport(TransportBase, httpx2.BaseTransport):
             response = self.run(call.start(), request)
         except PaymentError as error:
             response = self._refusal(request, error)
+        except (self.httpx.TimeoutException, KeyboardInterrupt):
+            self.leave(call, request)
+            raise
         self._end(request, call, response)
         if call.is_metered_stream:
             response = self._with_body(response, _Stream(self, call, request, response))
         elif call.is_paid_answer:
             response = self._with_answer(response, _Answer(self, call, request, response))
         return response
+
+    def leave(self, call: Call, request: httpx2.Request) -> None:
+        def send(report: Flow[None]) -> None:
+            # Its client may be closed meanwhile.
+            with suppress(Exception):
+                self.run(report, request).close()
+
+        if report := call.leave():
+            (thread := threading.Thread(target=send, args=[report], name="meterline", daemon=True)).start()
+            thread.join(TIME_TO_LEAVE_S)
 
     def run(self, flow: Flow[Any], request: httpx2.Request) -> httpx2.Response:
         """Makes the requests that a flow asks for, and returns the last response."""
@@ -236,10 +255,15 @@ class _Answer(httpx2.SyncByteStream):
 
     def __iter__(self) -> Iterator[bytes]:
         try:
-            yield from self._rest(AnswerProgress())
-        except Exception:
+            for chunk in self._rest(AnswerProgress()):
+                self._call.note_body(chunk)
+                yield chunk
+        except Exception as error:
             self._call.note_unanswered()
+            if not isinstance(error, httpx2.TimeoutException):
+                self._call.note_end()
             raise
+        self._call.note_end()
 
     def _rest(self, progress: AnswerProgress) -> Iterator[bytes]:
         try:
@@ -251,7 +275,7 @@ class _Answer(httpx2.SyncByteStream):
         except httpx2.TransportError as error:
             if isinstance(error, httpx2.TimeoutException) or not progress.restart():
                 raise
-            self.close()
+            self._body.close()
             with suppress(PaymentError):
                 self._response = self._transport.run(self._call.fetch_again(), self._request)
                 self._body = self._response.stream
@@ -262,6 +286,7 @@ class _Answer(httpx2.SyncByteStream):
 
     def close(self) -> None:
         self._body.close()
+        self._transport.leave(self._call, self._request)
 
 
 class _Stream(httpx2.SyncByteStream):

@@ -28,7 +28,7 @@ class SigningTransport(httpx.AsyncBaseTransport):
         return await self._paying.pay_for(request, approved)
 
     async def aclose(self) -> None:
-        await self._inner.aclose()
+        await self._paying.aclose()
 
 
 class _PayingTransport(AsyncPayingTransport):

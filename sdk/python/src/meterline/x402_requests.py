@@ -11,12 +11,16 @@ import httpx2
 import requests
 import urllib3
 from requests.adapters import HTTPAdapter
+from urllib3.connection import HTTPConnection
 from x402.http.clients.requests import x402HTTPAdapter
 
+from .keepalive import SOCKET_OPTIONS
 from .messages import approved_terms
 from .offers import OfferCache
 from .transport import SIGNED_BEFORE, PayingTransport
 from .wallet import Wallet
+
+_SOCKETS: dict[str, Any] = {"socket_options": [*HTTPConnection.default_socket_options, *SOCKET_OPTIONS]}
 
 
 class _SigningAdapter(HTTPAdapter):
@@ -24,6 +28,12 @@ class _SigningAdapter(HTTPAdapter):
 
     wallet: Wallet
     offers: OfferCache
+
+    def init_poolmanager(self, *arguments: Any, **options: Any) -> None:
+        super().init_poolmanager(*arguments, **_SOCKETS | options)
+
+    def proxy_manager_for(self, proxy: str, **options: Any) -> Any:
+        return super().proxy_manager_for(proxy, **_SOCKETS | options)
 
     def send(self, request: Any, **options: Any) -> requests.Response:  # type: ignore[override]
         # The hooks are the one object that a request shares with its copies, and with the redirects that follow it.

@@ -1,7 +1,7 @@
 //! The owner's limits: the wallet's budgets, each spender's, and the ceiling on a call.
 
 use super::Purchase;
-use crate::{Entry, PaymentError, Tally, Units, amount, units, wallet::Holds};
+use crate::{Entry, PaymentError, Units, amount, units, wallet::Holds};
 
 impl Purchase<'_> {
     /// Whether the ceiling would still allow the most that the call can cost, if this much were wasted.
@@ -45,7 +45,12 @@ impl Purchase<'_> {
         }
         for (name, budget, spent) in self.budgets() {
             if rise > 0 && spent + rise > budget {
-                return Err(budget_spent(rise, name, budget, spent));
+                let mut error = budget_spent(rise, name, budget, spent);
+                let others = spent - units(self.shared.books.signed.total);
+                if name == "total budget" && others > 0 {
+                    error.message += &format!(", {others} of it by other wallets with this key");
+                }
+                return Err(error);
             }
         }
         if self.pair().allowed + rise > u64::MAX.into() {
@@ -115,16 +120,17 @@ impl Purchase<'_> {
 
     /// The name, the size and the used part of the wallet's budget, and of that for this provider.
     pub(super) fn budgets(&self) -> [(&'static str, Units, Units); 2] {
-        let options = &self.wallet.options;
+        let (options, books) = (&self.wallet.options, &self.shared.books);
         [
-            options.budget.tightest(&self.shared.books.signed, self.today()),
+            options.budget.tightest(books.spent(options), books.signed.on(self.today())),
             ("budget for this provider", units(options.per_provider), self.spent_here()),
         ]
     }
 
     fn spender_budget(&self) -> (&'static str, Units, Units) {
         let used = self.shared.books.spenders.get(&self.spender.name);
-        self.spender.budget.tightest(used.unwrap_or(&Tally::default()), self.day)
+        let (in_all, today) = used.map(|it| (it.total, it.on(self.day))).unwrap_or_default();
+        self.spender.budget.tightest(in_all, today)
     }
 
     pub(super) fn spender_left(&self) -> Units {

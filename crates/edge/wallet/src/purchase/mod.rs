@@ -114,6 +114,8 @@ impl<'a> Purchase<'a> {
             seq: 0,
             releases_seen: shared.pairs[pair].releases,
             is_stream: false,
+            is_metered: false,
+            least_part: None,
             is_given_up: false,
             untold: None,
         };
@@ -140,8 +142,8 @@ impl<'a> Purchase<'a> {
         // An answer that was left before its end may be charged only in part.
         self.spenders_charge = self.spenders_charge.map(|(charge, _)| (charge, false));
         self.charge_spender();
-        if self.is_gone && self.shared.books.sent.0.contains_key(&self.number) {
-            self.record(Entry::Gone { call: self.number });
+        if self.is_gone {
+            self.record_gone();
         }
         self.shared.calls.remove(&self.number);
     }
@@ -183,9 +185,13 @@ impl<'a> Purchase<'a> {
     }
 
     pub fn renew_id(&mut self) {
+        self.id = self.new_id();
+    }
+
+    fn new_id(&self) -> CallId {
         let environment = &self.wallet.environment;
         let now_ms = environment.unix_ms().wrapping_add(self.site().skew_ms);
-        self.id = CallId::new(now_ms, environment.random());
+        CallId::new(now_ms, environment.random())
     }
 
     /// The most that it can have used of its ceiling.
@@ -317,6 +323,11 @@ impl<'a> Purchase<'a> {
             },
             reserve: None,
         }
+    }
+
+    /// An inquiry that only says that the call's caller has left it.
+    pub fn draft_leaving(&mut self) -> Order {
+        Order { call: self.new_id(), unanswered: vec![self.id], ..self.draft_inquiry() }
     }
 
     fn voucher(&self, total: Units, signature: Signature) -> Voucher {

@@ -150,7 +150,7 @@ impl Purchase<'_> {
         self.spenders_charge = self.spenders_charge.map(|(charge, _)| (charge, false));
         if !std::mem::replace(&mut self.is_given_up, true) {
             // To list a model's call would drop its due answer, which a retry would have made again.
-            if self.fingerprint.is_some() && self.terms.bills_by_usage {
+            if self.fingerprint.is_some() && self.terms.bills_by_usage && !self.is_metered {
                 let now = self.wallet.environment.now();
                 self.site_mut().give_up_later(id, now);
             } else {

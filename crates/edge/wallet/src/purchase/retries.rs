@@ -86,11 +86,32 @@ impl Purchase<'_> {
         }
     }
 
-    /// Ends a call that was over before its retry came, if this is one.
-    pub fn end_if_stale(&mut self) -> bool {
-        let Some(held) = self.earlier_hold.filter(|_| self.is_gone) else { return false };
+    /// Ends a call that was over before its retry came, if this is one. A key is charged once, so only a
+    /// call that cost nothing may be made again.
+    pub fn end_if_stale(&mut self) -> Result<bool, PaymentError> {
+        let Some(held) = self.earlier_hold.filter(|_| self.is_gone) else { return Ok(false) };
         self.end_retry(held);
-        true
+        if self.is_free || held == 0 {
+            return Ok(true);
+        }
+        let message = "the call with this Idempotency-Key has been made, and its answer is not kept: \
+            a new key makes a new call, which is charged";
+        Err(PaymentError::new("idempotency_key_reused", message))
+    }
+
+    /// The provider will never answer the call. Its key stays in the books if it may have been charged.
+    pub(super) fn record_gone(&mut self) {
+        let call = self.number;
+        let entry = match self.shared.books.sent.0.get(&call) {
+            Some(sent) if sent.fingerprint.is_none() || sent.held == amount(0) => {
+                Entry::Gone { call }
+            }
+            Some(sent) if !sent.has_ended => {
+                Entry::Sent { call, sent: SentCall { has_ended: true, ..sent.clone() }.into() }
+            }
+            _ => return,
+        };
+        self.record(entry);
     }
 
     /// The retry has added nothing to what the call may have cost.
