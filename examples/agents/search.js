@@ -12,4 +12,4 @@ const provider = process.env.PROVIDER ?? "http://127.0.0.1:8402";
 for (const response of await Promise.all([..."abcde"].map((q) => paying(`${provider}/search?q=${q}`)))) {
   console.log(response.status, (await response.text()).trim());
 }
-console.log(`Spent at most ${wallet.spent} of ${wallet.budget}.`);
+console.log(`Spent at most ${wallet.spentInRun} of ${wallet.perRun}.`);

@@ -21,7 +21,7 @@ async def main():
     async with httpx.AsyncClient(transport=transport, base_url=provider, timeout=60) as http:
         for response in await asyncio.gather(*(http.get("/search", params={"q": q}) for q in "abcde")):
             print(response.status_code, response.text.strip())
-    print(f"Spent at most {wallet.spent} of {wallet.budget}.")
+    print(f"Spent at most {wallet.spent_in_run} of {wallet.per_run}.")
 
 
 asyncio.run(main())

@@ -21,4 +21,4 @@ try {
   console.error(`\nStopped: ${error.message} (${error.code})`);
   process.exit(1);
 }
-console.log(`\nSpent at most ${wallet.spent} of ${wallet.budget}.`);
+console.log(`\nSpent at most ${wallet.spentInRun} of ${wallet.perRun}.`);

@@ -18,4 +18,4 @@ try:
         print(chunk.choices[0].delta.content or "", end="", flush=True)
 except APIError as error:
     raise SystemExit(f"\nStopped: {error.message} ({error.code})") from None
-print(f"\nSpent at most {wallet.spent} of {wallet.budget}.")
+print(f"\nSpent at most {wallet.spent_in_run} of {wallet.per_run}.")

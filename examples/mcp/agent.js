@@ -14,4 +14,4 @@ for (const { name } of (await client.listTools()).tools) {
   console.log(`${name}: ${result.content[0].text}`);
 }
 await client.close();
-console.log(`Spent at most ${wallet.spent} of ${wallet.budget}.`);
+console.log(`Spent at most ${wallet.spentInRun} of ${wallet.perRun}.`);

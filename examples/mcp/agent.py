@@ -18,7 +18,7 @@ async def main() -> None:
         for tool in (await client.list_tools()).tools:
             result = await client.call_tool(tool.name, {"text": TEXT})
             print(f"{tool.name}: {result.content[0].text}")
-    print(f"Spent at most {wallet.spent} of {wallet.budget}.")
+    print(f"Spent at most {wallet.spent_in_run} of {wallet.per_run}.")
 
 
 asyncio.run(main())

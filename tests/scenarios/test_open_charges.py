@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import httpx2
-import pytest
 
 from callers import Facilitator
 from fleet import PRICE, Fleet, require, until, within

@@ -50,7 +50,6 @@ def test_a_short_stream_starts_beside_another_whose_limit_is_high(fleet, trigger
             assert second.is_success
 
 
-@pytest.mark.xfail(reason="known bug: journal/bugs/gateways/closed-tool-stream-is-ambiguous.md")
 def test_a_tool_stops_soon_after_its_client_has_closed_its_stream(fleet, trigger):
     """Trigger: the call goes through a gateway."""
 

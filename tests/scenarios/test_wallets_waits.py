@@ -81,7 +81,6 @@ def test_a_stream_that_just_fits_its_budget_is_whole_beside_a_call_that_hangs(fl
     assert (text.count("word"), "[DONE]" in text) == (480, True)
 
 
-@pytest.mark.xfail(reason="known bug: journal/bugs/gateways/closed-tool-stream-is-ambiguous.md")
 @pytest.mark.parametrize("wallet", ["python", "asyncio", "node", "proxy"])
 def test_a_tool_whose_caller_closes_its_stream_is_stopped_and_free(fleet, wallet):
     class Watched(Tools):
