@@ -1,19 +1,23 @@
-"""A pair that pays `accept` and a gateway of the same store gets each unit once, whichever answer is lost."""
+"""The conversion of a store in which an earlier release took orders and bare vouchers gives each unit once."""
 
+import json
 import signal
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 import pytest
 
 from callers import signer_for
+from doors import ORDERS, set_door, taking_bare_vouchers
 from fleet import PRICE, until
+from gateways import settlement
 from test_instances import shorten_the_horizon
+from web import get
 
 BARE = 500_000
 
 
 class Counter:
-    """A gateway that has sold one call, and `accept` beside it. The hub soon forgets attempts."""
+    """A gateway that has sold one call, and `accept` on its store, as before. The hub soon forgets attempts."""
 
     def __init__(self, fleet, shop, store, earlier=0):
         fleet.launch()
@@ -26,17 +30,41 @@ class Counter:
         self.settings = f'store = "{shop.database.url()}"' if store == "postgres" else ""
         self.gate = fleet.gate(settings=self.settings)
         self.options = f"--key shop.key --receipts {shop.database.url() if self.settings else fleet.store()}"
+        self.store = shop.database if self.settings else fleet.store()
         fleet.sell(self.gate)
 
+    @contextmanager
+    def by_hand(self):
+        self.fleet.kill("gate", how=signal.SIGTERM)
+        with taking_bare_vouchers(self.store, afterwards=ORDERS):
+            yield
+
     def accept(self, *steps):
-        for step in steps:
-            self.fleet.do(f"accept {self.fleet.voucher(step)} --price {step} {self.options}")
-            self.bought += step
+        with self.by_hand():
+            for step in steps:
+                voucher = self.fleet.voucher(step)
+                self.fleet.do(f"accept {voucher} {self.fleet.request()} --price {step} {self.options}")
+                self.bought += step
+
+    def lose_a_bare_answer(self, step):
+        """Returns the command, which is killed once the hub has taken its voucher."""
+        fleet, spent = self.fleet, self.fleet.spent()
+        line = f"accept {fleet.voucher(step)} --price {step} --request one {self.options}"
+        with self.by_hand():
+            self.proxy.mutes_after = 3
+            fleet.spawn("accept", line)
+            claim = f"claim --wait {self.options}"
+            until("the payment", lambda: fleet.do(claim) and fleet.balance("payee") == spent + step)
+            fleet.kill("accept")
+            self.proxy.mutes_after = None
+        return line
 
     def undecided(self):
         return self.fleet.metrics("gate")["till_undecided"]
 
     def die_with_an_attempt(self, total):
+        if self.fleet.processes["gate"].poll() is not None:
+            self.fleet.gate(settings=self.settings)
         self.proxy.mutes_after = 3
         with suppress(TimeoutError):
             self.fleet.get(f"{self.gate}/work", signer_for(self.fleet, self.gate).header(total), timeout=1)
@@ -46,6 +74,7 @@ class Counter:
 
     def given_after_a_restart(self):
         """All that the payer has as work or as credit, once the attempt is decided."""
+        set_door(self.store, None)
         self.fleet.gate(settings=self.settings)
         until("the decision", lambda: not self.undecided())
         return self.bought + sum(int(it["amount"]) for it in self.fleet.json(f"sales {self.options}")["received"])
@@ -88,14 +117,30 @@ def test_a_recovered_voucher_is_no_credit_although_an_earlier_store_was_paid(fle
     counter = Counter(fleet, shop, "file", earlier=400_000)
     # The pair's first bare voucher is not sent until the hub has answered a query.
     counter.accept(1)
-    line = f"accept {fleet.voucher(BARE)} --price {BARE} --request one {counter.options}"
-    counter.proxy.mutes_after = 3
-    fleet.spawn("accept", line)
-    claim = f"claim --wait {counter.options}"
-    until("the payment", lambda: fleet.do(claim) and fleet.balance("payee") == 400_001 + PRICE + BARE)
-    fleet.kill("accept")
-    counter.proxy.mutes_after = None
+    line = counter.lose_a_bare_answer(BARE)
     counter.accept(1, 1, 1, 1)
-    fleet.do(line)
+    with counter.by_hand():
+        fleet.do(line)
     counter.die_with_an_attempt(400_001 + PRICE + BARE)
     assert counter.given_after_a_restart() == PRICE + 5
+
+
+@pytest.mark.parametrize("store, later_steps", [("file", []), ("postgres", [1, 1, 1, 1])])
+def test_a_bare_voucher_whose_answer_was_lost_becomes_credit_once(fleet, shop, store, later_steps):
+    counter = Counter(fleet, shop, store)
+    counter.lose_a_bare_answer(700)
+    counter.accept(*later_steps)
+    for _ in range(2):
+        assert counter.given_after_a_restart() == PRICE + 700 + sum(later_steps)
+        fleet.kill("gate")
+
+
+@pytest.mark.parametrize("store", ["file", "postgres"])
+def test_a_wallet_learns_its_total_from_a_converted_store_and_a_replay_buys_nothing(fleet, shop, store):
+    counter = Counter(fleet, shop, store)
+    counter.accept(BARE, 1, 1, 1, 1)
+    fleet.do(f"claim --wait {counter.options}")
+    assert counter.given_after_a_restart() == PRICE + BARE + 4
+    answer = get(f"{counter.gate}/work", signer_for(fleet, counter.gate).header(PRICE + BARE, seq=0))
+    assert answer.status == 402 and str(PRICE + BARE + 4) in json.dumps(settlement(answer)), settlement(answer)
+    fleet.sell(counter.gate)

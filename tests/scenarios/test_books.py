@@ -3,6 +3,7 @@
 import json
 import signal
 
+from doors import taking_bare_vouchers
 from fleet import FEE, PRICE, SHORT_WINDOW
 
 
@@ -10,7 +11,10 @@ def test_other_earnings_at_a_hub_do_not_hide_what_it_never_paid(fleet):
     fleet.launch(SHORT_WINDOW)
     fleet.sell(gate := fleet.gate())
     fleet.do("deposit 100000 --hub 0 --key other.key")
-    fleet.do(f"accept {fleet.voucher(3000, 'other')} {fleet.request()} --key shop.key --receipts {fleet.store()}")
+    fleet.kill("gate", how=signal.SIGTERM)
+    with taking_bare_vouchers(fleet.store()):
+        fleet.do(f"accept {fleet.voucher(3000, 'other')} {fleet.request()} --key shop.key --receipts {fleet.store()}")
+    fleet.gate()
     fleet.claim(fleet.store())
     fleet.lose_the_hub(lambda: (fleet.sell(gate), fleet.kill("gate")))
     fleet.reach(fleet.freeze() + 4)

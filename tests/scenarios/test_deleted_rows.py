@@ -5,10 +5,19 @@ from contextlib import closing
 
 import pytest
 
-from fleet import PRICE, within
+from doors import set_door, taking_bare_vouchers
+from fleet import PRICE, require, within
 from servers import Postgres
 from test_damaged_rows import refund
 from test_refunds_once import CALLS, CREDIT
+
+
+def accept_and_upgrade(fleet, shop, amount, payer="payer"):
+    """An earlier release takes a bare voucher beside instance 0, which is then started again."""
+    shop.stop(0)
+    with taking_bare_vouchers(shop.database):
+        shop.do(f"accept {fleet.voucher(amount, payer)} {fleet.request()}")
+    shop.start(0)
 
 
 def test_a_deleted_row_does_not_silently_cost_its_payer_the_credit(fleet, shop, trigger):
@@ -55,7 +64,7 @@ def test_a_payer_with_bare_vouchers_that_came_back_gets_its_lost_credit_too(flee
     fleet.launch()
     shop.sell(gate := shop.start(0), 5)
     if trigger:
-        shop.do(f"accept {fleet.voucher(PRICE)}")
+        accept_and_upgrade(fleet, shop, PRICE)
     hide = f"INSERT INTO meterline.sale VALUES (0, 'pause', '', 0, 9, 0, {4 * PRICE}, 0, 0)"
     shop.database.sql(f"DELETE FROM meterline.call; DELETE FROM meterline.signer; {hide}")
     shop.credit(gate), shop.stop(0)
@@ -68,7 +77,7 @@ def test_neither_a_lost_sale_nor_a_bare_voucher_becomes_credit(fleet, shop):
     fleet.launch()
     fleet.do("deposit 100000 --hub 0 --key other.key")
     shop.sell(gate := shop.start(0), 3)
-    shop.do(f"accept {fleet.voucher(PRICE, 'other')}")
+    accept_and_upgrade(fleet, shop, PRICE, "other")
     shop.stop(0)
     shop.database.sql("DELETE FROM meterline.sale")
     assert "repair-store" in shop.refusal() and "`unknown`" in shop.do("repair-store")
@@ -86,10 +95,10 @@ def credits_after_both_rows_are_lost(fleet, shop, bare_payers, harm="DELETE FROM
     for payer in payers:
         shop.sell(gate, 3, payer)
     for payer in payers[:bare_payers]:
-        shop.do(f"accept {fleet.voucher(5 * PRICE, payer)}")
+        accept_and_upgrade(fleet, shop, 5 * PRICE, payer)
     shop.stop(0)
     shop.database.sql(harm)
-    assert ("Whether it had more is unknown" in shop.do("repair-store")) == (bare_payers > 1)
+    assert "Whether it had more is unknown" not in shop.do("repair-store")
     shop.start(0)
     return [shop.credit(gate, it) for it in payers]
 
@@ -102,7 +111,7 @@ def test_a_sound_payer_with_bare_vouchers_gets_nothing_of_anothers_credit(fleet,
     gate, payers = shop.start(0), ["payer", "other"]
     for payer in payers:
         shop.sell(gate, 3, payer)
-        shop.do(f"accept {fleet.voucher(5 * PRICE, payer)}")
+        accept_and_upgrade(fleet, shop, 5 * PRICE, payer)
     shop.stop(0)
     shop.database.sql(f"{harm} WHERE key = decode('{pick(map(fleet.keys.get, payers))}', 'hex')")
     shop.do("repair-store")
@@ -116,7 +125,7 @@ def test_an_earlier_repairs_unknown_sum_takes_nothing_of_a_payers_credit(fleet, 
     fleet.do("deposit 100000 --hub 0 --key other.key")
     shop.sell(gate := shop.start(0), 3)
     shop.sell(gate, 3, "other")
-    shop.do(f"accept {fleet.voucher(5 * PRICE)}")
+    accept_and_upgrade(fleet, shop, 5 * PRICE)
     shop.stop(0)
     shop.database.sql("DELETE FROM meterline.call")  # As after ten minutes.
     for sql in "DELETE FROM meterline.sale WHERE account = 1", f"{harm} WHERE key = '\\x{fleet.keys['payer']}'":
@@ -130,22 +139,31 @@ def test_one_payers_bare_vouchers_take_nothing_of_anothers_lost_credit(fleet, sh
 
 
 @pytest.mark.parametrize("harm", ["DELETE FROM meterline.signer", "UPDATE meterline.signer SET body = '', unspent = 0"])
-def test_credit_that_cannot_be_divided_goes_to_neither_payer(fleet, shop, harm):
-    assert credits_after_both_rows_are_lost(fleet, shop, 2, harm) == [0, 0]
-    assert shop.database.sql("SELECT charged FROM meterline.sale WHERE route = 'unknown'").split() == [str(4 * PRICE)]
+def test_lost_credit_is_divided_rightly_although_both_payers_had_bare_vouchers(fleet, shop, harm):
+    assert credits_after_both_rows_are_lost(fleet, shop, 2, harm) == [2 * PRICE] * 2
+    assert shop.database.sql("SELECT charged FROM meterline.sale WHERE route = 'unknown'") == ""
 
 
-@pytest.mark.xfail(reason="known bug: journal/bugs/stores/lost-rows-of-bare-payers.md")
-def test_lost_credit_is_divided_rightly_although_both_payers_had_bare_vouchers(fleet, shop, trigger):
-    assert credits_after_both_rows_are_lost(fleet, shop, 1 + trigger) == [2 * PRICE] * 2
+def test_a_payer_that_has_bought_nothing_gets_the_credit_of_its_lost_row(fleet, shop):
+    fleet.launch()
+    gate = shop.start(0)
+    require(fleet.buy(gate, shop.signer(gate).header(PRICE - 1, seq=0))[0] == 402)
+    require(shop.credit(gate) == PRICE - 1)
+    shop.stop(0)
+    shop.database.sql("DELETE FROM meterline.call; DELETE FROM meterline.signer")
+    shop.do("repair-store")
+    assert shop.credit(shop.start(0)) == PRICE - 1
 
 
 def test_a_lost_sale_is_no_credit_although_its_payer_has_no_row(fleet, shop, trigger):
-    """The conversion of an old store leaves no row for a payer that has no credit."""
+    """The conversion of an old store leaves no row for a payer that has no credit. A gateway then starts on it."""
     fleet.launch()
     shop.sell(shop.start(0), 1)
     shop.stop(0)
-    shop.database.sql(";".join(f"DELETE FROM meterline.{it}" for it in ["sale"] + ["call", "signer"] * trigger))
+    if trigger:
+        shop.database.sql("DELETE FROM meterline.call; DELETE FROM meterline.signer")
+        set_door(shop.database, None), shop.start(0), shop.stop(0)
+    shop.database.sql("DELETE FROM meterline.sale")
     shop.do("repair-store")
     assert shop.credit(shop.start(0)) == 0
 

@@ -9,6 +9,7 @@ from threading import Event
 
 import pytest
 
+from doors import taking_bare_vouchers
 from fleet import FEE, PRICE, SHORT_WINDOW, VALIDATORS, require, until, within
 from meterline import Wallet, new_call_id
 from proxies import MutesSome, Proxy
@@ -173,7 +174,8 @@ def test_a_lost_answer_gets_its_credit_after_the_window_and_forget_store(fleet, 
     shop.kill(0, 1)
     proxy.muted = ()
     shop.require_rooted(3)
-    fleet.lose_the_hub(lambda: trigger and shop.do(f"accept {fleet.voucher(PRICE, 'other')} {fleet.request()}"))
+    with taking_bare_vouchers(shop.database):
+        fleet.lose_the_hub(lambda: trigger and shop.do(f"accept {fleet.voucher(PRICE, 'other')} {fleet.request()}"))
     fleet.reach(fleet.freeze() + 4)
     if is_wound_up:
         fleet.do(f"hub wind-up {fleet.as_owner()}")

@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from doors import ORDERS, taking_bare_vouchers
 from fleet import PRICE, SHORT_WINDOW, VALIDATORS, require, until
 from test_copies import TERM
 
@@ -34,14 +35,17 @@ def exit_with_a_hidden_receipt(fleet, trigger, what):
     gate = fleet.gate()
     fleet.sell(gate), fleet.sell(gate)
     voucher = fleet.voucher(PRICE, "other")
-    proxy.mutes_after = 3
-    fleet.spawn(
-        "accept", f"accept {voucher} {fleet.request()} --price {PRICE} --key shop.key --receipts {fleet.store()}"
-    )
-    time.sleep(6)
-    until("the hub to take the voucher", lambda: fleet.metrics("hub0-0").get("hub_receipts_total") == 3)
-    fleet.kill("accept")
-    proxy.mutes_after = None
+    fleet.kill("gate", **TERM)
+    # The store never learns of this step, as if a program had submitted it past the gateway.
+    with taking_bare_vouchers(fleet.store(), afterwards=ORDERS):
+        proxy.mutes_after = 3
+        line = f"accept {voucher} {fleet.request()} --price {PRICE} --key shop.key --receipts {fleet.store()}"
+        fleet.spawn("accept", line)
+        time.sleep(6)
+        until("the hub to take the voucher", lambda: fleet.metrics("hub0-0").get("hub_receipts_total") == 3)
+        fleet.kill("accept")
+        proxy.mutes_after = None
+    fleet.gate()
     fleet.claim()
     require(fleet.balance("payee") == 3 * PRICE, "the lost step is in no root")
     short_root(fleet, lambda: fleet.sell(gate))

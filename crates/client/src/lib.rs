@@ -74,7 +74,7 @@ pub use payer::{Keys, Payer};
 pub use proofs::{Proven, ProvenLeaf, ProvenPair};
 pub use protocol::validator::proofs::MAX_KEYS as MAX_PROOFS;
 pub use provider::{
-    Claim, Earnings, Exit, ExitProof, Inclusion, KEPT_FEES, PreparedClaim, Provider,
+    Claim, Earnings, Exit, ExitProof, Inclusion, KEPT_FEES, NO_STORE, PreparedClaim, Provider,
 };
 pub use retire::WoundUp;
 pub use route::Route;

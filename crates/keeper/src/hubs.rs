@@ -26,6 +26,7 @@ use tokio::{
 
 use crate::{
     Error, Storage,
+    door::Entered,
     exposure::{Checked, Earnings, RootCheck, Takings},
     fees::Fees,
     line::Lines,
@@ -68,6 +69,7 @@ pub struct Hubs {
     pub fees: Fees,
     pub refunds: Mutex<refunds::Vitals>,
     pub lines: Lines<HubId>,
+    pub(crate) entered: Entered,
     /// When the ledger was last known to name this store.
     pub named: Mutex<Option<Instant>>,
     /// Payments that need the name take turns, so that one transaction serves many.
@@ -96,6 +98,7 @@ impl Hubs {
             fees: Fees::default(),
             refunds: Mutex::default(),
             lines: Lines::default(),
+            entered: Entered::default(),
             named: Mutex::default(),
             naming: tokio::sync::Mutex::default(),
             known: RwLock::default(),

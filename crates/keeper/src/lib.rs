@@ -23,6 +23,7 @@
 pub mod books;
 mod compare;
 mod copies;
+mod door;
 mod exposure;
 mod fees;
 mod float;
@@ -34,6 +35,7 @@ mod location;
 mod marks;
 mod memory;
 mod migration;
+mod mixed;
 mod naming;
 mod outage;
 mod pace;
@@ -146,6 +148,28 @@ pub enum Error {
          have receipts that need presenting. Run `exit` with it as `--receipts`, unless it is lost"
     )]
     Forgotten(u64),
+    #[error(
+        "this provider sells with no store, through a bare Rust `Provider`. Stop that, and run \
+         `meterline forget-store`"
+    )]
+    NoStore,
+    #[error(
+        "the store {0} takes a gateway's orders, and so no bare vouchers. Register another provider \
+         for those"
+    )]
+    TakesOrders(Location),
+    #[error(
+        "the store {0} takes bare vouchers, and so no orders. Register another provider for those, \
+         or run `meterline forget-store` and use a new store"
+    )]
+    TakesBareVouchers(Location),
+    #[error("the store also has bare vouchers, and cannot be made one of orders: {0}")]
+    Unconverted(String),
+    #[error(
+        "a gateway or a facilitator sells from {0}, and watches it by itself. No other process may \
+         keep writing to it, since that would hold up every payment if it were paused"
+    )]
+    HasSeller(Location),
     #[error("the store was adopted, but takes no payments as it is, because {0}")]
     Adopted(Box<Error>),
     #[error("that is not a hub's receipt for a payer's voucher to this provider: do not serve")]
@@ -229,6 +253,19 @@ impl Keeper {
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
     }
 
+    /// As [`Self::resume`], but it fails with [`Error::HasSeller`] before it writes to a file that
+    /// another process sells from.
+    pub async fn resume_alone(
+        provider: Provider,
+        location: &Location,
+        policy: Policy,
+    ) -> Result<Self, Error> {
+        let store = open_any_copy(&provider, location, policy).await?;
+        store.check_alone()?;
+        let (hubs, tasks) = start(provider, store, policy);
+        Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
+    }
+
     /// As [`Self::resume`], only for [`Self::exit`]. It writes nothing to a file that another process
     /// sells from, and so cannot hold that up.
     pub async fn resume_to_exit(provider: Provider, location: &Location) -> Result<Self, Error> {
@@ -269,7 +306,6 @@ impl Keeper {
         let (hubs, mut tasks) = start(provider, store, policy);
         despite_outages(|| hubs.become_named()).await?;
         despite_outages(|| hubs.find_those_in_use()).await?;
-        despite_outages(|| hubs.find_earlier_bare_pairs()).await?;
         if let Storage::Postgres(database) = &hubs.store {
             despite_outages(|| database.check_room_for_answers()).await?;
             let pause = despite_outages(|| database.check_for_lost_rows()).await?;

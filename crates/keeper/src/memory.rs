@@ -20,7 +20,6 @@ use crate::{
     Error, Keeper, Policy, Storage,
     exposure::{HubRecord, Takings},
     predecessor::Predecessor,
-    recovery::BarePairs,
     store::{Accounts, Deposit, HubView, Kept, Purpose, Verdict, keep_higher},
 };
 
@@ -118,11 +117,6 @@ impl MemoryStore {
             at.close_checked();
         }
         Ok(value)
-    }
-
-    /// It takes no orders, so nothing reads these.
-    pub(crate) async fn add_bare_pairs(&self, _: HubId, new: BarePairs) -> Result<BarePairs> {
-        Ok(new)
     }
 
     pub(crate) async fn view(&self, hub: HubId) -> Result<Option<HubView>> {

@@ -10,7 +10,7 @@
 use std::path::Path;
 
 use futures_util::FutureExt;
-use meterline_client::{Provider, ledger};
+use meterline_client::{NO_STORE, Provider, ledger};
 use meterline_protocol::{
     Amount, PublicKey,
     ledger::{BLOCK_INTERVAL, Failure, HubInfo, ProviderInfo},
@@ -35,6 +35,7 @@ pub async fn open_named_store(
     policy: Policy,
 ) -> Result<Storage, Error> {
     let us = provider.info().await?;
+    check_no_bare_provider(&us)?;
     let open = |file: &Path, us: &ProviderInfo| match us.store.is_some() && Store::is_backup(file) {
         true => Err(refuse_backup(file)),
         false => open_store(provider, file, policy),
@@ -74,7 +75,7 @@ pub async fn open_unless_missing(
     access: Access,
     open_file: impl FnOnce(&Path, &ProviderInfo) -> Result<Store, Error>,
 ) -> Result<Storage, Error> {
-    match (location, us.store) {
+    match (location, us.store.filter(|&it| it != NO_STORE)) {
         (Location::File(file), Some(named)) if matches!(file.try_exists(), Ok(false)) => {
             Err(Error::OtherStore { location: location.clone(), named, found: None })
         }
@@ -89,12 +90,17 @@ pub async fn open_unless_missing(
 /// Fails if the ledger names another store.
 pub fn check_name(store: &Storage, us: &ProviderInfo) -> Result<(), Error> {
     match us.store {
-        Some(named) if named != store.instance() => {
+        Some(named) if named != store.instance() && named != NO_STORE => {
             let (location, found) = (store.location(), Some(store.instance()));
             Err(Error::OtherStore { location, named, found })
         }
         _ => Ok(()),
     }
+}
+
+/// Such a provider's commands and watcher may have a store, but that must take no payment.
+fn check_no_bare_provider(us: &ProviderInfo) -> Result<(), Error> {
+    if us.store == Some(NO_STORE) { Err(Error::NoStore) } else { Ok(()) }
 }
 
 /// Tells the ledger how far the named store has come, if that is news.
@@ -182,6 +188,9 @@ impl Hubs {
     pub async fn check_against_ledger(&self, us: &ProviderInfo) -> Result<(), Error> {
         self.store.check_newest()?;
         self.store.check_position(us.last_store).await?;
+        if self.was_named() {
+            check_no_bare_provider(us)?;
+        }
         check_name(&self.store, us)
     }
 
@@ -227,6 +236,7 @@ impl Hubs {
                 named => us.store = named.map(|()| Some(self.store.instance()))?,
             }
         }
+        check_no_bare_provider(&us)?;
         check_name(&self.store, &us)?;
         if is_news {
             self.revoke_restart_tokens().await?;

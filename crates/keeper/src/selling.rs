@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use meterline_client::Error as ClientError;
-use meterline_orders::{Allowance, AttemptKey, Tallied};
+use meterline_orders::Allowance;
 use meterline_payments::{Exposure, HubLimits, Store, Unavailable};
 use meterline_protocol::{AccountId, Amount, Epoch, HubId};
 
-use crate::{Error, Keeper, recovery::BarePairs};
+use crate::{Error, Keeper};
 
 impl Keeper {
     /// The balances and calls. It is unavailable unless the keeper was [opened to sell](Self::open_to_sell).
@@ -28,6 +28,7 @@ impl From<Error> for Unavailable {
 impl Exposure for Keeper {
     async fn limits(&self, hub: HubId) -> Result<Option<HubLimits>, Unavailable> {
         self.hubs.become_named().await?;
+        self.choose_orders().await?;
         let hub = match self.hubs.get(hub).await {
             Err(Error::Client(ClientError::UnknownHub(_))) => return Ok(None),
             found => found?,
@@ -77,14 +78,5 @@ impl Exposure for Keeper {
         }
         let tally = self.store().tally(hub, [(index, Amount::MAX)].into()).await?;
         Ok(tally.pairs[&index].takings.highest)
-    }
-
-    async fn has_bare_vouchers(&self, account: AccountId) -> Result<bool, Unavailable> {
-        let pairs = self.store().add_bare_pairs(account.hub, BarePairs::default()).await?;
-        Ok(pairs.contains(account.index))
-    }
-
-    async fn tally(&self, account: AccountId, attempts: Vec<AttemptKey>) -> Option<Tallied> {
-        self.hubs.recovery.tally(account, attempts).await
     }
 }

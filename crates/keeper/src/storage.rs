@@ -24,7 +24,7 @@ use crate::{
     payouts::{Payouts, Reading},
     postgres::Database,
     predecessor::Predecessor,
-    recovery::{BarePairs, PairRecord, Recoveries, Tally},
+    recovery::{PairRecord, Recoveries, Tally},
     sales::{Day, Sales, Trading},
     store::{Accounts, Deposit, HubView, Step, Store, Verdict},
 };
@@ -77,7 +77,6 @@ impl Storage {
                 change: impl Fn(&mut HubView) -> T + Send + 'static,
             ) -> Result<T>;
 
-            pub(crate) async fn add_bare_pairs(&self, hub: HubId, new: BarePairs) -> Result<BarePairs>;
             pub(crate) async fn note_due(&self, is_due: bool, now_ms: u64) -> Result<u64>;
             pub(crate) async fn covered_receipts(&self, hub: HubId) -> Result<Vec<(Voucher, Receipt)>>;
             pub(crate) async fn uncompared_receipts(
@@ -171,6 +170,14 @@ impl Storage {
             Self::File(store) => store.stop(error),
             Self::Postgres(database) => database.stop(error),
             Self::Memory(_) => {}
+        }
+    }
+
+    /// Fails if it is a file that another process sells from.
+    pub(crate) fn check_alone(&self) -> Result<()> {
+        match self {
+            Self::File(store) if store.has_other_seller() => Err(Error::HasSeller(self.location())),
+            _ => Ok(()),
         }
     }
 

@@ -62,12 +62,13 @@ impl Claims {
 }
 
 impl Keeper {
-    /// Runs until the store fails, the ledger names [another](Self::check_store), or the hot key is
-    /// replaced. Trouble with a hub or the ledger is logged, and outlasted.
+    /// Runs until the store fails, the ledger names [another](Self::check_store), the hot key is
+    /// replaced, or another process begins to sell from the file. Trouble with a hub or the ledger is logged, and outlasted.
     pub async fn watch(&self) -> Error {
         tokio::select! {
             error = self.store().failed() => error,
             error = self.key_replaced() => error,
+            error = self.seller_started() => error,
             Err(error) = self.keep_sweeping() => error,
             Err(error) = self.keep_guarding() => error,
             Err(error) = Box::pin(self.keep_presenting_in_outages()) => error,
@@ -121,6 +122,15 @@ impl Keeper {
                 return error.into();
             }
             sleep(KEY_INTERVAL).await;
+        }
+    }
+
+    async fn seller_started(&self) -> Error {
+        loop {
+            if let Err(error) = self.store().check_alone() {
+                return error;
+            }
+            sleep(meterline_protocol::ledger::BLOCK_INTERVAL / 2).await;
         }
     }
 

@@ -25,3 +25,5 @@ It also let a pair's later vouchers overtake those that waited for its note, whi
 [Some cases are left.](tally-counts-another-stores-takings.md)
 
 **Tests.** The first five cases of `test_bare_beside_orders.py` gave 500,000 too much before. `a_tally_bounds_what_is_presumed_unless_an_attempt_was_decided_since` has the rule, and the story `bare-vouchers` takes both kinds, with a stand-in for the keeper's tally. It began as some of the seeds of `orders`, which eased that story's check for lost payments.
+
+[One door](../../decisions/one-door.md) has since replaced some of the code and tests that this entry names.

@@ -16,3 +16,5 @@ By reading, the surplus also included a step that was taken during the round and
 What only a lost store knew is [still lost](replay-of-a-step-that-the-holder-never-saw.md): a voucher among its steps can get the credit of another payer's lost answer. The run that found the bug was not repeated step for step, since its timing cannot be.
 
 Tests: `after_a_lost_store_a_replay_gets_nothing_of_another_payers_open_attempt` and `after_a_lost_store_a_voucher_that_was_never_accepted_gets_nothing_of_a_lost_answer`, which both failed before the fix, `a_lost_answer_does_not_wait_for_open_attempts_that_can_take_nothing_of_the_root`, and the unit tests of `recovery`.
+
+[One door](../../decisions/one-door.md) has since replaced some of the code and tests that this entry names.

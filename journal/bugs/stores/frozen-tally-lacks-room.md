@@ -11,3 +11,5 @@ Its check said that a command "needs more room than it says". In a store's shard
 **Fix.** Both now ask for all the room, and so run on exact figures.
 
 Test: `a_frozen_tally_asks_for_as_much_room_as_it_credits`.
+
+[One door](../../decisions/one-door.md) has since replaced some of the code and tests that this entry names.

@@ -12,3 +12,5 @@ One claim wins, so nobody need know whether the first run is dead or slow. If it
 One attempt for all runs, as [`--request`](interrupted-accept.md) has, would have been shorter. But a hub repeats a receipt to its attempt, so a new or restored store would have called a spent voucher paid. For that reason the record's name includes the store's.
 
 [The instant of printing](accept-killed-as-it-prints.md) is still open. The tests are in `tests/scenarios/test_killed_accept.py`.
+
+[One door](../../decisions/one-door.md) has since replaced some of the code and tests that this entry names.

@@ -1,15 +1,15 @@
-# A repair cannot always tell whose lost credit it is
+# A repair could not always tell whose lost credit it was
 
-State: open
-Symptom: If PostgreSQL loses the rows of several payers that have also paid by bare vouchers, `repair-store` books their credit as `unknown`, and **they lose it.** So does a payer whose lost row has left no trace, as if it has bought nothing, or nothing since a converted store was migrated.
+State: fixed
 Found by: an independent test of [a fix](deleted-row-is-not-noticed.md)
+Cost: A gateway's first start on a database reads all its signers, sales and calls once. If a payer's row, its calls and a sale are all lost, that sale becomes credit.
 
-A lost row's credit is what was taken from its accounts and not charged. But the takings include bare vouchers, which never were credit. The repair [no longer guesses](repair-guesses-whose-credit.md).
+If PostgreSQL lost the rows of several payers that had also paid by bare vouchers, `repair-store` booked their credit as `unknown`, and they lost it. So did a payer whose lost row had left no trace, as if it had bought nothing.
 
-For several such payers, only the sum is known: the table `received` has no accounts, and a bare voucher's step is kept for a day at most. A column for bare takings would need a new schema, which 0.2.0 could not share.
+A lost row's credit is what was taken from its accounts and not charged. But the takings included bare vouchers, which never were credit, and only their sum was known. And a lost row with no trace left the same database as a lost sale of a payer that a conversion had given no row.
 
-One such payer is enough if another's bare vouchers were taken by 0.2.0, which did not note them. They look like lost credit with no trace, so that much of the first payer's credit becomes `unknown`.
+**Fix.** A store of orders [takes no bare vouchers](../../decisions/one-door.md). A gateway's first start notes what the sound books already lack, by signer and account: earlier bare vouchers, and sales that no row counts. A repair takes those off, so each gap is exact, and a missing row is itself the trace.
 
-A lost row with no trace leaves the same database as a lost sale of a payer with no row. And if both a row and a sale are lost, that sale can pass for the row's credit. The command says that the books do not confirm it, and pledges it.
+Rows that were lost before that first start are repaired as before: each signer gets only what cannot be another's.
 
-Test, expected to fail: `test_lost_credit_is_divided_rightly_although_both_payers_had_bare_vouchers`.
+Tests: `test_lost_credit_is_divided_rightly_although_both_payers_had_bare_vouchers` and `test_a_payer_that_has_bought_nothing_gets_the_credit_of_its_lost_row`.

@@ -25,3 +25,5 @@ An expired order raises a row's floor, so that the row no longer looks new. That
 | Divide in proportion to the gaps | It is a guess too. |
 
 Tests: `no_signer_gets_more_than_it_had_and_a_sole_doubt_is_resolved`, and in `tests/scenarios/test_deleted_rows.py`, `test_credit_that_cannot_be_divided_goes_to_neither_payer`, `test_a_payer_with_bare_vouchers_that_came_back_gets_its_lost_credit_too` and the two of `test_a_lost_sale_is_no_credit_although_…`.
+
+[One door](../../decisions/one-door.md) has since replaced some of the code and tests that this entry names.

@@ -2,7 +2,7 @@
 
 use std::{fmt::Display, process::ExitCode, time::Duration};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use clap::builder::NonEmptyStringValueParser;
 use meterline_client::{Client, Error as ClientError, Outcome, Reason};
 use meterline_keeper::{Error, Keeper, Policy, Request, Undivided};
@@ -10,7 +10,7 @@ use meterline_protocol::{
     Amount, AttemptId, Hash, PublicKey, Refusal, SecretKey, Submission, Voucher, encode,
 };
 use serde_json::{Value, json};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::{ProviderFiles, positive, report_outcome, report_unknown};
 use crate::{
@@ -37,7 +37,7 @@ pub struct Args {
     /// Your own id for the work that it pays for. For a day, a repeat with the same id, voucher and
     /// price gets the first verdict, even if the first run was killed. To try a refused voucher
     /// again, use a new id
-    #[arg(long, value_name = "ID", conflicts_with = "attempt", value_parser = NonEmptyStringValueParser::new())]
+    #[arg(long, value_name = "ID", conflicts_with = "attempt", required_unless_present = "attempt", value_parser = NonEmptyStringValueParser::new())]
     request: Option<String>,
     /// Repeat the attempt whose outcome was unknown
     #[arg(long)]
@@ -62,52 +62,52 @@ impl Args {
             .flat_map(|_| files.store())
             .map(|it| format!(" --receipts '{it}'"));
         let options = &String::from_iter(store.chain(cap.map(|cap| format!(" --cap {cap}"))));
-        let keeper = files.open(client, Policy { cap, ..Policy::default() }, payee).await;
-        let (keeper, submission) = match (attempt, &request) {
-            (Some(attempt), _) => (keeper, Submission { voucher, attempt, price }),
-            (None, Some(request)) => {
+        let open = async {
+            let keeper =
+                files.open_alone(client, Policy { cap, ..Policy::default() }, payee).await?;
+            keeper.choose_bare_vouchers().await.map(|()| keeper).map_err(anyhow::Error::from)
+        };
+        let keeper = match open.await {
+            Err(why) if is_for_orders(&why) => return Err(why),
+            opened => opened,
+        };
+        let attempt = match &request {
+            None => attempt.expect("one of the two is required"),
+            Some(request) => {
                 let (name, new) = name_request(&files.key.read()?, request, voucher, price);
-                let attempt = match &keeper {
+                match &keeper {
                     Ok(keeper) => keeper.attempt_of_request(name, new).await.context(ASK_AGAIN)?,
                     Err(_) => new,
-                };
-                (keeper, Submission { voucher, attempt, price })
-            }
-            (None, None) => {
-                let keeper = keeper?;
-                let submission = keeper.provider().attempt(voucher, price);
-                (Ok(keeper), submission)
+                }
             }
         };
+        let submission = Submission { voucher, attempt, price };
         let unknown = |why: anyhow::Error| report_unknown(submission, why, options);
         let keeper = &match keeper {
             Ok(keeper) => keeper,
             Err(why) => return Ok(unknown(why)),
         };
         let interrupted = process::interrupted()?;
-        let decide = async {
-            // Once this try or an earlier one may have been charged, no error is a failure.
-            let mut may_be_charged = attempt.is_some() || request.is_some();
-            let decide =
-                decide(keeper, submission, request.is_some(), &mut may_be_charged, options);
-            let report = match decide.await {
-                Err(why) if may_be_charged => unknown(why),
-                decided => decided?,
-            };
-            Ok(match request {
-                Some(_) => report,
-                None => tell_once(keeper, submission, report).await.unwrap_or_else(unknown),
-            })
-        };
         let give_up = async {
             interrupted.await;
-            tokio::join!(sleep(SIGNAL_GRACE), keep_verdict(keeper, submission));
+            sleep(SIGNAL_GRACE).await;
         };
-        tokio::select! {
-            decided = decide => decided,
-            () = give_up => Ok(report_unknown(submission, "it was interrupted", options)),
+        let mut may_be_charged = true;
+        let decided = tokio::select! {
+            decided = decide(keeper, submission, request.is_some(), &mut may_be_charged, options) => decided,
+            () = give_up => return Ok(report_unknown(submission, "it was interrupted", options)),
+        };
+        // Once this try or an earlier one may have been charged, no error is a failure.
+        match decided {
+            Err(why) if may_be_charged => Ok(unknown(why)),
+            decided => decided,
         }
     }
+}
+
+/// Such a store will never decide a bare voucher.
+fn is_for_orders(why: &anyhow::Error) -> bool {
+    matches!(why.downcast_ref(), Some(Error::TakesOrders(_) | Error::HasSeller(_)))
 }
 
 async fn decide(
@@ -121,8 +121,6 @@ async fn decide(
     if is_named {
         known = keeper.begin_request(submission.attempt).await?;
         *may_be_charged = known.refusal.is_some() || keeper.has_noted(&submission).await?;
-    } else if !*may_be_charged {
-        keeper.owe_verdict(submission).await?;
     }
     let outcome = match &known.refusal {
         Some(_) if known.has_other_runs() => keeper.fetch(submission).await,
@@ -137,42 +135,6 @@ async fn decide(
     }
     let first = keeper.refuse_request(submission.attempt, serde_json::to_vec(&report)?);
     Ok(serde_json::from_slice(&first.await?)?)
-}
-
-/// The verdict of a run with no request id, given that of its own attempt. Of all such runs with one
-/// voucher, only the first that is about to print says that it is paid, whichever of them sent it.
-async fn tell_once(keeper: &Keeper, own: Submission, report: Report) -> Result<Report> {
-    let is = |report: &Report, outcome: &str| json!(report)["json"]["outcome"] == outcome;
-    if report.code() == ExitCode::SUCCESS || is(&report, "short") {
-        let why = "this voucher has bought work already, in another run of this command";
-        let receipt = json!(report)["json"]["receipt"].take();
-        return Ok(match keeper.claim_verdict(own, own.attempt).await? {
-            true => report,
-            false => report_refusal(json!({ "receipt": receipt }), "replay", why),
-        });
-    }
-    keep_verdict(keeper, own).await;
-    if report.code() != ExitCode::FAILURE {
-        return Ok(report);
-    }
-    for other in keeper.owed_verdicts(own).await? {
-        let owed = conclude(keeper, own.voucher, keeper.fetch(other).await?, "").await?;
-        // A failure can name a sum that the payer is owed, which no other failure may hide.
-        if is(&owed, "refused") || (owed.code() == ExitCode::FAILURE && !is(&report, "refused")) {
-            continue;
-        }
-        ensure!(!is(&owed, "unknown"), "an earlier run may have taken this voucher");
-        if keeper.claim_verdict(other, own.attempt).await? {
-            return Ok(owed);
-        }
-    }
-    Ok(report)
-}
-
-/// Keeps any payment for this run's caller, who is about to be told how to ask again. If that fails,
-/// the payment still buys work only once.
-async fn keep_verdict(keeper: &Keeper, own: Submission) {
-    let _ = timeout(SIGNAL_GRACE, keeper.claim_verdict(own, own.attempt)).await;
 }
 
 /// A request's name, and an attempt for its first run. Every run makes that attempt, which the hub and

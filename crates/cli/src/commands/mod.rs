@@ -60,14 +60,14 @@ pub struct ProviderFiles {
 }
 
 impl ProviderFiles {
-    async fn open(
+    async fn open_alone(
         &self,
         client: &Client,
         policy: Policy,
         payee: Option<PublicKey>,
     ) -> Result<Keeper> {
         let provider = Provider::resume_to_sell(client, self.key.read()?, payee).await?;
-        Ok(Keeper::resume(provider, self.store()?, policy).await?)
+        Ok(Keeper::resume_alone(provider, &self.store()?, policy).await?)
     }
 
     async fn open_to_exit(&self, client: &Client) -> Result<Keeper> {
@@ -116,7 +116,9 @@ fn report_outcome(voucher: Voucher, outcome: Outcome, options: &str) -> Report {
             let mut json = match &reason {
                 Reason::Hub(refusal) => json!(refusal),
                 Reason::Replay(receipt) => json!({ "reason": "replay", "receipt": receipt }),
-                Reason::NotOurs { .. } | Reason::HasStore => json!({ "reason": "not_ours" }),
+                Reason::NotOurs { .. } | Reason::HasStore | Reason::Unnamed => {
+                    json!({ "reason": "not_ours" })
+                }
                 Reason::UnknownHub(_) => json!({ "reason": "unknown_hub" }),
                 Reason::OverCap { room } => json!({ "reason": "over_cap", "room": room }),
             };

@@ -223,10 +223,11 @@ impl Pay {
         let provider = Provider::resume_to_settle(client, keyfile::read(provider_key)?).await?;
         // That store would take this sale for a lost answer, and could give credit for it.
         anyhow::ensure!(
-            provider.info().await?.store.is_none(),
+            provider.info().await?.store.is_none_or(|it| it == meterline_client::NO_STORE),
             "a store counts this provider's payments, and must take them all: leave out \
              --provider-key, and give the voucher to `accept` or to its gateway"
         );
-        Ok(report_outcome(voucher, provider.accept(voucher, Some(self.amount)).await, ""))
+        let sent = provider.submit_new(provider.attempt(voucher, Some(self.amount))).await;
+        Ok(report_outcome(voucher, sent, ""))
     }
 }

@@ -274,7 +274,7 @@ impl Claim {
         let (key, store) = (self.files.key.read()?, self.files.store()?);
         let provider = despite_outages(|| Provider::resume_to_settle(client, key.clone())).await?;
         let keeper =
-            despite_outages(|| Keeper::resume(provider.clone(), store.clone(), policy)).await?;
+            despite_outages(|| Keeper::resume_alone(provider.clone(), &store, policy)).await?;
         despite_outages(|| keeper.check_store()).await?;
         let interrupted = process::interrupted()?;
         eprintln!("Watching every hub for provider {}. Ctrl-C stops.", keeper.provider().id());

@@ -44,11 +44,24 @@ fn change_machines(shop: &Shop) {
 }
 
 #[tokio::test]
+async fn an_adopted_store_keeps_the_open_attempts_of_its_orders() {
+    let shop = Shop::start(Terms::default()).await;
+    let keeper = shop.instance("shop.receipts", Policy::default()).await;
+    open_attempt(&shop, &keeper, 3, 1).await;
+    let moved = copy_store(&shop, "moved");
+    drop(keeper);
+    change_machines(&shop);
+    shop.run("adopt-store --receipts moved").await;
+    let keeper = Keeper::open(shop.provider(), &moved, Policy::default()).unwrap();
+    let signers = keeper.store().accounts().await.unwrap().signers;
+    assert_eq!(signers[&shop.payers[3].public()].attempts.len(), 1);
+}
+
+#[tokio::test]
 async fn an_adopted_store_keeps_its_books_and_the_one_left_behind_is_refused() {
     let shop = Shop::start(Terms::default()).await;
     let keeper = shop.instance("shop.receipts", Policy::default()).await;
     shop.pay(&keeper, 0, 1).await;
-    open_attempt(&shop, &keeper, 3, 1).await;
     let lost = lose_an_answer(&shop, &keeper, 1).await;
     let first = Machine::snapshot(&shop, &keeper);
     let moved = copy_store(&shop, "moved");
@@ -61,10 +74,6 @@ async fn an_adopted_store_keeps_its_books_and_the_one_left_behind_is_refused() {
         shop.run("adopt-store --receipts moved").await;
     }
     let keeper = Keeper::open(shop.provider(), &moved, Policy::default()).unwrap();
-    assert_eq!(
-        keeper.store().accounts().await.unwrap().signers[&shop.payers[3].public()].attempts.len(),
-        1
-    );
     assert_eq!(recover(&keeper, lost).await, 1);
     shop.pay(&keeper, 2, 499).await;
     assert_eq!(keeper.statement().await.unwrap()[0].receipted, Amount(501));

@@ -8,10 +8,7 @@ use meterline_keeper::{Error, Keeper, Policy, Undivided};
 use meterline_protocol::{Amount, Submission, ledger::Terms};
 use tokio::time::{sleep, timeout};
 
-use crate::{
-    selling::{open_attempt, sweep},
-    shop::{HUB, Shop, fill_log},
-};
+use crate::shop::{HUB, Shop, fill_log};
 
 /// Only a hang takes this long. Rounds of recovery are at most 30 s apart.
 const EVER: Duration = Duration::from_secs(100);
@@ -303,20 +300,13 @@ async fn after_a_lost_store(shop: &Shop) -> Keeper {
 }
 
 #[tokio::test]
-async fn after_a_lost_store_a_replay_gets_nothing_of_another_payers_open_attempt() {
+async fn after_a_lost_store_a_replay_gets_nothing_of_another_payers_unanswered_attempt() {
     let shop = Shop::start(Terms::default()).await;
     let keeper = after_a_lost_store(&shop).await;
-    let open = open_attempt(&shop, &keeper, 1, 1).await;
-    assert!(matches!(keeper.provider().submit(open).await, Outcome::Paid(_)));
+    let lost = lose_an_answer(&shop, &keeper, 1).await;
     shop.fleet.client().settled(HUB).await.unwrap();
     let replay = begin(&shop, &keeper, 0).await;
-    let take_late = async {
-        // Rounds of recovery pass meanwhile.
-        sleep(Duration::from_secs(6)).await;
-        let Outcome::Paid(receipt) = keeper.provider().submit(open).await else { panic!() };
-        assert_eq!(sweep(&shop, &keeper, 1, Some((open.voucher, receipt))).await, 1);
-    };
-    assert_eq!(tokio::join!(recover(&keeper, replay), take_late).0, 0);
+    assert_eq!([recover(&keeper, replay).await, recover(&keeper, lost).await], [0, 1]);
 }
 
 #[tokio::test]
@@ -334,13 +324,13 @@ async fn after_a_lost_store_a_voucher_that_was_never_accepted_gets_nothing_of_a_
 }
 
 #[tokio::test]
-async fn a_lost_answer_does_not_wait_for_open_attempts_that_can_take_nothing_of_the_root() {
+async fn a_lost_answer_does_not_wait_for_other_attempts_that_can_take_nothing_of_the_root() {
     let shop = Shop::start(Terms::default()).await;
     let keeper = shop.instance("gate", Policy::default()).await;
     shop.pay(&keeper, 1, 1).await;
-    // One is a replay, and the other has not reached the hub. Both stay open.
+    // One is a replay, and the other has not reached the hub. Both stay unanswered.
     for payer in [1, 2] {
-        open_attempt(&shop, &keeper, payer, 1).await;
+        begin(&shop, &keeper, payer).await;
     }
     let lost = lose_an_answer(&shop, &keeper, 0).await;
     assert_eq!(recover(&keeper, lost).await, 1);

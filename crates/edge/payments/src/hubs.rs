@@ -56,7 +56,6 @@ impl Shared {
             }
             Outcome::Unknown { why, .. } if is_forgotten(&why) => {
                 findings.push(Finding::Forgotten(key));
-                self.defer_presumptions(key.account, findings).await;
                 return Sent::Reached;
             }
             Outcome::Unknown { why, .. } => return pending(&why),
@@ -64,22 +63,6 @@ impl Shared {
         // A receipt for this attempt has closed it already.
         findings.push(Finding::Refused(key));
         sent
-    }
-
-    /// Takes out the forgotten attempts, and returns them, unless only orders can have raised the
-    /// pair's total. The sweep decides them by a [tally](crate::Exposure::tally).
-    pub async fn defer_presumptions(
-        &self,
-        account: AccountId,
-        findings: &mut Vec<Finding>,
-    ) -> Vec<AttemptKey> {
-        let key = |it: &Finding| if let Finding::Forgotten(key) = it { Some(*key) } else { None };
-        let forgotten = Vec::from_iter(findings.iter().filter_map(key));
-        if forgotten.is_empty() || self.exposure.has_bare_vouchers(account).await == Ok(false) {
-            return Vec::new();
-        }
-        findings.retain(|it| key(it).is_none());
-        forgotten
     }
 
     /// Makes a refusal hold for what the payer has sent to other instances too.

@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use meterline_orders::{Allowance, AttemptKey, CallId, Command, Reply, Survey, Tallied, Totals};
+use meterline_orders::{Allowance, CallId, Command, Reply, Survey, Totals};
 use meterline_protocol::{AccountId, Amount, Epoch, HubId, PublicKey};
 
 /// Why the store cannot be used just now. It is for the provider's log, and not for a payer.
@@ -92,11 +92,4 @@ pub trait Exposure: Send + Sync {
     async fn last_total(&self, account: AccountId) -> Result<Amount, Unavailable> {
         self.frozen_total(account).await
     }
-
-    /// Whether any process of this store may have sent a bare voucher of this pair by now.
-    async fn has_bare_vouchers(&self, account: AccountId) -> Result<bool, Unavailable>;
-
-    /// Tallies such a pair for some of its attempts, which the hub cannot decide. `None` means that
-    /// it must be asked again, as when no root has reached them.
-    async fn tally(&self, account: AccountId, attempts: Vec<AttemptKey>) -> Option<Tallied>;
 }

@@ -91,7 +91,7 @@ impl Shared {
         let Some(limits) = self.exposure.limits(account.hub).await? else { return Ok(()) };
         self.exposure.expect_news(account.hub).await;
         attempts.retain(|(key, _)| !self.in_flight.lock().contains(key));
-        let mut findings = if attempts.is_empty() {
+        let findings = if attempts.is_empty() {
             Vec::new()
         } else if limits.is_frozen {
             self.at_frozen_hub((signer, account), &attempts).await?
@@ -103,21 +103,8 @@ impl Shared {
             }
             findings
         };
-        let learn = async |findings| {
-            let allowance = self.exposure.limits(account.hub).await?.unwrap_or(limits).allowance;
-            self.run(signer, Command::Learn { account, findings, allowance }).await.map(drop)
-        };
-        let deferred = self.defer_presumptions(account, &mut findings).await;
-        learn(findings).await?;
-        if !deferred.is_empty() {
-            learn(self.tally(account, deferred).await).await?;
-        }
-        Ok(())
-    }
-
-    async fn tally(&self, account: AccountId, attempts: Vec<AttemptKey>) -> Vec<Finding> {
-        let tallied = self.exposure.tally(account, attempts).await;
-        Vec::from_iter(tallied.map(|it| Finding::Tallied(it.into())))
+        let allowance = self.exposure.limits(account.hub).await?.unwrap_or(limits).allowance;
+        self.run(signer, Command::Learn { account, findings, allowance }).await.map(drop)
     }
 
     async fn at_frozen_hub(
@@ -127,9 +114,6 @@ impl Shared {
     ) -> Result<Vec<Finding>, Unavailable> {
         // The hub may never have checked these vouchers, and the ledger may have been away.
         Ok(match self.lookup.check_signer(account, signer).await {
-            Ok(true) if self.exposure.has_bare_vouchers(account).await? => {
-                self.tally(account, attempts.iter().map(|it| it.0).collect()).await
-            }
             Ok(true) => vec![Finding::Frozen(self.exposure.frozen_total(account).await?)],
             Ok(false) => Vec::new(),
             Err(_) => attempts.iter().map(|(key, _)| Finding::Refused(*key)).collect(),

@@ -227,8 +227,6 @@ impl Request {
                         findings = self.shared.fetch(&attempts) => findings,
                         () = self.cut_off() => Vec::new(),
                     };
-                    let account = self.take.order.voucher.account;
-                    self.shared.defer_presumptions(account, &mut self.take.findings).await;
                     if self.take.findings.is_empty() {
                         self.pause().await?;
                     }

@@ -15,7 +15,7 @@ use super::{
     connection::Connection,
     head::{self, Head, Owner},
     hubs,
-    recovery::{ADD_ATTEMPT, attempt_key, bare_pairs_name, pair_name, request_name},
+    recovery::{ADD_ATTEMPT, attempt_key, pair_name, request_name},
     signer::{self, Signer},
     writes::{AnswerWrite, PairWrite, ReceiptWrite, ReceivedWrite, SaleWrite, StepWrite},
 };
@@ -126,7 +126,6 @@ async fn write_records(db: &Connection, contents: &Export) -> Result<()> {
     ];
     records.extend(contents.proofs.iter().map(|(hub, it)| record(&format!("proofs {hub}"), it)));
     records.extend(contents.requests.iter().map(|(id, it)| record(&request_name(*id), it)));
-    records.extend(contents.bare_pairs.iter().map(|(hub, it)| record(&bare_pairs_name(*hub), it)));
     records.extend(contents.pair_records.iter().map(|(id, it)| record(&pair_name(*id), it)));
     let signers = contents.accounts.signers.values();
     let listed = BTreeSet::from_iter(signers.flat_map(|it| it.pairs.keys()));

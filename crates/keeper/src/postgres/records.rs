@@ -48,7 +48,7 @@ fn is_memo(name: &str) -> bool {
     name.starts_with(&memo_name(""))
 }
 
-fn memo_name(name: &str) -> String {
+pub fn memo_name(name: &str) -> String {
     format!("memo {name}")
 }
 

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Error, Request,
-    recovery::{BarePairs, PairRecord, PairTakings, Recoveries, Tally},
+    recovery::{PairRecord, PairTakings, Recoveries, Tally},
     store::{Accounts, HubView, Step},
 };
 
@@ -112,18 +112,6 @@ impl Database {
         self.shared.checked(self.shared.update_record(&request_name(attempt), change)).await
     }
 
-    pub(crate) async fn add_bare_pairs(
-        &self,
-        hub: HubId,
-        new: BarePairs,
-    ) -> Result<BarePairs, Error> {
-        let add = |all: &mut BarePairs| {
-            all.add(&new);
-            all.clone()
-        };
-        self.shared.checked(self.shared.update_record(&bare_pairs_name(hub), add)).await
-    }
-
     pub(crate) async fn update_pair<T>(
         &self,
         account: AccountId,
@@ -156,10 +144,6 @@ impl Database {
         };
         self.shared.checked(read).await
     }
-}
-
-pub fn bare_pairs_name(hub: HubId) -> String {
-    format!("bare pairs {hub}")
 }
 
 pub fn pair_name(account: AccountId) -> String {

@@ -7,10 +7,7 @@
 //! A tally must not miss a receipt that comes later. The attempts of orders are in the store, and the
 //! decision waits for them. [`Keeper::accept`] logs no attempts, so a round first raises the
 //! [fence](crate::exposure::Takings::fence), after which such a late receipt must be recovered too.
-//!
-//! The same rounds tally a pair for the forgotten attempts of orders, if it may have paid both ways.
 
-mod bare_pairs;
 mod baseline;
 mod overlap;
 mod pair_record;
@@ -21,14 +18,12 @@ mod work;
 
 use std::collections::BTreeMap;
 
-use meterline_orders::{AttemptKey, Tallied};
-use meterline_protocol::{AccountId, Amount, HubId, Submission};
+use meterline_protocol::{Amount, HubId, Submission};
 use parking_lot::Mutex;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
 
 use self::rules::Unanswered;
 pub use self::{
-    bare_pairs::BarePairs,
     baseline::most,
     pair_record::PairRecord,
     rules::Recoveries,
@@ -44,26 +39,9 @@ type Callers = watch::Sender<Option<Result<Amount, Error>>>;
 pub struct Recovery {
     /// This process's unanswered payments, each with the callers that wait for its decision.
     waiting: Mutex<BTreeMap<[u8; 8], (Unanswered, Callers)>>,
-    /// The next round answers or drops each of these.
-    questions: Mutex<Vec<Question>>,
-    bare_pairs: bare_pairs::Notes,
     baselines: baseline::Baselines,
     /// Attempts that wait to be written down, by hub and by the low byte of the account.
     noting: Lines<(HubId, u8)>,
-}
-
-/// Some attempts of orders that wait for their pair's tally.
-struct Question {
-    account: AccountId,
-    attempts: Vec<AttemptKey>,
-    caller: oneshot::Sender<Tallied>,
-}
-
-/// What one round is to decide.
-#[derive(Default)]
-struct Agenda {
-    payments: Vec<Unanswered>,
-    questions: Vec<Question>,
 }
 
 impl Keeper {
@@ -80,6 +58,7 @@ impl Keeper {
     /// This waits for a validator. It fails if the store is found to be replaced, or an old copy.
     pub async fn recover(&self, submission: &Submission) -> Result<Amount, Error> {
         self.hubs.become_named().await?;
+        self.choose_bare_vouchers().await?;
         let Submission { voucher, attempt, price } = *submission;
         let payment = Unanswered {
             attempt: attempt.0,
@@ -100,22 +79,13 @@ impl Keeper {
 }
 
 impl Recovery {
-    pub async fn tally(&self, account: AccountId, attempts: Vec<AttemptKey>) -> Option<Tallied> {
-        let (caller, answer) = oneshot::channel();
-        self.questions.lock().push(Question { account, attempts, caller });
-        answer.await.ok()
-    }
-
     /// What somebody still waits for, by hub.
-    fn unanswered(&self) -> BTreeMap<HubId, Agenda> {
+    fn unanswered(&self) -> BTreeMap<HubId, Vec<Unanswered>> {
         let mut waiting = self.waiting.lock();
         waiting.retain(|_, (_, callers)| !callers.is_closed());
-        let mut by_hub = BTreeMap::<_, Agenda>::new();
+        let mut by_hub = BTreeMap::<_, Vec<_>>::new();
         for (payment, _) in waiting.values() {
-            by_hub.entry(payment.account.hub).or_default().payments.push(*payment);
-        }
-        for question in self.questions.lock().drain(..) {
-            by_hub.entry(question.account.hub).or_default().questions.push(question);
+            by_hub.entry(payment.account.hub).or_default().push(*payment);
         }
         by_hub
     }

@@ -15,8 +15,8 @@ use meterline_protocol::{
 use tokio::time::{sleep, timeout};
 
 use super::{
-    Agenda, Question, Tally,
-    rules::{Facts, Frozen, Round},
+    Tally,
+    rules::{Facts, Frozen, Round, Unanswered},
 };
 use crate::{Error, exposure::Earnings, hubs::Hubs, outage::outlast, store::HubView};
 
@@ -47,10 +47,8 @@ impl Hubs {
     }
 
     /// Returns how many payments it decided.
-    async fn run_round(&self, hub: HubId, agenda: Agenda) -> Result<usize, Error> {
-        let Agenda { mut payments, questions } = agenda;
-        let mut accounts = BTreeSet::from_iter(payments.iter().map(|it| it.account.index));
-        accounts.extend(questions.iter().map(|it| it.account.index));
+    async fn run_round(&self, hub: HubId, mut payments: Vec<Unanswered>) -> Result<usize, Error> {
+        let accounts = BTreeSet::from_iter(payments.iter().map(|it| it.account.index));
         let prepare = async {
             self.check_store(&self.provider.info().await?).await?;
             // A count needs a first root before it has a surplus.
@@ -89,23 +87,16 @@ impl Hubs {
         }
 
         let cap = self.cap;
-        let split = |it: Question| ((it.account.index, it.attempts), it.caller);
-        let (asked, callers): (Vec<_>, Vec<_>) = questions.into_iter().map(split).unzip();
         let decide = self.store.update_recoveries(hub, move |view, recoveries| {
             let count = &mut view.record.count;
             count.note_root(facts.root, &view.takings);
             let limit = count.allowance(&view.takings, cap).limit;
             let round = Round { facts: &facts, count, tally: &tally, limit, pending };
-            let decided = round.decide(&payments, &mut view.takings, recoveries);
-            let tallies = asked.iter().map(|it| round.tally_for_orders(it.0, &it.1, recoveries));
-            ((decided, Vec::from_iter(tallies)), round.max_takings())
+            (round.decide(&payments, &mut view.takings, recoveries), round.max_takings())
         });
-        let (decided, tallies) = decide.await?;
+        let decided = decide.await?;
         self.store.witnessed().await?;
-        let count = decided.len() + tallies.iter().flatten().count();
-        for (caller, tallied) in callers.into_iter().zip(tallies) {
-            let _ = tallied.map(|it| caller.send(it));
-        }
+        let count = decided.len();
         self.recovery.announce(decided);
         Ok(count)
     }

@@ -13,7 +13,6 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterline_orders::{AttemptKey, Tallied};
 use meterline_protocol::{AccountId, AccountIndex, Amount, Epoch};
 
 use super::Tally;
@@ -127,33 +126,6 @@ impl Round<'_> {
             decided.push((payment.attempt, amount));
         }
         decided
-    }
-
-    /// The tally for those of the `forgotten` attempts of orders that the root has reached. It must
-    /// wait while any other attempt may yet take a step below the leaf.
-    pub fn tally_for_orders(
-        &self,
-        account: AccountIndex,
-        forgotten: &[AttemptKey],
-        recoveries: &Recoveries,
-    ) -> Option<Tallied> {
-        let (leaf, pair) = (*self.facts.leaves.get(&account)?, self.tally.pairs.get(&account)?);
-        let (ceiling, takings) = (self.facts.ceiling(account), pair.takings);
-        let attempts = Vec::from_iter(forgotten.iter().copied().filter(|it| it.total <= ceiling));
-        let open = pair.open.iter().filter(|(total, _)| *total <= ceiling);
-        let (over_cap, open): (Vec<_>, Vec<_>) =
-            open.partition(|(total, _)| *total == Amount::ZERO);
-        if attempts.is_empty() || open.len() != attempts.len() || takings.highest > ceiling {
-            return None;
-        }
-        Some(Tallied {
-            attempts,
-            total: leaf.max(takings.highest),
-            taken: sum(over_cap.into_iter().map(|&(_, amount)| amount).chain([takings.taken])),
-            start: takings.start.unwrap_or(Amount::MAX),
-            recovered: recoveries.given_to(account).saturating_add(pair.elsewhere()),
-            is_frozen: self.facts.freeze.is_some(),
-        })
     }
 
     /// What the payment's pair has paid beyond all that was taken from it, or zero if its total

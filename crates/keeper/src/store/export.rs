@@ -20,7 +20,7 @@ use crate::{
     Error, Request,
     payouts::Payouts,
     predecessor::Predecessor,
-    recovery::{BarePairs, PairRecord, PairTakings, Recoveries},
+    recovery::{PairRecord, PairTakings, Recoveries},
     sales::{Day, Sales},
 };
 
@@ -35,7 +35,6 @@ pub(crate) struct Export {
     pub hubs: BTreeMap<HubId, (HubView, Recoveries)>,
     pub pairs: Vec<(AccountId, PairTakings)>,
     pub pair_records: Vec<(AccountId, PairRecord)>,
-    pub bare_pairs: BTreeMap<HubId, BarePairs>,
     /// Each pair's highest of each epoch, open or covered.
     pub receipts: Vec<Kept>,
     pub proofs: BTreeMap<HubId, Vec<ExitProof>>,
@@ -64,12 +63,10 @@ impl Store {
             kept.add_to(&mut state.receipts);
         }
         let (mut hubs, mut proofs) = (BTreeMap::new(), BTreeMap::new());
-        let mut bare_pairs = BTreeMap::new();
         for hub in head.takings.into_keys() {
             let recoveries =
                 self.read(move |db| db::get(db, Table::Recoveries, hub.0.into())).await?;
             hubs.extend(self.view(hub).await?.map(|view| (hub, (view, recoveries))));
-            bare_pairs.insert(hub, self.add_bare_pairs(hub, BarePairs::default()).await?);
             proofs.insert(hub, self.exit_proofs(hub).await?);
         }
         let owner = self.shared.owner;
@@ -83,7 +80,6 @@ impl Store {
             hubs,
             receipts: state.receipts.into_values().collect(),
             proofs,
-            bare_pairs,
             pair_records: self.read(pairs::all).await?,
             pairs: state.pairs.into_iter().collect(),
             steps: self.read(|db| retries::steps(db, |_| true)).await?,

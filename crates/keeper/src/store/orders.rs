@@ -197,7 +197,7 @@ impl Store {
         .await
     }
 
-    pub(super) fn has_other_seller(&self) -> bool {
+    pub(crate) fn has_other_seller(&self) -> bool {
         let is_held = |file: File| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
         self.shared.seller.get().is_none()
             && File::open(companion(self.file(), "-lock")).is_ok_and(is_held)

@@ -11,14 +11,7 @@ use super::{
     db::{self, Table},
     state::{self, Loaded},
 };
-use crate::{
-    Error,
-    exposure::HubRecord,
-    recovery::{BarePairs, Tally},
-};
-
-/// Each hub's [`BarePairs`] has this id in [`Table::Meta`], plus the hub's number.
-const BARE_PAIRS: u64 = 1 << 32;
+use crate::{Error, exposure::HubRecord, recovery::Tally};
 
 impl Store {
     /// Tallies each account in `ceilings` up to its ceiling, at a hub that the store has dealt with.
@@ -56,19 +49,6 @@ impl Store {
             self.postpone_compaction().await?;
         }
         Ok(tally)
-    }
-
-    /// Returns all that the hub's record has now. It writes only if some are new, and does not sync.
-    pub(crate) async fn add_bare_pairs(
-        &self,
-        hub: HubId,
-        new: BarePairs,
-    ) -> Result<BarePairs, Error> {
-        let add = move |all: &mut BarePairs| {
-            all.add(&new);
-            all.clone()
-        };
-        self.update_meta(BARE_PAIRS + u64::from(hub.0), add).await
     }
 
     /// Changes an optional record atomically. It writes only if something changed, and does not sync.

@@ -165,8 +165,8 @@ pub enum Finding {
     Forgotten(AttemptKey),
     /// The hub is frozen, and this is the pair's total in its last root.
     Frozen(Amount),
-    /// It takes the place of those two for a pair that may also have paid by bare vouchers.
-    Tallied(Box<Tallied>),
+    /// An earlier release has taken bare vouchers beside orders. It is found once, before any order.
+    BareTakings(Box<crate::BareTakings>),
     /// The hub is frozen, the order's key is proven, and the ledger has this much of the pair, in the
     /// last root or presented. It credits nothing.
     Secured(Amount),
@@ -174,20 +174,6 @@ pub enum Finding {
     HighestTotal(Amount),
     /// The signer may have paid from other accounts, whose totals could not be learnt. It is not saved.
     UnknownAccounts,
-}
-
-/// What the store has taken from a pair, by orders and by bare vouchers, up to a total that it is paid.
-#[derive(Clone, Debug)]
-pub struct Tallied {
-    /// The hub has forgotten these, and nothing else could take more up to that total.
-    pub attempts: Vec<AttemptKey>,
-    pub total: Amount,
-    pub taken: Amount,
-    /// The total below which none of that lies.
-    pub start: Amount,
-    /// What bare vouchers were given besides with no receipt, or by another store.
-    pub recovered: Amount,
-    pub is_frozen: bool,
 }
 
 /// The end of a call's work.

@@ -24,11 +24,12 @@ mod table;
 
 pub use crate::{
     call::{Call, Closed, Delivery, Ending, InstanceId, Item, Job, Progress, State, Token},
-    command::{Allowance, Command, Context, Finding, Payment, Purpose, Take, Tallied, Work},
+    command::{Allowance, Command, Context, Finding, Payment, Purpose, Take, Work},
     order::{BALANCE_SEQ, CallId, MAX_UNANSWERED, Order, REFUND_SEQ},
     refund::{MIN_REFUND, OpenRefund, RefundRequest, RefundStatus, RefundStep, Refunds, Transfer},
     reply::{Effects, Reply, Revenue, Sale, Standing, Verdict},
     rows::{Attempt, AttemptKey, Balance, Change, Gap, Pair, Rows, Unclaimed, Waiter},
+    rules::BareTakings,
     table::{Survey, Table, Totals},
 };
 

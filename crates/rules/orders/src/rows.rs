@@ -101,7 +101,12 @@ pub struct Unclaimed {
 impl Pair {
     /// Whether it is known to have paid, under this signer's key.
     pub(crate) fn has_paid(&self) -> bool {
-        self.signature.is_some() || (self.is_final && self.newest > Amount::ZERO)
+        self.signature.is_some() || self.newest > Amount::ZERO
+    }
+
+    /// Whether its total cannot be shown to its payer, since a conversion found no voucher for it.
+    pub(crate) fn lacks_proof(&self) -> bool {
+        self.signature.is_none() && self.newest > Amount::ZERO && !self.is_final
     }
 
     /// Notes that the total has reached this voucher. The rise is a gap until it is explained.
@@ -109,6 +114,8 @@ impl Pair {
         if total > self.newest {
             self.gaps.push(Gap { from: self.newest, to: total });
             (self.newest, self.signature) = (total, Some(signature));
+        } else if total == self.newest {
+            self.signature.get_or_insert(signature);
         }
     }
 }

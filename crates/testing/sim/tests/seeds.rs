@@ -99,11 +99,6 @@ fn every_unit_paid_by_an_order_is_work_or_credit() {
 }
 
 #[test]
-fn no_unit_that_a_bare_voucher_took_is_credited() {
-    run("bare-vouchers", "64", "BareVoucherTaken PresumedByATally SoldThroughAFreeze");
-}
-
-#[test]
 fn a_retired_hub_pays_every_receipt_from_its_last_root() {
     run("retire", "24", "DrainRefused Retired Drained Moved Claimed Refunded");
 }

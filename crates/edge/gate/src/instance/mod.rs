@@ -16,7 +16,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use meterline_client::Client;
 use meterline_host::Os;
-use meterline_keeper::{Keeper, Location, Policy, refunds::RefundPolicy};
+use meterline_keeper::{Keeper, Location, Policy, despite_outages, refunds::RefundPolicy};
 use meterline_orders::{Order, Purpose, RETENTION_MS, Token};
 use meterline_payments::{Accepted, Outcome, Processor, Refused, Unavailable};
 use meterline_protocol::{Amount, HubId, LedgerId, PublicKey, SecretKey, ledger::BLOCK_INTERVAL};
@@ -113,6 +113,7 @@ impl Instance {
         let (threshold, age) = (Amount::MAX, claim_every.unwrap_or(Policy::BY_TERMS));
         let policy = Policy { threshold, age, cap, sync: true, ..Policy::default() };
         let keeper = Keeper::open_to_sell(provider.clone(), &location, policy).await?;
+        despite_outages(|| keeper.choose_orders()).await?;
         let exposure = Arc::new(keeper.clone());
         let processor = Processor::new(provider, Arc::new(Os), keeper.orders(), exposure);
         let mut unsent = Unsent::default();

@@ -5,6 +5,7 @@
 
 mod accounts;
 mod losses;
+mod opening;
 mod refunds;
 mod sales;
 mod signers;

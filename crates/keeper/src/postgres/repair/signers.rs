@@ -131,7 +131,7 @@ impl Repair {
             let (amount, is_least) = match (is_confirmed, are_sales_sound) {
                 (true, _) if do_add_up => (column, false),
                 (true, _) => (left, false),
-                (false, true) => (shares[n], has_rest && shares[n] < gaps[n].amount),
+                (false, true) => (shares[n], has_rest && shares[n] < gaps[n]),
                 (false, false) => (column.min(self.taken_from(key).await?), false),
             };
             let amount = amount.clamp(0, left);

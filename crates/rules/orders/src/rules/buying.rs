@@ -26,6 +26,9 @@ impl Transaction<'_> {
         let mut obstacle = None;
         if let Payment::Unsent(id) = take.payment {
             let Some(pair) = self.rows.pairs.get(&account) else { return Verdict::AskNewest };
+            if pair.lacks_proof() && take.findings.is_empty() {
+                return Verdict::AskNewest;
+            }
             if !order.is_inquiry() && !pair.is_final && order.voucher.total > pair.newest {
                 let state = self.rows.calls.get(&take.target()).map(|call| &call.state);
                 let is_under_way = matches!(state, Some(State::Running { .. } | State::Due { .. }));

@@ -4,6 +4,7 @@ mod books;
 mod buying;
 mod claiming;
 mod closing;
+mod converting;
 mod delivery;
 mod paying;
 mod pledging;
@@ -14,6 +15,7 @@ mod reserving;
 use meterline_protocol::{AccountId, Amount, ProviderId, Voucher};
 use smallvec::SmallVec;
 
+pub use self::converting::BareTakings;
 use crate::{
     Allowance, Attempt, AttemptKey, Balance, Call, CallId, Change, Command, Context, Effects, Pair,
     RETENTION_MS, Reply, Rows, Standing, State, Verdict,

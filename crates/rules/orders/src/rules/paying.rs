@@ -8,7 +8,7 @@ use meterline_protocol::{AccountId, Amount, Epoch, Receipt, Voucher};
 use super::Transaction;
 use crate::{
     Attempt, AttemptKey, Command, Finding, Gap, MAX_ATTEMPTS_PER_HUB, Order, Pair, Revenue, Rows,
-    Tallied, Verdict,
+    Verdict,
 };
 
 /// The most attempts that one account may have open, while its hub is less than half full.
@@ -30,8 +30,7 @@ impl Rows {
         let proven = findings.iter().filter_map(|finding| match finding {
             Finding::Receipt(proof) => Some(proof.1.statement.total),
             // It decides all of the pair's attempts at once, and is too rare to reckon.
-            Finding::Frozen(_) => Some(Amount::MAX),
-            Finding::Tallied(tallied) if tallied.is_frozen => Some(Amount::MAX),
+            Finding::Frozen(_) | Finding::BareTakings(_) => Some(Amount::MAX),
             _ => None,
         });
         let highest = proven.fold(offered, Amount::max);
@@ -79,7 +78,13 @@ impl Transaction<'_> {
 
     pub(super) fn learn(&mut self, account: AccountId, findings: &[Finding]) {
         let tells_total = |it: &Finding| {
-            matches!(it, Finding::Receipt(_) | Finding::NoReceipt | Finding::Secured(_))
+            matches!(
+                it,
+                Finding::Receipt(_)
+                    | Finding::NoReceipt
+                    | Finding::Secured(_)
+                    | Finding::BareTakings(_)
+            )
         };
         if !self.rows.pairs.contains_key(&account) && !findings.iter().any(tells_total) {
             return;
@@ -100,9 +105,9 @@ impl Transaction<'_> {
                 | Finding::UnknownAccounts
                 | Finding::Secured(_) => {}
                 Finding::Refused(key) => self.set_attempt(key, None),
-                Finding::Forgotten(key) => _ = self.presume_paid(&mut pair, key, Amount::MAX),
-                Finding::Frozen(rooted) => self.make_final(account, &mut pair, rooted, Amount::MAX),
-                Finding::Tallied(ref tallied) => self.presume_untaken(account, &mut pair, tallied),
+                Finding::Forgotten(key) => self.presume_paid(&mut pair, key),
+                Finding::Frozen(rooted) => self.make_final(account, &mut pair, rooted),
+                Finding::BareTakings(ref found) => self.convert(account, &mut pair, found),
             }
         }
         // What lies above a gap's highest attempt was paid to someone else.
@@ -136,52 +141,25 @@ impl Transaction<'_> {
 
     /// Nobody can say whose attempt raised the total, so the payer is favoured. That is exact while
     /// the provider has one store, and is the only rule that a second store can fool.
-    ///
-    /// It credits no more than `most`, and returns what is left of that.
-    fn presume_paid(&mut self, pair: &mut Pair, key: AttemptKey, most: Amount) -> Amount {
+    fn presume_paid(&mut self, pair: &mut Pair, key: AttemptKey) {
         let Some(attempt) = self.rows.attempts.get(&key).filter(|_| key.total <= pair.newest)
         else {
-            return most;
+            return;
         };
         let gap = pair.gaps.iter().find(|gap| gap.from < key.total && key.total <= gap.to);
         let from = gap.map_or(key.total, |gap| gap.from.max(attempt.low));
-        let unseen = self.explain(key.account, pair, from, key.total).min(most);
+        let unseen = self.explain(key.account, pair, from, key.total);
         self.set_attempt(key, None);
         self.credit(key.account, pair, from, unseen, pair.epoch);
-        most - unseen
-    }
-
-    /// The rows know nothing of bare vouchers, whose steps may lie in any gap. So the attempts together
-    /// get no more than the pair has paid and had nothing for.
-    fn presume_untaken(&mut self, account: AccountId, pair: &mut Pair, tallied: &Tallied) {
-        let Tallied { ref attempts, total, taken, start, recovered, is_frozen } = *tallied;
-        // One that was decided since may have taken what the tally leaves.
-        if !attempts.iter().all(|key| self.rows.attempts.contains_key(key)) {
-            return;
-        }
-        // What lies lower was recovered, or was paid before this store began.
-        let start = start.min(pair.gaps.first().map_or(pair.newest, |gap| gap.from));
-        let most = total.saturating_sub(taken).saturating_sub(start.max(recovered));
-        if is_frozen {
-            self.make_final(account, pair, total, most);
-        } else {
-            attempts.iter().fold(most, |most, &key| self.presume_paid(pair, key, most));
-        }
     }
 
     /// The ledger pays the pair's total in the last root, or our highest receipt once it is presented.
-    fn make_final(
-        &mut self,
-        account: AccountId,
-        pair: &mut Pair,
-        rooted: Amount,
-        mut most: Amount,
-    ) {
+    fn make_final(&mut self, account: AccountId, pair: &mut Pair, rooted: Amount) {
         for (key, attempt) in Vec::from_iter(self.rows.attempts_of(account)) {
             if key.total <= rooted {
                 pair.raise(key.total, attempt.signature);
             }
-            most = self.presume_paid(pair, key, most);
+            self.presume_paid(pair, key);
             self.set_attempt(key, None);
         }
         pair.is_final = true;
@@ -203,7 +181,7 @@ impl Transaction<'_> {
     }
 
     /// Adds to the balance as much as fits under the cap. The rest waits for a root.
-    fn credit(
+    pub(super) fn credit(
         &mut self,
         account: AccountId,
         pair: &mut Pair,

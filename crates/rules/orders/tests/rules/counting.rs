@@ -66,21 +66,3 @@ fn credit_starts_no_call_for_an_account_until_the_key_is_proven() {
     store.learn([receipt(0, attempt)]);
     assert!(matches!(store.take(&take), Verdict::Started(_)));
 }
-
-#[test]
-fn a_tally_bounds_what_is_presumed_unless_an_attempt_was_decided_since() {
-    let mut store = Store::with_credit(0);
-    let [low, middle, high] = [50, 70, 100].map(|total| store.attempt(total));
-    store.learn([receipt(90, high)]);
-    let tallied = |attempts: &[AttemptKey], taken| {
-        let (total, taken, attempts) = (Amount(100), Amount(taken), attempts.into());
-        let (start, recovered) = Default::default();
-        [Finding::Tallied(
-            Tallied { attempts, total, taken, start, recovered, is_frozen: false }.into(),
-        )]
-    };
-    assert_eq!(store.learn([receipt(60, middle)]), 10);
-    assert_eq!(store.learn(tallied(&[low, middle], 85)), 0);
-    assert_eq!(store.learn(tallied(&[low], 95)), 5);
-    assert_eq!(store.rows.undecided().count(), 0);
-}

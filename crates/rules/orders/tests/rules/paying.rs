@@ -164,16 +164,3 @@ fn an_overtaken_order_does_not_leave_a_paid_one_short() {
         assert!(matches!(store.take(&take), Verdict::Started(_)));
     }
 }
-
-#[test]
-fn a_frozen_tally_asks_for_as_much_room_as_it_credits() {
-    let mut store = Store::with_credit(0);
-    let (attempts, total, none) = (vec![store.attempt(10)], Amount(10), Amount::ZERO);
-    let tallied =
-        Tallied { attempts, total, taken: none, start: none, recovered: none, is_frozen: true };
-    let (findings, allowance) = (vec![Finding::Tallied(tallied.into())], Allowance::default());
-    let learn = Command::Learn { account: ACCOUNT, findings: findings.clone(), allowance };
-    let room = store.rows.ample_room(&learn);
-    assert_eq!(store.learn(findings), 10);
-    assert!(room >= total, "{room}");
-}

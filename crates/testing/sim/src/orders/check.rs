@@ -44,8 +44,7 @@ fn payments(seller: &Seller, signer: PublicKey, total: Amount) -> Result<(), Str
     let presentable = Vec::from_iter(books(seller, signer).map(|it| it.evidence.max(total)));
     let known = *presentable.iter().min().unwrap_or(&total);
     let paid = seller.frozen_at.and(presentable.into_iter().max()).unwrap_or(total);
-    let received: Amount = books(seller, signer).map(|it| it.received + it.bare).sum();
-    let recoverable: Amount = books(seller, signer).map(|it| it.recoverable).sum();
+    let received: Amount = books(seller, signer).map(|it| it.received).sum();
     let presumed: Amount = books(seller, signer).map(|it| it.presumed).sum();
     if presumed > Amount::ZERO {
         seller.tally("PresumedPaid");
@@ -54,7 +53,7 @@ fn payments(seller: &Seller, signer: PublicKey, total: Amount) -> Result<(), Str
     if let Some(short) = books(seller, signer).find(|it| it.received < it.receipted) {
         return Err(format!("lost payment: a store has not credited its own receipts: {short:?}"));
     }
-    if received + recoverable < known {
+    if received < known {
         return Err(format!("lost payment: {known} was paid, and {received} credited"));
     }
     if received > paid + slack {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use meterline_client::{Error, Provider};
 use meterline_host::Host;
 use meterline_orders::{
-    Allowance, AttemptKey, CallId, InstanceId, Item, Order, Purpose, Standing, Tallied, Token, Work,
+    Allowance, CallId, InstanceId, Item, Order, Purpose, Standing, Token, Work,
 };
 use meterline_payments::{
     Accepted, Exposure, Finished, HubLimits, Processor, Refused, RunningCall, Unavailable,
@@ -75,12 +75,7 @@ pub async fn run(host: Host, seller: Arc<Seller>, index: usize) -> Exit {
     let instance = InstanceId(dice.any());
     let connection = Connection { seller: seller.clone(), store, instance, dice: dice.into() };
     let limits = HubLimits { allowance: Allowance::default(), cap: seller.cap, is_frozen: false };
-    let roots = Arc::new(Roots {
-        seller: seller.clone(),
-        store,
-        provider: provider.clone(),
-        limits: limits.into(),
-    });
+    let roots = Arc::new(Roots { provider: provider.clone(), limits: limits.into() });
     let processor = Processor::new(provider, host.system, Arc::new(connection), roots.clone());
     while processor.recover().await.is_err() {}
     let (inbox, mut requests) = mpsc::unbounded_channel();
@@ -197,8 +192,6 @@ impl Request {
 
 /// The instance's view of the hub on the ledger.
 struct Roots {
-    seller: Arc<Seller>,
-    store: usize,
     provider: Provider,
     limits: Mutex<HubLimits>,
 }
@@ -233,21 +226,6 @@ impl Exposure for Roots {
 
     async fn frozen_total(&self, account: AccountId) -> Result<Amount, Unavailable> {
         rooted_total(&self.provider, account).await.map_err(|why| Unavailable(why.to_string()))
-    }
-
-    async fn has_bare_vouchers(&self, account: AccountId) -> Result<bool, Unavailable> {
-        Ok(self.seller.stores[self.store].lock().bare_pairs.contains(&account))
-    }
-
-    async fn tally(&self, account: AccountId, attempts: Vec<AttemptKey>) -> Option<Tallied> {
-        let hub = self.provider.client().hub(HUB).await.ok()?;
-        let (leaf, epoch) = match self.provider.pair_leaves(&hub, &[account.index]).await {
-            Err(Error::NoRoot(_)) => (Amount::ZERO, Epoch(0)),
-            proven => proven.map(|it| (it.items[0].total, it.root.epoch)).ok()?,
-        };
-        let root = (leaf, hub.frozen.is_none().then_some(epoch));
-        let tallied = self.seller.stores[self.store].lock().tally(account, attempts, root);
-        tallied.inspect(|_| self.seller.tally("PresumedByATally"))
     }
 }
 

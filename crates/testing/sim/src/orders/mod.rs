@@ -5,7 +5,6 @@
 //! wallets share accounts, the cap is tight, a second store sells beside the first, or the hub is frozen.
 
 mod check;
-mod counter;
 mod instance;
 mod payer;
 mod store;
@@ -41,7 +40,6 @@ pub struct Seller {
     wallets_per_account: usize,
     cap: Amount,
     frozen_at: Option<Millis>,
-    has_counter: bool,
     stores: Vec<Mutex<Database>>,
     /// The way to each instance's present process.
     inboxes: Mutex<BTreeMap<usize, mpsc::UnboundedSender<Request>>>,
@@ -74,15 +72,13 @@ impl Instances {
         record: &Shared,
         mut dice: Dice,
     ) -> Self {
-        let has_counter = scenario.settings.takes_bare_vouchers;
-        let stores = if dice.chance(0.25) && !has_counter { 2 } else { 1 };
+        let stores = if dice.chance(0.25) { 2 } else { 1 };
         let seller = Arc::new(Seller {
             scenario: scenario.clone(),
             record: record.clone(),
             wallets_per_account: dice.pick(&[1, 4]),
             cap: Amount(dice.pick(&[400, 1 << 40, 1 << 40])),
             frozen_at: dice.chance(0.25).then(|| dice.roll(8000..=scenario.settings.calm_at)),
-            has_counter,
             stores: (0..stores).map(|_| Mutex::default()).collect(),
             inboxes: Mutex::default(),
             work: Mutex::default(),
@@ -149,8 +145,7 @@ impl Seller {
         let (provider, mut dice) = (self.provider(&host), Dice::new(host.system.random()));
         let payers = self.scenario.payers.iter().filter(|payer| payer.account.is_some());
         let copies = payers.flat_map(|payer| std::iter::repeat_n(payer, self.wallets_per_account));
-        let wallets =
-            Vec::from_iter(copies.map(|payer| Wallet::new(&self, &provider, payer, dice.fork())));
+        let wallets = Vec::from_iter(copies.map(|payer| Wallet::new(&self, payer, dice.fork())));
         let freeze = async {
             let Some(at) = self.frozen_at else { return Ok(()) };
             sleep(Duration::from_millis(at.saturating_sub(self.now()))).await;

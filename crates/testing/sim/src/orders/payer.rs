@@ -9,18 +9,16 @@ use std::{
 
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
-use meterline_client::Provider;
 use meterline_orders::{CallId, MAX_UNANSWERED, Order};
 use meterline_payments::Refused;
 use meterline_protocol::{Amount, Voucher};
 use tokio::{
     sync::mpsc::{self, UnboundedReceiver},
-    task::JoinSet,
     time::{sleep, timeout},
 };
 
 use super::{
-    INSTANCES_PER_STORE, PROVIDER, Seller, counter,
+    INSTANCES_PER_STORE, PROVIDER, Seller,
     instance::{Kind, Request, Response, Said},
 };
 use crate::{dice::Dice, scenario::Payer};
@@ -31,9 +29,6 @@ const PLENTY: Amount = Amount(1 << 30);
 
 pub struct Wallet<'a> {
     seller: &'a Arc<Seller>,
-    counter: &'a Provider,
-    /// Its bare vouchers.
-    shown: RefCell<JoinSet<()>>,
     payer: &'a Payer,
     dice: RefCell<Dice>,
     standing: Cell<i128>,
@@ -54,14 +49,9 @@ struct Call {
 }
 
 impl<'a> Wallet<'a> {
-    pub fn new(
-        seller: &'a Arc<Seller>,
-        counter: &'a Provider,
-        payer: &'a Payer,
-        dice: Dice,
-    ) -> Self {
-        let (shown, standing, open, unanswered) = Default::default();
-        Self { seller, counter, shown, payer, dice: dice.into(), standing, open, unanswered }
+    pub fn new(seller: &'a Arc<Seller>, payer: &'a Payer, dice: Dice) -> Self {
+        let (standing, open, unanswered) = Default::default();
+        Self { seller, payer, dice: dice.into(), standing, open, unanswered }
     }
 
     pub async fn run(&self) -> Result<()> {
@@ -84,7 +74,6 @@ impl<'a> Wallet<'a> {
             let (_, shorts) = self.buy(self.new_call()).await;
             ensure!(shorts <= 20, "starved: a call was short {shorts} times");
         }
-        self.shown.take().join_all().await;
         Ok(())
     }
 
@@ -165,17 +154,6 @@ impl<'a> Wallet<'a> {
     }
 
     async fn send(&self, call: &mut Call) -> Option<Said> {
-        if self.seller.has_counter && self.chance(0.1) {
-            let Order { signer, voucher, .. } = call.request.order;
-            let delay = Duration::from_millis(self.roll(if self.chance(0.1) { 8000 } else { 20 }));
-            let (seller, provider) = (self.seller.clone(), self.counter.clone());
-            self.shown.borrow_mut().spawn(counter::accept(
-                seller,
-                provider,
-                (signer, voucher),
-                delay,
-            ));
-        }
         for _ in 0..usize::from(!self.chance(0.03)) + usize::from(self.chance(0.1)) {
             let index = call.store * INSTANCES_PER_STORE + self.roll(2) as usize;
             let inbox = self.seller.inboxes.lock().get(&index).cloned();

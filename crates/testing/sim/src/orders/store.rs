@@ -14,11 +14,11 @@ use meterline_orders::{
     State, Survey, Table,
 };
 use meterline_payments::{Store, Unavailable};
-use meterline_protocol::{AccountId, Amount, Epoch, PublicKey};
+use meterline_protocol::{Amount, PublicKey};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::{HUB, PROVIDER, Seller, counter::Taking};
+use super::{HUB, PROVIDER, Seller};
 use crate::{dice::Dice, world::Millis};
 
 const LEASE_MS: u64 = 10_000;
@@ -30,10 +30,6 @@ pub struct Database {
     pub replayed: Table,
     pub books: BTreeMap<PublicKey, Books>,
     pub down_until: Millis,
-    pub bare_pairs: BTreeSet<AccountId>,
-    pub takings: BTreeMap<AccountId, Vec<Taking>>,
-    /// No bare voucher is taken on a receipt of this epoch or an earlier one.
-    pub fence: Option<Epoch>,
     answers: BTreeMap<(PublicKey, CallId), Bytes>,
     leases: BTreeMap<InstanceId, u64>,
     lapsed: BTreeSet<InstanceId>,
@@ -49,9 +45,6 @@ pub struct Books {
     pub evidence: Amount,
     /// The steps of the receipts that it has kept for its own attempts.
     pub receipted: Amount,
-    /// What bare vouchers have bought, and the prices of those that were left to a recovery.
-    pub bare: Amount,
-    pub recoverable: Amount,
     charged: i64,
 }
 
@@ -98,32 +91,12 @@ impl Database {
             return Err(format!("over the cap: {taken} and {} pass {limit}", reply.received));
         }
         let new = reply.received + self.over_cap(signer) - waiting;
-        self.note_takings(signer, &effects);
         self.record(signer, command, new, effects);
         self.audit(signer, command, pooled).map(|()| reply)
     }
 
     fn over_cap(&self, signer: PublicKey) -> Amount {
         self.table.get(signer).iter().flat_map(|it| it.pairs.values()).map(|it| it.over_cap).sum()
-    }
-
-    fn note_takings(&mut self, signer: PublicKey, effects: &Effects) {
-        let mut revenue = &effects.revenue[..];
-        for said in effects.receipts.iter().map(|(_, receipt)| receipt.statement) {
-            let mut taking = Taking { amount: Amount::ZERO, total: said.total, is_step: true };
-            if let [only] = revenue
-                && only.amount == said.total - said.previous
-            {
-                (taking.amount, revenue) = (only.amount, &[]);
-            }
-            self.takings.entry(said.account).or_default().push(taking);
-        }
-        for paid in revenue {
-            let pair = self.table.get(signer).and_then(|rows| rows.pairs.get(&paid.account));
-            let total = pair.map_or(Amount::ZERO, |it| it.newest);
-            let taking = Taking { amount: paid.amount, total, is_step: false };
-            self.takings.entry(paid.account).or_default().push(taking);
-        }
     }
 
     /// `new` is what the command has found to be paid, whether or not it fits under the cap.
@@ -134,9 +107,7 @@ impl Database {
             Command::Learn { findings, .. } => findings,
             _ => &[],
         };
-        if findings.iter().any(|it| {
-            matches!(it, Finding::Forgotten(_) | Finding::Frozen(_) | Finding::Tallied(_))
-        }) {
+        if findings.iter().any(|it| matches!(it, Finding::Forgotten(_) | Finding::Frozen(_))) {
             books.presumed += new;
         }
         books.received += effects.revenue.iter().map(|revenue| revenue.amount).sum();

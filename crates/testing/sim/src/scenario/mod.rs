@@ -30,8 +30,6 @@ pub enum Story {
     Busy,
     /// A provider sells by orders, while its instances, its store and its hub fail. Every unit paid is work or credit.
     Orders,
-    /// As `orders`, with one store that also takes bare vouchers from the same payers.
-    BareVouchers,
     /// Only validators fail. One is not felt, two delay only roots, and one may be replaced.
     Validators,
     /// One hub is closed, drained and frozen in the midst of faults, and its payers move.

@@ -15,7 +15,6 @@ pub struct Settings {
     pub gentle: bool,
     pub busy: bool,
     pub sells_by_orders: bool,
-    pub takes_bare_vouchers: bool,
     /// Every episode is aimed at the restart barrier.
     pub amnesia: bool,
     /// Every episode leaves a follower behind.
@@ -87,9 +86,6 @@ impl Settings {
             }
             Story::Busy => Self { busy: true, ..usual },
             Story::Orders => Self { sells_by_orders: true, hubs: 1, ..usual },
-            Story::BareVouchers => {
-                Self { sells_by_orders: true, takes_bare_vouchers: true, hubs: 1, ..usual }
-            }
             Story::Validators => usual.with_only_validators_failing(dice),
             Story::Retire => usual.with_a_retirement(dice),
             Story::Restore => usual.with_a_restore(dice),
@@ -143,7 +139,6 @@ impl Settings {
             gentle,
             busy: false,
             sells_by_orders: false,
-            takes_bare_vouchers: false,
             amnesia: false,
             falls_behind: false,
             changes_members: false,
