@@ -9,10 +9,10 @@
 //!  ledger <------> steward: follows blocks, calls seals, and posts each certified root
 //! ```
 
+mod anchoring;
 mod busy_keys;
 mod certifier;
 mod config;
-mod corroboration;
 mod delta;
 mod directory;
 mod duties;
@@ -63,6 +63,8 @@ use self::{
 
 /// How long a call to the ledger is retried before it is reported. It outlasts a failover.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long clients are kept while a group's first anchor is being confirmed.
+const ANCHOR_GRACE: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -101,7 +103,7 @@ struct Hub {
 enum Phase {
     /// Cannot answer for now: at the restart barrier, without a leader or a lease, or behind.
     Away,
-    /// Replaying its log, or comparing its state, while its peers do too. Providers and relays are welcomed, and wait.
+    /// Replaying its log, or waiting for its first anchor, while its peers do too. Providers and relays are welcomed, and wait.
     Starting,
     Serving,
     Stopped,
@@ -137,8 +139,9 @@ pub async fn run_with(
     }
     let replication_sent_bytes = Arc::<AtomicU64>::default();
     let net = meterline_host::count_sent(host.net.clone(), replication_sent_bytes.clone());
-    let replica =
-        Replica::start(Host { net, ..host.clone() }, group, keys.replica, machine).await?;
+    let anchoring = Some(anchoring::of(&config, keys.hub.clone(), view.clone()));
+    let own_host = Host { net, ..host.clone() };
+    let replica = Replica::start_with(own_host, group, keys.replica, machine, anchoring).await?;
     // A port that was open during the restore would keep callers waiting, where a closed one refuses.
     let ports = intake::Ports::open(&host, &config, &keys.hub).await?;
     let ledger = Remote::connect_admitted(
@@ -190,8 +193,6 @@ pub async fn run_with(
         never = duties::run(&hub, &ledger) => match never {},
         never = hub.report_foreign_root() => match never {},
         never = hub.replica.confirm_founding(steward::has_no_root(&hub, &ledger)) => match never {},
-        never = hub.replica.corroborate(corroboration::compare(&hub, &ledger)) => match never {},
-        never = hub.replica.record_move(corroboration::record_move(&hub)) => match never {},
         never = hub.keep_phase() => match never {},
         never = rates::run(&hub) => match never {},
     };
@@ -283,12 +284,12 @@ impl Hub {
         loop {
             // A frozen hub serves refusals, so that its clients learn what has happened.
             let frozen = head.borrow_and_update().verified().frozen;
-            let Status { serving, starting, is_corroborated, .. } = *status.borrow_and_update();
+            let Status { serving, starting, is_anchored, .. } = *status.borrow_and_update();
             let phase = match () {
-                () if serving && !is_corroborated => {
+                () if serving && !is_anchored => {
                     // Later on, a peer may reach those whom this replica cannot.
                     let waited = caught_up.get_or_insert_with(Instant::now).elapsed();
-                    if waited < corroboration::GRACE * 2 { Phase::Starting } else { Phase::Away }
+                    if waited < ANCHOR_GRACE { Phase::Starting } else { Phase::Away }
                 }
                 () if serving && (frozen || self.holds_lease()) => Phase::Serving,
                 () if starting => Phase::Starting,

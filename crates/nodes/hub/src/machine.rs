@@ -139,8 +139,6 @@ impl Machine {
 impl meterline_replica::Machine for Machine {
     type Output = Verdicts;
 
-    const RECORDS_MOVES: bool = true;
-
     fn is_well_formed(command: &[u8]) -> bool {
         Command::is_well_formed(command)
     }
@@ -177,10 +175,6 @@ impl meterline_replica::Machine for Machine {
         }
         self.publish_head();
         Verdicts::default()
-    }
-
-    fn is_outdated(&self) -> bool {
-        self.escrow.head().foreign_root.is_some()
     }
 
     fn digest(&self) -> u64 {

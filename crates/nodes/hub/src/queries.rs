@@ -55,7 +55,7 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
         Query::Balance { .. } | Query::Releases { .. } if is_frozen_copy(hub) => {
             Err(Denied::Frozen)
         }
-        _ if !hub.replica.status().borrow().is_current => Err(Denied::Again),
+        _ if !hub.replica.status().borrow().is_anchored => Err(Denied::Again),
         Query::Balance { account } => {
             let leaf = hub.replica.read(move |machine| machine.escrow.balance(account)).await;
             Ok(Finding::Balance(leaf.map_err(|_| Denied::Again)?.ok_or(Denied::UnknownAccount)?))

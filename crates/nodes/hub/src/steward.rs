@@ -264,7 +264,7 @@ async fn seal(hub: &Hub) -> Infallible {
         }
         hub.when(|head| head.can_seal().then_some(())).await;
         // An old copy's root could pass for the real hub's, or take the signatures that that one needs.
-        let _ = hub.replica.status().wait_for(|status| status.is_current).await;
+        let _ = hub.replica.status().wait_for(|status| status.is_anchored).await;
         propose(hub, Command::Seal { epoch, at_ms: hub.host.system.unix_ms() }).await;
     }
 }

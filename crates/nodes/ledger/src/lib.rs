@@ -10,10 +10,10 @@
 //! There are two listeners, each with its own threads and intake. One is public. The other
 //! serves only admitted hubs and their validators, so roots never queue behind strangers (S8).
 
+mod anchoring;
 mod config;
 mod connection;
 mod copies;
-mod corroboration;
 mod dismissal;
 mod founding;
 mod intake;
@@ -73,9 +73,11 @@ pub async fn run_with(
     let (id, ledger) = (config.replica.id, view.chain().read(|chain| chain.book().ledger()));
     let addresses = [&*config.listen, &*config.admitted_listen];
     let server = Server::bind(&host, addresses, &identity.key, config.listener).await?;
-    let is_too_old = !draws_its_id && corroboration::is_too_old_to_found(&host)?;
+    let is_too_old = !draws_its_id && anchoring::is_too_old_to_found(&host)?;
     let group = config.replica.of_ledger(ledger);
-    let replica = Replica::start(host.clone(), group, identity.replica_key, machine).await?;
+    let anchoring = Some(anchoring::of(identity.key.clone(), view.clone(), is_too_old));
+    let replica =
+        Replica::start_with(host.clone(), group, identity.replica_key, machine, anchoring).await?;
     tracing::info!(listen = config.listen, "the ledger replica has started");
 
     let is_serving = watch::Sender::new(false);
@@ -100,7 +102,6 @@ pub async fn run_with(
         result = make_blocks => result,
         never = replicated::follow_serving(&replica, &is_serving) => match never {},
         never = replica.confirm_founding(has_never_run) => match never {},
-        never = corroboration::run(&host, &replica, &view, is_too_old) => match never {},
         never = founding::announce_id(view.clone()) => match never {},
         never = serving => match never {},
     };

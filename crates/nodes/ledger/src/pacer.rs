@@ -16,7 +16,7 @@ use crate::machine::{Command, Mock, View};
 /// Returns once the replica has stopped.
 pub async fn run(replica: &Replica<Mock>, view: View, system: &dyn System) {
     let mut status = replica.status();
-    while status.wait_for(|status| status.leading && status.is_corroborated).await.is_ok() {
+    while status.wait_for(|status| status.leading && status.is_anchored).await.is_ok() {
         if view.ledger().is_none() {
             let salt = system.random().min(Genesis::UNDRAWN - 1);
             propose(replica, &Command::Draw { salt }).await;

@@ -78,6 +78,11 @@ impl Connection {
 }
 
 impl Reader {
+    /// Call it before the first frame after the greeting.
+    pub fn limit_to(&mut self, frame_bytes: usize) {
+        self.frames = frame::Reader::new(frame_bytes);
+    }
+
     pub fn charge_to(&mut self, buffer: Buffer) {
         self.buffer = Some(buffer);
     }

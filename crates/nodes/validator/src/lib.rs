@@ -3,7 +3,7 @@
 //!
 //! ```text
 //! the caller's thread    reads the ledger, and finds the hubs there
-//! the peer thread        authenticates hubs and validators, and hands each connection on
+//! the peer thread        authenticates hubs and validators, hands their connections on, and keeps anchors
 //! a thread for each hub  follows its feed; takes its offers; refills; maintains its store
 //! workers                verify vouchers and hash trees, taking the hubs' jobs in turn
 //! the proof threads      serve clients
@@ -12,6 +12,7 @@
 //! It reaches the world only through a [`Host`], a [`Store`] and a [`LedgerReader`], so the
 //! simulator can run it deterministically.
 
+mod anchors;
 mod config;
 mod connection;
 mod discovery;
@@ -66,6 +67,7 @@ struct Node {
     store: Arc<dyn Store>,
     workers: Arc<Pool>,
     hubs: RwLock<BTreeMap<HubId, Arc<ServedHub>>>,
+    anchors: anchors::Anchors,
     vitals: NodeVitals,
     proof_listener: Listener,
     peer_listener: Listener,
@@ -126,6 +128,7 @@ pub async fn run_with_ledger(
         proof_listener,
         workers: Arc::new(Pool::start(&host, "check", config.worker_threads(&host))),
         hubs: RwLock::default(),
+        anchors: Default::default(),
         vitals: NodeVitals::default(),
         host,
         config,

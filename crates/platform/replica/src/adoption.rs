@@ -8,8 +8,6 @@
 
 use meterline_protocol::Awaited;
 
-use crate::Corroboration;
-
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Adoption {
     /// Whether this machine's watermark speaks for the disk, as it was at this start.
@@ -20,30 +18,14 @@ pub struct Adoption {
     /// What the last round of polls showed.
     pub lacks_majority: bool,
     pub looks_newly_founded: bool,
-    pub corroboration: Corroboration,
-    pub has_heard_no_objection: bool,
-    /// This start has been corroborated, and not only its incarnation.
-    pub has_asked: bool,
-    /// An operator has waived the corroboration.
-    pub is_declared_current: bool,
-    /// See `contradiction`.
-    pub was_contradicted: bool,
-    pub keeps_apart: bool,
     /// See `fork`.
+    pub keeps_apart: bool,
     pub has_forked: bool,
-    /// See `moves`.
-    pub has_moved: bool,
-    pub is_move_recorded: bool,
-    pub has_seen_a_peer_answer: bool,
 }
 
 impl Adoption {
     pub fn is_needed(&self) -> bool {
         !self.is_known_to_machine && !self.is_adopted
-    }
-
-    pub fn has_unrecorded_move(&self) -> bool {
-        self.has_moved && !self.is_move_recorded
     }
 
     /// Whose word the group needs, if its peers' answers cannot let it go on.

@@ -17,22 +17,22 @@
 //! - `apply`: the machine's thread.
 //! - `membership`: who is in the group, and how an operator changes that.
 //! - `net`: authenticated links between replicas.
-//! - `barrier`, `rejoin`, `log::witness`, `incarnation`, `watermark`, `adoption`, `moves`: the restart
+//! - `barrier`, `rejoin`, `log::witness`, `incarnation`, `watermark`, `adoption`: the restart
 //!   barrier (R7), which keeps a replica with an old disk from voting.
+//! - `anchor`, `fork`: a group that was restored does not start, and overwrites no newer disk.
 //! - `confirm`, `audit`: an answer waits until a majority has the same results, and a replica whose
 //!   results differ stops (R8).
 //! - `leadership`, `timeouts`: a leader that makes no progress is replaced.
 //! - `policy`, `monitor`, `trim`, `laggards`: when to serve, checkpoint and purge.
 
 mod adoption;
+mod anchor;
 mod apply;
 mod audit;
 mod barrier;
 mod checkpoint;
 mod config;
 mod confirm;
-mod contradiction;
-mod corroboration;
 mod error;
 mod fork;
 mod format;
@@ -50,7 +50,6 @@ mod membership;
 #[cfg(test)]
 mod model;
 mod monitor;
-mod moves;
 mod net;
 mod node;
 mod policy;
@@ -75,9 +74,9 @@ use std::{
     io,
 };
 
+pub use anchor::{Anchoring, Committee, Keepers};
 pub use checkpoint::{ChunkReader, Completer, FIRST_ON_DEMAND_LABEL, OnDemandLayer, UnreadChunk};
 pub use config::{Config, Member, ReplicaId, Tuning};
-pub use corroboration::Corroboration;
 pub use error::{Broken, Error, Full, Unknown};
 pub use format::NAME as FOLDER_FORMAT;
 pub use label::Label;
@@ -102,9 +101,6 @@ pub type Publication = Box<dyn FnOnce() + Send>;
 /// The state that is replicated. Every replica of a group must start from an equal one.
 pub trait Machine: Send + 'static {
     type Output: Send + 'static;
-
-    /// Whether its owner calls [`Replica::record_move`].
-    const RECORDS_MOVES: bool = false;
 
     /// Whether [`Machine::apply`] can decode this command. No replica appends a command that fails
     /// this check, because once committed it would stop every replica at every start.
@@ -143,11 +139,6 @@ pub trait Machine: Send + 'static {
 
     /// The checkpoint that the machine last began or restored is durable, and has these on-demand layers.
     fn note_saved(&mut self, _: BTreeMap<u64, OnDemandLayer>) {}
-
-    /// Whether the state itself shows that it lacks a part of the group's history.
-    fn is_outdated(&self) -> bool {
-        false
-    }
 
     /// Whether [`Machine::tidy`] has work to do.
     fn needs_tidying(&self) -> bool {

@@ -17,7 +17,7 @@ use tokio::{
 };
 
 use crate::{
-    Config, Corroboration, Duty, Error, ReplicaId, Status, corroboration,
+    Config, Duty, Error, ReplicaId, Status, anchor,
     fork::guard,
     laggards::{self, SpeedMeter},
     lanes::Lanes,
@@ -30,7 +30,6 @@ use crate::{
         starvation::{self, Starvation},
         succession::{self, Handover, Succession},
     },
-    moves,
     net::{Call, Report, detour},
     node::Node,
     policy::{self, Lag, Standing, Start},
@@ -107,13 +106,9 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>, liveness: watch::Send
     loop {
         node.membership();
         let adoption = *node.adoption.lock();
-        let is_current = node.disk.alarm.check(corroboration::update(&node)).unwrap_or(false);
-        let is_corroborated = is_current && !moves::holds_back(&node);
+        let standing = anchor::update(&node);
         let mut status = Status {
-            awaited: adoption.awaited(),
-            is_current,
-            is_corroborated,
-            has_unrecorded_move: adoption.has_unrecorded_move(),
+            is_anchored: standing.is_anchored(),
             waiting_for: node.barrier.lock().waiting_for().to_vec(),
             applied: node.progress.applied(),
             ..Status::default()
@@ -126,13 +121,7 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>, liveness: watch::Send
             monitor.look(&node, raft, &lanes, &mut status);
             trim(&node, raft).await;
         }
-        if status.serving && !is_corroborated {
-            status.awaited = Some(match corroboration::found(&node) {
-                // An operator who is told to act must find the folder marked.
-                Corroboration::Contradicted if adoption.was_contradicted => Awaited::Operator,
-                _ => Awaited::Corroboration,
-            });
-        }
+        status.awaited = adoption.awaited().or(standing.awaited(status.serving));
         if status.leader.is_none() && guard::has_refused(&node) {
             status.awaited = Some(Awaited::Operator);
         }

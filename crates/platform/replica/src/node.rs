@@ -23,13 +23,12 @@ use tokio::{
 use crate::{
     Config, Error, Machine, ReplicaId, Status,
     adoption::Adoption,
+    anchor::{self, Anchoring, Standing},
     apply::{Applier, Jobs, Peek, Progress, Worker},
     audit,
     barrier::{DiskState, RestartBarrier},
     checkpoint::{Checkpoints, Folder},
     confirm,
-    contradiction::{self, CONTRADICTED},
-    corroboration,
     error::Alarm,
     fork::{self, Milestone, history::History},
     format,
@@ -48,12 +47,12 @@ use crate::{
         Directory, Logged,
         discovery::{self, for_each_peer},
     },
-    monitor, moves,
+    monitor,
     net::{Peers, Report, burst, dedup::Forwarded, server, shortcut},
     quarantine,
-    raft::{Ballot, Position, Raft, Runtime},
+    raft::{Ballot, Raft, Runtime},
     reads::{self, Barrier},
-    recover::{Recovered, recover},
+    recover::{CONTRADICTED, Recovered, recover},
     rejoin, scrub,
     threads::Threads,
     watermark::{Copier, Watermark},
@@ -85,7 +84,8 @@ pub struct Node {
     /// Set once the restart barrier has a floor.
     pub raft: OnceLock<Raft>,
     pub is_well_formed: CommandCheck,
-    pub records_moves: bool,
+    pub anchoring: Option<Anchoring>,
+    pub standing: Mutex<Standing>,
     /// A peer's results differ from ours, and no majority has said which are right (R8).
     pub is_disputed: AtomicBool,
     /// The newest entry at which a majority is known to have this replica's results.
@@ -127,9 +127,8 @@ impl Node {
     pub fn report(&self) -> Report {
         let is_voter = self.barrier.lock().is_open();
         let adoption = *self.adoption.lock();
-        let may_answer = self.may_answer();
+        let standing = *self.standing.lock();
         let incarnations = self.log.witness().incarnations();
-        let corroboration = corroboration::to_report(self);
         let applied = self.progress.applied();
         let health = self.health.lock();
         let reached = self.members.others().filter(|id| self.reaches(*id));
@@ -143,10 +142,11 @@ impl Node {
             checkpointed: self.checkpoints.current().map_or(0, |it| it.header.index()),
             lost_data: self.barrier.lock().lost_data(),
             is_on_new_machine: adoption.is_needed() && !is_voter,
-            may_answer,
-            was_contradicted: adoption.was_contradicted,
             keeps_apart: adoption.keeps_apart,
-            corroboration,
+            is_anchored: standing.is_anchored() && is_voter,
+            era: standing.era,
+            refused_in: standing.refused_in(),
+            committed: None,
             leading: self.log.leader() == Some(self.config.id),
             stranded: self.is_stranded.load(Ordering::Relaxed),
             silence_ms: self.silence().as_millis().try_into().unwrap_or(u64::MAX),
@@ -207,12 +207,8 @@ impl Node {
         History::recent(&self.checkpoints, &self.log)
     }
 
-    pub fn is_corroborated(&self) -> bool {
-        self.status.borrow().is_corroborated
-    }
-
-    pub fn may_answer(&self) -> bool {
-        self.status.borrow().may_answer()
+    pub async fn until_serving(&self) {
+        let _ = self.status.subscribe().wait_for(|it| it.serving).await;
     }
 
     pub fn silence(&self) -> Duration {
@@ -285,6 +281,7 @@ pub struct Parts<M: Machine> {
     pub members: Arc<Directory>,
     pub key: SecretKey,
     pub machine: M,
+    pub anchoring: Option<Anchoring>,
     pub lanes: Arc<Lanes<M::Output>>,
     pub progress: Arc<Progress>,
     pub peeks: mpsc::Receiver<Peek<M>>,
@@ -391,7 +388,8 @@ async fn assemble<M: Machine>(
         members: parts.members,
         barrier: Mutex::new(RestartBarrier::new(&config, disk_state)),
         is_well_formed: M::is_well_formed,
-        records_moves: M::RECORDS_MOVES,
+        anchoring: parts.anchoring,
+        standing: Mutex::default(),
         is_disputed: false.into(),
         raft: OnceLock::new(),
         inlet: Inlet::closed(),
@@ -459,26 +457,11 @@ async fn recall(host: &Host, watermark: &Watermark) -> Option<Extent> {
 }
 
 fn adoption_at_start(names: &[String], watermark: &Watermark, recovered: &Recovered) -> Adoption {
-    Adoption {
-        is_known_to_machine: is_known(watermark, recovered),
-        has_moved: names.iter().any(|name| name == moves::MOVED),
-        was_contradicted: names.iter().any(|name| name == CONTRADICTED),
-        ..Adoption::default()
-    }
-}
-
-fn is_known(watermark: &Watermark, recovered: &Recovered) -> bool {
     let was_announced = |found: Extent| Some(found.generation) == watermark.announced;
-    let earlier = watermark.suspension().and_then(|it| it.earlier);
-    let reaches_earlier = |found: Extent| {
-        earlier
-            .is_some_and(|it| found.generation <= it.generation && !recovered.log.is_older_than(it))
-    };
-    recovered.is_known_to_machine
-        || recovered
-            .log
-            .extent()
-            .is_some_and(|found| was_announced(found) || reaches_earlier(found))
+    let is_known =
+        recovered.is_known_to_machine || recovered.log.extent().is_some_and(was_announced);
+    let was_contradicted = names.iter().any(|name| name == CONTRADICTED);
+    Adoption { is_known_to_machine: is_known && !was_contradicted, ..Adoption::default() }
 }
 
 async fn recover_into<M: Machine>(
@@ -539,8 +522,6 @@ fn start_tasks<O: Send + 'static>(
     tasks.spawn(audit::run(node.clone()));
     tasks.spawn(burst::run(node.clone()));
     tasks.spawn(quarantine::run(node.clone()));
-    tasks.spawn(moves::run(node.clone()));
-    tasks.spawn(contradiction::run(node.clone()));
     let scrub = scrub::run(
         node.host.disk.clone(),
         node.config.clone(),
@@ -566,18 +547,18 @@ async fn take_part(
     applier: Applier,
     barriers: mpsc::Receiver<Barrier>,
 ) -> Result<(), Error> {
-    let has_run = node.log.last() > Some(Position::default());
     let raft = rejoin::start_raft(node, applier).await?;
     let raft = node.raft.get_or_init(|| raft);
     let mut tasks = JoinSet::new();
     tasks.spawn(election::run(node.clone(), raft.clone()));
     tasks.spawn(fork::run(node.clone(), raft.clone()));
+    tasks.spawn(anchor::leader::run(node.clone(), raft.clone()));
     tasks.spawn(merge::run(node.clone(), raft.clone()));
     tasks.spawn(reads::run(node.clone(), raft.clone(), barriers));
     let own_raft = raft.clone();
     let shortcut = move |node, peer| shortcut::run(node, own_raft.clone(), peer);
     tasks.spawn(for_each_peer(node.clone(), shortcut));
-    rejoin::catch_up(node, raft, has_run).await?;
+    rejoin::catch_up(node, raft).await?;
     node.copier.copy_now().await?;
     node.copier.failed().await;
     rejoin::raise_generation(node).await?;

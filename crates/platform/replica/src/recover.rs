@@ -25,6 +25,8 @@ pub const LOST: &str = "lost-data";
 pub const DIVERGED: &str = "diverged";
 /// A start checks the on-demand layers that are this small, and leaves the others to the scrub.
 const CHECKED_AT_ONCE: u64 = 4 << 20;
+/// An empty file of `format-15`: its group was found to be old. Its machine does not vouch for it.
+pub const CONTRADICTED: &str = "contradicted";
 /// An empty file: this replica was removed from its group.
 pub const REMOVED: &str = "removed";
 
@@ -46,7 +48,7 @@ pub async fn create(host: &Host, config: &Config) -> Result<(), Error> {
     log::found(host, founders).await?;
     let watermark = Watermark::open(host, config);
     let earlier = watermark.recall().await;
-    if earlier.is_some() || watermark.suspension().is_some() {
+    if earlier.is_some() {
         // This replica's earlier folder may still be used. So this one needs a witness.
         log::generation::raise(host, log::generation::next(host, earlier)?).await?;
     } else {

@@ -9,14 +9,13 @@ use openraft::raft::VoteRequest;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Error, ReplicaId,
+    Error, ReplicaId, anchor,
     apply::Applier,
     barrier::{DiskState, Floor, RestartBarrier, Round, Step},
-    contradiction, fork,
+    fork::{self, Claim},
     incarnation::Fence,
     log::generation,
     membership::discovery::{self, Survey},
-    moves,
     net::{Call, Network, Reply, Report},
     node::Node,
     quarantine,
@@ -53,8 +52,7 @@ pub async fn start_raft(node: &Node, applier: Applier) -> Result<Raft, Error> {
 }
 
 /// Waits until the synced log has reached the floor, then lets Raft stand for election.
-/// `has_run` says whether the folder held more than a founding when this start found it.
-pub async fn catch_up(node: &Node, raft: &Raft, has_run: bool) -> Result<(), Error> {
+pub async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Error> {
     let lost_data = node.barrier.lock().lost_data();
     let mut synced = node.log.synced();
     let reached = async {
@@ -77,9 +75,6 @@ pub async fn catch_up(node: &Node, raft: &Raft, has_run: bool) -> Result<(), Err
     let watermark = &node.copier.watermark;
     let has_moved =
         !node.adoption.lock().is_known_to_machine || watermark.may_have_another_copy(found);
-    if has_moved && has_run && node.records_moves {
-        moves::note(node).await?;
-    }
     if lost_data || has_moved || watermark.is_inherited || node.config.unsafe_skip_restart_barrier {
         raise_generation(node).await?;
     }
@@ -89,6 +84,11 @@ pub async fn catch_up(node: &Node, raft: &Raft, has_run: bool) -> Result<(), Err
         let remove_note = async move { recover::remove_note(&*disk, recover::LOST).await };
         node.disk.chores.run(remove_note).await?;
         tracing::info!("this replica has been repaired");
+    }
+    if node.host.disk.open_to_read(recover::CONTRADICTED).is_ok() {
+        let disk = node.host.disk.clone();
+        let remove_note = async move { recover::remove_note(&*disk, recover::CONTRADICTED).await };
+        node.disk.chores.run(remove_note).await?;
     }
     node.log.barrier_passed()?;
     let is_open = node.barrier.lock().synced(last);
@@ -163,19 +163,20 @@ fn is_resuming(node: &Node) -> bool {
     disk_is_current && !node.barrier.lock().is_open()
 }
 
-/// Opens the barrier, if these answers let this replica resume its incarnation.
-fn try_to_resume(node: &Node, round: &Round) -> bool {
+/// Whether these answers let this replica resume its incarnation.
+fn may_resume(node: &Node, round: &Round) -> bool {
     let incarnations = node.log.witness().incarnations();
     // A successor may have been introduced to a majority of either membership.
     let vouches = |group| incarnations.may_resume(node.config.id, group, &round.answers);
     let own = node.members.current();
-    let may_resume = is_resuming(node) && [round.group, &own].into_iter().all(vouches);
-    if may_resume {
-        tracing::info!("this disk is the one that this replica last wrote: it skips the barrier");
-        let _ = node.disk.alarm.check(node.log.witness().end_renewal());
-        *node.barrier.lock() = RestartBarrier::new(&node.config, DiskState::Current);
-    }
-    may_resume
+    round.knows_the_group() && is_resuming(node) && [round.group, &own].into_iter().all(vouches)
+}
+
+fn resume(node: &Node) -> Floor {
+    tracing::info!("this disk is the one that this replica last wrote: it skips the barrier");
+    let _ = node.disk.alarm.check(node.log.witness().end_renewal());
+    *node.barrier.lock() = RestartBarrier::new(&node.config, DiskState::Current);
+    Floor::default()
 }
 
 /// The other voters that are up, if the group has been going on with a bare majority. The model
@@ -214,58 +215,81 @@ fn fence_predecessors(node: &Node, round: &Round) -> bool {
 async fn find_floor(node: &Node) -> io::Result<Floor> {
     let mut complain_at = Instant::now() + FIRST_COMPLAINT;
     loop {
-        let ask = async |peer| Some((peer, survey(node, peer).await?));
-        let mut polls: FuturesUnordered<_> = node.members.contacts().into_iter().map(ask).collect();
-        let (own, mut answers) = (Survey::of(node), Vec::new());
-        // Neither an ordinary restart nor a former member's silence is a reason to wait, so we look
-        // after each answer.
-        loop {
-            let round = Round::of_surveys(&node.config, &own, &answers);
-            if round.knows_the_group() && try_to_resume(node, &round) {
-                return Ok(Floor::default());
-            }
-            if round.knows_the_group() && round.silent().next().is_none() {
-                break;
-            }
-            let Some(answer) = polls.next().await else { break };
-            answers.extend(answer);
-        }
-        let round = Round::of_surveys(&node.config, &own, &answers);
-        let step = node.barrier.lock().polled(&round);
-        let step = if fence_predecessors(node, &round) { step } else { Step::Wait };
-        let has_a_way = step.has_a_way();
-        let (step, forked) = fork::check(node, &round, step).await;
-        let keeps_apart = contradiction::keeps_apart(node, &round) || !forked.is_empty();
-        let step = if keeps_apart && has_a_way { Step::Wait } else { step };
-        {
-            let mut adoption = node.adoption.lock();
-            adoption.keeps_apart = keeps_apart && (has_a_way || adoption.keeps_apart);
-            adoption.has_forked = !forked.is_empty();
-            adoption.lacks_majority = step == Step::MajorityLost;
-            adoption.looks_newly_founded = round.looks_newly_founded();
-        }
+        let (step, forked) = try_for_floor(node).await?;
         match step {
-            Step::Found(floor) => {
-                if node.config.unsafe_skip_restart_barrier || is_loss_possible(node, &round) {
-                    quarantine::raise_loss_mark(node).await?;
-                }
-                return Ok(floor);
-            }
+            Step::Found(floor) => return Ok(floor),
             Step::Confirm => continue,
-            Step::AskLeader(leader) => {
-                let call = Call::Floor { boot: node.boot };
-                if let Ok(Reply::Floor(entry)) = node.peers.call(leader, &call).await {
-                    return Ok(Floor::committed(entry));
-                }
-            }
-            Step::Wait | Step::MajorityLost => {}
+            Step::AskLeader(_) | Step::Wait | Step::MajorityLost => {}
         }
         if Instant::now() >= complain_at {
             complain(node, &forked);
+            anchor::start::complain(node);
             complain_at = Instant::now() + COMPLAIN_EVERY;
         }
         sleep(node.config.tuning.heartbeats(1)).await;
     }
+}
+
+/// One round of polls, and what follows from it. Also returns the peers that have another history.
+async fn try_for_floor(node: &Node) -> io::Result<(Step, Vec<ReplicaId>)> {
+    let ask = async |peer| Some((peer, survey(node, peer).await?));
+    let mut polls: FuturesUnordered<_> = node.members.contacts().into_iter().map(ask).collect();
+    let (own, mut answers) = (Survey::of(node), Vec::new());
+    // Neither an ordinary restart nor a former member's silence is a reason to wait, so we look
+    // after each answer.
+    loop {
+        let round = Round::of_surveys(&node.config, &own, &answers);
+        let may_resume = may_resume(node, &round);
+        if !may_resume && round.knows_the_group() && round.silent().next().is_none() {
+            break;
+        }
+        // One more peer may make a running majority, which needs no validator.
+        let answer = tokio::select! {
+            biased;
+            true = anchor::start::permits(node, &round), if may_resume => {
+                return Ok((Step::Found(resume(node)), Vec::new()));
+            }
+            Some(answer) = polls.next() => Some(answer),
+            else => None,
+        };
+        match answer {
+            Some(answer) => answers.extend(answer),
+            None if may_resume => return Ok((Step::Wait, Vec::new())),
+            None => break,
+        }
+    }
+    let round = Round::of_surveys(&node.config, &own, &answers);
+    let step = node.barrier.lock().polled(&round);
+    let step = if fence_predecessors(node, &round) { step } else { Step::Wait };
+    let has_a_way = step.has_a_way();
+    let (step, forked) = fork::check(node, &round, step).await;
+    {
+        let mut adoption = node.adoption.lock();
+        adoption.has_forked = !forked.is_empty();
+        adoption.keeps_apart = adoption.has_forked && (has_a_way || adoption.keeps_apart);
+        adoption.lacks_majority = step == Step::MajorityLost;
+        adoption.looks_newly_founded = round.looks_newly_founded();
+    }
+    let step = match step {
+        Step::Found(_) if !anchor::start::permits(node, &round).await => Step::Wait,
+        Step::Found(_) => {
+            if node.config.unsafe_skip_restart_barrier || is_loss_possible(node, &round) {
+                quarantine::raise_loss_mark(node).await?;
+            }
+            step
+        }
+        Step::AskLeader(leader) => {
+            match node.peers.call(leader, &Call::Floor { boot: node.boot }).await {
+                Ok(Reply::Floor(entry)) => {
+                    anchor::start::take_leaders_word(node, Claim::new(entry, Default::default()));
+                    Step::Found(Floor::committed(entry))
+                }
+                _ => Step::Wait,
+            }
+        }
+        Step::Confirm | Step::Wait | Step::MajorityLost => step,
+    };
+    Ok((step, forked))
 }
 
 fn is_loss_possible(node: &Node, round: &Round) -> bool {
@@ -287,12 +311,6 @@ fn complain(node: &Node, forked: &[ReplicaId]) {
             "this disk and replicas {forked:?} hold different histories, as after a restore. To \
              join them would erase confirmed data, so this replica waits. Keep a copy of every \
              folder, and see \"Two histories\" in docs/operations.md"
-        );
-    } else if adoption.keeps_apart {
-        tracing::error!(
-            "a peer's state was found to be old, and this disk may be newer, so this replica does \
-             not join it. Put the other replicas' newest disks back too. `member adopt` joins it \
-             all the same, and may overwrite this disk"
         );
     } else if awaited == Some(Awaited::Founding) {
         tracing::warn!(

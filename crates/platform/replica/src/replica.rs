@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use crate::{
-    Config, Corroboration, Duty, Error, Lane, Machine, ReplicaId, Unknown,
+    Anchoring, Config, Duty, Error, Lane, Machine, ReplicaId, Unknown,
     adoption::Adoption,
     apply::{Peek, Progress},
     error::Alarm,
@@ -32,12 +32,8 @@ pub struct Status {
     /// Past the restart barrier, making progress, and in touch with a leader or with a majority that is
     /// about to elect one. Otherwise clients are better off elsewhere, though lanes still work.
     pub serving: bool,
-    /// Without this, its group may have been restored from snapshots. See [`Replica::corroborate`].
-    pub is_current: bool,
-    /// It is current, and no unrecorded move holds it back.
-    pub is_corroborated: bool,
-    /// See [`Replica::record_move`].
-    pub has_unrecorded_move: bool,
+    /// Without this, its group may have been restored from snapshots. See [`Anchoring`].
+    pub is_anchored: bool,
     /// Replaying its log after a start of the whole group. Clients have nowhere better to wait.
     pub starting: bool,
     /// How many voters serve beyond a majority, as far as this replica hears.
@@ -55,7 +51,7 @@ pub struct Status {
 impl Status {
     /// Whether its owner may answer clients.
     pub fn may_answer(&self) -> bool {
-        self.serving && self.is_corroborated
+        self.serving && self.is_anchored
     }
 
     /// All that replica `me` waits for, as its clients are told.
@@ -98,6 +94,17 @@ impl<M: Machine> Replica<M> {
         key: SecretKey,
         machine: M,
     ) -> Result<Self, Error> {
+        Self::start_with(host, config, key, machine, None).await
+    }
+
+    /// The same. With `anchoring`, the group does not start once most of its machines were restored.
+    pub async fn start_with(
+        host: Host,
+        config: Config,
+        key: SecretKey,
+        machine: M,
+        anchoring: Option<Anchoring>,
+    ) -> Result<Self, Error> {
         config.check_with(&key)?;
         let config = Arc::new(config);
         let (peeks, peek_queue) = mpsc::channel(reads::WAITING);
@@ -124,6 +131,7 @@ impl<M: Machine> Replica<M> {
             members: inner.members.clone(),
             key,
             machine,
+            anchoring,
             lanes: inner.lanes.clone(),
             progress: inner.progress.clone(),
             peeks: peek_queue,
@@ -217,54 +225,6 @@ impl<M: Machine> Replica<M> {
             adoption.is_founding_denied = !is_confirmed;
         }
         std::future::pending().await
-    }
-
-    /// If the whole group or most of its machines have restarted, runs `compare` once this replica has caught up.
-    /// That should ask outside the group whether the state is old, and [tell](Self::note_corroboration)
-    /// what it finds. It is dropped when it is no longer needed.
-    pub async fn corroborate(&self, compare: impl Future<Output = ()>) -> Infallible {
-        let mut status = self.status();
-        if status.wait_for(|it| it.serving).await.is_ok() {
-            let is_given = async { status.wait_for(|it| it.is_corroborated).await.is_ok() };
-            tokio::select! {
-                biased;
-                _ = is_given => {}
-                () = compare => {}
-            }
-        }
-        std::future::pending().await
-    }
-
-    /// If this replica's folder has come from another machine, runs `record` once it has caught up.
-    /// That must leave something outside the group by which any earlier state is known to be old.
-    pub async fn record_move(&self, record: impl Future<Output = ()>) -> Infallible {
-        if self
-            .status()
-            .wait_for(|it| it.serving && it.is_current && it.has_unrecorded_move)
-            .await
-            .is_ok()
-        {
-            record.await;
-            self.0.adoption.lock().is_move_recorded = true;
-        }
-        std::future::pending().await
-    }
-
-    pub fn note_corroboration(&self, found: Corroboration) {
-        let noted = &mut self.0.adoption.lock().corroboration;
-        if *noted != Corroboration::Given {
-            *noted = found;
-        }
-    }
-
-    /// Those outside the group have had time to object. That is enough after a mere restart.
-    pub fn note_no_objection(&self) {
-        self.0.adoption.lock().has_heard_no_objection = true;
-    }
-
-    /// Whether this folder was found to be old, and has not served since.
-    pub fn was_contradicted(&self) -> bool {
-        self.0.adoption.lock().was_contradicted
     }
 
     /// Hands over leadership, lets commands in flight finish, and waits for every thread to end.

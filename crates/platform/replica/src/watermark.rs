@@ -31,14 +31,12 @@ struct Stored {
     witness_record: Vec<u8>,
     /// See [`Copier::announce`].
     next_generation: Option<u64>,
-    suspension: Option<Suspension>,
 }
 
-/// The log that the watermark follows was found to be old, so it shows no other log to be older.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct Suspension {
-    /// The watermark from before that run. It still vouches for a log that reaches it.
-    pub earlier: Option<Extent>,
+impl Stored {
+    fn of(end: Extent) -> Self {
+        Self { end, witness_record: Vec::new(), next_generation: None }
+    }
 }
 
 /// A replica's two files outside its folder. A machine may offer neither.
@@ -52,7 +50,6 @@ pub struct Watermark {
     first_copy: Option<Extent>,
     /// The generation that the last run was giving the folder when it ended.
     pub announced: Option<u64>,
-    suspension: Arc<parking_lot::Mutex<Option<Suspension>>>,
     /// How the last write of the copy ended. Writers take turns by this lock.
     copied: Arc<Mutex<Option<Result<Extent, io::ErrorKind>>>>,
 }
@@ -77,7 +74,6 @@ impl Watermark {
         let found: Option<Stored> = lasting.as_deref().ok().and_then(record::read_file);
         Self {
             first_copy: found.as_ref().map(|it| it.end),
-            suspension: Arc::new(found.as_ref().and_then(|it| it.suspension).into()),
             announced: found.and_then(|it| it.next_generation),
             memory: memory.ok(),
             lasting: lasting.ok(),
@@ -93,16 +89,7 @@ impl Watermark {
         // A later run may have had a memory of its own, as a container has.
         let recorded = recorded.filter(|it| copied.is_none_or(|copied| !it.is_before(copied)));
         self.copy(|| recorded).await;
-        recorded.or(copied).filter(|_| self.suspension().is_none())
-    }
-
-    pub fn suspension(&self) -> Option<Suspension> {
-        *self.suspension.lock()
-    }
-
-    fn stored(&self, end: Extent) -> Stored {
-        let suspension = self.suspension();
-        Stored { end, witness_record: Vec::new(), next_generation: None, suspension }
+        recorded.or(copied)
     }
 
     fn read_copy(&self) -> Option<Extent> {
@@ -134,7 +121,7 @@ impl Watermark {
         if *copied == Some(Ok(end)) {
             return;
         }
-        let written = write(file, self.stored(end)).await;
+        let written = write(file, Stored::of(end)).await;
         if let Err(error) = &written {
             // A copy that fell ever further behind would let ever older disks pass.
             let erased = file.resize(0);
@@ -178,21 +165,13 @@ impl Copier {
             let _turn = watermark.copied.lock().await;
             if let Some((file, end)) = watermark.lasting.as_deref().zip(watermark.read_copy()) {
                 // The next copy meets the same fault, and deals with it.
-                let _ = write(
-                    file,
-                    Stored { next_generation: Some(generation), ..watermark.stored(end) },
-                )
-                .await;
+                let _ =
+                    write(file, Stored { next_generation: Some(generation), ..Stored::of(end) })
+                        .await;
             }
             Ok(())
         };
         self.thread.run(announce).await
-    }
-
-    pub async fn suspend(&self, suspension: Option<Suspension>) -> io::Result<()> {
-        *self.watermark.suspension.lock() = suspension;
-        self.watermark.copied.lock().await.take_if(|it| it.is_ok());
-        self.copy_now().await
     }
 
     /// Resolves once a write of the copy has failed.
@@ -220,7 +199,7 @@ impl Copier {
             let copied = watermark.copied.lock().await;
             let (Some(file), Some(Ok(end))) = (&watermark.lasting, *copied) else { return Ok(()) };
             let witness_record = log.witness().require_renewal_at(&peers)?;
-            write(&**file, Stored { witness_record, ..watermark.stored(end) }).await
+            write(&**file, Stored { witness_record, ..Stored::of(end) }).await
         };
         self.thread.run(leave).await
     }

@@ -10,8 +10,8 @@ pub enum Awaited {
     Operator,
     /// By its own folders the group is new. A hub waits to hear from the ledger, and the ledger from a hub.
     Founding,
-    /// Most of the group's machines have restarted, perhaps from snapshots, so it asks outside itself.
-    Corroboration,
+    /// Most of the group's replicas have restarted, perhaps from snapshots, so it asks for its anchor.
+    Validators,
 }
 
 impl Awaited {
@@ -20,13 +20,13 @@ impl Awaited {
         match self {
             Self::Operator => [me],
             Self::Founding => [NOBODY],
-            Self::Corroboration => [NOBODY - 1],
+            Self::Validators => [NOBODY - 1],
         }
     }
 
     /// Reads the `waiting_for` of replica `me`.
     pub fn of(me: u8, waiting_for: &[u8]) -> Option<Self> {
-        [Self::Operator, Self::Founding, Self::Corroboration]
+        [Self::Operator, Self::Founding, Self::Validators]
             .into_iter()
             .find(|it| it.as_waiting_for(me) == waiting_for)
     }
@@ -41,10 +41,7 @@ impl core::fmt::Display for Awaited {
             Self::Founding => {
                 "waits for the founding: a new hub needs the ledger, and a new ledger a hub"
             }
-            Self::Corroboration => {
-                "checks that its state is not old: a hub asks the ledger and its validators, and the \
-                 ledger its hubs"
-            }
+            Self::Validators => "checks that its state is not old: it needs a quorum of validators",
         })
     }
 }

@@ -19,6 +19,8 @@ pub enum Domain {
     Order,
     /// A provider's statement of how far its store has come.
     Mark,
+    /// A hub's or the ledger's statement of how far its log has come.
+    GroupAnchor,
     Receipts,
     Transaction,
     /// A hub's or a validator's signature on a root.
@@ -44,6 +46,7 @@ impl Domain {
             Self::Voucher => *b"\x04MLv1",
             Self::Order => *b"\x04MLo2",
             Self::Mark => *b"\x04MLk1",
+            Self::GroupAnchor => *b"\x04MLg1",
             Self::Receipts => *b"\x04MLr1",
             Self::Transaction => *b"\x04MLt1",
             Self::Root => *b"\x04MLc1",

@@ -24,6 +24,7 @@
 //!
 //! The *proof listener* takes anyone, and speaks [`proofs`].
 
+pub mod anchors;
 mod packed;
 pub mod proofs;
 
@@ -32,6 +33,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use self::anchors::GroupAnchor;
 pub use self::packed::{Malformed, PairChange, PairChanges, PairTotals};
 use crate::{
     AccountIndex, AccountLeaf, Amount, Epoch, Hash, Height, HubId, LedgerId, ProviderId, Root,
@@ -90,6 +92,21 @@ pub enum Request {
     EarlyOffer(RootHeader),
     /// All the changes of an early offer have been sent, and this is the root to sign.
     EarlyOfferEnd(Root),
+
+    /// The first frame of a connection that carries only the two requests below. The ledger may open
+    /// one too, and names hub 0.
+    AnchorHello {
+        version: u16,
+        ledger: LedgerId,
+        hub: HubId,
+    },
+    /// Asks for the caller's own anchor.
+    Anchor,
+    /// Replaces that anchor, if it is still `old`.
+    SwapAnchor {
+        old: Option<GroupAnchor>,
+        new: GroupAnchor,
+    },
 }
 
 /// The parts of a [`Root`] that are known at its seal, before its trees have been hashed.
@@ -129,6 +146,9 @@ pub enum Reply {
         have: Epoch,
     },
     Refilled,
+
+    /// What the validator has saved for the caller.
+    Anchor(Option<GroupAnchor>),
 }
 
 /// How far a validator has come with an offer or a refill.

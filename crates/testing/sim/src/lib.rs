@@ -17,6 +17,7 @@ mod overload;
 mod rare;
 mod record;
 mod relays;
+mod restores;
 mod scenario;
 mod timetable;
 mod validators;
@@ -32,6 +33,7 @@ use self::{
     nemesis::{Lookout, Nemesis, Outsiders},
     record::{Closing, Shared},
     relays::Relays,
+    restores::Restores,
     scenario::Scenario,
     validators::Validators,
     world::{Exit, Image, MachineId, Millis, World},
@@ -69,6 +71,7 @@ pub fn simulate(story: Story, seed: u64) -> Report {
     counts.extend(run.nemesis.dealt.iter().map(|(harm, &count)| (format!("{harm:?}"), count)));
     counts.extend(run.validators.faults.dealt.clone());
     counts.extend(run.relays.faults.dealt.clone());
+    counts.extend(run.restores.iter().flat_map(|it| it.dealt.clone()));
     let longest_latency_ms = check::longest_latency(&run.scenario.settings, &record);
     Report { violation, fingerprint, longest_latency_ms, counts }
 }
@@ -85,6 +88,7 @@ struct Run {
     instances: Option<orders::Instances>,
     /// The disks that the hub will be restored from.
     backup: Option<Vec<(MachineId, Image)>>,
+    restores: Option<Restores>,
     nemesis: Nemesis,
     lookout: Lookout,
     record: Shared,
@@ -142,6 +146,9 @@ impl Run {
         let relays = Relays::new(&mut world, &scenario, &record, clients);
         let outsiders = Outsiders { clients, relays: relays.machines.clone() };
         let nemesis = Nemesis::new(settings, dice.fork(), lookout.clone(), outsiders);
+        let restores = settings
+            .restores_machines
+            .then(|| Restores::new(settings, dice.fork(), lookout.clone(), validators.machines()));
         Self {
             scenario,
             world,
@@ -150,6 +157,7 @@ impl Run {
             relays,
             instances,
             backup: None,
+            restores,
             nemesis,
             lookout,
             record,
@@ -167,6 +175,9 @@ impl Run {
                 self.fleet.bury_hubs(&mut self.world, now < settings.haunts_at());
             }
             self.back_up_or_restore();
+            if let Some(restores) = &mut self.restores {
+                restores.act(&mut self.world, &mut self.fleet)?;
+            }
             if settings.changes_members {
                 self.fleet.follow_operator(&mut self.record.lock().setups);
             }

@@ -114,6 +114,13 @@ fn a_restored_hub_stops_and_says_why() {
 }
 
 #[test]
+fn no_group_that_lacks_an_anchor_serves_whichever_machines_go_back() {
+    let parts = "HubMinorityRestored HubMajorityRestored HubAllRestored LedgerMinorityRestored \
+                 LedgerMajorityRestored LedgerAllRestored ValidatorRestored";
+    run("snapshots", "48", &format!("{parts} start-refused"));
+}
+
+#[test]
 fn lent_batches_and_held_payers_keep_their_order() {
     let (passed, printed) = sim(&["run", "16", "--story", "busy"]);
     assert!(passed, "replay with `cargo run -p meterline-sim replay SEED --story busy`\n{printed}");

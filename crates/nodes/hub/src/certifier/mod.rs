@@ -65,20 +65,6 @@ pub async fn run(hub: Arc<Hub>) {
     join_all((0..=MAX_VALIDATORS).map(|place| serve_place(&hub, place))).await;
 }
 
-pub enum NoStatus {
-    /// It runs, but has yet to read the ledger.
-    Starting,
-    Away,
-}
-
-/// Asks a validator once for its status.
-pub async fn status(hub: &Hub, validator: &ValidatorInfo) -> Result<Status, NoStatus> {
-    refill::poll(hub, validator, false, &mut None).await.map_err(|error| match error {
-        Error::Refused(Refusal::UnknownHub) => NoStatus::Starting,
-        _ => NoStatus::Away,
-    })
-}
-
 /// Deals with whichever validator is at this place in the hub's list.
 ///
 /// A validator can change its own address in every block. That must restart only its own task,

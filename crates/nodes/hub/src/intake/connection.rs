@@ -23,7 +23,7 @@ use super::{
     providers::CheckedProviders,
 };
 use crate::{
-    Hub, corroboration,
+    Hub, anchoring,
     hello::{self, Admitted},
     queries,
 };
@@ -175,7 +175,7 @@ async fn read(
             },
             Request::Resume => {}
             Request::Show(_) if seat.is_none() => return Err(Some(not_a_provider())),
-            Request::Show(receipt) => Box::pin(corroboration::check_shown(hub, &receipt)).await?,
+            Request::Show(receipt) => Box::pin(anchoring::check_shown(hub, &receipt)).await?,
             Request::Hello(_) => return Err(Some(malformed("say hello only once"))),
         }
         tokio::task::consume_budget().await;

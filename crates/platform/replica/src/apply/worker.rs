@@ -69,7 +69,6 @@ pub struct Progress {
     shortcut: Mutex<Weak<Checkpoint>>,
     pub outbox: Outbox,
     pub wants_checkpoint: AtomicBool,
-    pub is_outdated: AtomicBool,
 }
 
 impl Progress {
@@ -328,7 +327,6 @@ impl<M: Machine> Worker<M> {
                 (Item::Floor { .. }, _) => {}
             }
         }
-        self.note_whether_outdated();
         Ok(())
     }
 
@@ -372,12 +370,7 @@ impl<M: Machine> Worker<M> {
         sender
     }
 
-    fn note_whether_outdated(&self) {
-        self.progress.is_outdated.store(self.machine.is_outdated(), Relaxed);
-    }
-
     fn follow_session(&self) {
-        self.note_whether_outdated();
         if let Some(session) = self.sessions.of(self.lanes.origin.replica) {
             self.lanes.follow(session);
         }

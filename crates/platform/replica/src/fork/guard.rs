@@ -2,7 +2,7 @@
 //!
 //! Raft promises that only within one history. So a request for a vote, a heartbeat, a link for entries
 //! and a checkpoint each come with their sender's [`History`], and reach Raft only if that holds this
-//! replica's newest committed entry.
+//! replica's newest committed entry, and the anchor that its start was shown.
 
 use std::{io, time::Duration};
 
@@ -23,7 +23,8 @@ const SHOWN_FOR: Duration = Duration::from_secs(10);
 /// Whether Raft may see this request for a vote. A voter gives up nothing, so a doubt is no reason.
 pub fn admits_candidate(node: &Node, candidacy: &Candidacy, theirs: &History) -> bool {
     // Raft itself refuses a laggard.
-    candidacy.last < node.log.last() || judge(node, candidacy.ballot, theirs) != Verdict::Other
+    candidacy.last < node.log.last()
+        || matches!(judge(node, candidacy.ballot, theirs), Verdict::Holds | Verdict::Unknown)
 }
 
 /// A heartbeat shows only the last few runs. If those do not tell, the link for entries comes first.
@@ -56,6 +57,17 @@ pub fn has_refused(node: &Node) -> bool {
     node.refused_at.lock().is_some_and(|at| at.elapsed() < SHOWN_FOR)
 }
 
+/// Whether this replica's own log holds the anchor that its start was shown.
+pub fn holds_anchor(node: &Node) -> bool {
+    !lacks_anchor(node, Ballot::default(), &node.recent_history())
+}
+
+fn lacks_anchor(node: &Node, sender: Ballot, history: &History) -> bool {
+    let shown = node.standing.lock().shown;
+    let ahead = shown.filter(|it| it.position().index > committed(node).index);
+    ahead.is_some_and(|it| history.lacks(it.position(), it.run, sender))
+}
+
 fn judge(node: &Node, sender: Ballot, theirs: &History) -> Verdict {
     // A deposed leader may lack later commits. Raft tells it that it is deposed.
     let is_deposed = sender < node.log.ballot();
@@ -65,6 +77,9 @@ fn judge(node: &Node, sender: Ballot, theirs: &History) -> Verdict {
         return Verdict::Holds;
     }
     let committed = committed(node);
+    if lacks_anchor(node, sender, theirs) {
+        return Verdict::Early;
+    }
     let ours = History::since(&node.checkpoints, &node.log, committed.index);
     let verdict = ours.judge(committed, sender, theirs);
     if verdict == Verdict::Other && !has_refused(node) {
@@ -80,7 +95,7 @@ fn judge(node: &Node, sender: Ballot, theirs: &History) -> Verdict {
     verdict
 }
 
-fn committed(node: &Node) -> Position {
+pub fn committed(node: &Node) -> Position {
     let saved = node.checkpoints.current().and_then(|it| it.header.last);
     let before = saved.max(node.milestone.lock().map(|it| it.position));
     let before = before.filter(|_| !node.config.unsafe_skip_restart_barrier);

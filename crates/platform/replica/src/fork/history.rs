@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::lineage::Lineage;
+use super::lineage::{Lineage, Traits};
 use crate::{
     checkpoint::Checkpoints,
     log::Log,
@@ -24,7 +24,7 @@ pub enum Verdict {
     Holds,
     /// Its runs do not reach back to that entry.
     Unknown,
-    /// We have entries of this leader, and it spoke before its first one.
+    /// It is not fit yet, or no longer. That shows no other history.
     Early,
     /// It lacks that entry, or has other entries at positions that are ours.
     Other,
@@ -58,6 +58,12 @@ impl History {
 
     pub fn runs(&self) -> &Lineage {
         &self.runs
+    }
+
+    /// Whether this log is known not to hold that entry. One that leads may have written it since.
+    pub fn lacks(&self, position: Position, run: Traits, sender: Ballot) -> bool {
+        let is_short = self.last.unwrap_or_default().index < position.index;
+        is_short && position.leader != sender || self.runs.excludes(position, run)
     }
 
     /// Judges the history of the leader or candidate with ballot `sender`. This history is ours, and

@@ -30,7 +30,7 @@ struct Run {
 }
 
 /// What is known of a run.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Traits {
     began_at: Option<u64>,
     stamp: Option<Stamp>,

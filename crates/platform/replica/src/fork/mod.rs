@@ -50,10 +50,20 @@ pub struct Milestone {
 }
 
 /// A milestone as a peer is shown it, which may have purged that entry.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Claim {
     milestone: Milestone,
     run: Traits,
+}
+
+impl Claim {
+    pub fn new(position: Position, run: Traits) -> Self {
+        Self { milestone: Milestone { position, checksum: None }, run }
+    }
+
+    pub fn position(&self) -> Position {
+        self.milestone.position
+    }
 }
 
 /// A replica's answer to a peer's milestone.
@@ -155,6 +165,23 @@ pub fn has_another(node: &Node, (position, run): (Position, Traits)) -> bool {
     History::since(&node.checkpoints, &node.log, position.index).runs().excludes(position, run)
 }
 
+/// The newest committed entry that this replica holds.
+pub fn newest_commit(node: &Node) -> Option<Claim> {
+    let position = guard::committed(node);
+    let (found, run) = entry_at(node, position.index)?;
+    (found == position).then(|| Claim::new(position, run))
+}
+
+/// The same, or a later one that this start was shown.
+pub fn newest_known_commit(node: &Node) -> Option<Claim> {
+    let shown = node.standing.lock().shown;
+    newest_commit(node).into_iter().chain(shown).max_by_key(|it| it.position().index)
+}
+
+pub async fn has_committed(node: &Node, claim: Claim) -> bool {
+    claim.position().index <= guard::committed(node).index && !is_lacking(node, claim).await
+}
+
 /// The log does not show an entry that it has purged to be absent.
 fn is_absent(log: &Log, position: Position) -> bool {
     log.with_index(|log| {
@@ -163,16 +190,12 @@ fn is_absent(log: &Log, position: Position) -> bool {
 }
 
 /// An entry that cannot be read counts by its position.
-async fn is_lacking(node: &Node, Claim { milestone, run }: Claim) -> bool {
+pub async fn is_lacking(node: &Node, Claim { milestone, run }: Claim) -> bool {
     let Milestone { position, checksum } = milestone;
-    let is_excluded = || {
-        let covering = node.checkpoints.current().filter(|it| position.index <= it.header.index());
-        covering.is_some_and(|it| it.header.lineage.excludes(position, run))
-    };
     let read = timeout(node.peers.timeouts().lease(), node.log.checksum(position));
     is_absent(&node.log, position)
-        || read.await.ok().flatten().zip(checksum).is_some_and(|(ours, theirs)| ours != theirs)
-        || is_excluded()
+        || checksum.is_some() && read.await.ok().flatten().is_some_and(|it| Some(it) != checksum)
+        || has_another(node, (position, run))
 }
 
 /// A peer's report as the barrier is to see it. [`check`] confirms each outsider in that same round.
@@ -222,7 +245,7 @@ pub async fn check(node: &Node, round: &Round<'_>, step: Step) -> (Step, Vec<Rep
     (if may_go_on { step } else { Step::Wait }, if is_exempt { Vec::new() } else { forked })
 }
 
-async fn compare(node: &Node, id: ReplicaId, boot: u64, ours: Claim) -> Option<Compared> {
+pub async fn compare(node: &Node, id: ReplicaId, boot: u64, ours: Claim) -> Option<Compared> {
     let Ok(Reply::Compared(answer)) = node.peers.call(id, &Call::Compare(ours)).await else {
         return None;
     };

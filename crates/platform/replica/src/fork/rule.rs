@@ -1,7 +1,7 @@
 //! When two histories of one group are known to differ. This module does no I/O, and `model` checks
 //! that it holds back no replica of a group that has lost nothing.
 
-use crate::{Corroboration, ReplicaId, membership::Membership, net::Report, raft::Position};
+use crate::{ReplicaId, membership::Membership, net::Report, raft::Position};
 
 /// How a peer's log and this replica's compare, at each one's milestone.
 #[derive(Clone, Copy, Debug)]
@@ -44,14 +44,14 @@ impl Ours<'_> {
 
     /// The forked peers that may count as empty disks. Each has kept itself from starting Raft, and
     /// this history is one that a majority is going on with: the others that hold our milestone are
-    /// past their barriers, and corroborated. This replica is one of that majority if it `is_intact`.
+    /// past their barriers, and anchored. This replica is one of that majority if it `is_intact`.
     pub fn outsiders(&self, peers: &[Compared], is_floor: bool, is_intact: bool) -> Vec<ReplicaId> {
         let forked = self.forked(peers, is_floor);
         let (others, ours): (Vec<&Compared>, Vec<_>) =
             peers.iter().partition(|it| forked.contains(&it.id));
         let goes_on = |it: &&Compared| {
-            let is_given = it.report.corroboration == Corroboration::Given;
-            it.report.is_voter && self.group.is_voter(it.id) && is_given && !it.lacks_ours
+            let is_anchored = it.report.is_anchored;
+            it.report.is_voter && self.group.is_voter(it.id) && is_anchored && !it.lacks_ours
         };
         let count = usize::from(is_intact) + ours.into_iter().filter(goes_on).count();
         let waits = others.into_iter().filter(|it| it.report.keeps_apart && !it.report.is_voter);
@@ -134,7 +134,7 @@ mod tests {
             is_lacking_here: end.leader.term > 3,
         };
         let asks = Report { is_voter: true, ..Report::default() };
-        let serves = Report { corroboration: Corroboration::Given, ..asks };
+        let serves = Report { is_anchored: true, ..asks };
         let waits = Report { keeps_apart: true, ..Report::default() };
         let sound = |report| peer(1, at(3, 50), false, report);
         let other = |report| peer(2, at(7, 20), true, report);

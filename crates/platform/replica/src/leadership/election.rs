@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 use super::candidates;
 use crate::{
     ReplicaId,
+    fork::guard,
     net::{Call, message::Candidacy},
     node::Node,
     raft::{Ballot, Raft},
@@ -133,7 +134,9 @@ async fn keep_time(node: &Node, raft: &Raft, elections: u32) {
 /// openraft would let a demoted replica stand. But that one may be removed next, and the restart
 /// barrier would then not learn of the votes that it holds.
 pub fn may_stand(node: &Node) -> bool {
-    node.membership().is_voter(node.config.id) && node.barrier.lock().is_open()
+    node.membership().is_voter(node.config.id)
+        && node.barrier.lock().is_open()
+        && guard::holds_anchor(node)
 }
 
 /// Heartbeats that left just before a silence may yet be answered. Nobody will then stand.

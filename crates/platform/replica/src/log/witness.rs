@@ -105,8 +105,6 @@ pub struct WitnessFile {
     incarnations: Incarnations,
     /// The folder's generation, which is saved with them for the watermark.
     generation: u64,
-    /// See `corroboration`.
-    lacks_corroboration: bool,
     /// `None` if this machine offers no such memory. Every start then waits at the barrier.
     file: Option<Arc<dyn File>>,
 }
@@ -135,14 +133,12 @@ impl WitnessFile {
                 "this disk is not as this machine last wrote it, so it takes the restart barrier"
             ),
         }
-        let (incarnations, lacks_corroboration) = match previous {
-            Some((_, incarnations, _, lacks)) if witness.disk_is_current() => {
-                (incarnations.restarted(next_segment), lacks)
-            }
+        let incarnations = match previous {
+            Some((_, known, _)) if witness.disk_is_current() => known.restarted(next_segment),
             // A segment's salt is random, so it can also name a new incarnation.
-            _ => (Incarnations::new(next_segment), true),
+            _ => Incarnations::new(next_segment),
         };
-        let mut this = Self { witness, incarnations, generation, lacks_corroboration, file };
+        let mut this = Self { witness, incarnations, generation, file };
         this.save()?;
         Ok(this)
     }
@@ -166,15 +162,6 @@ impl WitnessFile {
         self.save()
     }
 
-    pub fn lacks_corroboration(&self) -> bool {
-        self.lacks_corroboration
-    }
-
-    pub fn corroborate(&mut self) -> io::Result<()> {
-        self.lacks_corroboration = false;
-        self.save()
-    }
-
     pub fn incarnations(&self) -> Incarnations {
         self.incarnations
     }
@@ -188,7 +175,6 @@ impl WitnessFile {
     pub fn begin_incarnation(&mut self, incarnation: Incarnation) -> io::Result<()> {
         self.witness.disk_is_current = false;
         self.incarnations = Incarnations::new(incarnation);
-        self.lacks_corroboration = true;
         self.save()
     }
 
@@ -213,15 +199,7 @@ impl WitnessFile {
     fn bytes(&self, incarnations: Incarnations) -> Option<Vec<u8>> {
         let (latest, mut bytes) = (self.witness.record()?, Vec::new());
         let Incarnations { own, peers: [a, b, c, d, e, later @ ..], renewal } = incarnations;
-        let stored: Stored = (
-            latest,
-            own,
-            [a, b, c, d, e],
-            self.generation,
-            later,
-            self.lacks_corroboration,
-            renewal,
-        );
+        let stored: Stored = (latest, own, [a, b, c, d, e], self.generation, later, false, renewal);
         record::put(&mut bytes, 0, &stored, &[]);
         Some(bytes)
     }
@@ -246,19 +224,15 @@ type Stored = (
     [Option<Incarnation>; 5],
     u64,
     [Option<Incarnation>; 3],
+    // No longer used.
     bool,
     Option<Renewal>,
 );
 
-fn read(file: &dyn File) -> Option<(WitnessRecord, Incarnations, u64, bool)> {
-    let (record, own, [a, b, c, d, e], generation, [f, g, h], lacks, renewal): Stored =
+fn read(file: &dyn File) -> Option<(WitnessRecord, Incarnations, u64)> {
+    let (record, own, [a, b, c, d, e], generation, [f, g, h], _, renewal): Stored =
         record::read_file(file)?;
-    Some((
-        record,
-        Incarnations { own, peers: [a, b, c, d, e, f, g, h], renewal },
-        generation,
-        lacks,
-    ))
+    Some((record, Incarnations { own, peers: [a, b, c, d, e, f, g, h], renewal }, generation))
 }
 
 /// Where the synced log ends, by the record in this memory file.

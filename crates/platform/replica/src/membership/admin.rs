@@ -219,7 +219,7 @@ fn adopt(node: &Node, start: Option<u64>) -> Result<(), Refusal> {
             "an operator says that this disk is the last that this replica wrote"
         );
         node.adoption.lock().is_adopted = true;
-    } else if (report.keeps_apart || report.serving && !node.is_corroborated())
+    } else if (report.keeps_apart || node.standing.lock().awaited(report.serving).is_some())
         && start != Some(node.boot)
     {
         if node.adoption.lock().has_forked {
@@ -228,10 +228,10 @@ fn adopt(node: &Node, start: Option<u64>) -> Result<(), Refusal> {
         // It has another number, so that an adoption which is repeated or late does not waive this.
         let number = !node.boot;
         if start != Some(number) {
-            return Err(Refusal::Uncorroborated { start: number });
+            return Err(Refusal::Unanchored { start: number });
         }
         tracing::warn!("an operator says that this group's state is current");
-        node.adoption.lock().is_declared_current = true;
+        node.standing.lock().adopt();
     }
     Ok(())
 }

@@ -70,7 +70,7 @@ pub enum Refusal {
         "nothing outside this group shows that its state is current: see this replica's log. If you \
          are sure that it is no old copy, repeat the command with `--start {start}`"
     )]
-    Uncorroborated { start: u64 },
+    Unanchored { start: u64 },
     #[error(
         "this replica's disk holds another history than a peer's, so to adopt it would erase \
          confirmed data: see \"Two histories\" in docs/operations.md"

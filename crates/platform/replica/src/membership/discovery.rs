@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use super::Logged;
 use crate::{
-    Error, ReplicaId,
+    Error, ReplicaId, fork,
     net::{Call, Reply, Report},
     node::Node,
     recover,
@@ -29,7 +29,8 @@ pub struct Survey {
 impl Survey {
     pub fn of(node: &Node) -> Self {
         let logged = Logged::clone(&node.membership());
-        Self { report: node.report(), is_committed: node.is_committed(&logged), logged }
+        let report = Report { committed: fork::newest_known_commit(node), ..node.report() };
+        Self { report, is_committed: node.is_committed(&logged), logged }
     }
 }
 

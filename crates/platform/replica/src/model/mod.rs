@@ -4,6 +4,7 @@
 //! abstract. A run begins with a leader and one committed entry, and the checker then tries every
 //! order of elections, writes, restarts, polls and changes of membership within a [`Scope`].
 
+mod anchors;
 mod fencing;
 mod membership;
 mod raft;

@@ -9,7 +9,7 @@ use openraft::raft::{
 };
 
 use crate::{
-    Config, Corroboration, ReplicaId,
+    Config, ReplicaId,
     error::invalid,
     fork::{Claim, Comparison, history::History, lineage::Traits},
     incarnation::{Incarnations, Introduction},
@@ -152,13 +152,13 @@ pub struct Report {
     pub lost_data: bool,
     /// It is behind its barrier, with a disk for which neither its machine nor an `adoption` vouches.
     pub is_on_new_machine: bool,
-    /// See `contradiction`.
-    pub was_contradicted: bool,
+    /// See `fork`.
     pub keeps_apart: bool,
-    /// See [`crate::Status::may_answer`].
-    pub may_answer: bool,
-    /// See `corroboration`.
-    pub corroboration: Corroboration,
+    /// See `anchor`. The last is the newest entry that it knows to be committed, and only a survey has it.
+    pub is_anchored: bool,
+    pub era: u64,
+    pub refused_in: Option<u64>,
+    pub committed: Option<Claim>,
     pub leading: bool,
     /// Leading, but not heard by a majority.
     pub stranded: bool,

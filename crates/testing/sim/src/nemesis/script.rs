@@ -101,7 +101,7 @@ pub fn draw(settings: &Settings, dice: &mut Dice) -> Vec<Episode> {
     if settings.splits || settings.slow_disks {
         return wide::episodes(settings, dice);
     }
-    if settings.only_validators_fail {
+    if settings.only_validators_fail || settings.restores_machines {
         return Vec::new();
     }
     if settings.backlog_load.is_some() {

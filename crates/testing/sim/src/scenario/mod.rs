@@ -36,6 +36,8 @@ pub enum Story {
     Retire,
     /// After its faults, all of one hub's replicas are restored from an old backup.
     Restore,
+    /// Any set of machines goes back to a snapshot. A group that then lacks an anchor must not serve.
+    Snapshots,
     /// A hub dies as in `dead-hub`, and a thief with its hot key tries what it can.
     Theft,
     /// One hub stays up through faults, and then dies for good.

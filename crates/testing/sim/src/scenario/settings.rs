@@ -56,6 +56,8 @@ pub struct Settings {
     pub is_robbed: bool,
     /// When the hub is restored from a backup, if it is.
     pub restored_at: Option<Millis>,
+    /// Whether sets of machines go back to snapshots, in place of other faults.
+    pub restores_machines: bool,
     /// When its owner closes the hub, if it does.
     pub closes_at: Option<Millis>,
     pub only_validators_fail: bool,
@@ -89,6 +91,13 @@ impl Settings {
             Story::Validators => usual.with_only_validators_failing(dice),
             Story::Retire => usual.with_a_retirement(dice),
             Story::Restore => usual.with_a_restore(dice),
+            Story::Snapshots => Self {
+                restores_machines: true,
+                gentle: false,
+                lease_s: 600,
+                calm_at: dice.pick(&[51_000, 86_000]),
+                ..usual
+            },
             Story::Theft => Self { is_robbed: true, ..usual.with_a_death(dice) },
             Story::DeadHub => usual.with_a_death(dice),
             Story::Amnesia => usual.with_amnesia(dice),
@@ -164,6 +173,7 @@ impl Settings {
             dies_at: None,
             is_robbed: false,
             restored_at: None,
+            restores_machines: false,
             closes_at: None,
             only_validators_fail: false,
             only_relays_fail: false,

@@ -95,6 +95,10 @@ impl Validators {
         }
     }
 
+    pub fn machines(&self) -> Vec<MachineId> {
+        self.nodes.iter().map(|node| node.machine).collect()
+    }
+
     pub fn runs_on(&self, machine: MachineId) -> bool {
         self.nodes.iter().any(|node| node.machine == machine)
     }

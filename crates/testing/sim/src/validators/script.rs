@@ -92,7 +92,7 @@ impl Script {
             } else if dice.chance(0.5) {
                 script.flips_bits = Some(dice.index(settings.hub_replicas));
             }
-        } else if !settings.gentle {
+        } else if !settings.gentle && !settings.restores_machines {
             // Only a hub that runs can make up for several lost stores (S2).
             let may_lose = settings.dies_at.is_none() && settings.restored_at.is_none();
             script.add_chaos(may_lose, settings.calm_at, dice);

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use futures_util::future::{join_all, try_join, try_join_all};
 use meterline_client::{Error, Outcome, Provider};
 use meterline_protocol::{
-    AccountId, Height,
+    AccountId, Awaited, Height,
     ledger::{Action, Cause, Freeze},
 };
 use tokio::time::sleep;
@@ -47,7 +47,9 @@ impl Story {
         let replicas = 0..market.scenario.settings.hub_replicas;
         for status in join_all(replicas.map(|replica| route.status(replica, PATIENCE))).await {
             let status = status?;
-            let has_stopped = status.foreign_root.is_some() && !status.serving;
+            let is_refused =
+                Awaited::of(status.replica, &status.waiting_for) == Some(Awaited::Operator);
+            let has_stopped = (is_refused || status.foreign_root.is_some()) && !status.serving;
             ensure!(has_stopped, "restored hub runs: {status:?}");
         }
         let keys = &market.scenario.payers[0];
