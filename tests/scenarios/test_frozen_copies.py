@@ -35,7 +35,7 @@ def test_a_restored_hub_gives_no_old_balance_once_it_is_frozen(fleet: Fleet, tri
     fleet.accept(990)
     fleet.claim()
     if trigger:
-        restore()
+        restore(unnoticed=True)
         fleet.start(*ONE)
         until("the stop", lambda: has_stopped(fleet, ONE))
     fleet.freeze()

@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -9,8 +10,9 @@ import pytest
 from disks import records_of
 from file_systems import preloading
 from fleet import VALIDATORS, until, within
-from test_replaced_disks import HUB, adopt, awaits_operator, data
-from test_restored_machines import LONG_EPOCH_MS, ONE, has_stopped, lose_memory
+from test_corroboration import serves
+from test_replaced_disks import HUB, adopt, awaits_operator, data, restart
+from test_restored_machines import LONG_EPOCH_MS, ONE, has_stopped, is_comparing, knows_its_keepers, lose_memory
 
 
 def stop_and_hide_var_tmp(fleet, node):
@@ -51,7 +53,7 @@ def test_a_backup_from_before_a_run_with_a_private_var_tmp_does_not_serve(fleet,
     assert not any(map(fleet.is_ready, nodes))
 
 
-def test_a_hub_that_cannot_record_its_move_waits_through_a_restart_for_its_operators_word(fleet):
+def test_a_moved_hub_that_reaches_no_validator_waits_through_a_restart_for_its_operators_word(fleet):
     fleet.launch(epoch_ms=LONG_EPOCH_MS)
     fleet.accept(10)
     fleet.kill(*VALIDATORS)
@@ -60,7 +62,7 @@ def test_a_hub_that_cannot_record_its_move_waits_through_a_restart_for_its_opera
         fleet.kill(*ONE)
         (fleet.folder / "hub0-0.log").write_text("")
         fleet.start(*ONE)
-        until("a decision", lambda: "have signed a new root" in fleet.log(*ONE) or fleet.is_ready(*ONE))
+        until("a decision", lambda: is_comparing(fleet, ONE) or fleet.is_ready(*ONE))
         assert not fleet.is_ready(*ONE)
     adopt(fleet, *ONE)
     assert within(30, lambda: fleet.is_ready(*ONE))
@@ -91,23 +93,21 @@ def test_a_node_syncs_the_files_of_a_copied_folder_before_it_is_ready(fleet, mon
     assert not [name for name, inode in copied.items() if f"synced inode {inode}." not in log]
 
 
-@pytest.mark.xfail(reason="known bug: journal/bugs/stores/backup-serves-before-a-moves-root.md")
 def test_a_backup_from_before_moves_in_turn_does_not_serve(fleet, trigger):
-    """Trigger: the validators are away from before the moves."""
+    """No root is signed meanwhile. Trigger: the ledger is away too."""
     fleet.launch(replicas=3, epoch_ms=LONG_EPOCH_MS)
     fleet.accept(10)
-    until("the hub", lambda: all(map(fleet.is_ready, HUB)))
-    fleet.kill(*(VALIDATORS if trigger else []))
+    until("the hub", lambda: all(fleet.is_ready(node) and knows_its_keepers(fleet, node) for node in HUB))
+    fleet.kill(*["ledger-0"] * trigger)
     restores = []
     for node in HUB:
         restores.append(stop_and_hide_var_tmp(fleet, node))
         fleet.start(node)
         until("the hub", lambda: all(map(fleet.is_ready, HUB)))
-    fleet.accept(90)
-    until("the move's root", lambda: trigger or fleet.metrics(HUB[0])['hub_epoch{stage="posted"}'] > 1)
+    restart(fleet, HUB[0])  # Its new session is an entry that no backup has.
+    time.sleep(2)
     fleet.kill(*HUB)
     for restore in restores:
         restore()
     fleet.start(*HUB)
-    until("a decision", lambda: has_stopped(fleet, HUB) or any(map(fleet.is_ready, HUB)))
-    assert has_stopped(fleet, HUB) or int(fleet.spent()) == 100
+    assert not serves(fleet, HUB)

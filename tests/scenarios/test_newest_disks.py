@@ -8,7 +8,7 @@ import pytest
 from disks import records_of
 from fleet import PORTS, VALIDATORS, until, within
 from test_corroboration import LEDGER, serves
-from test_replaced_disks import HUB, awaits_operator, data
+from test_replaced_disks import HUB, adopt, awaits_operator, data
 from test_restored_machines import LONG_EPOCH_MS, has_stopped, is_comparing, lose_memory, snapshot
 
 LEDGERS = [f"ledger-{index}" for index in range(3)]
@@ -51,7 +51,7 @@ def has_exited(fleet, node):
 
 
 def has_decided(fleet, node):
-    return awaits_operator(fleet, [node]) or fleet.is_ready(node) or has_exited(fleet, LEDGERS[2])
+    return awaits_operator(fleet, [node]) or fleet.is_ready(node)
 
 
 @pytest.mark.parametrize("returned", [3, 2])
@@ -62,17 +62,14 @@ def test_the_newest_disks_of_a_restored_ledger_can_be_put_back_one_at_a_time(fle
     fleet.kill(*LEDGERS)
     newest = [keep_machine(fleet, node) for node in LEDGERS]
     restore()
-    for _ in range(3):  # Each election makes the old log seem later.
+    for _ in range(3):
         fleet.kill(*LEDGERS)
         fleet.start(*LEDGERS)
-        until("the hub's objection", lambda: awaits_operator(fleet, LEDGERS))
+        until("the validators' objection", lambda: awaits_operator(fleet, LEDGERS))
     for node, put_back in zip(LEDGERS[:returned], newest, strict=False):
         put_back()
         fleet.start(node)
         until("its decision", lambda node=node: has_decided(fleet, node))
-    if returned == 2:
-        assert within(30, lambda: has_exited(fleet, LEDGERS[2]))
-        fleet.start(LEDGERS[2])
     assert within(60, lambda: all(map(fleet.is_ready, LEDGERS)))
     assert fleet.balance("payee") == 90000
 
@@ -87,7 +84,7 @@ def test_restored_machines_that_have_waited_take_the_newest_folders(fleet, nodes
     restore()
     for _ in range(3):  # Each start adds a file to the old log.
         fleet.start(*nodes)
-        until("the hub's objection", lambda: awaits_operator(fleet, nodes))
+        until("the validators' objection", lambda: awaits_operator(fleet, nodes))
         fleet.kill(*nodes)
     for node, folder in newest.items():
         shutil.rmtree(data(fleet, node))
@@ -137,6 +134,7 @@ def test_a_ledger_of_yesterday_is_not_taken_for_unfounded_after_power_cuts(fleet
     for node in LEDGERS:
         (date,) = data(fleet, node).glob("founded-*")
         date.rename(date.with_name("founded-0"))
+    fleet.start(*VALIDATORS)
     for _ in range(10):
         lose_memory(fleet, LEDGERS)
         fleet.start(*LEDGERS)
@@ -145,7 +143,7 @@ def test_a_ledger_of_yesterday_is_not_taken_for_unfounded_after_power_cuts(fleet
     assert not any("over a day old" in fleet.log(node) for node in LEDGERS)
 
 
-def test_a_waiting_hub_that_then_stops_for_good_still_spares_its_newest_disks(fleet):
+def test_a_waiting_hub_goes_on_from_the_first_of_its_newest_disks(fleet):
     fleet.launch(replicas=3)
     restore = snapshot(fleet, HUB)
     fleet.accept(90)
@@ -157,8 +155,7 @@ def test_a_waiting_hub_that_then_stops_for_good_still_spares_its_newest_disks(fl
     until("the validators' objection", lambda: awaits_operator(fleet, HUB))
     first()
     fleet.start(HUB[0], *LEDGER)
-    until("the foreign root", lambda: has_stopped(fleet, HUB[1:]))
-    assert not within(3, lambda: has_stopped(fleet, HUB[:1]))
+    assert within(60, lambda: all(map(fleet.is_ready, HUB)))
     for put_back in others:
         put_back()
     fleet.start(*HUB[1:])
@@ -174,7 +171,7 @@ def restore_a_hub(fleet, state):
     fleet.reach(fleet.height() + 3) if state == "serves" else fleet.claim()
     fleet.kill(*HUB, *([*LEDGER, *VALIDATORS] if state == "asks" else []))
     newest = [keep_machine(fleet, node) for node in HUB]
-    restore()
+    restore(unnoticed=state != "asks")
     has_settled = {
         "stopped": lambda: has_stopped(fleet, HUB),
         "asks": lambda: is_comparing(fleet, HUB),
@@ -202,12 +199,19 @@ def test_the_newest_disks_of_a_restored_hub_can_be_put_back_one_at_a_time(fleet,
 
         def is_decided(node=node, logged=logged):
             has_joined = "leader=Some" in fleet.log(node)[logged:]
-            return has_joined or awaits_operator(fleet, [node]) or has_exited(fleet, HUB[2])
+            return has_joined or awaits_operator(fleet, [node])
 
         until("its decision", is_decided)
     if state == "asks":
         fleet.start(*LEDGER, *VALIDATORS)
-    until("a decision", lambda: has_stopped(fleet, HUB) or all(map(fleet.is_ready, HUB)))
+
+    def has_ended():
+        return has_stopped(fleet, HUB) or all(map(fleet.is_ready, HUB))
+
+    until("a decision", lambda: has_ended() or "that this group lacks" in fleet.log(HUB[2]))
+    if state != "asks" and not has_ended():  # The restored hub has left its own anchor.
+        adopt(fleet, HUB[2])
+    until("a decision", has_ended)
     assert not has_stopped(fleet, HUB)
     assert int(fleet.spent()) == 90
 
@@ -229,7 +233,7 @@ def test_a_disk_of_another_history_is_not_adopted_and_its_replica_rejoins_on_an_
 
 
 @pytest.mark.parametrize("nodes", [HUB[:1], HUB], ids=["one", "three"])
-def test_restored_machines_whose_hub_has_stopped_take_the_newest_folders(fleet, nodes):
+def test_restored_machines_whose_hub_was_refused_take_the_newest_folders(fleet, nodes):
     fleet.launch(replicas=len(nodes))
     restore = snapshot(fleet, nodes)
     fleet.accept(90)
@@ -238,8 +242,7 @@ def test_restored_machines_whose_hub_has_stopped_take_the_newest_folders(fleet, 
     newest = {node: shutil.copytree(data(fleet, node), fleet.folder / f"{node}-kept") for node in nodes}
     restore()
     fleet.start(*nodes)
-    until("the foreign root", lambda: has_stopped(fleet, nodes))
-    within(10, lambda: all((data(fleet, node) / "contradicted").exists() for node in nodes))
+    until("the validators' objection", lambda: awaits_operator(fleet, nodes))
     fleet.kill(*nodes)
     for node, folder in newest.items():
         shutil.rmtree(data(fleet, node))

@@ -23,18 +23,44 @@ def lose_memory(fleet, nodes):
             record.write_bytes(b"")
 
 
+def knows_its_keepers(fleet, node):
+    """The note's last byte says that they have signed a root."""
+    note = data(fleet, node) / "keepers"
+    return note.exists() and note.read_bytes().endswith(b"\1")
+
+
+def anchors(fleet):
+    return {it: it.read_bytes() for node in VALIDATORS for it in data(fleet, node).glob("anchor-*[!p]")}
+
+
+def put_anchors_back(fleet, earlier):
+    """Leaves the validators as if they had been away since."""
+    running = [node for node in VALIDATORS if fleet.processes[node].poll() is None]
+    fleet.kill(*running)
+    for file in anchors(fleet):
+        file.write_bytes(earlier[file]) if file in earlier else file.unlink()
+    fleet.start(*running)
+
+
 def snapshot(fleet, nodes):
-    """Returns a function that kills the nodes and puts their machines back as they are now."""
+    """Returns a function that kills the nodes and puts their machines back as they are now.
+
+    With `unnoticed`, no validator has a later anchor.
+    """
     until("the nodes", lambda: all(map(fleet.is_ready, nodes)))
+    until("their keepers", lambda: all(knows_its_keepers(fleet, node) for node in nodes))
     fleet.kill(*nodes)
+    held = anchors(fleet)
     lasting = {it: it.read_bytes() for node in nodes for it in records_of(data(fleet, node), "/var/tmp")}
     for node in nodes:
         shutil.copytree(data(fleet, node), fleet.folder / f"{node}-snapshot")
     fleet.start(*nodes)
     until("the nodes", lambda: all(map(fleet.is_ready, nodes)))
 
-    def restore():
+    def restore(unnoticed=False):
         fleet.kill(*nodes)
+        if unnoticed:
+            put_anchors_back(fleet, held)
         for node in nodes:
             for file in data(fleet, node).iterdir():
                 file.unlink()
@@ -55,7 +81,7 @@ def has_stopped(fleet, nodes):
 
 
 def is_comparing(fleet, nodes):
-    return all("It serves once the ledger or a quorum" in fleet.log(node) for node in nodes)
+    return all("It serves once a quorum of validators" in fleet.log(node) for node in nodes)
 
 
 def test_a_restored_hub_that_lacks_a_root_never_serves(fleet):
@@ -72,6 +98,9 @@ def test_a_restored_hub_that_lacks_a_root_never_serves(fleet):
         fleet.start(*HUB)
         until("a decision", lambda: is_comparing(fleet, HUB) or any(map(fleet.is_ready, HUB)))
         assert not any(map(fleet.is_ready, HUB))
+    fleet.start(*VALIDATORS)
+    assert within(30, lambda: awaits_operator(fleet, HUB))
+    adopt(fleet, HUB[0])
     fleet.start("ledger-0")
     assert within(30, lambda: has_stopped(fleet, HUB))
 
@@ -117,7 +146,7 @@ def test_a_hub_that_is_restored_within_an_epoch_stops_at_a_receipt_that_it_lacks
     if "relay" in holder:
         until("the relay", lambda: fleet.is_ready("relay-0"))
     fleet.sell(fleet.gate())
-    restore()
+    restore(unnoticed=True)
     if holder == "relay":
         fleet.kill("gate")
     elif "relay" in holder:
@@ -141,16 +170,16 @@ def restore_while_the_gateway_is_away(fleet):
 
 @pytest.mark.xfail(reason="known bug: journal/bugs/replicas/hub-restored-with-its-machines.md")
 def test_a_hub_that_is_restored_within_an_epoch_stops_with_nobody_to_tell_it(fleet, trigger):
-    """Trigger: the machine is restored. Else the hub is only killed."""
+    """Trigger: the machine is restored, and no validator has a later anchor. Else the hub is only killed."""
     restore = restore_while_the_gateway_is_away(fleet)
-    restore() if trigger else fleet.kill(*ONE)
+    restore(unnoticed=True) if trigger else fleet.kill(*ONE)
     fleet.start(*ONE)
     until("a decision", lambda: has_stopped(fleet, ONE) or fleet.is_ready(*ONE))
     assert has_stopped(fleet, ONE) or int(fleet.spent()) == PRICE
 
 
 def test_such_a_hub_stops_once_the_provider_is_back_and_the_lost_receipt_is_paid(fleet):
-    restore_while_the_gateway_is_away(fleet)()
+    restore_while_the_gateway_is_away(fleet)(unnoticed=True)
     fleet.start(*ONE)
     until("the hub", lambda: fleet.is_ready(*ONE))
     fleet.kill("gate", how=signal.SIGCONT)
@@ -161,7 +190,7 @@ def test_such_a_hub_stops_once_the_provider_is_back_and_the_lost_receipt_is_paid
     assert fleet.balance("payee") == PRICE
 
 
-def test_a_restored_ledger_waits_for_its_operator_if_a_hub_has_read_a_later_block(fleet):
+def test_a_restored_ledger_waits_for_its_operator_if_validators_hold_a_later_anchor(fleet):
     fleet.launch()
     restore = snapshot(fleet, ["ledger-0"])
     fleet.accept(10)
@@ -170,7 +199,7 @@ def test_a_restored_ledger_waits_for_its_operator_if_a_hub_has_read_a_later_bloc
     fleet.start("ledger-0")
     until("a decision", lambda: awaits_operator(fleet, ["ledger-0"]) or fleet.is_ready("ledger-0"))
     assert not fleet.is_ready("ledger-0")
-    assert within(30, lambda: "a hub has read block" in fleet.log("ledger-0"))
+    assert within(30, lambda: "hold an anchor that this group lacks" in fleet.log("ledger-0"))
 
 
 def name_in_0_2_0(fleet, record):

@@ -8,6 +8,7 @@ import pytest
 from doors import ORDERS, taking_bare_vouchers
 from fleet import PRICE, SHORT_WINDOW, VALIDATORS, require, until
 from test_copies import TERM
+from test_replaced_disks import adopt
 
 
 def short_root(fleet, sell, *stopped):
@@ -17,6 +18,7 @@ def short_root(fleet, sell, *stopped):
     fleet.kill("hub0-0", **TERM)
     shutil.copytree(data, copy)
     fleet.start("hub0-0")
+    adopt(fleet, "hub0-0")
     until("the hub", lambda: fleet.is_ready("hub0-0"))
     sell()
     fleet.kill(*stopped, **TERM)

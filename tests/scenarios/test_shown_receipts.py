@@ -21,6 +21,6 @@ def test_a_replay_does_not_hide_a_lost_receipt(fleet):
 
     until("a relayed sale", lambda: is_relayed(f"accept {fleet.voucher(90, 'other')} {fleet.request()} --key shop.key"))
     require(is_relayed(f"{first} {fleet.request()}"), "the replay went past the relay")
-    restore()
+    restore(unnoticed=True)
     fleet.start(*ONE)
     assert within(30, lambda: has_stopped(fleet, ONE))

@@ -1,6 +1,5 @@
 """No replica gives up an entry that it knows to be committed, also where its restart barrier cannot tell."""
 
-import shutil
 import signal
 import struct
 import zlib
@@ -8,7 +7,7 @@ import zlib
 from disks import records_of
 from fleet import until, within
 from test_newest_disks import keep_machine
-from test_replaced_disks import HUB, awaits_operator, data
+from test_replaced_disks import HUB, adopt, awaits_operator, data
 from test_restored_machines import LONG_EPOCH_MS, snapshot
 
 
@@ -37,7 +36,7 @@ def test_a_restored_replica_that_kept_running_and_machines_that_were_left_on_spa
     fleet.accept(90)
     fleet.kill(*HUB)
     left_on = {node: leave_on(fleet, node) for node in HUB}
-    restore()
+    restore(unnoticed=True)
     for _ in range(4):  # Each election makes the old log seem later.
         restart(fleet, HUB)
 
@@ -50,6 +49,7 @@ def test_a_restored_replica_that_kept_running_and_machines_that_were_left_on_spa
     for node in returned:
         left_on[node]()
     fleet.start(*returned)
+    adopt(fleet, returned[0])  # The restored hub has left its anchor.
     until("the returned machines", lambda: all(map(fleet.is_ready, returned)))
     fleet.kill(running, how=signal.SIGCONT)
     assert within(30, lambda: awaits_operator(fleet, [running]))
@@ -87,7 +87,7 @@ def test_a_disk_from_before_all_that_its_leader_remembers_is_kept_when_it_is_rep
     logs = {it.name: it.read_bytes().rstrip(b"\0") for it in data(fleet, first).glob("log-*")}
     index = struct.unpack_from("<Q", note(), 17)[0]
     put_back = keep_machine(fleet, first)
-    restore()
+    restore(unnoticed=True)
     for node in others:
         with open(fleet.folder / "out" / node / "node.toml", "a") as file:
             file.write("\n[replica.tuning]\ncheckpoint_floor_bytes = 4096\n")

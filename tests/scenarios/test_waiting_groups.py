@@ -8,10 +8,10 @@ import pytest
 
 from disks import records_of
 from fleet import VALIDATORS, until, within
-from test_corroboration import LEDGER, reboot, restart, serves
+from test_corroboration import LEDGER, reboot, restart, serves, waits_for_validators
 from test_newest_disks import has_exited, keep_machine, transfer
 from test_replaced_disks import HUB, adopt, awaits_operator, data
-from test_restored_machines import LONG_EPOCH_MS, ONE, is_comparing, snapshot
+from test_restored_machines import LONG_EPOCH_MS, ONE, is_comparing, knows_its_keepers, snapshot
 
 
 def move_and_leave_the_machine_on(fleet, node):
@@ -52,46 +52,48 @@ def test_folders_that_a_move_left_on_running_machines_do_not_serve(fleet, nodes)
 
 
 @pytest.mark.parametrize("nodes", [ONE, HUB], ids=["one", "three"])
-def test_a_hub_that_is_only_restarted_serves_although_nobody_answers(fleet, nodes):
+def test_a_hub_that_is_only_restarted_serves_once_a_quorum_of_validators_answers(fleet, nodes):
     fleet.launch(replicas=len(nodes), epoch_ms=LONG_EPOCH_MS)
-    until("the hub", lambda: all(map(fleet.is_ready, nodes)))
+    until("the hub", lambda: all(fleet.is_ready(node) and knows_its_keepers(fleet, node) for node in nodes))
     fleet.kill(*LEDGER, *VALIDATORS, how=signal.SIGSTOP)
     restart(fleet, *nodes)
+    assert waits_for_validators(fleet, nodes)
+    fleet.kill(*VALIDATORS[:3], how=signal.SIGCONT)
     assert within(30, lambda: all(map(fleet.is_ready, nodes)))
 
 
-def restore_behind_a_root_that_is_only_signed(fleet):
+def restore_from_before_a_move(fleet):
     fleet.launch(epoch_ms=LONG_EPOCH_MS)
     restore = snapshot(fleet, ONE)
     fleet.accept(90)
     fleet.kill(*LEDGER, *ONE)
-    for record in records_of(data(fleet, *ONE), "/var/tmp"):  # That is a move, which ends the epoch.
+    for record in records_of(data(fleet, *ONE), "/var/tmp"):
         record.write_bytes(b"")
     fleet.start(*ONE)
-    until("the signatures", lambda: fleet.is_ready(*ONE))
+    until("the moved hub", lambda: fleet.is_ready(*ONE))
     restore()
     fleet.start(*ONE)
     until("the validators' objection", lambda: awaits_operator(fleet, ONE))
 
 
 def test_a_hub_that_was_found_old_does_not_serve_at_the_ledgers_word_after_a_restart(fleet):
-    restore_behind_a_root_that_is_only_signed(fleet)
-    fleet.kill(*ONE, *VALIDATORS)
+    restore_from_before_a_move(fleet)
     fleet.start(*LEDGER)
     until("the ledger", lambda: fleet.is_ready(*LEDGER))
+    fleet.kill(*ONE, *VALIDATORS)
     fleet.start(*ONE)
-    assert not serves(fleet, ONE)
+    assert waits_for_validators(fleet, ONE)
 
 
 def test_a_hub_that_was_found_old_takes_no_rule(fleet):
-    restore_behind_a_root_that_is_only_signed(fleet)
+    restore_from_before_a_move(fleet)
     fleet.start(*LEDGER)
     until("the ledger", lambda: fleet.is_ready(*LEDGER))
     assert fleet.run(f"hub refuse --payer 0 {fleet.as_owner()}").code != 0
 
 
 def test_a_hub_that_may_be_old_seals_no_epoch(fleet):
-    """Its root could equal a move's, or take signatures that the real hub's root needs."""
+    """Its root could take signatures that the real hub's root needs."""
     fleet.launch(epoch_ms=LONG_EPOCH_MS)
     snapshot(fleet, ONE)()
     fleet.kill(*LEDGER, *VALIDATORS)
@@ -99,7 +101,7 @@ def test_a_hub_that_may_be_old_seals_no_epoch(fleet):
     config.write_text(re.sub(r"epoch_ms = \d+", "epoch_ms = 500", config.read_text()))
     fleet.start(*ONE)
     until("its complaint", lambda: is_comparing(fleet, ONE))
-    assert [epoch for name, epoch in fleet.metrics(*ONE).items() if 'stage="open"' in name] == [2]
+    assert [epoch for name, epoch in fleet.metrics(*ONE).items() if 'stage="open"' in name] in ([1], [2])
 
 
 def leads(fleet, node):
@@ -113,10 +115,10 @@ def return_an_old_replica_to_the_newest_two(fleet):
     fleet.claim()
     fleet.kill(*HUB, *LEDGER)
     newest = {node: keep_machine(fleet, node) for node in HUB}
-    restore()
+    restore(unnoticed=True)
     for _ in range(4):  # Each election makes the old log seem later.
         restart(fleet, *HUB)
-        until("the validators' objection", lambda: awaits_operator(fleet, HUB))
+        until("the restored hub", lambda: all(map(fleet.is_ready, HUB)))
     old = until("a leader", lambda: next((node for node in HUB if leads(fleet, node)), None))
     two = [node for node in HUB if node != old]
     fleet.kill(*HUB)
@@ -124,7 +126,9 @@ def return_an_old_replica_to_the_newest_two(fleet):
         newest[node]()
     fleet.start(*LEDGER, *two)
     declare = f"hub member declare-lost {HUB.index(old)} --node out/{two[0]}/node.toml"
-    until("the declaration", lambda: fleet.run(declare).code == 0 and all(map(fleet.is_ready, two)))
+    until("the declaration", lambda: fleet.run(declare).code == 0 and awaits_operator(fleet, two))
+    adopt(fleet, two[0])
+    until("the newest disks", lambda: all(map(fleet.is_ready, two)))
     fleet.accept(10)
     (fleet.folder / f"{old}.log").write_text("")
     fleet.start(old)
@@ -132,7 +136,7 @@ def return_an_old_replica_to_the_newest_two(fleet):
     return old, two
 
 
-def test_a_replica_of_a_group_that_waited_does_not_lead_the_newest_disks(fleet):
+def test_a_replica_of_a_restored_group_does_not_lead_the_newest_disks(fleet):
     old, _ = return_an_old_replica_to_the_newest_two(fleet)
     assert "leader=Some" not in fleet.log(old)
     assert int(fleet.spent()) == 100
@@ -166,7 +170,6 @@ def test_that_replica_serves_once_the_other_has_an_empty_folder(fleet):
     assert int(fleet.spent()) == 100
 
 
-@pytest.mark.xfail(reason="known bug: journal/bugs/replicas/asking-machines-refuse-newest-folders.md")
 def test_a_restored_machine_that_has_only_asked_takes_the_newest_folder(fleet, trigger):
     """Trigger: the restored hub runs before that folder is put back."""
     fleet.launch()

@@ -26,7 +26,7 @@ use meterline_protocol::{
     Epoch, PublicKey, Root,
     hub::{ValidatorState, ValidatorStatus},
     ledger::{MAX_VALIDATORS, ValidatorInfo},
-    validator::{Refusal, Status},
+    validator::Refusal,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};

@@ -237,7 +237,7 @@ fn read(file: &dyn File) -> Option<(WitnessRecord, Incarnations, u64)> {
 
 /// Where the synced log ends, by the record in this memory file.
 pub fn extent(file: &dyn File) -> Option<Extent> {
-    let (record, _, generation, _) = read(file)?;
+    let (record, _, generation) = read(file)?;
     Some(Extent { end: record.synced?, generation })
 }
 

@@ -91,7 +91,9 @@ impl Listing {
             let Endpoint { address, key } = node.members.endpoint(id)?;
             let state = match reports.iter().find(|(other, _)| *other == id) {
                 None => State::Unreachable,
-                Some((_, report)) if report.serving && !report.was_contradicted => State::Serving,
+                Some((_, report)) if report.serving && report.refused_in.is_none() => {
+                    State::Serving
+                }
                 Some((_, report)) if report.is_voter => State::NotServing,
                 Some(_) => State::AtBarrier,
             };
