@@ -88,7 +88,7 @@ def test_exit_succeeds_at_a_hub_that_has_paid_everything(fleet, trigger):
     fleet.claim()
     fleet.do(f"withdraw {999_749 + trigger} --key payer.key")
     fleet.freeze()
-    within(15, lambda: not any(fleet.folder.glob("out/validator-*/data/*")))
+    within(15, lambda: not any(fleet.folder.glob("out/validator-*/data/*-last")))
     said = fleet.run("exit --hub 0 --key shop.key")
     assert said.code == 0, said
 

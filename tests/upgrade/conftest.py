@@ -17,7 +17,7 @@ class UpgradingFleet(Fleet):
 
     def groups(self):
         """The nodes that restart together, in the documented order."""
-        for kind in "ledger", "validator", "relay", "hub":
+        for kind in "validator", "ledger", "relay", "hub":
             nodes = sorted(node for node in self.folders if node.startswith(kind))
             if kind in ("ledger", "hub"):
                 yield from (list(group) for _, group in groupby(nodes, lambda node: node.split("-")[0]))

@@ -1,27 +1,21 @@
 # A group serves from old disks if its machines' records are as old
 
 State: open
-Symptom: If most of a hub's machines are restored from snapshots that are newer than its newest root, **it serves without the later receipts** until a running provider or relay that got one connects. A relay can delay that word by 20 s, or lose it if over 1,000 providers connect at once. A restored ledger serves if neither a hub that has caught up nor a quorum of running validators answers at its first start. So do folders that a move left on running machines, if nobody objects in time.
+Symptom: If most of a group's machines are restored from snapshots that lack at most its last 2 s, or the time in which it reached no quorum of validators, **it serves without the later receipts or blocks.** A hub stops once a running provider or relay that got such a receipt connects.
 Found by: a review of the design
-Cost: after most of its machines restart, a hub needs the ledger or a quorum of validators, and waits up to 1 s for a silent one. The ledger waits up to 1.5 s for a silent hub or validator. A link copies one receipt for each frame of answers, and a hub checks one signature for each connection.
+Cost: that of [anchors](../../decisions/anchors-of-groups.md). A link copies one receipt for each frame of answers, and a hub checks one signature for each connection.
 
 **The cause.** Only a machine's own watermark showed its disk to be old, and a snapshot restores both. The same happens if the machines that a majority has left are started again, or if a restored machine and a replica that missed a change of members go on without a removed one.
 A hub stopped once it read a root that it lacked, but served until then, for up to its whole lease if the ledger was away.
 
 **What is fixed.** [The documents](../../../docs/replicas.md#restored-machines) have the rules.
 
-- Each of those cases begins new incarnations at a majority. Those now answer no client until something outside the group agrees. A restart of the process does not end that wait.
-- A hub asks the ledger and its validators. So a snapshot from before its newest root on the ledger never serves. Nor does one from before a root that is only signed, if its signers run and answer in time. No validator can hold it back alone.
+- Validators keep [anchors](../../decisions/anchors-of-groups.md) in each group's log, and a start that lacks one stores nothing and does not serve. That covers a ledger that hears no hub, and folders that a move left on running machines.
 - Every link shows its newest receipt first on each connection. The hub checks its own signature, and the log decides whether it is lacking, so neither a stranger nor a lagging replica can stop a sound hub.
-- The ledger asks its hubs and their validators how far they have read.
 
-**What is left, and why.** A snapshot from within the open epoch equals, in everything that the hub, the ledger and the validators hold, a power cut at that moment. Only the holders of later receipts know better, and they may be away.
-To close that, either each receipt must wait for a validator, which ends the promise that receipts need none, or every power cut must wait for an operator.
-The ledger passes over silent hubs, since a dead hub would otherwise keep its payers from their exit. A hub that waits at its restart barrier names an old block, and is as good as silent.
+**What is left, and why no fix is possible.** Take the machines that a receipt waits for. To restore them to just before that receipt leaves the same bytes, on every machine of the fleet, as a power cut at that moment. So a fleet that returns from a power cut by itself also serves that copy. To await validators too would only move the limit to a larger set of machines, and end the promise that receipts need none.
 
-The harm is bounded by what is receipted between the restore and the first such connection, and by each provider's cap.
+**The bound.** A leader anchors its newest commit once a second. So the copy lacks at most 2 s, or the time in which no quorum of validators saved an anchor. A hub's harm ends at the first connection of a provider or relay with a later receipt, and each provider loses at most its cap. A relay can delay that word by 20 s, or lose it if over 1,000 providers connect at once. A folder from before the first anchor has none to lack.
 
-**Weighed and not built.** A log position reported to the validators would shrink the gap from an epoch to the report's interval, but needs a new message and a write there. A provider that has itself restarted shows nothing, although its store has the receipts: it freezes the hub at the next root instead.
-
-**The tests.** `test_restored_machines.py` has the fixed cases, and `test_such_a_hub_stops_once_the_provider_is_back_and_the_lost_receipt_is_paid` has the bound.
-`test_a_hub_that_is_restored_within_an_epoch_stops_with_nobody_to_tell_it` shows what is left. So do `a_group_that_is_restored_with_its_machines_does_not_serve` and `a_restored_machine_and_a_laggard_with_old_files_do_not_go_on_without_a_removed_member`, for a group with nobody outside it.
+**The tests.** `test_a_snapshot_that_lacks_a_receipt_of_two_seconds_ago_does_not_start` and `test_such_a_hub_stops_once_the_provider_is_back_and_the_lost_receipt_is_paid` have the bound. The simulation's story `snapshots` restores any set of machines.
+`test_a_hub_that_is_restored_within_an_epoch_stops_with_nobody_to_tell_it` shows what is left. So do `a_group_that_is_restored_with_its_machines_does_not_serve` and `a_restored_machine_and_a_laggard_with_old_files_do_not_go_on_without_a_removed_member`, for a group with no validators.
