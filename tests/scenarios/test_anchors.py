@@ -102,7 +102,7 @@ def test_a_running_hub_stops_at_an_anchor_that_it_lacks(fleet):
     fleet.kill(*VALIDATORS)
     restore()
     fleet.start(*HUB)
-    for node in HUB:
+    for node in HUB[:2]:
         adopt(fleet, node)
     until("the restored hub", lambda: all(map(fleet.is_ready, HUB)))
     fleet.start(*VALIDATORS)

@@ -143,7 +143,7 @@ def test_a_ledger_of_yesterday_is_not_taken_for_unfounded_after_power_cuts(fleet
     assert not any("over a day old" in fleet.log(node) for node in LEDGERS)
 
 
-def test_a_waiting_hub_goes_on_from_the_first_of_its_newest_disks(fleet):
+def test_a_waiting_hub_does_not_go_on_from_only_one_of_its_newest_disks(fleet):
     fleet.launch(replicas=3)
     restore = snapshot(fleet, HUB)
     fleet.accept(90)
@@ -155,7 +155,8 @@ def test_a_waiting_hub_goes_on_from_the_first_of_its_newest_disks(fleet):
     until("the validators' objection", lambda: awaits_operator(fleet, HUB))
     first()
     fleet.start(HUB[0], *LEDGER)
-    assert within(60, lambda: all(map(fleet.is_ready, HUB)))
+    assert within(30, lambda: awaits_operator(fleet, HUB))
+    assert not within(3, lambda: any(map(fleet.is_ready, HUB)))
     for put_back in others:
         put_back()
     fleet.start(*HUB[1:])
@@ -199,7 +200,7 @@ def test_the_newest_disks_of_a_restored_hub_can_be_put_back_one_at_a_time(fleet,
 
         def is_decided(node=node, logged=logged):
             has_joined = "leader=Some" in fleet.log(node)[logged:]
-            return has_joined or awaits_operator(fleet, [node])
+            return has_joined or awaits_operator(fleet, [node]) or is_comparing(fleet, [node])
 
         until("its decision", is_decided)
     if state == "asks":

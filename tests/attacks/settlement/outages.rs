@@ -88,6 +88,10 @@ async fn a_hub_restored_from_a_backup_stops_and_locks_nothing() {
     let status = async || route.status(0, Duration::from_secs(1)).await;
     until("the restored hub", async || status().await.is_ok()).await;
     adopt(&hub.config);
+    // Its validators refuse it too, and are overridden.
+    let is_refused = async || fs::read_to_string(&hub.log).unwrap().contains("this group lacks");
+    until("the validators' objection", is_refused).await;
+    adopt(&hub.config);
     tokio::time::sleep(Duration::from_secs(3)).await;
     shop.fleet.members(Group::Ledger).for_each(|node| node.resume().unwrap());
 

@@ -109,7 +109,7 @@ impl<'a> Round<'a> {
     ///
     /// An old copy looks sound, so a disk counts only if something vouches for it (see `adoption`).
     fn has_intact_majority(&self, declared_lost: &[ReplicaId]) -> bool {
-        let is_unsound = |it: &Report| it.lost_data || it.is_on_new_machine;
+        let is_unsound = |it: &Report| it.lost_data || it.is_on_new_machine || it.is_old;
         let is_lost =
             |id| self.report_of(id).is_some_and(is_unsound) || declared_lost.contains(&id);
         self.group.is_minority(is_lost)

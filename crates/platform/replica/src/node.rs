@@ -144,6 +144,7 @@ impl Node {
             is_on_new_machine: adoption.is_needed() && !is_voter,
             keeps_apart: adoption.keeps_apart,
             is_anchored: standing.is_anchored() && is_voter,
+            is_old: standing.is_old(),
             era: standing.era,
             refused_in: standing.refused_in(),
             committed: None,

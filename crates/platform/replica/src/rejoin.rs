@@ -169,7 +169,11 @@ fn may_resume(node: &Node, round: &Round) -> bool {
     // A successor may have been introduced to a majority of either membership.
     let vouches = |group| incarnations.may_resume(node.config.id, group, &round.answers);
     let own = node.members.current();
-    round.knows_the_group() && is_resuming(node) && [round.group, &own].into_iter().all(vouches)
+    let is_old = node.standing.lock().is_old();
+    round.knows_the_group()
+        && is_resuming(node)
+        && !is_old
+        && [round.group, &own].into_iter().all(vouches)
 }
 
 fn resume(node: &Node) -> Floor {

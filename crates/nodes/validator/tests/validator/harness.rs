@@ -225,10 +225,14 @@ impl Validator {
     }
 
     pub async fn dial(&self, hub: HubId, key: &SecretKey) -> Peer {
+        self.greet(key, &Request::Hello { version: VERSION, ledger: LEDGER, hub }).await
+    }
+
+    pub async fn greet(&self, key: &SecretKey, hello: &Request) -> Peer {
         let stream =
             Tls::default().dial(&self.info.address, self.info.key, Some(key)).await.unwrap();
         let mut peer = Peer { stream, frames: frame::Reader::new(MAX_FRAME) };
-        peer.send(&Request::Hello { version: VERSION, ledger: LEDGER, hub }).await;
+        peer.send(hello).await;
         peer
     }
 

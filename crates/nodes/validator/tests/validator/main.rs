@@ -1,5 +1,6 @@
 //! Real validators over TLS and on real folders, offered the roots of the real escrow.
 
+mod anchors;
 mod faulty;
 mod harness;
 mod large;

@@ -40,6 +40,8 @@ pub struct Standing {
     pub era: u64,
     /// The era of an anchor that the group lacks.
     lacked: Option<u64>,
+    /// Its start was refused although it had heard every peer.
+    was_refused_with_all: bool,
     /// Its start has asked validators, and too few have answered.
     is_asking: bool,
     /// A quorum holds an anchor of this group from after it last had no running majority.
@@ -52,6 +54,16 @@ pub struct Standing {
 impl Standing {
     pub fn refused_in(&self) -> Option<u64> {
         self.lacked.filter(|era| *era >= self.era)
+    }
+
+    /// Such a disk is not intact. One newer disk that holds the anchor may still lack later commits.
+    pub fn is_old(&self) -> bool {
+        self.was_refused_with_all && self.refused_in().is_some()
+    }
+
+    fn begin(&mut self, shown: Option<Claim>) {
+        *self =
+            Self { shown, lacked: None, was_refused_with_all: false, is_asking: false, ..*self };
     }
 
     /// Whether its owner may answer clients, as far as anchors go.

@@ -62,14 +62,14 @@ pub async fn permits(node: &Node, round: &Round<'_>) -> bool {
         let (decision, era) = (decide(&evidence), evidence.newest_era());
         if decision == Decision::Go {
             let mut standing = node.standing.lock();
-            (standing.era, standing.lacked, standing.is_asking) = (era, None, false);
+            standing.era = era;
             running.iter().for_each(|voter| standing.hear(voter));
             let valid = shown.into_iter().filter(|(of, _)| *of >= era).map(|(_, claim)| claim);
-            standing.shown = valid.max_by_key(|claim| claim.position().index);
+            standing.begin(valid.max_by_key(|claim| claim.position().index));
             return true;
         }
         if decision != Decision::Wait || has_majority || answers.is_empty() {
-            note(node, decision, has_majority);
+            note(node, round, decision, has_majority);
             sleep(RETRY_AFTER).await;
             return false;
         }
@@ -89,8 +89,7 @@ pub async fn permits(node: &Node, round: &Round<'_>) -> bool {
 
 /// A leader has committed this entry through a majority without this replica, so that one is running.
 pub fn take_leaders_word(node: &Node, entry: Claim) {
-    let mut standing = node.standing.lock();
-    (standing.shown, standing.lacked, standing.is_asking) = (Some(entry), None, false);
+    node.standing.lock().begin(Some(entry));
 }
 
 /// Says why the last attempt has failed, if it was for the anchors.
@@ -103,12 +102,13 @@ pub fn complain(node: &Node) {
     }
 }
 
-fn note(node: &Node, decision: Decision, has_majority: bool) {
+fn note(node: &Node, round: &Round, decision: Decision, has_majority: bool) {
     let mut standing = node.standing.lock();
     standing.is_asking = decision == Decision::Wait && !has_majority;
     if let Decision::Refuse { era } = decision {
         note_rare("start-refused");
         standing.lacked = standing.lacked.max(Some(era));
+        standing.was_refused_with_all |= round.silent().next().is_none();
     }
 }
 

@@ -156,6 +156,7 @@ pub struct Report {
     pub keeps_apart: bool,
     /// See `anchor`. The last is the newest entry that it knows to be committed, and only a survey has it.
     pub is_anchored: bool,
+    pub is_old: bool,
     pub era: u64,
     pub refused_in: Option<u64>,
     pub committed: Option<Claim>,
