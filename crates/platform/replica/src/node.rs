@@ -30,7 +30,7 @@ use crate::{
     checkpoint::{Checkpoints, Folder},
     confirm,
     error::Alarm,
-    fork::{self, Milestone, history::History},
+    fork::{self, Milestone, guard::Guard, history::History},
     format,
     lanes::{
         CommandCheck, Lanes, forward,
@@ -72,10 +72,7 @@ pub struct Node {
     pub milestone: Mutex<Option<Milestone>>,
     /// See `fork`. In the order of their ids.
     pub outsiders: Mutex<Vec<ReplicaId>>,
-    /// See `fork::guard`.
-    pub refused_at: Mutex<Option<Instant>>,
-    /// See [`quarantine::keep_state`].
-    pub keeping: Arc<tokio::sync::Mutex<()>>,
+    pub guard: Guard,
     pub adoption: Arc<Mutex<Adoption>>,
     pub checkpoints: Arc<Checkpoints>,
     pub progress: Arc<Progress>,
@@ -366,20 +363,17 @@ async fn assemble<M: Machine>(
     let (recovered, machine) = recover_into(machine, &host, &config, &disk, recalled).await?;
     *parts.adoption.lock() = adoption_at_start(&host.disk.list()?, &watermark, &recovered);
     // Opening the log adds a file, and a start that fails here may be repeated for days.
-    let listener = host.net.listen(&config.listen, &key).await;
-    let listener = listener.map_err(|error| Error::Listen(error.to_string()))?;
+    let listener = listen(&host, &config, &key).await?;
     let agreed = watch::Sender::new(if config.is_alone() { u64::MAX } else { 0 });
     let memory = watermark.memory.clone();
     let (log, checkpoints, disk_state) =
         open_disk(&host, &config, threads, &disk, memory, agreed.subscribe(), recovered).await?;
     log.name_runs(lanes.origin);
-    let saved = checkpoints.current().and_then(|checkpoint| checkpoint.header.last);
-    let milestone = fork::recall(&*host.disk, &log, saved).await.into();
+    let milestone = fork::recall(&*host.disk, &log, &checkpoints).await.into();
 
     let (applier, jobs) = Applier::new(checkpoints.clone(), log.clone());
     let mut worker = Worker::new(machine, log.clone(), lanes.clone(), progress.clone(), peeks);
-    worker.may_lose_data = config.may_lose_data();
-    worker.start_from(&checkpoints);
+    worker.start_from(&checkpoints, config.may_lose_data());
     let liveness = watch::Sender::new(());
     let watchdog = monitor::watchdog(config.clone(), liveness.subscribe(), status.clone());
     start_machine(threads, worker, jobs, watchdog, alarm);
@@ -416,8 +410,7 @@ async fn assemble<M: Machine>(
         agreed,
         milestone,
         outsiders: Mutex::default(),
-        refused_at: Mutex::default(),
-        keeping: Arc::default(),
+        guard: Guard::default(),
         watermark: recalled,
         copier: Copier::start(watermark, threads, log.clone()),
         adoption: parts.adoption,
@@ -431,6 +424,10 @@ async fn assemble<M: Machine>(
     });
     start_tasks(tasks, &node, listener, lanes, applier, barriers, liveness);
     Ok(node)
+}
+
+async fn listen(host: &Host, config: &Config, key: &SecretKey) -> Result<Box<dyn Listener>, Error> {
+    host.net.listen(&config.listen, key).await.map_err(|error| Error::Listen(error.to_string()))
 }
 
 fn start_machine<M: Machine>(

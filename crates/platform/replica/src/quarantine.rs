@@ -71,7 +71,7 @@ async fn copy(disk: &dyn Disk, from: &str, to: &str) -> io::Result<()> {
 /// entry at `committed`. It does so once for that entry.
 pub async fn keep_state(node: &Node, committed: u64) -> io::Result<()> {
     // A long copy outlasts the transfer that began it.
-    let (disk, turn) = (node.host.disk.clone(), node.keeping.clone().lock_owned().await);
+    let (disk, turn) = (node.host.disk.clone(), node.guard.keeping.clone().lock_owned().await);
     let keep = async move {
         let _turn = turn;
         let (done, names) = (format!("{KEPT_PREFIX}at-{committed}"), disk.list()?);

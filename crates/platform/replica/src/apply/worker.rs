@@ -141,7 +141,7 @@ pub struct Worker<M: Machine> {
     /// Yields that checkpoint.
     saved: oneshot::Receiver<Arc<Checkpoint>>,
     /// See [`Machine::completer`].
-    pub may_lose_data: bool,
+    may_lose_data: bool,
 }
 
 impl<M: Machine> Worker<M> {
@@ -169,7 +169,8 @@ impl<M: Machine> Worker<M> {
     }
 
     /// The machine must have restored the current checkpoint, if there is one.
-    pub fn start_from(&mut self, checkpoints: &Checkpoints) {
+    pub fn start_from(&mut self, checkpoints: &Checkpoints, may_lose_data: bool) {
+        self.may_lose_data = may_lose_data;
         self.is_urgent = checkpoints.is_urgent.clone();
         if let Some(checkpoint) = checkpoints.current() {
             self.resume_from(checkpoint);

@@ -4,9 +4,10 @@
 //! and a checkpoint each come with their sender's [`History`], and reach Raft only if that holds this
 //! replica's newest committed entry, and the anchor that its start was shown.
 
-use std::{io, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use meterline_host::note_rare;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::history::{History, Verdict};
@@ -19,6 +20,13 @@ use crate::{
 
 /// How long a refusal shows in the status, and how often it is logged.
 const SHOWN_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Guard {
+    refused_at: Mutex<Option<Instant>>,
+    /// Held while the files are being copied.
+    pub keeping: Arc<tokio::sync::Mutex<()>>,
+}
 
 /// Whether Raft may see this request for a vote. A voter gives up nothing, so a doubt is no reason.
 pub fn admits_candidate(node: &Node, candidacy: &Candidacy, theirs: &History) -> bool {
@@ -54,7 +62,7 @@ pub async fn admit_checkpoint(node: &Node, leader: Ballot, theirs: &History) -> 
 
 /// Whether this replica has lately refused a peer of another history.
 pub fn has_refused(node: &Node) -> bool {
-    node.refused_at.lock().is_some_and(|at| at.elapsed() < SHOWN_FOR)
+    node.guard.refused_at.lock().is_some_and(|at| at.elapsed() < SHOWN_FOR)
 }
 
 /// Whether this replica's own log holds the anchor that its start was shown.
@@ -83,7 +91,7 @@ fn judge(node: &Node, sender: Ballot, theirs: &History) -> Verdict {
     let ours = History::since(&node.checkpoints, &node.log, committed.index);
     let verdict = ours.judge(committed, sender, theirs);
     if verdict == Verdict::Other && !has_refused(node) {
-        *node.refused_at.lock() = Some(Instant::now());
+        *node.guard.refused_at.lock() = Some(Instant::now());
         note_rare("another-history-refused");
         tracing::error!(
             "this disk and replica {} hold different histories, as after a restore. To follow it \

@@ -30,6 +30,7 @@ use self::{
 use crate::{
     ReplicaId,
     barrier::{Round, Step},
+    checkpoint::Checkpoints,
     log::Log,
     net::{Call, Reply, Report},
     node::Node,
@@ -75,7 +76,8 @@ pub struct Comparison {
 }
 
 /// The milestone at a start. The note counts only with the log that it describes.
-pub async fn recall(disk: &dyn Disk, log: &Log, checkpoint: Option<Position>) -> Option<Milestone> {
+pub async fn recall(disk: &dyn Disk, log: &Log, checkpoints: &Checkpoints) -> Option<Milestone> {
+    let checkpoint = checkpoints.current().and_then(|it| it.header.last);
     if let Ok(file) = disk.open_to_read(NAME)
         && let Some(body) = record::read_body(&*file)
         && let Ok(noted @ Milestone { position, checksum: Some(_) }) = borsh::from_slice(&body)

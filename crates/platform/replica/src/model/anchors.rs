@@ -1,8 +1,7 @@
 //! A model of restored groups: replicas, their restart barrier, the guard, and anchors at validators.
 //! A start is decided by the real `anchor::rule`.
 //!
-//! Any step may be put off for ever, which covers partitions and dead machines. Kills and power cuts
-//! are unlimited. A restore gives a replica any earlier log on a machine that suspects nothing, so the
+//! Any step may be put off for ever, which covers partitions and dead machines. A restore gives a replica any earlier log on a machine that suspects nothing, so the
 //! records in /var/tmp get no credit. The former machine may return, rebooted or left on.
 
 mod state;
@@ -25,7 +24,8 @@ enum Broken {
     Kept,
     /// A commit lacks an anchor that a quorum has held. Once a former machine has returned, two histories
     /// can start before either is anchored, so a later anchor counts only from the next moment with no
-    /// running majority.
+    /// running majority. A leader that has removed itself can anchor an entry that no member has any
+    /// more, so there an anchor counts from the next restore.
     Anchored,
     /// A replica drops an entry that it knows to be committed.
     Erased,
@@ -80,6 +80,10 @@ struct Group<const N: usize> {
     writes: u8,
     restores: u8,
     returns: u8,
+    /// Kills and power cuts. Without a limit they are not counted.
+    stops: Option<u8>,
+    /// Leaves out kills, and appends that commit nothing.
+    is_coarse: bool,
     /// One stands for a quorum. Three stand for four with a liar, which confirms all and shows nothing.
     validators: usize,
     change: Option<Change>,
@@ -123,7 +127,10 @@ impl<const N: usize> Group<N> {
     }
 
     fn tidy(&self, state: State<N>) -> Next<N> {
-        Ok(state.tidy(self.change.is_some()))
+        let is_owed =
+            self.change != Some(Change::Remove) && (state.returns == 0 || state.is_down());
+        let owed = if is_owed { state.anchored } else { state.owed };
+        Ok(State { owed, ..state }.tidy(self.change.is_some()))
     }
 
     fn committee(&self) -> Committee {
@@ -249,7 +256,7 @@ impl<const N: usize> Group<N> {
         let leader = state.machine(seat);
         let log = leader.log;
         let followers = state.running(seat, |it| it.term <= leader.term);
-        for to in members(followers) {
+        for to in members(followers).filter(|_| !self.is_coarse) {
             if let Some(next) = self.append(state, seat, to) {
                 let step = Step::Append { leader: log, follower: state.machine(to).log };
                 emit(step, next.and_then(|it| self.tidy(it)));
@@ -327,11 +334,15 @@ impl<const N: usize> Group<N> {
 
     fn faults(&self, state: &State<N>, seat: usize, emit: Emit<N>) {
         let (me, former) = state.seats[seat];
-        if me.mode != Mode::Rebooted {
-            emit(Step::PowerCut(me.log), self.tidy(state.with(seat, me.stopped(false))));
+        if me.mode != Mode::Rebooted && self.stops != Some(state.stops) {
+            let next = State { stops: state.stops + u8::from(self.stops.is_some()), ..*state };
+            emit(Step::PowerCut(me.log), self.tidy(next.with(seat, me.stopped(false))));
+            if me.mode == Mode::Running && !self.is_coarse {
+                emit(Step::Kill(me.log), self.tidy(next.with(seat, me.stopped(true))));
+            }
         }
         if me.mode == Mode::Running {
-            return emit(Step::Kill(me.log), self.tidy(state.with(seat, me.stopped(true))));
+            return;
         }
         let mut go_back = |step, mut next: State<N>| {
             next.confirmed = if self.promises_all(&next) { next.confirmed } else { Log::default() };
@@ -340,6 +351,7 @@ impl<const N: usize> Group<N> {
         for len in (0..=me.log.len()).filter(|_| state.restores < self.restores) {
             let (log, known) = (me.log.up_to(len), me.known.min(len));
             let mut next = State { restores: state.restores + 1, ..*state };
+            next.owed = if self.change.is_some() { state.anchored } else { state.owed };
             let left = (state.returns < self.returns).then_some(me);
             next.seats[seat] =
                 (Machine { term: log.end().0, log, known, ..Machine::default() }, left);

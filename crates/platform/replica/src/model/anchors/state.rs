@@ -103,6 +103,7 @@ pub struct State<const N: usize> {
     pub writes: u8,
     pub restores: u8,
     pub returns: u8,
+    pub stops: u8,
 }
 
 impl<const N: usize> State<N> {
@@ -110,7 +111,18 @@ impl<const N: usize> State<N> {
         let seats = [(Machine { mode: Mode::Running, ..Machine::default() }, None); N];
         let (validators, confirmed, anchored, owed, runs, writes, restores, returns) =
             Default::default();
-        Self { seats, validators, confirmed, anchored, owed, runs, writes, restores, returns }
+        Self {
+            seats,
+            validators,
+            confirmed,
+            anchored,
+            owed,
+            runs,
+            writes,
+            restores,
+            returns,
+            stops: 0,
+        }
     }
 
     pub fn machine(&self, seat: usize) -> Machine {
@@ -127,6 +139,10 @@ impl<const N: usize> State<N> {
         let counts =
             |it: &usize| self.machine(*it).mode == Mode::Running && wanted(&self.machine(*it));
         (0..N).filter(|it| *it != seat).filter(counts).map(|it| 1 << it).sum()
+    }
+
+    pub fn is_down(&self) -> bool {
+        2 * self.seats.iter().filter(|it| it.0.mode == Mode::Running).count() < N
     }
 
     fn machines(&mut self) -> impl Iterator<Item = &mut Machine> {
@@ -163,9 +179,6 @@ impl<const N: usize> State<N> {
                     it.shown = Log(0);
                 }
             }
-        }
-        if self.returns == 0 || 2 * (0..N).filter(|it| runs(*it)).count() < N {
-            self.owed = self.anchored;
         }
         let mut order: [usize; N] = std::array::from_fn(|seat| seat);
         let plain = |it: Machine| Machine { knows: it.knows.count_ones() as u16, ..it };
