@@ -1,0 +1,48 @@
+# Validators keep each group's anchor, and a start asks before Raft
+
+## The problem
+
+A snapshot of a whole machine restores every record by which that machine could know its disk to be old. Five modules dealt with that: one corroboration each for replicas, hubs and the ledger, `contradiction` and `moves`. They asked outside the group only once Raft had elected a leader and replayed the log. So a doubtful disk had already been written to, and each later patch undid a part of that. Five open bugs came from it. What they asked for was also weak: a root is an epoch old, and neither a validator's nor a hub's word could be checked.
+
+## The rule
+
+A group signs an **anchor**, which names a committed entry and [its run](guard-of-commits.md). Its leader gives that to the validators once a second, by compare-and-swap. A start collects anchors from a running majority or from a quorum of validators, and runs Raft only if the newest log that it has heard of holds them all. `anchor::rule::decide` is that decision, for a start and for a running leader alike.
+
+| Option | Why not |
+|---|---|
+| Each receipt waits for validators | A round trip to another operator, and two absent validators stop payments |
+| Receipts need an anchor under 2 s old | The limit would always be 2 s, with the same outage |
+| A mere restart serves if nobody answers, as before | The model loses an anchored entry that way, once the machines that a group has left return |
+| Count the starting replica in the running majority | The model loses an anchored entry with three replicas, and with five |
+| Hub replicas keep the ledger's anchor too | A second kind of keeper, for a ledger whose validators are all away while a hub runs. Not built |
+| The public proof listener carries anchors | A flood could then hold a start back. They use the peer listener, which the ledger must now reach |
+| An anchor before each offer of a root | Any replica makes offers, so it needs a call to the leader. A hub still stops at a root that it lacks. Not built |
+
+## What the plan had missed
+
+- **An override must last.** After `member adopt`, a validator that was away, or a liar, still has a validly signed anchor of the abandoned history, and could refuse every later start. So anchors have an era, which an override raises. Any quorum shows the newest era, and earlier ones are void. An adoption voids only what has been found lacking, so one that was given for silence does not cover a later objection.
+- **A founding cannot wait for validators,** which get their folders only once the ledger has its id. So a start waits only for validators that have signed a root. Others may still object.
+- **A folder with no note of its keepers** (from an earlier release, or never served) starts Raft without asking. Its group answers only once its leader has read and replaced the anchors.
+- **A refused disk must not count as intact.** At first a refusal left no trace. A test put the newest disks of a refused hub back one at a time. The first was a follower's, which held the anchor and lacked the last commit. The two old disks made a majority with it, the hub served, and the other two newest disks were then of another history. A replica that is refused after hearing all its peers now reports its disk as old, so the barrier waits for a majority of others. That is kept only in memory.
+
+## The model
+
+`replica::model::anchors` calls the real `decide`. Its seats are now a parameter, and a leader can promote or remove one.
+
+| Scope | States | Result |
+|---|---|---|
+| Three replicas, two elections, two restores, any kills and power cuts | 168,285 | Holds. Seven planted mistakes are found |
+| Five replicas, two elections, three power cuts and restores | 1,276,011 | Holds |
+| Three voters and a promotion, two power cuts and restores | 643,903 | Holds |
+| Four voters and a removal, the same | 1,888,713 | Holds, for anchors from before the last restore |
+
+The last three leave out kills, and appends that commit nothing. With those, a promotion took 3.6 million states and held, and five replicas did not finish in two minutes.
+
+The removal broke the property as first stated. A leader commits its own removal, two of the three members are restored and start, and only then does that leader anchor the entry. No member has it, and its own log no longer counts. Nothing was anchored when they started, so that is [the known limit](../bugs/replicas/hub-restored-with-its-machines.md), and their leader stops once it reads that anchor.
+
+## The costs
+
+- A group with no running majority needs a quorum of validators to start. So does one of three that restarts while another is down.
+- Each validator writes one object of about 120 bytes a second for each hub, and one every block for the ledger. In a bucket that is 86,400 requests a day for each busy hub.
+- A start asks once, and its leader saves once, in place of waits of up to 20 s. That was not timed.
+- A restored group that has served leaves its own anchor, so going back to the newest disks then takes `member adopt`.
