@@ -74,7 +74,7 @@ def test_a_replica_that_hears_no_validator_does_not_overrule_peers_that_did(flee
     require(not serves(fleet, nodes), "the validators object")
     fleet.kill(*ONE, *VALIDATORS, late)
     fleet.start(late)
-    assert waits_for_validators(fleet, [late])
+    assert not serves(fleet, [late])
     assert not within(3, lambda: any(map(fleet.is_ready, [*early, late])))
 
 

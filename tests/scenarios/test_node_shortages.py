@@ -14,6 +14,7 @@ from gateways import CHAT
 from layout import role_of
 from test_corroboration import roots_signed
 from test_fleet_commands import add_hub
+from test_replaced_disks import adopt
 from test_stream_outages import MODEL
 
 
@@ -43,6 +44,8 @@ def test_relays_and_validators_outlast_a_shortage_while_a_hub_is_added_and_anoth
     until("a new thread", lambda: "a new thread waits" in fleet.log(validator))
     fleet.kill("hub0-0")
     fleet.start("hub0-0")
+    if kind == "descriptors":  # No validator can take its connection.
+        adopt(fleet, "hub0-0")
     until("the hub", lambda: fleet.is_ready("hub0-0"))
     fleet.accept(PRICE)
     if kind == "threads":
