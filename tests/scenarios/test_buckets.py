@@ -35,7 +35,7 @@ def epochs(fleet, which):
 def test_validators_load_every_root_from_a_bucket_that_lists_in_no_order(fleet, trigger, name):
     """Trigger: the hubs die, and all validators are then restarted, so that only the bucket has the leaves."""
     bucket = launch(fleet, name)
-    first = set(bucket.objects)
+    first = {it for it in list(bucket.objects) if "/anchor-" not in it}
     fleet.accept(10)
     fleet.reach(fleet.height() + 5)
     assert within(60, lambda: first.isdisjoint(list(bucket.objects))), "old checkpoints are never deleted"

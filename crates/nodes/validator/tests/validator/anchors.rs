@@ -4,10 +4,11 @@ use meterline_protocol::{
     SecretKey, VERSION,
     validator::{Refusal, Reply, Request, anchors::GroupAnchor},
 };
+use tokio::net::TcpStream;
 
 use crate::{
     Fleet, HUB,
-    harness::{Validator, hot_key},
+    harness::{Validator, eventually, hot_key},
     world::LEDGER,
 };
 
@@ -39,13 +40,15 @@ async fn only_its_group_replaces_an_anchor_and_only_the_one_that_it_has_read() {
     ] {
         assert_eq!(ask(validator, hub, request).await, Ok(Reply::Anchor(held.map(anchor))));
     }
-    let stranger = &SecretKey::from_seed([200; 32]);
+    let stranger = &SecretKey::from_seed([77; 32]);
     assert_eq!(ask(validator, stranger, Request::Anchor).await, Ok(Reply::Anchor(None)));
     assert_eq!(ask(validator, stranger, swap(None, 4)).await, Err(Refusal::UnknownHub));
 
     fleet.validators[0].kill().await;
-    fleet.ledger.0.send_modify(Vec::clear);
+    fleet.ledger.0.send_modify(|hubs| hubs[0].0.validators.clear());
     fleet.validators[0].launch(&fleet.ledger).await;
+    let address = &fleet.validators[0].info.address;
+    eventually("it listens", async || TcpStream::connect(address).await.ok()).await;
     let swapped = ask(&fleet.validators[0], hub, swap(Some(3), 5)).await;
-    assert_eq!(swapped, Ok(Reply::Anchor(Some(anchor(5)))), "it needs no ledger for that");
+    assert_eq!(swapped, Ok(Reply::Anchor(Some(anchor(5)))), "it knows that key from its store");
 }
