@@ -110,11 +110,19 @@ impl Hubs {
         }
     }
 
+    /// Fees count from a store's first reading, so that must come before the watcher spends any.
+    pub async fn note_first_reading(&self) -> Result<(), Error> {
+        if self.store.payouts().await?.last().is_none() {
+            self.note_payouts(&mut None).await?;
+        }
+        Ok(())
+    }
+
     async fn note_payouts(&self, last: &mut Option<(Reading, Instant)>) -> Result<(), Error> {
         if let Some((last, at)) = last
             && at.elapsed() < PAYOUTS_INTERVAL
             && last.key == self.provider.key().public()
-            && let (height, balance) = self.balance_of(&self.provider.info().await?).await?
+            && let (height, balance) = self.balance_of(&self.provider.info().await?, false).await?
             && balance == last.balance
             && self.provider.client().ledger().last_sent(last.key).await? <= last.heights.1
         {
@@ -142,7 +150,7 @@ impl Hubs {
             let sum = us.paid_by(info.id) + self.presented(&info).await?;
             paid.extend((sum > Amount::ZERO).then_some((info.id, sum)));
         }
-        let (height, balance) = self.balance_of(&us).await?;
+        let (height, balance) = self.balance_of(&us, noted.last().is_none()).await?;
         let (heights, (movements, lacks_blocks)) = ((first, height), Default::default());
         let mut reading = Reading { heights, key: us.key, balance, paid, movements, lacks_blocks };
         if let Some(last) = noted.last().filter(|last| first >= last.heights.1) {
@@ -159,8 +167,13 @@ impl Hubs {
         Ok(reading)
     }
 
-    /// The hot key's [balance](Reading::balance), and the last block that it includes.
-    async fn balance_of(&self, us: &ProviderInfo) -> Result<(Height, Amount), Error> {
+    /// The hot key's [balance](Reading::balance), and the last block that it includes. A start waits
+    /// for the reading that `is_first`, so that one waits for no block.
+    async fn balance_of(
+        &self,
+        us: &ProviderInfo,
+        is_first: bool,
+    ) -> Result<(Height, Amount), Error> {
         let ledger = self.provider.client().ledger();
         let read = async || {
             let float = if us.payee == us.key { ledger.float(us.id).await? } else { None };
@@ -170,7 +183,11 @@ impl Hubs {
         let mut height = ledger.reach(Height(0)).await?;
         let mut balance = read().await?;
         // It reads again only once, since a slow link may never fit between two blocks.
-        if ledger.block(Height(height.0 + 1)).await?.is_some() {
+        let has_moved = match is_first {
+            true => ledger.reach(Height(0)).await? > height,
+            false => ledger.block(Height(height.0 + 1)).await?.is_some(),
+        };
+        if has_moved {
             height = ledger.reach(Height(height.0 + 1)).await?;
             balance = read().await?;
         }

@@ -313,6 +313,7 @@ impl Keeper {
         }
         despite_outages(|| Box::pin(hubs.vet_restored_credit())).await?;
         despite_outages(|| Box::pin(hubs.check_refunds(Amount::ZERO))).await?;
+        despite_outages(|| Box::pin(hubs.note_first_reading())).await?;
         let noting = hubs.clone();
         tasks.spawn(async move { noting.keep_noting_payouts().await });
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
