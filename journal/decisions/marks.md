@@ -1,5 +1,7 @@
 # Hubs and relays as a store's witnesses
 
+[Anchors](store-anchors.md) have replaced this design.
+
 A store that went back in time together with its machine was noticed only by its position on the ledger, which can be ten minutes old. Payers could spend the credit of that moment again.
 
 | Witness | Why not, or why |

@@ -3,6 +3,7 @@
 import base64
 import json
 import signal
+import time
 from contextlib import suppress
 
 from callers import Signer
@@ -122,6 +123,11 @@ class Shop:
         proxy.mutes_after = 3
         with suppress(TimeoutError):
             self.fleet.get(f"{gate}/work", self.signer(gate, payer).header(total * PRICE), timeout=2)
+
+    def await_last_anchor(self):
+        """A copy from before it is an old one, although it has every sale."""
+        version = "SELECT version FROM meterline.record WHERE name = 'history'"
+        until("the last anchor", lambda: self.database.sql(version) == (time.sleep(2) or self.database.sql(version)))
 
     def require_rooted(self, calls):
         """Waits until the provider has been paid that many times the price."""

@@ -6,6 +6,7 @@ import pytest
 
 from fleet import FEE, PRICE, SHORT_WINDOW, VALIDATORS, until, within
 from meterline import new_call_id
+from test_damaged_memos import DAMAGE
 from test_refunds_once import CALLS, CREDIT
 from test_shared_store import status_of
 
@@ -213,9 +214,8 @@ def test_a_repair_ends_the_damage_of_a_hubs_commit_number(fleet, shop, has_run):
 def test_a_damaged_memo_costs_no_credit(fleet, shop):
     fleet.launch()
     shop.sell(shop.start(0), CALLS)
-    until("a memo", lambda: shop.database.sql("SELECT 1 FROM meterline.record WHERE starts_with(name, 'memo ')"))
     shop.stop(0)
-    shop.database.sql(f"UPDATE meterline.record SET {FLIP} WHERE starts_with(name, 'memo ')")
+    shop.database.sql(DAMAGE)
     assert "forget-store" not in shop.do("repair-store")
     assert refund(fleet, shop.start(0)) == CREDIT
 

@@ -22,7 +22,6 @@ from test_restored_machines import LONG_EPOCH_MS
 from test_stream_outages import MODEL, QUESTION, read_words
 
 
-@pytest.mark.xfail(reason="known bug: journal/bugs/stores/sound-store-is-refused.md")
 def test_a_gateway_starts_on_its_newest_store_in_a_new_container(fleet, trigger):
     """Trigger: its records in /dev/shm and /var/tmp are gone."""
     fleet.launch()

@@ -1,13 +1,8 @@
 """What a provider's store still gets wrong. Each trigger is named in its bug's entry."""
 
-import shutil
-import signal
-
 import pytest
 
 from fleet import FEE, PRICE, within
-from test_backups import starts
-from test_copies import other_machine
 
 
 @pytest.mark.xfail(reason="known bug: journal/bugs/stores/receipts-that-nobody-presents.md")
@@ -73,19 +68,3 @@ def test_a_lost_folder_costs_a_payer_only_its_credit_and_the_provider_nothing(fl
     shop.sell(gate, 4)
     shop.require_rooted(4)
     assert int(fleet.spent()) == 4 * PRICE
-
-
-def test_marks_cannot_vouch_for_a_store_in_a_new_container(fleet, shop):
-    """Its one witness never restarts, and its last mark is just the copy's. Yet the copy's credit is spent."""
-    fleet.launch()
-    link = fleet.proxy_hub()
-    shop.sell(gate := fleet.gate(), 2)
-    fleet.kill("gate", how=signal.SIGTERM)
-    shutil.copytree(fleet.folder / "gate-data", fleet.folder / "copy-data")
-    link.mutes_after = 0
-    fleet.gate(), shop.sell(gate, 0), fleet.kill("gate")
-    link.mutes_after = None
-    fleet.write_gate_config("copy")
-    with other_machine(fleet):
-        assert not starts(fleet, "copy") and "adopt-store" in fleet.log("copy")
-        fleet.do(f"adopt-store --key shop.key --receipts {fleet.store('copy')}")

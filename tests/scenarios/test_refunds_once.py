@@ -9,6 +9,7 @@ import pytest
 
 from file_systems import records_in
 from fleet import FEE, PRICE, require, until
+from test_backups import starts
 from test_stores import back_up, restore
 
 CALLS = 801
@@ -53,6 +54,7 @@ def test_a_copy_of_a_database_does_not_refund_again(fleet, shop, copy):
 def test_two_primaries_refund_once_and_the_busier_goes_on(fleet, shop, first):
     fleet.launch()
     shop.sell(gate := shop.start(0), CALLS)
+    shop.await_last_anchor()
     first_url = shop.database.url()
     standby, before = shop.database.standby(fleet.address(), is_synchronous=False), fleet.balance("payer")
     standby.promote()
@@ -62,17 +64,17 @@ def test_two_primaries_refund_once_and_the_busier_goes_on(fleet, shop, first):
     if first == "is idle":
         shop.kill(0), shop.spawn(0, "refund_after_s = 1", first_url)
         until("the first's end", lambda: "old copy" in fleet.log(shop.names[0]) or fleet.balance("payer") > before)
-    for asked in {"is asked": [gate], "is idle": [second]}.get(first, [gate, second]):
+    if first == "is asked":
+        fleet.run(f"refund --to {gate} --key payer.key --account 0/0 --wait-s 0")
+        until("the first's end", lambda: "old copy" in fleet.log(shop.names[0]) or fleet.balance("payer") > before)
+    for asked in [gate, second] if first == "is asked at the same time" else [second]:
         fleet.run(f"refund --to {asked} --key payer.key --account 0/0 --wait-s 0")
     until("the refund", lambda: fleet.balance("payer") > before)
     ask = lambda at: fleet.run(f"refund --to {at} --key payer.key --account 0/0 --json")  # noqa: E731
     until("the first's answer or end", lambda: ask(gate).code == 0 or "old copy" in fleet.log(shop.names[0]))
     assert json.loads(ask(second).out)["credit"] == 0
-    assert fleet.balance("payer") - before in (CREDIT - FEE, CREDIT - 30 * PRICE - FEE)
+    assert fleet.balance("payer") - before == CREDIT - 30 * PRICE - FEE
     shop.kill(0, 1)
-    # The first one's refund included what the second had sold, so the second cannot tell it from a thief's.
-    if fleet.balance("payer") - before == CREDIT - FEE:
-        fleet.do(f"refunds --vouch --key shop.key --receipts {url}")
     shop.sell(shop.start(1, url=url), 2 * CALLS)
     assert refund(fleet, second) == CREDIT
 
@@ -174,7 +176,10 @@ def test_a_machines_snapshot_that_is_named_after_another_store_does_not_refund_a
     if not trigger:
         back_up(fleet, "gate"), restore(fleet, "gate")
     fleet.do("forget-store --key shop.key")
-    assert refund(fleet, fleet.gate()) == 0
+    if trigger:
+        assert not starts(fleet, "gate") and "a sale that it lacks" in fleet.log("gate"), fleet.log("gate")
+    else:
+        assert refund(fleet, fleet.gate()) == 0
 
 
 def test_a_restored_database_that_had_refunded_refunds_new_credit(fleet, shop):

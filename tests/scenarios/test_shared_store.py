@@ -172,7 +172,7 @@ def test_nothing_is_read_from_a_former_primary(fleet, shop, old_primary):
 def test_a_trial_of_a_backup_is_refused_and_does_no_harm(fleet, shop):
     fleet.launch()
     gates, spare = sell_with_credit(shop), shop.another_database()
-    shop.database.dump()
+    shop.await_last_anchor(), shop.database.dump()
     shutil.copy(shop.database.folder / "backup.dump", spare.folder)
     spare.restore()
     assert "forget-store" in shop.refusal(spare.url())

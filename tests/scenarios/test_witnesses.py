@@ -1,9 +1,9 @@
-"""Hubs and relays show a store to be old that neither its machine nor the ledger knows to be."""
+"""Hubs' anchors show a store to be old that neither its machine nor the ledger knows to be."""
 
 import shutil
 import signal
-import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import httpx2
 import pytest
@@ -41,60 +41,30 @@ def test_a_base_backup_that_nobody_declares_does_not_sell_spent_credit(fleet, sh
     assert "old copy" in shop.log(0) if trigger else shop.spend_credit(gate) == 0
 
 
-def restart_without_marks(fleet):
-    fleet.kill("hub0-0")
-    (fleet.folder / "out/hub0-0/data/provider-marks").unlink(missing_ok=True)
-    fleet.start("hub0-0")
-
-
-def test_a_hub_that_has_restarted_is_told_again(fleet, shop):
-    fleet.launch()
+@pytest.mark.parametrize("replicas", [1, 3])
+def test_a_copy_sells_no_spent_credit_although_its_hub_has_restarted(fleet, shop, replicas):
+    """The gateway and every replica are killed as soon as the sale has been answered."""
+    fleet.launch(replicas=replicas)
     spend_credit_that_a_snapshot_has(shop)
-    spare = copy_of(shop)
-    restart_without_marks(fleet)
-    assert within(60, lambda: "old copy" in fleet.run(f"sales --key shop.key --receipts {spare.url()}").err)
-    assert shop.books() == (2 * PRICE, 2 * PRICE)
-
-
-def test_a_copy_sells_no_spent_credit_although_its_hub_has_restarted(fleet, shop):
-    fleet.launch()
-    spend_credit_that_a_snapshot_has(shop)
-    # A record has the provider, then the mark, whose sixth number is the time of its commit.
-    sold_ms = int(
-        shop.database.sql("SELECT max(('x' || encode(substr(id, 1, 6), 'hex'))::bit(48)::int8) FROM meterline.call")
-    )
-    saved = lambda: struct.iter_unpack("<44xQ104x", (fleet.folder / "out/hub0-0/data/provider-marks").read_bytes())  # noqa: E731
-    until("the hub's file", lambda: any(at_ms >= sold_ms for (at_ms,) in saved()))
-    shop.kill(0)
-    fleet.kill("hub0-0"), fleet.start("hub0-0")
-    until("the hub", lambda: fleet.is_ready("hub0-0"))
+    shop.kill(0), fleet.kill(*(hub := [f"hub0-{n}" for n in range(replicas)])), fleet.start(*hub)
+    until("the hub", lambda: all(map(fleet.is_ready, hub)))
     shop.database.roll_back()
     assert "a sale that it lacks" in shop.refusal()
 
 
-def sales_from_a_copy(fleet, shop, are_marks_lost):
+def test_a_copy_sells_no_spent_credit_although_no_hub_answers_at_its_start(fleet, shop, trigger):
     fleet.launch()
     gate = spend_credit_that_a_snapshot_has(shop)
-    shop.kill(0)
-    if are_marks_lost:
-        restart_without_marks(fleet)
-    shop.database.roll_back()
-    shop.spawn(0)
-    return shop.spend_credit(gate) if shop.has_started(0) else 0
-
-
-@pytest.mark.xfail(reason="known bug: journal/bugs/refunds/old-copy-with-no-witness.md")
-def test_a_copy_sells_no_spent_credit_although_its_marks_are_lost(fleet, shop, trigger):
-    assert sales_from_a_copy(fleet, shop, trigger) == 0
-
-
-def test_a_copy_that_no_witness_knows_sells_no_more_than_its_credit(fleet, shop):
-    """It does so once, its payer is charged nothing more, and the provider keeps all earnings."""
-    assert sales_from_a_copy(fleet, shop, True) <= 1
-    shop.require_rooted(2)
-    assert int(fleet.spent()) == 2 * PRICE
-    shop.kill(0), shop.database.roll_back()
-    assert "old copy" in shop.refusal()
+    shop.kill(0), fleet.kill("hub0-0")
+    if trigger:
+        shop.database.roll_back()
+    shop.start(0)
+    fleet.api.on_work = (worked := [0]).pop
+    with ThreadPoolExecutor() as pool:
+        status = pool.submit(status_of, shop, gate, 0)
+        time.sleep(2), fleet.start("hub0-0")
+        assert status.result() != 200 and worked
+    assert not trigger or within(30, lambda: "a sale that it lacks" in shop.log(0)), shop.log(0)
 
 
 def test_a_copy_from_before_an_orderly_stop_needs_no_witness(fleet, shop):
@@ -124,9 +94,9 @@ def test_a_standby_that_lacks_only_a_dead_instances_sale_sells_nothing(fleet, sh
 def test_no_command_reads_a_former_primary_as_current(fleet, shop):
     fleet.launch()
     alone, standby = shop.database.url(), shop.database.standby(fleet.address())
-    shop.sell(gate := shop.start(0), 1)
+    shop.sell(gate := shop.start(0), 2)
     standby.promote()
-    until("a sale", lambda: shop.buy(gate, 2)[0] == 200)
+    until("a sale", lambda: shop.buy(gate, 0)[0] == 200)
     for command in "sales --key shop.key", "statement --key shop.key", "books":
         said = fleet.run(f"{command} --receipts {alone}")
         assert said.code == 1 and "old copy" in said.err, said
@@ -172,13 +142,19 @@ def test_a_backup_takes_no_used_order_that_is_dated_ahead(fleet, shop, trigger, 
     assert status == 402 and "meterline_expired" in body, body
 
 
-def test_restored_credit_buys_work_while_its_hub_is_down(fleet, shop):
+def test_restored_credit_waits_while_its_hub_is_down_and_none_is_lost(fleet, shop):
     fleet.launch()
     shop.sell(gate := shop.start(0), 2)
     shop.kill(0), shop.database.dump(), shop.database.restore(), shop.do("forget-store")
     shop.start(0)
     fleet.kill("hub0-0")
-    assert shop.buy(gate, 2) == (200, "work")
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(shop.buy, gate, 2)
+        time.sleep(6)
+        assert not answer.done()
+        fleet.start("hub0-0")
+        assert answer.result() == (200, "work")
+    assert (shop.spend_credit(gate), int(fleet.spent())) == (0, 2 * PRICE)
 
 
 def copy_of(shop):
@@ -190,7 +166,7 @@ def copy_of(shop):
     return spare
 
 
-def test_marks_leave_a_frozen_hub_whose_replicas_run_on(fleet, shop):
+def test_anchors_leave_a_frozen_hub_whose_replicas_run_on(fleet, shop):
     fleet.launch(hubs=2, replicas=3)
     fleet.do("deposit 100000 --hub 1 --key other.key")
     shop.sell(gate := shop.start(0), 1)
@@ -201,8 +177,8 @@ def test_marks_leave_a_frozen_hub_whose_replicas_run_on(fleet, shop):
     assert within(30, lambda: "old copy" in fleet.run(f"sales --key shop.key --receipts {url}").err)
 
 
-def test_a_mark_from_a_clock_that_was_ahead_does_not_condemn_its_store(fleet, shop):
-    """The session is dropped as after a day, with a last use that is two hours before its mark."""
+def test_a_session_that_was_dropped_early_does_not_condemn_its_store(fleet, shop):
+    """The session is dropped as after a day, with a last use that is an hour before its sale."""
     fleet.launch()
     shop.sell(shop.start(0), 2)
     shop.kill(0)
@@ -225,7 +201,7 @@ def test_the_books_of_an_old_copy_are_not_given_as_current(fleet, shop, trigger,
     assert "newest copy" in fleet.json(line)["unknown"][0]
 
 
-def test_marks_outlast_a_new_hot_key(fleet, shop):
+def test_anchors_outlast_a_new_hot_key(fleet, shop):
     fleet.launch()
     for key in fleet.new_key("new"), fleet.keys["payee"]:
         fleet.do(f"transfer 50000000 --to {key} --key other.key")
@@ -237,7 +213,7 @@ def test_marks_outlast_a_new_hot_key(fleet, shop):
 
 
 @pytest.mark.parametrize(("freeze", "relays"), [("before", 0), ("before", 2), ("after", 3)])
-def test_marks_outlast_a_freeze_of_the_only_hub_that_has_paid(fleet, shop, freeze, relays):
+def test_anchors_outlast_a_freeze_of_the_only_hub_that_has_paid(fleet, shop, freeze, relays):
     fleet.launch(hubs=2, relays=relays)
     shop.sell(gate := shop.start(0), 2), fleet.claim()
     if freeze == "before":
@@ -253,20 +229,16 @@ def test_marks_outlast_a_freeze_of_the_only_hub_that_has_paid(fleet, shop, freez
 
 
 def sell_while_the_relay_is_away(fleet, shop, how):
-    """Returns once a replica has the sale's mark, and the database has lost the sale."""
+    """Returns once the database has lost a sale of which the relay has heard nothing."""
     fleet.launch(relays=1)
     shop.sell(gate := shop.start(0), 2)
     shop.database.snapshot()
-    url = copy_of(shop).url()
     fleet.kill("relay-0", how=how)
-    marks = fleet.folder / "out/hub0-0/data/provider-marks"
-    until("the gateway to turn to the replica", lambda: marks.exists() and marks.read_bytes())
     shop.sell(gate, 0)
-    until("the mark", lambda: "old copy" in fleet.run(f"sales --key shop.key --receipts {url}").err)
     shop.kill(0), shop.database.roll_back()
 
 
-def test_a_relay_that_has_no_marks_does_not_hide_those_of_its_replicas(fleet, shop):
+def test_a_relay_that_has_restarted_hides_no_sale(fleet, shop):
     sell_while_the_relay_is_away(fleet, shop, signal.SIGKILL)
     fleet.start("relay-0")
     until("the relay", lambda: fleet.is_ready("relay-0"))
@@ -274,8 +246,7 @@ def test_a_relay_that_has_no_marks_does_not_hide_those_of_its_replicas(fleet, sh
     assert "a sale that it lacks" in shop.refusal()
 
 
-@pytest.mark.xfail(reason="known bug: journal/bugs/relays/stale-relay-hides-a-mark.md")
-def test_a_relay_that_has_older_marks_does_not_hide_those_of_its_replicas(fleet, shop, trigger):
+def test_a_relay_that_was_paused_hides_no_sale(fleet, shop, trigger):
     sell_while_the_relay_is_away(fleet, shop, signal.SIGSTOP)
     if trigger:
         fleet.kill("relay-0", how=signal.SIGCONT)
@@ -284,7 +255,7 @@ def test_a_relay_that_has_older_marks_does_not_hide_those_of_its_replicas(fleet,
     assert not shop.has_started(0)
 
 
-def test_accept_leaves_a_mark(fleet, shop):
+def test_accept_leaves_an_anchor(fleet, shop):
     fleet.launch()
     shop.do(f"accept {fleet.voucher(PRICE)} {fleet.request()}"), shop.database.snapshot()
     shop.do(f"accept {fleet.voucher(PRICE)} {fleet.request()}"), shop.database.roll_back()

@@ -56,7 +56,6 @@ mod route;
 mod trouble;
 mod way;
 mod withdrawal;
-mod witness;
 
 pub use client::Client;
 pub use courier::{Outcome, Reason};
@@ -81,7 +80,6 @@ pub use route::Route;
 pub use trouble::Trouble;
 pub use way::LinkCounts;
 pub use withdrawal::Withdrawal;
-pub use witness::{Witness, WitnessLink};
 
 /// How long a hub is waited for. A failover may take 10 s.
 const PATIENCE: std::time::Duration = std::time::Duration::from_secs(15);

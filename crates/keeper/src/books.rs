@@ -32,7 +32,7 @@ pub struct Books {
     pub payouts: Payouts,
     pub hubs: BTreeMap<HubId, AtHub>,
     pub float: Float,
-    /// Whether the store's witnesses could be asked. If not, it may be an old copy.
+    /// Whether every live hub could be asked for its anchor. If not, it may be an old copy.
     pub is_witnessed: bool,
 }
 
@@ -71,7 +71,7 @@ impl Books {
         let reading = hubs.read_payouts(&payouts, None).await?;
         let us = keeper.provider().info().await?;
         let infos = client.ledger().hubs().await?;
-        let is_witnessed = hubs.witnesses.check_by_token(store, us.key, &infos).await?;
+        let is_witnessed = hubs.witnesses.check_by_token(store, &infos).await?;
         let presented = try_join_all(infos.iter().map(|info| hubs.presented(info))).await?;
         let roots = try_join_all(infos.iter().map(|info| hubs.earnings(info))).await?;
         let (float, trading) = (hubs.float().await?, store.trading().await?);

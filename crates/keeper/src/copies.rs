@@ -1,7 +1,7 @@
 //! Only the newest copy of a store may take payments.
 //!
-//! A machine's witness vouches for a store that has stayed on it. A store that has moved needs its
-//! provider's word. The ledger's record of the named store's position then stops the copy that was
+//! A machine's witness vouches for a store that has stayed on it. A store that has moved needs the
+//! word of all hubs, or its provider's. The ledger's record of the named store's position then stops the copy that was
 //! left behind, and a machine that was restored together with its witness.
 
 use std::{convert::Infallible, path::Path};
@@ -11,12 +11,26 @@ use tokio::time::sleep;
 
 use crate::{
     Error, Keeper, Location, Storage,
-    marks::Witnesses,
+    anchors::Witnesses,
+    hubs::Hubs,
     naming::{self, record_position},
     outage::outlast,
     postgres::Access,
     store::Store,
 };
+
+/// Passes the refusal on, unless it is of a named file that this machine does not know, and the hubs
+/// vouch for that. It can then be opened again. The files that it came from stay good until either sells.
+pub async fn ask_hubs_to_vouch(provider: &Provider, refusal: Error) -> Result<(), Error> {
+    let Some(file) = Store::refused_as_unknown(&refusal) else { return Err(refusal) };
+    let us = provider.info().await?;
+    let store = Store::open_any_copy(file, provider.client().ledger().id(), provider.id(), true)?;
+    store.check_position(us.last_store).await?;
+    let storage = Storage::File(store.clone());
+    let is_vouched_for = us.store == Some(store.instance())
+        && Witnesses::new(provider, &storage).vouch(&storage).await?;
+    if is_vouched_for && store.settle_here().await? { Ok(()) } else { Err(refusal) }
+}
 
 impl Keeper {
     /// As [`Self::inspect`], for any copy of the store that the ledger names. The second value says
@@ -37,12 +51,12 @@ impl Keeper {
         let store = keeper.store();
         naming::check_name(store, &us)?;
         let ours = store.position().await?;
-        let is_marked_old = match keeper.hubs.check_witnesses().await {
+        let lacks_an_anchor = match keeper.hubs.check_witnesses().await {
             Err(error) if error.is_fatal() => true,
             checked => checked.map(|()| false)?,
         };
         let is_old =
-            is_marked_old || store.check_newest().is_err() || ours.is_behind(us.last_store);
+            lacks_an_anchor || store.check_newest().is_err() || ours.is_behind(us.last_store);
         Ok((keeper, is_old))
     }
 
@@ -76,6 +90,7 @@ impl Keeper {
         let store = open().await?;
         store.check_position(us.last_store).await?;
         Witnesses::new(provider, &store).check(&store).await?;
+        let generation = store.restored();
         match store {
             Storage::File(store) => store.adopt(may_have_twin).await?,
             Storage::Postgres(database) => database.adopt().await?,
@@ -83,8 +98,19 @@ impl Keeper {
         }
         let store = open().await?;
         record_position(provider, &store, &us).await?;
-        // A replaced store must be adopted before it can start a new count, so this comes last.
-        naming::check_name(&store, &us).map_err(|why| Error::Adopted(why.into()))
+        // A replaced store must be adopted before it can start a new count, so this comes late.
+        naming::check_name(&store, &us).map_err(|why| Error::Adopted(why.into()))?;
+        if !may_have_twin {
+            return Ok(());
+        }
+        let hubs = Hubs::new(provider.clone(), store, None);
+        hubs.check_witnesses().await?;
+        let is_anchored = hubs.anchor(&hubs.witnesses.live(), 0).await?;
+        // A new generation stops the source by the ledger. Without one, only the hubs can.
+        if !is_anchored && hubs.store.restored() == generation {
+            return Err(Error::Unanchored);
+        }
+        Ok(())
     }
 
     pub(crate) async fn keep_recording_position(&self) -> Result<Infallible, Error> {

@@ -26,11 +26,11 @@ use tokio::{
 
 use crate::{
     Error, Storage,
+    anchors::{Anchors, Witnesses},
     door::Entered,
     exposure::{Checked, Earnings, RootCheck, Takings},
     fees::Fees,
     line::Lines,
-    marks::Witnesses,
     outage::outlast,
     pace::RoundRobin,
     recovery::Recovery,
@@ -74,6 +74,7 @@ pub struct Hubs {
     pub named: Mutex<Option<Instant>>,
     /// Payments that need the name take turns, so that one transaction serves many.
     pub naming: tokio::sync::Mutex<()>,
+    pub anchors: Anchors,
     pub witnesses: Arc<Witnesses>,
     pub has_asked_witnesses: OnceCell<()>,
     known: RwLock<BTreeMap<HubId, Arc<Hub>>>,
@@ -84,6 +85,7 @@ pub struct Hubs {
 impl Hubs {
     pub fn new(provider: Provider, store: Storage, cap: Option<Amount>) -> Self {
         Self {
+            anchors: Anchors::default(),
             witnesses: Witnesses::new(&provider, &store).into(),
             has_asked_witnesses: OnceCell::new(),
             lookup: Lookup::new(
@@ -208,7 +210,7 @@ impl Hubs {
                 wanted.insert(id, (other.clone(), turn));
             }
         }
-        let ledger = self.provider.client().ledger().clone();
+        let (ledger, witnesses) = (self.provider.client().ledger().clone(), self.witnesses.clone());
         // It outlasts the payment's wait, or each payment would ask a slow ledger again.
         let lookup = tokio::spawn(async move {
             let &from = wanted.keys().next()?;
@@ -217,6 +219,7 @@ impl Hubs {
                 _ => ledger.hubs_from(from).await.ok()?,
             };
             for info in found {
+                witnesses.learn(&info);
                 if let Some((hub, _)) = wanted.get(&info.id) {
                     hub.standing.lock().learn(info);
                 }

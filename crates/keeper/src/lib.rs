@@ -20,6 +20,7 @@
 //! # }
 //! ```
 
+mod anchors;
 pub mod books;
 mod compare;
 mod copies;
@@ -32,7 +33,6 @@ mod hubs;
 mod intervals;
 mod line;
 mod location;
-mod marks;
 mod memory;
 mod migration;
 mod mixed;
@@ -172,6 +172,11 @@ pub enum Error {
     HasSeller(Location),
     #[error("the store was adopted, but takes no payments as it is, because {0}")]
     Adopted(Box<Error>),
+    #[error(
+        "a hub has not taken the store's anchor, so the copy that it came from may still sell there. \
+         Stop that copy, and run this again once every hub answers or is frozen"
+    )]
+    Unanchored,
     #[error("that is not a hub's receipt for a payer's voucher to this provider: do not serve")]
     NoEvidence,
     #[error("this step may have become credit already: do not serve, and ask `Keeper::recover`")]
@@ -348,6 +353,7 @@ impl Keeper {
     /// Syncs the store, and lets commands find its receipts if it was forgotten while it ran. Call it
     /// before stopping.
     pub async fn leave(&self) -> Result<(), Error> {
+        self.await_witness().await;
         self.store().synced().await?;
         self.hubs.leave_named().await?;
         if let Storage::Postgres(database) = self.store() {
@@ -385,12 +391,13 @@ fn open_store(provider: &Provider, file: &Path, policy: Policy) -> Result<Store,
 /// and the watcher report.
 fn start(provider: Provider, store: Storage, policy: Policy) -> (Arc<Hubs>, JoinSet<()>) {
     let hubs = Arc::new(Hubs::new(provider, store.clone(), policy.cap));
-    hubs.start_telling_witnesses();
     let mut tasks = JoinSet::new();
     let following = hubs.clone().follow();
     tasks.spawn(async { drop(following.await) });
     let counting = hubs.clone();
     tasks.spawn(async move { match counting.keep_counting_pairs().await {} });
+    let anchoring = hubs.clone();
+    tasks.spawn(async move { match anchoring.keep_anchoring().await {} });
     let deciding = hubs.clone();
     tasks.spawn(async move { match deciding.keep_deciding().await {} });
     tasks.spawn(async move {

@@ -6,7 +6,7 @@ use meterline_client::Provider;
 
 use crate::{
     Error, Keeper,
-    marks::Witnesses,
+    anchors::Witnesses,
     naming,
     postgres::{Import, Url},
     storage::Storage,

@@ -12,16 +12,15 @@ use std::path::Path;
 use futures_util::FutureExt;
 use meterline_client::{NO_STORE, Provider, ledger};
 use meterline_protocol::{
-    Amount, PublicKey,
+    Amount,
     ledger::{BLOCK_INTERVAL, Failure, HubInfo, ProviderInfo},
 };
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    Error, Keeper, Location, Policy, Storage,
+    Error, Keeper, Location, Policy, Storage, copies,
     exposure::Takings,
     hubs::Hubs,
-    marks::Witnesses,
     open_store,
     postgres::{Access, Database},
     predecessor::{TERM, seen},
@@ -40,7 +39,14 @@ pub async fn open_named_store(
         true => Err(refuse_backup(file)),
         false => open_store(provider, file, policy),
     };
-    let store = open_unless_missing(provider, &us, location, Access::Write, open).await?;
+    let open = || open_unless_missing(provider, &us, location, Access::Write, open);
+    let store = match open().await {
+        Err(refusal) => {
+            copies::ask_hubs_to_vouch(provider, refusal).await?;
+            open().await?
+        }
+        Ok(store) => store,
+    };
     store.check_newest()?;
     check_name(&store, &us)?;
     Ok(store)
@@ -152,17 +158,10 @@ impl Hubs {
         self.named.lock().is_some()
     }
 
-    /// Notes that the ledger named this store, under the hot `key`, at some time since `asked`.
-    pub async fn note_named(&self, key: PublicKey, asked: Instant) {
-        {
-            let mut named = self.named.lock();
-            *named = named.max(Some(asked));
-        }
-        if self.store.progress().is_some()
-            && let Err(error) = Witnesses::note_key(&self.store, key).await
-        {
-            tracing::warn!(%error, "cannot note the hot key in the store just now");
-        }
+    /// Notes that the ledger named this store at some time since `asked`.
+    pub fn note_named(&self, asked: Instant) {
+        let mut named = self.named.lock();
+        *named = named.max(Some(asked));
     }
 
     /// Has the ledger name this store, unless it does already.
@@ -247,8 +246,8 @@ impl Hubs {
             let us = ProviderInfo { last_store: recorded, ..us };
             record_position(&self.provider, &self.store, &us).await?;
         }
-        self.witnesses.draw_token(&self.store).await?;
-        self.note_named(us.key, asked).await;
+        self.witnesses.begin_history(&self.store).await?;
+        self.note_named(asked);
         Ok(())
     }
 }

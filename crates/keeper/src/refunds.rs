@@ -90,6 +90,10 @@ pub enum Obstacle {
     Slow(TransactionId),
     #[error("no validator of hub {0} has answered")]
     NoProofs(HubId),
+    #[error(
+        "a hub of signer {0} is down and not frozen, so it cannot show that the credit is unspent"
+    )]
+    Unanchored(PublicKey),
     #[error(transparent)]
     Keeper(#[from] Error),
     #[error(transparent)]
@@ -385,6 +389,13 @@ impl Keeper {
                 if !row.news_in(&counts).is_empty() {
                     return Ok(());
                 }
+                // Another copy may have sold this credit, and only the signer's hubs would know.
+                let hubs =
+                    BTreeSet::from_iter(totals(refund).map(|it| it.0.hub).chain([account.hub]));
+                let hubs = Vec::from_iter(hubs);
+                if !self.hubs.anchor(&hubs, 0).await? {
+                    return Err(Obstacle::Unanchored(signer));
+                }
                 let repayment = Box::new(Repayment {
                     provider,
                     position,
@@ -399,7 +410,10 @@ impl Keeper {
                     (self.provider().key(), Action::RepayFromFloat { repayment, proof });
                 let transaction = self.client().ledger().sign(&key, action).await?.into();
                 let version = row.version;
-                self.step(signer, RefundStep::Begin { version, account, amount, transaction }).await
+                self.step(signer, RefundStep::Begin { version, account, amount, transaction })
+                    .await?;
+                self.hubs.owe_anchors(&hubs);
+                Ok(())
             });
         }
         all(steps).await

@@ -50,6 +50,14 @@ impl Exposure for Keeper {
         self.hubs.witnesses.floor_ms()
     }
 
+    fn needs_anchors(&self) -> bool {
+        self.store().progress().is_some()
+    }
+
+    async fn anchor(&self, hubs: &[HubId], call_ms: u64) -> Result<bool, Unavailable> {
+        Ok(self.hubs.anchor(hubs, call_ms).await?)
+    }
+
     async fn is_plausible(&self, hub: HubId, epoch: Epoch) -> bool {
         let Ok(hub) = self.hubs.get(hub).await else { return false };
         self.hubs.is_plausible(&hub, epoch).await

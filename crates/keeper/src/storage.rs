@@ -13,13 +13,13 @@ use meterline_client::ExitProof;
 use meterline_orders::OpenRefund;
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, AttemptId, HubId, PublicKey, Receipt, Submission, Voucher,
-    ledger::StorePosition, mark::Mark,
+    anchor::Anchor, ledger::StorePosition,
 };
 
 use crate::{
     Error, Location, Request,
+    anchors::{self, Evidence, History, Progress},
     exposure::Takings,
-    marks::Progress,
     memory::{self, MemoryStore},
     payouts::{Payouts, Reading},
     postgres::Database,
@@ -101,7 +101,12 @@ impl Storage {
                 most: usize,
             ) -> Result<Vec<(PublicKey, OpenRefund)>>;
             pub(crate) async fn idle_signers(&self, since_s: u32, after: Option<PublicKey>, most: usize) -> Result<Vec<PublicKey>>;
-            pub(crate) async fn check_marks(&self, marks: &[Mark]) -> Result<()>;
+            pub(crate) async fn update_history<T: Send + 'static>(
+                &self,
+                change: impl Fn(&mut History) -> T + Send + 'static,
+            ) -> Result<T>;
+            pub(crate) async fn advance(&self, step: anchors::Step) -> Result<Anchor>;
+            pub(crate) async fn check_anchors(&self, evidence: &Evidence) -> Result<()>;
             pub(crate) async fn ancestors(&self) -> Result<Vec<u64>>;
             pub(crate) async fn trading(&self) -> Result<Trading>;
             pub(crate) async fn payouts(&self) -> Result<Payouts>;
@@ -155,7 +160,7 @@ impl Storage {
         }
     }
 
-    /// A store in memory leaves no marks, since it has no copies.
+    /// A store in memory has no anchors, since it has no copies.
     pub(crate) fn progress(&self) -> Option<&Progress> {
         match self {
             Self::File(store) => Some(store.progress()),

@@ -104,7 +104,7 @@ impl Keeper {
                     checked => checked?,
                 }
                 if was_named && us.store == Some(self.store().instance()) {
-                    self.hubs.note_named(us.key, asked).await;
+                    self.hubs.note_named(asked);
                 }
                 if let Ok(balance) = self.client().ledger().balance(us.key).await {
                     *self.fee_balance.lock() = Some(balance);

@@ -1,16 +1,24 @@
-# A recent copy of a store passes if no witness has a later mark
+# A copy of a store passes if it contains every live hub's anchor
 
 State: open
-Symptom: If a gateway's machine or database goes back to a recent moment, and the replicas or relays that witnessed its later sales are all away or have lost their marks, payers can spend that copy's credit again, or have it refunded.
+Symptom: If a gateway's machine or database goes back to a moment after which no anchor has reached a hub, payers can spend again what the calls then under way, and later sales with vouchers, took from their credit. If all of a payer's hubs have frozen, it can spend the copy's credit again.
+Cost: Credit alone buys nothing, and is not refunded, while one of its signer's hubs is down and not frozen.
 Found by: the design of [the marks](../../decisions/marks.md)
 
-Take two histories. In both a payer has credit, a snapshot is made, the hub is cut off, and the machine starts again from the snapshot. In the second, the payer spends its credit in between.
-Only the payer knows the difference, so the gateway must act alike in both. In the first it has only lost power, and must come back by itself and honour credit at a dead hub. So that case has no fix.
+**The bug.** A copy passed whenever the replicas or relays that had its later marks were away or had lost them, and no sale waited for its mark. All of the copy's credit could then be spent or refunded again.
 
-**Built.** A replica now writes its marks to a file, so they outlast a restart of the whole hub. They also [outlast a new key and a freeze](../stores/marks-go-missing.md), and go to other hubs while a store's own is away.
+**The fix.** Hubs keep [anchors](../../decisions/store-anchors.md) in their logs, and credit is spent without a voucher only after a new one. A copy that starts while no hub answers therefore sells nothing from credit alone, and stops when a hub returns.
 
-What is left is a matter of cost. While no instance runs, marks are lost if all three witnesses are relays and restart, since relays keep nothing on a disk. So are those of replicas whose hub is frozen, and the newest of those that lose power. And no sale waits for its mark, so the last one can be lost with a machine that dies just then.
+Two remainders are proposed as limits. [The model](../../../crates/testing/model/src/copies.rs) holds their bounds, and finds a loss if either is dropped.
 
-The harm is at most the credit in the copy, which is no older than the ledger's position. No refund is paid twice. With no mark, a declared restore can also run a used order that was dated ahead, or whose signer the backup lacks, for ten minutes.
+**B: nothing later was anchored.** Restoring a store to the middle of a call leaves the same bytes, at the store and at the hub, as a power cut at that moment. After a power cut the call's funds must go back to the payer, so they do after the restore too, although the work was done.
+A sale with a voucher waits for no anchor, so the same holds until the next one, which leaves within a second. An old copy that has started unchecked can likewise sell with vouchers until its first anchor is refused.
+The bound is what those calls took from the copy's credit. A store that catches up from an attempt id adds the credit in that id.
 
-Tests: `test_a_copy_sells_no_spent_credit_although_its_marks_are_lost` is expected to fail. `test_a_copy_sells_no_spent_credit_although_its_hub_has_restarted` shows what was built. `test_a_copy_that_no_witness_knows_sells_no_more_than_its_credit` and `test_a_copy_from_before_an_orderly_stop_needs_no_witness` hold the bound.
+**C: every hub of the signer has frozen.** Its anchors are gone with the hubs' replicas. The copy then looks just like a store that has only restarted, whose credit must outlive its hubs.
+The bound is that signer's credit in the copy, with any that it has caught up on. A start still asks a frozen hub whose replicas run, and later sales are anchored at the lowest live hub.
+
+In both cases no payer is charged more, and the ledger lets no refund be paid twice.
+
+Tests of the fix: `test_a_copy_sells_no_spent_credit_although_no_hub_answers_at_its_start` and `test_a_copy_sells_no_spent_credit_although_its_hub_has_restarted`.
+`test_a_copy_from_the_middle_of_a_call_sells_no_spent_credit` is expected to fail. `test_a_copy_from_the_middle_of_a_call_sells_only_that_calls_price_again` and `test_a_copy_whose_hubs_have_all_frozen_sells_only_its_own_credit_again` hold the bounds.

@@ -6,4 +6,6 @@ Cost: None. Such a call waits 4 s for the hub first.
 
 A restore drops each pair's total, and the rules asked the hub for it before they looked at the credit. If the hub does not say, the ledger has proved the order's key, and the credit covers the price, the order now goes on without its voucher.
 
-Test: `test_restored_credit_buys_work_while_its_hub_is_down`.
+**Since [anchors](../../decisions/store-anchors.md),** all credit waits while its hub is down and not frozen, restored or not. That cost was accepted, since an old copy would otherwise sell it again.
+
+Test: `test_restored_credit_waits_while_its_hub_is_down_and_none_is_lost`.

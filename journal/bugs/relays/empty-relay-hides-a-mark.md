@@ -10,4 +10,4 @@ A store leaves its [marks](../../decisions/marks.md) with the replicas while a h
 
 Asking them always was not done. A provider with relays is meant to need no connection to a hub, whose port may be closed to it. That leaves [a relay with older marks](stale-relay-hides-a-mark.md).
 
-Test: `test_a_relay_that_has_no_marks_does_not_hide_those_of_its_replicas`.
+Test: `test_a_relay_that_has_restarted_hides_no_sale`.

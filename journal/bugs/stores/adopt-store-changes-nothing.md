@@ -10,6 +10,6 @@ A gateway was moved by an image of its disk, or to another folder. The command s
 
 **Fix.** It always begins a new generation, unless the copy is known to be old. The first form did that for `migrate-store` too, so its repeat changed the store again, and `test_a_merge_that_ends_at_any_write_leaves_the_old_store_or_the_whole_new_one` failed. That command still leaves a known file as it is.
 
-A copy of a PostgreSQL server's files still keeps its generation, since instances may be running on it. Move such a store by a dump.
+A copy of a PostgreSQL server's files still keeps its generation, since instances may be running on it. So the command now also replaces [every live hub's anchor](../../decisions/store-anchors.md), and the source stops at its next sale. It fails if a hub does not take that, unless the generation has changed.
 
-Test: `test_files_left_behind_are_old_although_the_machine_knew_the_adopted_copy`.
+Tests: `test_files_left_behind_are_old_although_the_machine_knew_the_adopted_copy` and `test_adopting_a_copy_of_a_servers_files_stops_the_source`.

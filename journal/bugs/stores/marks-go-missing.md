@@ -12,4 +12,4 @@ In each case a recent snapshot passed although no witness had restarted, and in 
 | A freeze | Marks went only to live hubs that had paid, and a relay kept them by hub. | They also go to other live hubs, and a relay has one table for all. |
 | `accept` | It ended before its mark had left. | It waits for one witness's answer. |
 
-Tests: `test_marks_outlast_a_new_hot_key`, `test_marks_outlast_a_freeze_of_the_only_hub_that_has_paid` and `test_accept_leaves_a_mark`.
+Tests: `test_anchors_outlast_a_new_hot_key`, `test_anchors_outlast_a_freeze_of_the_only_hub_that_has_paid` and `test_accept_leaves_a_mark`.

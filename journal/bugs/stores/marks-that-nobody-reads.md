@@ -11,4 +11,4 @@ Cost: A start waits the whole 2 s for a silent witness, unless it is its hub's o
 | One hub that listed a relay at a dead address hid it for all hubs. | Connections to relays go by address as well as by key. |
 | A mark from a clock that was two hours ahead looked newer than its dropped session. | That allows for 23 hours. |
 
-Tests: `test_marks_leave_a_frozen_hub_whose_replicas_run_on` and `test_a_mark_from_a_clock_that_was_ahead_does_not_condemn_its_store`. The cases with relays have no test in the repository.
+Tests: `test_anchors_leave_a_frozen_hub_whose_replicas_run_on` and `test_a_session_that_was_dropped_early_does_not_condemn_its_store`. The cases with relays have no test in the repository.

@@ -63,6 +63,7 @@ async fn an_adopted_store_keeps_its_books_and_the_one_left_behind_is_refused() {
     let keeper = shop.instance("shop.receipts", Policy::default()).await;
     shop.pay(&keeper, 0, 1).await;
     let lost = lose_an_answer(&shop, &keeper, 1).await;
+    keeper.await_witness().await;
     let first = Machine::snapshot(&shop, &keeper);
     let moved = copy_store(&shop, "moved");
     drop(keeper);
@@ -118,6 +119,8 @@ async fn restore_a_machine(records_the_sale: bool) {
     shop.pay(&keeper, 1, 500).await;
     if records_the_sale {
         await_position().await;
+    } else {
+        keeper.await_witness().await;
     }
     drop(keeper);
     shop.fleet.client().settled(HUB).await.unwrap();

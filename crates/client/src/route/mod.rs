@@ -194,7 +194,7 @@ impl Route {
         self.replica_count.load(Relaxed)
     }
 
-    fn relay_endpoints(&self) -> impl Iterator<Item = usize> {
+    pub(crate) fn relay_endpoints(&self) -> impl Iterator<Item = usize> {
         (MAX_ADDRESSES..self.endpoints.len()).filter(|&relay| self.key_of(relay).is_some())
     }
 

@@ -79,6 +79,16 @@ pub trait Exposure: Send + Sync {
         0
     }
 
+    /// Whether the store can have copies, so that credit buys nothing by itself without [`Self::anchor`].
+    fn needs_anchors(&self) -> bool {
+        false
+    }
+
+    /// Tries once to have these hubs stop every copy of the store from before now, for a call of this date.
+    async fn anchor(&self, _hubs: &[HubId], _call_ms: u64) -> Result<bool, Unavailable> {
+        Ok(true)
+    }
+
     /// Whether the hub could have reached `epoch`. No other receipt is believed.
     async fn is_plausible(&self, hub: HubId, epoch: Epoch) -> bool;
 

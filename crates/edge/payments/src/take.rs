@@ -4,8 +4,8 @@ use std::{future::pending, sync::Arc, time::Duration};
 
 use meterline_client::Reason;
 use meterline_orders::{
-    AttemptKey, CallId, Closed, Command, Finding, MAX_AHEAD_MS, Order, Payment, Purpose, Standing,
-    Take, Token, Verdict,
+    AttemptKey, CallId, Closed, Command, Finding, MAX_AHEAD_MS, Order, Payment, Purpose,
+    SignersHubs, Standing, Take, Token, Verdict,
 };
 use meterline_protocol::{Amount, HubId, Receipt, Refusal};
 use tokio::{
@@ -45,6 +45,9 @@ struct Request {
     /// How far the deposit reaches, once the rules have asked.
     highest_total: Option<Amount>,
     has_unknown_accounts: bool,
+    is_anchored: bool,
+    /// The signer's, as of the last commit.
+    hubs: SignersHubs,
     in_flight: Option<AttemptKey>,
     place: Option<OwnedSemaphorePermit>,
     standing: Option<Standing>,
@@ -77,6 +80,8 @@ impl Processor {
             has_sent: false,
             highest_total: None,
             has_unknown_accounts: false,
+            is_anchored: !self.0.exposure.needs_anchors(),
+            hubs: SignersHubs::new(),
             in_flight: None,
             place: None,
             credit: Amount::ZERO,
@@ -208,6 +213,7 @@ impl Request {
                         return Err(self.obstacle.take().unwrap_or(Refused::Busy));
                     }
                 }
+                Verdict::AskAnchor => Box::pin(self.anchor()).await?,
                 Verdict::AskSecured => Box::pin(self.ask_secured()).await?,
                 Verdict::AskDeposit => {
                     let Shared { deposits, provider, .. } = &*self.shared;
@@ -260,6 +266,8 @@ impl Request {
         let mut findings = std::mem::take(&mut self.take.findings);
         findings.extend(self.highest_total.map(Finding::HighestTotal));
         findings.extend(self.has_unknown_accounts.then_some(Finding::UnknownAccounts));
+        findings
+            .extend((!self.is_anchored && self.receipt.is_none()).then_some(Finding::Unanchored));
         let command = Command::Take(Take { findings, ..self.take.clone() }.into());
         // A copy of a settlement has the same token, and may be the one that its service acts on.
         self.is_in_doubt = !self.take.order.is_inquiry() && !self.is_settlement();
@@ -277,7 +285,7 @@ impl Request {
             self.standing = Some(reply.standing);
         }
         (self.now_ms, self.credit) = (Some(reply.now_ms), reply.standing.credit);
-        self.ended = reply.ended;
+        (self.ended, self.hubs) = (reply.ended, reply.hubs);
         Ok(reply.verdict)
     }
 
@@ -297,7 +305,12 @@ impl Request {
             sent = shared.send(self.take.order.voucher, key, self.voids, &mut self.take.findings) => sent,
             () = cut_off => Sent::Delayed(Refused::Pending("the hub is not answering".into())),
         };
+        let is_overtaken = matches!(sent, Sent::Reached);
         self.note(sent);
+        // Its next commit would only ask for this, which on a slow disk takes a sync of its own.
+        if is_overtaken && !self.is_anchored && self.price().is_some() {
+            self.is_anchored = Box::pin(self.try_to_anchor()).await.unwrap_or(false);
+        }
     }
 
     fn note(&mut self, sent: Sent) {
@@ -334,7 +347,7 @@ impl Request {
                     // A hub that keeps naming a total that it cannot prove must not keep us spinning.
                     return if is_new { Ok(()) } else { self.pause().await };
                 }
-                // Credit that was converted or restored has no pair's row, and is good at a dead hub.
+                // Credit that was converted or restored has no pair's row, and needs no voucher.
                 None if is_new && is_proven && self.has_enough_credit() => {
                     self.note(Sent::Delayed(Refused::Busy));
                     return Ok(());
@@ -350,6 +363,22 @@ impl Request {
                 }
             }
         }
+    }
+
+    /// Another copy of the store may have sold the same credit, and only the signer's hubs would know.
+    async fn anchor(&mut self) -> Result<(), Refused> {
+        self.wait_in_line()?;
+        while !self.try_to_anchor().await? {
+            self.take_place()?;
+            self.pause().await?;
+        }
+        self.is_anchored = true;
+        Ok(())
+    }
+
+    async fn try_to_anchor(&self) -> Result<bool, Refused> {
+        let anchored = self.shared.exposure.anchor(&self.hubs, self.take.order.call.unix_ms());
+        Ok(self.unless_overdue(anchored).await.unwrap_or(Ok(false))?)
     }
 
     async fn ask_secured(&mut self) -> Result<(), Refused> {
@@ -399,6 +428,7 @@ impl Request {
             Verdict::TooManyAttempts | Verdict::AskAccounts => Err(Refused::Busy),
             Verdict::AskNewest
             | Verdict::AskSigner
+            | Verdict::AskAnchor
             | Verdict::AskSecured
             | Verdict::AskDeposit
             | Verdict::Send(_)

@@ -23,8 +23,8 @@ use super::{
 };
 use crate::{
     Error,
+    anchors::Business,
     exposure::Takings,
-    marks::Business,
     recovery::PairTakings,
     retention::answer_expiry_ms,
     sales::{Day, Totals},

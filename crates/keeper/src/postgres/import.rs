@@ -14,7 +14,7 @@ use super::{
     checksum::seal,
     connection::Connection,
     head::{self, Head, Owner},
-    hubs,
+    hubs, progress,
     recovery::{ADD_ATTEMPT, attempt_key, pair_name, request_name},
     signer::{self, Signer},
     writes::{AnswerWrite, PairWrite, ReceiptWrite, ReceivedWrite, SaleWrite, StepWrite},
@@ -67,6 +67,7 @@ impl Import {
     /// It is one transaction. Returns the copy's first position.
     pub async fn fill(&self, store: &Store) -> Result<StorePosition, Error> {
         let contents = store.export().await?;
+        let history = store.update_history(|it| it.clone()).await?;
         let Export { ledger, provider, position, next_generation: generation, .. } = contents;
         let (db, owner) = (&self.db, Owner { ledger, provider, name: position.store, generation });
         self.run(async {
@@ -74,6 +75,7 @@ impl Import {
             head::create(db, &owner, position.records).await?;
             head::refuse(db, UNFINISHED).await?;
             write_records(db, &contents).await?;
+            progress::import(db, &history).await?;
             write_evidence(db, &contents).await?;
             write_bare_vouchers(db, &contents).await?;
             write_sales(db, &contents).await?;

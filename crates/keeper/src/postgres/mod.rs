@@ -58,7 +58,7 @@ pub use self::{
     database::{Access, Database},
     url::Url,
 };
-use crate::{Error, marks::Progress, retention::ExpiryClock};
+use crate::{Error, anchors::Progress, retention::ExpiryClock};
 
 const SCAN_PATIENCE: Duration = Duration::from_secs(600);
 
@@ -100,8 +100,8 @@ struct Shared {
 
 impl Shared {
     fn new(url: Url, head: Head) -> Self {
-        let (timelines, server_check) = Default::default();
-        let target = Arc::new(Target { url, head, timelines, server_check });
+        let (timelines, server_check, last_sale) = Default::default();
+        let target = Arc::new(Target { url, head, timelines, server_check, last_sale });
         let [orders, records, renewals, scans] = [PATIENCE, PATIENCE, PATIENCE, SCAN_PATIENCE]
             .map(|patience| Session::new(target.clone(), patience));
         let reads = Session::new(target.clone(), SCAN_PATIENCE);

@@ -1,28 +1,66 @@
-//! The database's [marks](crate::marks). Each instance's session is a writer, and numbers its own commits.
-//! So a copy that lacks one can never catch up.
+//! The database's [history](crate::anchors). Its writer is the server, so all instances share a run.
+//! To use a copy of the files, a server must be started on it or be promoted, which begins another.
 
 use std::sync::Arc;
 
-use meterline_protocol::mark::Mark;
+use meterline_protocol::anchor::Anchor;
 use tokio::{sync::Mutex, time::timeout};
+use tokio_postgres::Row;
 
 use super::{
     Database, Fault, Result, Shared,
+    checksum::{seal, unseal},
     connection::Connection,
-    head::{self, Owner},
-    session::{Target, Turn},
+    head,
+    lease::RENEWAL_INTERVAL,
+    session::{LOST_COMMITS, Target},
 };
 use crate::{
     Error,
-    marks::{Business, LACKS_A_SALE, Progress, Witnesses},
-    postgres::lease::RENEWAL_INTERVAL,
+    anchors::{Evidence, History, LACKS_A_SALE, Progress, Step, Verdict, Witnesses},
 };
+
+/// It is no memo, since a database that had lost it would pass for the newest or for an old copy.
+const NAME: &str = "history";
+
+/// As [`Connection::run`].
+macro_rules! server_run {
+    () => {
+        "extract(epoch FROM pg_postmaster_start_time()) || '/' || left(pg_walfile_name(pg_current_wal_lsn()), 8)"
+    };
+}
+
+const READ: &str = concat!(
+    "SELECT body, coalesce(version, 0), ",
+    server_run!(),
+    " FROM (SELECT) AS once LEFT JOIN record ON name = $1"
+);
+/// It conflicts on any other server than the one that was read.
+const WRITE: &str = concat!(
+    "SELECT save_record($1, $2, $3, $4, CASE WHEN ",
+    server_run!(),
+    " = $7 THEN $5::int8 ELSE -1 END, $6), now_ms()"
+);
 
 /// A session that was dropped for its age had all its commits. `dropped_ms` is 23 hours or more
 /// behind the copy's own time, which leaves that much for a clock that was ahead.
-const LACKS_ANY: &str = "
-    SELECT FROM store, unnest($1::int8[], $2::int8[], $3::int8[]) AS mark (id, number, at_ms)
-    LEFT JOIN session USING (id) WHERE coalesce(commits < number, dropped_ms + 82800000 < at_ms)";
+const LACKS_COMMIT: &str = "
+    SELECT FROM store LEFT JOIN session ON id = $1
+    WHERE coalesce(commits < $2, dropped_ms + 82800000 < $3)";
+
+/// What [`READ`] has found.
+fn history(rows: &[Row]) -> Result<History> {
+    match rows[0].try_get::<_, Option<&[u8]>>(0)? {
+        Some(body) => unseal("record", NAME, body),
+        None => Ok(History::default()),
+    }
+}
+
+/// A file's history goes on in the database that takes its place.
+pub async fn import(db: &Connection, history: &History) -> Result<()> {
+    let sql = "INSERT INTO record VALUES ($1, 1, $2)";
+    db.query(sql, &[&NAME, &seal(NAME, history)]).await.map(drop)
+}
 
 /// Checks each server that has restarted or been promoted, before anything is read from it.
 pub struct ServerCheck {
@@ -39,44 +77,35 @@ impl Target {
         let mut passed = passed.lock().await;
         if *passed != db.run {
             // It may be a former primary, so the next try may find the right one.
-            let refusal =
-                self.refuse_if_lacking(db, &witnesses.ask().await.unwrap_or_default()).await?;
+            let refusal = self.refuse_if_lacking(db, &witnesses.ask(None).await.evidence).await?;
             refusal.map(Fault::Unavailable).map_or(Ok(()), Err)?;
             passed.clone_from(&db.run);
         }
         Ok(())
     }
 
-    /// The arguments of [`LACKS_ANY`].
-    fn columns(&self, marks: &[Mark]) -> [Vec<i64>; 3] {
-        let Owner { name, generation, .. } = self.head.owner;
-        let ours = || marks.iter().filter(|it| (it.store, it.generation) == (name, generation));
-        let columns: [fn(&Mark) -> u64; 3] = [|it| it.writer, |it| it.commit, |it| it.at_ms];
-        columns.map(|column| ours().map(|it| column(it).cast_signed()).collect())
-    }
-
-    async fn refuse_if_lacking(&self, db: &Connection, marks: &[Mark]) -> Result<Option<String>> {
-        let [writers, commits, times] = &self.columns(marks);
-        if db.query(LACKS_ANY, &[writers, commits, times]).await?.is_empty() {
+    async fn refuse_if_lacking(
+        &self,
+        db: &Connection,
+        evidence: &Evidence,
+    ) -> Result<Option<String>> {
+        // That sale's anchor may not have left yet, and any commit here would make two histories.
+        let last_sale = *self.last_sale.lock();
+        let why = if evidence.shows(Verdict::Lacking, &history(&db.query(READ, &[&NAME]).await?)?) {
+            head::old_copy(LACKS_A_SALE)
+        } else if let Some([session, commit, at_ms]) = &last_sale
+            && !db.query(LACKS_COMMIT, &[session, commit, at_ms]).await?.is_empty()
+        {
+            head::old_copy(LOST_COMMITS)
+        } else {
             return Ok(None);
-        }
+        };
         self.note_old_copy(db);
-        let why = head::old_copy(LACKS_A_SALE);
-        // A former primary waits in vain for its standby. Every process asks the witnesses itself.
+        // A former primary waits in vain for its standby. Every process asks the hubs itself.
         if !matches!(timeout(RENEWAL_INTERVAL, head::refuse(db, &why)).await, Ok(Ok(()))) {
             tracing::warn!("could not note in the database that it is an old copy");
         }
         Ok(Some(why))
-    }
-}
-
-impl Shared {
-    pub fn note(&self, turn: &Turn<'_>, business: Business) {
-        let Owner { name: store, generation, .. } = self.target.head.owner;
-        let [writer, commit, at_ms] =
-            [self.orders.id(), turn.confirmed(), turn.confirmed_ms()].map(i64::cast_unsigned);
-        let mark = Mark { store, generation, writer, commit, at_ms, ..Mark::default() };
-        self.progress.note(mark, business);
     }
 }
 
@@ -85,16 +114,41 @@ impl Database {
         &self.shared.progress
     }
 
-    /// Fails if it lacks a commit that one of these shows. Its receipts can then still be read.
-    pub(crate) async fn check_marks(&self, marks: &[Mark]) -> Result<(), Error> {
+    pub(crate) async fn update_history<T>(
+        &self,
+        change: impl Fn(&mut History) -> T,
+    ) -> Result<T, Error> {
+        self.shared.checked(self.shared.update_record(NAME, change)).await
+    }
+
+    /// As [`History::advance`], durably. It uses the session that sells, which no server resumes that has
+    /// lost one of its commits. Otherwise a standby that lagged could anchor, and condemn its primary.
+    pub(crate) async fn advance(&self, step: Step) -> Result<Anchor, Error> {
+        let advance = async {
+            let mut turn = self.shared.orders.turn().await?;
+            loop {
+                let rows = turn.query(READ, &[&NAME]).await?;
+                let (version, server): (i64, &str) = (rows[0].try_get(1)?, rows[0].try_get(2)?);
+                let mut history = history(&rows)?;
+                let anchor = history.advance(server, step);
+                match turn.commit(WRITE, &[&NAME, &version, &seal(NAME, &history), &server]).await {
+                    Err(Fault::Conflict) => {}
+                    outcome => return outcome.map(|_| anchor),
+                }
+            }
+        };
+        self.shared.checked(advance).await
+    }
+
+    /// Fails if it lacks one of these anchors. Its receipts can then still be read.
+    pub(crate) async fn check_anchors(&self, evidence: &Evidence) -> Result<(), Error> {
         let Shared { target, records, .. } = &*self.shared;
         let check = async {
-            let [writers, commits, times] = &target.columns(marks);
-            if records.query(LACKS_ANY, &[writers, commits, times]).await?.is_empty() {
+            if !evidence.shows(Verdict::Lacking, &history(&records.query(READ, &[&NAME]).await?)?) {
                 return Ok(None);
             }
             // That may have been a former primary's answer.
-            target.refuse_if_lacking(&target.connect().await?, marks).await
+            target.refuse_if_lacking(&target.connect().await?, evidence).await
         };
         let refusal = self.shared.checked(check).await?;
         refusal.map(|why| Fault::Refused(why).explain(self.url())).map_or(Ok(()), Err)

@@ -27,7 +27,7 @@ use super::{
 /// The longest that a statement waits for a server which still takes new connections.
 pub const PATIENCE: Duration = Duration::from_secs(15);
 
-const LOST_COMMITS: &str = "it has lost commits that it had confirmed to an instance";
+pub const LOST_COMMITS: &str = "it has lost commits that it had confirmed to an instance";
 
 /// What all of a process's sessions connect to.
 pub struct Target {
@@ -37,6 +37,8 @@ pub struct Target {
     /// Those that any has seen, but for old copies'. A former primary may go on answering, with old rows.
     pub timelines: parking_lot::Mutex<BTreeSet<String>>,
     pub server_check: OnceLock<ServerCheck>,
+    /// The [last commit](Turn::last_commit) of this process's that had business.
+    pub last_sale: parking_lot::Mutex<Option<[i64; 3]>>,
 }
 
 pub struct Session {
@@ -167,9 +169,9 @@ impl Turn<'_> {
         Ok(rows[0].try_get(0)?)
     }
 
-    /// The number of the last commit.
-    pub fn confirmed(&self) -> i64 {
-        self.state.confirmed
+    /// The session's id, and the number and the time of its last commit.
+    pub fn last_commit(&self) -> [i64; 3] {
+        [self.session.id, self.state.confirmed, self.state.confirmed_ms]
     }
 
     /// The database's time at the last commit.

@@ -133,7 +133,10 @@ impl Writer {
                 request.losses += 1;
                 self.waiting.insert(self.waiting.partition_point(|it| it.losses > 0), request);
             } else {
-                request.business(&outcome).into_iter().for_each(|it| shared.note(&turn, it));
+                if let Some(business) = request.business(&outcome) {
+                    *shared.target.last_sale.lock() = Some(turn.last_commit());
+                    shared.progress.note(business);
+                }
                 request.reply(Ok(outcome));
             }
         }

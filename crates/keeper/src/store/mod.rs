@@ -47,7 +47,7 @@ use std::{
     ops::RangeBounds,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock, atomic::AtomicU64, mpsc},
+    sync::{Arc, OnceLock, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -73,7 +73,7 @@ use self::{
     orders::Seller,
     reader::Reader,
     witness::Witness,
-    writer::{Jobs, Queue},
+    writer::{Done, Jobs, Queue},
 };
 pub use self::{
     state::Accounts,
@@ -81,7 +81,7 @@ pub use self::{
 };
 use crate::{
     Error,
-    marks::{Business, Progress},
+    anchors::{Business, Progress},
     sales::{Day, Sales},
 };
 
@@ -100,7 +100,8 @@ struct Shared {
     syncs_receipts: bool,
     seller: OnceLock<Seller>,
     witness: Witness,
-    synced_log_end: AtomicU64,
+    /// A random name for this opening of the file.
+    opening: u64,
     progress: Progress,
     unsaved_proofs: Mutex<BTreeMap<HubId, Vec<ExitProof>>>,
     /// Each process that has the store open holds a shared lock on the write-ahead log.
@@ -179,7 +180,7 @@ impl Store {
             syncs_receipts,
             seller: OnceLock::new(),
             witness,
-            synced_log_end: AtomicU64::default(),
+            opening: Os.random(),
             progress: Progress::default(),
             unsaved_proofs: Mutex::default(),
             presence,
@@ -204,7 +205,7 @@ impl Store {
         self.shared.enqueue(|jobs| jobs.deposits.push((deposit, reply)));
         let verdict = self.wait(verdict).await?;
         if verdict.is_taken {
-            self.note(Business::at(hub));
+            self.progress().note(Business::at(hub));
             self.note_payment().await?;
         }
         Ok(verdict)
@@ -232,7 +233,7 @@ impl Store {
     async fn sync(&self, is_logged: bool) -> Result<(), Error> {
         let (reply, synced) = oneshot::channel();
         self.shared.enqueue(|jobs| {
-            jobs.syncs.push(reply);
+            jobs.syncs.push(Done::Sync(reply));
             jobs.needs_record |= is_logged;
         });
         self.wait(synced).await

@@ -33,7 +33,7 @@ use super::{
 };
 use crate::{
     Error,
-    marks::Business,
+    anchors::Business,
     retention::{self, ExpiryClock, MAX_ROOM, is_answer_owed},
 };
 
@@ -252,7 +252,7 @@ impl meterline_payments::Store for Store {
                 break ran.reply;
             }
         };
-        business(&reply).into_iter().for_each(|it| self.note(it));
+        business(&reply).into_iter().for_each(|it| self.progress().note(it));
         if reply.received > Amount::ZERO {
             self.note_payment().await?;
         }

@@ -31,9 +31,12 @@ pub struct Caller {
 
 /// Whether a reply only sends its request to the hub or the ledger, and so confirms nothing to a payer.
 pub fn is_interim(reply: &Reply) -> bool {
-    use Verdict::{AskDeposit, AskNewest, AskSigner, Fetch, Send};
+    use Verdict::{AskAnchor, AskDeposit, AskNewest, AskSigner, Fetch, Send};
     reply.received == Amount::ZERO
-        && matches!(reply.verdict, Send(_) | Fetch(_) | AskNewest | AskSigner | AskDeposit)
+        && matches!(
+            reply.verdict,
+            Send(_) | Fetch(_) | AskNewest | AskSigner | AskDeposit | AskAnchor
+        )
 }
 
 /// The fields that a [`Batch`](super::batch::Batch) has too mean the same.

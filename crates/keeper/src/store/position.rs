@@ -1,6 +1,6 @@
 //! A store's position, which the ledger records so that every machine can tell an old copy.
 
-use std::fs::TryLockError;
+use std::{fs::TryLockError, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::ledger::StorePosition;
@@ -10,7 +10,7 @@ use super::{
     Shared, Store,
     db::{self, Fault, Head, Owner, Singleton},
     explain,
-    witness::{Witness, old_copy},
+    witness::{UNKNOWN, Witness, old_copy},
 };
 use crate::Error;
 
@@ -60,6 +60,30 @@ impl Store {
         let save = move |db: &Connection, _: &mut Head| Successor(Some(copy)).save(db);
         self.blocking(move |shared| db::commit(&mut shared.writer.lock(), save)).await?;
         self.synced().await
+    }
+
+    /// The file, if the error says only that this machine has no record of it.
+    pub(crate) fn refused_as_unknown(error: &Error) -> Option<&Path> {
+        match error {
+            Error::Store { file, why } if why == UNKNOWN => Some(file),
+            _ => None,
+        }
+    }
+
+    /// Gives the store a witness here, in the same generation. It must then be opened again. It
+    /// returns false if another process has it open, of whose writes that witness would not hear.
+    pub(crate) async fn settle_here(&self) -> Result<bool, Error> {
+        if !self.blocking(|shared| Ok(shared.exclude_others().is_ok())).await? {
+            return Ok(false);
+        }
+        let log_end = self.position().await?.records;
+        // A process that was killed may have left records that are not on the disk yet.
+        self.synced().await?;
+        self.blocking(move |shared| {
+            Witness::create_at(&shared.file, shared.owner, log_end);
+            Ok(shared.presence.lock_shared().map(|()| true)?)
+        })
+        .await
     }
 
     /// Gives the store a new generation, and a witness here. It must then be opened again. Even one

@@ -1,36 +1,50 @@
-//! The file's [marks](crate::marks). It has one writer, whose commits are the records of its log.
+//! The file's [history](crate::anchors). Each process that has it open is a writer of its own.
 
-use std::sync::atomic::Ordering::SeqCst;
+use meterline_protocol::anchor::Anchor;
+use tokio::sync::oneshot;
 
-use meterline_protocol::mark::Mark;
-
-use super::{
-    Store,
-    db::{Head, Singleton},
-    explain,
-    witness::old_copy,
-};
+use super::{Store, explain, witness::old_copy, writer::Done};
 use crate::{
     Error,
-    marks::{Business, LACKS_A_SALE, Progress},
+    anchors::{Evidence, History, LACKS_A_SALE, Progress, Step, Verdict},
+    storage::Memo,
 };
+
+/// A file that has lost it lacks every anchor, and is refused.
+impl Memo for History {
+    const NAME: &str = "history";
+    const ID: u64 = 14;
+}
 
 impl Store {
     pub(crate) fn progress(&self) -> &Progress {
         &self.shared.progress
     }
 
-    pub(super) fn note(&self, business: Business) {
-        let (store, generation) = (self.instance(), self.restored());
-        let commit = self.shared.synced_log_end.load(SeqCst);
-        self.progress().note(Mark { store, generation, commit, ..Mark::default() }, business);
+    pub(crate) async fn update_history<T: Send + 'static>(
+        &self,
+        change: impl Fn(&mut History) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        self.update_memo(change).await
     }
 
-    /// Fails if it lacks a commit that one of these shows.
-    pub(crate) async fn check_marks(&self, marks: &[Mark]) -> Result<(), Error> {
-        let log_end = self.blocking(|it| Ok(Head::load(&it.writer.lock())?.log_end)).await?;
-        let ours = (self.instance(), self.restored());
-        if marks.iter().any(|it| (it.store, it.generation) == ours && it.commit > log_end) {
+    /// As [`History::advance`]. It is durable after [`Self::log_synced`].
+    pub(crate) async fn advance(&self, step: Step) -> Result<Anchor, Error> {
+        let writer = format!("process {:016x}", self.shared.opening);
+        self.update_history(move |it| it.advance(&writer, step)).await
+    }
+
+    /// As [`Self::synced`], but on a slow disk it does not wait for the guards against damage.
+    pub(crate) async fn log_synced(&self) -> Result<(), Error> {
+        let (reply, synced) = oneshot::channel();
+        self.shared.enqueue(|jobs| jobs.syncs.push(Done::LogSync(Some(reply))));
+        self.wait(synced).await
+    }
+
+    /// Fails if it lacks one of these anchors.
+    pub(crate) async fn check_anchors(&self, evidence: &Evidence) -> Result<(), Error> {
+        let history = self.update_history(|it| it.clone()).await?;
+        if evidence.shows(Verdict::Lacking, &history) {
             return Err(explain(self.file(), old_copy(LACKS_A_SALE)));
         }
         Ok(())

@@ -8,7 +8,7 @@ use std::{
     fs::File,
     io,
     path::Path,
-    sync::{Arc, atomic::Ordering::SeqCst, mpsc},
+    sync::{Arc, mpsc},
     time::{Duration, Instant},
 };
 
@@ -152,7 +152,6 @@ impl Syncer {
             if is_witness_due {
                 witnessed.recv().map_err(io::Error::other)??;
             }
-            shared.synced_log_end.fetch_max(unsynced.log_end, SeqCst);
             shared.syncing_since.lock()[lane.number] = None;
             let mut state = self.state.lock();
             (state.took, state.under_way) = (began.elapsed(), state.under_way - 1);

@@ -6,7 +6,8 @@
 //! is confirmed.
 //!
 //! A store has a witness from before it exists. So one without any has come from another machine,
-//! and may be an old copy. It is refused until its provider [adopts](crate::Keeper::adopt) it.
+//! and may be an old copy. It is refused until all hubs vouch for it, or its provider
+//! [adopts](crate::Keeper::adopt) it.
 //!
 //! An adopted store keeps its name, but its log goes its own way, so each generation has its own
 //! witness. A copy makes the earlier ones old by taking a payment.
@@ -21,6 +22,11 @@ use meterline_host::memory::Witnessed;
 use parking_lot::Mutex;
 
 use super::db::{Fault, Owner, Result};
+
+pub const UNKNOWN: &str = "it may be an old copy, since this user has no record of it in this machine's \
+    /dev/shm or /var/tmp. Run this as its gateway's user, and in that gateway's container. A gateway \
+    that has moved here starts by itself once every hub answers, if one has the store's anchor. \
+    Otherwise, only if these are its newest files, run `meterline adopt-store` here (docs/store.md)";
 
 pub struct Witness {
     log_end: Witnessed,
@@ -104,13 +110,7 @@ impl Witness {
     pub fn check(&self) -> Result<()> {
         Err(match self.doubt {
             None => return Ok(()),
-            Some(Doubt::Unknown) => Fault::Other(
-                "it may be an old copy, since this user has no record of it in this machine's \
-                 /dev/shm or /var/tmp. Run this as its gateway's user, and in that gateway's \
-                 container. Only if the gateway has moved here, and these are its newest files, \
-                 run `meterline adopt-store` here (docs/store.md)"
-                    .into(),
-            ),
+            Some(Doubt::Unknown) => Fault::Other(UNKNOWN.into()),
             Some(Doubt::Migrating) => Fault::Other(
                 "it is an old copy: it was moved into PostgreSQL. If that was interrupted, run \
                  `meterline migrate-store --to` again, or `meterline adopt-store` to keep the file"

@@ -81,7 +81,7 @@ pub struct Jobs {
     /// Whether other commands have run, and wait for it.
     pub has_output: bool,
     /// These wait until all earlier writes are synced.
-    pub syncs: Vec<oneshot::Sender<()>>,
+    pub syncs: Vec<Done>,
     /// Whether the log gets a record even if nothing changes.
     pub needs_record: bool,
 }
@@ -108,6 +108,8 @@ pub enum Done {
     Commands(Vec<(oneshot::Sender<Reply>, Reply)>),
     Saved(Vec<Caller>),
     Sync(oneshot::Sender<()>),
+    /// For a caller that waits only for the log, until it has been told.
+    LogSync(Option<oneshot::Sender<()>>),
 }
 
 impl Done {
@@ -115,7 +117,7 @@ impl Done {
         match self {
             Self::Commands(all) => all.len() as u32,
             Self::Saved(all) => all.len() as u32,
-            Self::Deposits(_) | Self::Sync(_) => 0,
+            Self::Deposits(_) | Self::Sync(_) | Self::LogSync(_) => 0,
         }
     }
 
@@ -128,6 +130,7 @@ impl Done {
             Self::Saved(all) => {
                 Self::Saved(all.extract_if(.., |it| it.is_interim).collect()).send()
             }
+            Self::LogSync(caller) => Self::LogSync(caller.take()).send(),
             Self::Deposits(_) | Self::Sync(_) => {}
         }
     }
@@ -136,6 +139,7 @@ impl Done {
         match self {
             Self::Deposits(all) => all.into_iter().for_each(|(caller, it)| _ = caller.send(it)),
             Self::Commands(all) => all.into_iter().for_each(|(caller, it)| _ = caller.send(it)),
+            Self::LogSync(caller) => caller.into_iter().for_each(|it| _ = it.send(())),
             Self::Saved(all) => all.into_iter().for_each(|caller| _ = caller.saved.send(Ok(()))),
             Self::Sync(caller) => _ = caller.send(()),
         }
@@ -218,7 +222,7 @@ fn commit(
         now_ms,
         batch: Batch { day: Day::of(now_ms), ..Batch::default() },
         receipts: Vec::with_capacity(jobs.deposits.len() + of_orders),
-        replies: jobs.syncs.drain(..).map(Done::Sync).collect(),
+        replies: std::mem::take(&mut jobs.syncs),
         has_changes: std::mem::take(&mut jobs.needs_record),
         is_urgent: is_sync_asked || (shared.syncs_receipts && !jobs.deposits.is_empty()),
     };

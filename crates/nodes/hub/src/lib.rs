@@ -10,6 +10,7 @@
 //! ```
 
 mod anchoring;
+mod anchors;
 mod busy_keys;
 mod certifier;
 mod config;
@@ -21,7 +22,6 @@ mod hello;
 mod idle;
 mod intake;
 mod machine;
-mod marks;
 mod queries;
 mod rates;
 mod restore;
@@ -94,7 +94,7 @@ struct Hub {
     /// What this replica last read on the ledger about the hot key's money.
     fees: Mutex<Option<Fees>>,
     tally: Tally,
-    marks: Arc<marks::SavedMarks>,
+    anchors: anchors::Queue,
     replication_sent_bytes: Arc<AtomicU64>,
     phase: watch::Sender<Phase>,
 }
@@ -157,7 +157,7 @@ pub async fn run_with(
         validators: ValidatorStates::default(),
         fees: Mutex::default(),
         tally: Tally::default(),
-        marks: marks::SavedMarks::load(&*host.disk).into(),
+        anchors: anchors::Queue::default(),
         replication_sent_bytes,
         phase: watch::Sender::new(Phase::Away),
         key: keys.hub,
@@ -173,7 +173,6 @@ pub async fn run_with(
         listeners: listeners.iter().map(|listener| listener.report()).collect(),
     });
     intake::start(&hub, ports);
-    hub.start_saving_marks();
     hub.spawn("sealer", Priority::Background, sealer::run(hub.clone(), seals));
     hub.spawn("certifier", Priority::Background, certifier::run(hub.clone()));
     // After a start, the intake threads' cores are idle until the log has been replayed.
@@ -194,6 +193,7 @@ pub async fn run_with(
         never = hub.report_foreign_root() => match never {},
         never = hub.replica.confirm_founding(steward::has_no_root(&hub, &ledger)) => match never {},
         never = hub.keep_phase() => match never {},
+        never = anchors::run(&hub) => match never {},
         never = rates::run(&hub) => match never {},
     };
     hub.phase.send_replace(Phase::Stopped);

@@ -5,23 +5,25 @@ use std::sync::atomic::Ordering::Relaxed;
 use meterline_escrow::{Checksummed, Command};
 use meterline_protocol::{
     AccountIndex, Amount, Epoch, Group, ProviderId, Receipt,
+    anchor::Keep,
     hub::{Denied, Finding, Party, Query, Retirement, Status},
 };
 use meterline_verify::Verifier;
 
-use crate::{Hub, Phase, signatures};
+use crate::{Hub, Phase, anchors, signatures};
 
 const KEYS_A_PAGE: usize = 4096;
 
 fn may_ask(party: Party, query: Query) -> bool {
     match query {
-        Query::Status | Query::Traffic | Query::MarksWith { .. } => true,
+        Query::Status | Query::Traffic | Query::Anchors { token: Some(_), .. } => true,
+        Query::Marks { .. } | Query::KeepMark { .. } | Query::MarksWith { .. } => true,
         Query::Balance { account } | Query::Releases { account } => party == Party::Payer(account),
         Query::Pair { account, provider } => {
             [Party::Payer(account), Party::Provider(provider), Party::Relay].contains(&party)
         }
-        Query::Marks { provider } | Query::KeepMark { provider, .. } => {
-            party == Party::Provider(provider)
+        Query::Anchors { provider, .. } | Query::KeepAnchor(Keep { provider, .. }) => {
+            [Party::Provider(provider), Party::Relay].contains(&party)
         }
         Query::Drain | Query::ChangeRule(_) => party == Party::Operator,
         Query::Rules => matches!(party, Party::Operator | Party::Relay),
@@ -41,15 +43,11 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
             let key = |id| hub.view.directory.provider_key(ProviderId(id));
             Ok(Finding::Keys((from.0..=u32::MAX).map_while(key).take(KEYS_A_PAGE).collect()))
         }
-        // Nobody asks a frozen hub, so its marks must go elsewhere.
-        Query::KeepMark { .. } if hub.view.verified_head().frozen => Err(Denied::Frozen),
-        Query::Marks { provider } => Ok(Finding::Marks(hub.marks.all.lock().of(provider))),
-        Query::MarksWith { provider, token } => {
-            Ok(Finding::Marks(hub.marks.all.lock().with(provider, token)))
+        Query::Marks { .. } | Query::KeepMark { .. } | Query::MarksWith { .. } => {
+            Ok(Finding::Marks([0; 4]))
         }
-        Query::KeepMark { provider, mark } => {
-            Ok(Finding::Marks(Vec::from_iter(hub.keep_mark(provider, mark))))
-        }
+        // Nobody waits for a frozen hub, so an anchor there would stop no copy.
+        Query::KeepAnchor(_) if hub.view.verified_head().frozen => Err(Denied::Frozen),
         // A restored hub has forgotten receipts, so what it would say about a balance is false.
         _ if has_stopped(hub) => Err(Denied::Again),
         Query::Balance { .. } | Query::Releases { .. } if is_frozen_copy(hub) => {
@@ -66,6 +64,10 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
             Ok(Finding::Releases(Box::new(releases)))
         }
         Query::Pair { account, provider } => pair(hub, account, provider).await,
+        Query::Anchors { provider, part, token } => {
+            anchors::read(hub, provider, part, token).await.map(Finding::Anchors)
+        }
+        Query::KeepAnchor(keep) => anchors::keep(hub, keep).await.map(Finding::Anchors),
         Query::Drain => drain(hub).await,
         Query::Rules => rules(hub).await,
         Query::ChangeRule(change) => {
@@ -202,11 +204,16 @@ mod tests {
         ];
         let change = RuleChange { version: 0, rule: Rule::Payer { account, is_refused: true } };
         let rates = Query::Rates { from: provider, is_overloaded: true };
+        let (part, anchor) = Default::default();
+        let read = |token| Query::Anchors { provider, part, token };
+        let keep = Keep { provider, part, anchor, replaces: None };
         for (query, allowed) in [
             (Query::Balance { account }, [true, false, false, false, false, false, false]),
             (Query::Releases { account }, [true, false, false, false, false, false, false]),
             (Query::Pair { account, provider }, [true, true, false, false, false, false, true]),
-            (Query::Marks { provider }, [false, true, false, false, false, false, false]),
+            (read(None), [false, true, false, false, false, false, true]),
+            (read(Some(1)), [true; 7]),
+            (Query::KeepAnchor(keep), [false, true, false, false, false, false, true]),
             (Query::Drain, [false, false, false, false, false, true, false]),
             (Query::ChangeRule(change), [false, false, false, false, false, true, false]),
             (Query::Rules, [false, false, false, false, false, true, true]),

@@ -38,8 +38,8 @@ use futures_util::FutureExt;
 use meterline_client::{Client, Identity, Inquirer, ledger::Remote};
 use meterline_host::{Host, Priority, Probe, System, keyfile};
 use meterline_listener::{Listener, Listening};
-use meterline_protocol::{HubId, SecretKey, hub::Party, ledger::HubInfo, mark::Marks};
-use parking_lot::{Mutex, RwLock};
+use meterline_protocol::{HubId, SecretKey, hub::Party, ledger::HubInfo};
+use parking_lot::RwLock;
 use tokio::{
     sync::{Notify, oneshot, watch},
     time::{sleep, timeout},
@@ -81,8 +81,6 @@ struct Relay {
     hub_is_missing: Arc<Notify>,
     /// Says that some hub has become unreachable, or reachable again.
     reach_changed: watch::Sender<()>,
-    /// They are shared by all hubs, so that they outlast the one that they were left for.
-    marks: Arc<Mutex<Marks>>,
 }
 
 /// Runs a relay until `shutdown` resolves.
@@ -118,7 +116,6 @@ pub async fn run_with(
         hubs: RwLock::default(),
         hub_is_missing: Arc::default(),
         reach_changed: watch::Sender::new(()),
-        marks: Arc::default(),
     });
     let probed = relay.clone();
     let reported = listener.clone();

@@ -15,6 +15,7 @@ use meterline_host::frame;
 use meterline_listener::{Place, Rates, Reason, SumOfRates};
 use meterline_protocol::{
     Delegation, ProvenProviders, ProviderId, PublicKey, Submission, VERSION,
+    anchor::Keep,
     hub::{
         Answers, Denied, Finding, Goodbye, Hello, MAX_DELEGATIONS, MAX_SUBMISSIONS, Party, Query,
         Reply, Request, Stamp,
@@ -407,27 +408,24 @@ impl Session {
         self.provider.map_or(Ok(()), |own| check_with_hub(own, &upstream, keys))?;
         let is_allowed = match query {
             Query::Status | Query::Traffic => self.proven.is_some(),
-            Query::MarksWith { .. } => true,
+            Query::Marks { .. } | Query::KeepMark { .. } | Query::MarksWith { .. } => true,
+            Query::Anchors { token: Some(_), .. } => true,
             // As at a hub, a delegation lets a connection submit, and not read.
             Query::Pair { provider, .. }
-            | Query::Marks { provider }
-            | Query::KeepMark { provider, .. } => self.provider == Some(provider),
+            | Query::Anchors { provider, .. }
+            | Query::KeepAnchor(Keep { provider, .. }) => self.provider == Some(provider),
             Query::Balance { .. } | Query::Releases { .. } | Query::Drain => false,
             Query::Rules | Query::ChangeRule(_) | Query::Rates { .. } | Query::Keys { .. } => false,
         };
         if !is_allowed {
             self.outbox.reply(channel, &Reply::Found { id, result: Err(Denied::NotYours) });
-        } else if let Query::MarksWith { provider, token } = query {
-            let result = Ok(Finding::Marks(upstream.marks.lock().with(provider, token)));
-            self.outbox.reply(channel, &Reply::Found { id, result });
         } else if self.pending() >= MAX_PENDING {
             self.outbox.reply(channel, &Reply::Found { id, result: Err(Denied::Again) });
         } else {
             let allowances = upstream.rates.allowances(Instant::now());
-            let is_forwarded = !matches!(query, Query::Marks { .. } | Query::KeepMark { .. });
-            let is_covered = is_forwarded && self.provider.is_some_and(|it| allowances.spend(it));
+            let is_covered = self.provider.is_some_and(|it| allowances.spend(it));
             let asked = async move {
-                let result = upstream.answer(query, is_covered).await;
+                let result = upstream.queries.ask(query, is_covered).await;
                 Completion::Query { channel, id, result }
             };
             self.pending.get_or_insert_default().push(asked.boxed());

@@ -10,10 +10,6 @@ use std::{
 
 use meterline_client::{Inquirer, Route};
 use meterline_listener::Rates;
-use meterline_protocol::{
-    hub::{Denied, Finding, Query},
-    mark::Marks,
-};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
@@ -51,8 +47,6 @@ pub struct Upstream {
     /// Whether the hub has answered nothing during the last query for rates, although links are open.
     /// An idle link sends nothing, and so never notices that.
     pub is_silent: AtomicBool,
-    /// A provider may have no way to the replicas, so a relay keeps these itself.
-    pub marks: Arc<Mutex<Marks>>,
     queue_seen_at: Mutex<Option<Instant>>,
 }
 
@@ -103,34 +97,7 @@ impl Upstream {
         let (queries, asking) = Queries::start(Inquirer::new(route, relay.identity.clone()));
         workers.spawn(first_thread % workers.count(), asking);
         let (has_rules, keys, absence, is_silent, queue_seen_at) = Default::default();
-        let marks = relay.marks.clone();
-        Self {
-            id,
-            threads,
-            queries,
-            rates,
-            has_rules,
-            keys,
-            absence,
-            is_silent,
-            marks,
-            queue_seen_at,
-        }
-    }
-
-    pub async fn answer(&self, query: Query, is_covered: bool) -> Result<Finding, Denied> {
-        Ok(Finding::Marks(match query {
-            Query::Marks { provider } => self.marks.lock().of(provider),
-            Query::KeepMark { provider, mark } => {
-                let higher = self.marks.lock().keep(provider, mark);
-                // The hub may be frozen or have dropped this relay, which nobody would then ask.
-                if self.is_unreachable() {
-                    return Err(Denied::Again);
-                }
-                Vec::from_iter(higher)
-            }
-            _ => return self.queries.ask(query, is_covered).await,
-        }))
+        Self { id, threads, queries, rates, has_rules, keys, absence, is_silent, queue_seen_at }
     }
 
     pub fn note_queue_at_hub(&self) {

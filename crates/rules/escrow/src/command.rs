@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
     AccountIndex, Amount, AttemptId, Attestation, Epoch, HubId, LedgerId, ProviderId, PublicKey,
     Root, Signature, Statement, Submission,
+    anchor::Keep,
     feed::Page,
     hub::Stamp,
     ledger::{PendingReplacement, ValidatorInfo},
@@ -47,6 +48,8 @@ pub enum Command {
     Vouchers(Vec<Checked>),
     /// A client has shown this statement under the hub's signature. A hub that lacks it stops (R7).
     Shown(Statement),
+    /// Anchors of providers' stores.
+    Anchors(Vec<Keep>),
 }
 
 /// A submission, after a replica has tried its signature.

@@ -26,7 +26,7 @@ impl Escrow {
             Event::ProviderRegistered { provider, key } => {
                 assert_eq!(provider.0, self.providers.len(), "the ledger skipped a provider");
                 let (key, floor) = (Guarded::new(key.0), self.voids.newcomers_floor());
-                self.providers.push(Provider { key, floor });
+                self.providers.push(Provider { key, floor, ..Provider::default() });
             }
             Event::ProviderKeyReplaced { provider, key } => {
                 self.providers.change(provider.0).key = Guarded::new(key.0);

@@ -14,6 +14,7 @@
 //!
 //! Nothing here knows a socket, disk, clock or thread.
 
+mod anchors;
 mod changes;
 mod checkpoint;
 mod checksum;
@@ -35,6 +36,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
     AccountIndex, AccountLeaf, Amount, AttemptId, Epoch, ProviderId, PublicKey, Refusal, Signature,
     Statement,
+    anchor::{Anchor, Part},
     feed::Cursor,
     hub::{Answer, ForeignRoot, Releases, Step},
     ledger::Closed,
@@ -42,6 +44,7 @@ use meterline_protocol::{
 };
 
 pub use self::{
+    anchors::Kept,
     changes::Changes,
     checkpoint::{
         Delta, Loaded, Piece, Restore, Scan, Share, format8,
@@ -112,12 +115,13 @@ pub struct AccountKeys {
     pub signer: PublicKey,
 }
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Default)]
 struct Provider {
     /// Its hot key.
     key: Guarded<[u8; 32]>,
     /// The number of its newest void that is no longer kept.
     floor: Guarded<u64>,
+    anchors: Guarded<Vec<(Part, Anchor)>>,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -158,6 +162,8 @@ pub struct Verdicts {
     pub repeats: Vec<usize>,
     /// How many voids there have ever been, these verdicts' included.
     pub voids: u64,
+    /// One for each anchor, in order.
+    pub anchors: Vec<Kept>,
 }
 
 /// What a command led to.
@@ -208,6 +214,10 @@ impl Escrow {
             Command::Format14Vouchers(batch) => {
                 let was_final = |it: &Refusal| it.is_final() || *it == Refusal::HubFull;
                 return Applied::Answers(self.decide_all(batch, was_final));
+            }
+            Command::Anchors(keeps) => {
+                let anchors = keeps.iter().map(|keep| self.keep_anchor(keep)).collect();
+                return Applied::Answers(Verdicts { anchors, ..Verdicts::default() });
             }
             Command::Seal { epoch, at_ms } => {
                 if let Some(sealed) = self.seal(*epoch, *at_ms) {

@@ -60,7 +60,7 @@ impl Escrow {
         if answers.iter().any(|answer| matches!(answer, Answer::Refused(_))) {
             self.head.verified();
         }
-        Verdicts { answers, repeats, voids: self.voids.count() }
+        Verdicts { answers, repeats, voids: self.voids.count(), anchors: Vec::new() }
     }
 
     fn answer(&mut self, checked: &Checked, row: Option<u32>) -> Answer {

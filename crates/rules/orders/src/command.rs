@@ -174,6 +174,9 @@ pub enum Finding {
     HighestTotal(Amount),
     /// The signer may have paid from other accounts, whose totals could not be learnt. It is not saved.
     UnknownAccounts,
+    /// No voucher has paid for this order, and no hub has shown that no other copy of the store has
+    /// spent its credit. It is not saved.
+    Unanchored,
 }
 
 /// The end of a call's work.

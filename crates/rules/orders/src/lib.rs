@@ -27,7 +27,7 @@ pub use crate::{
     command::{Allowance, Command, Context, Finding, Payment, Purpose, Take, Work},
     order::{BALANCE_SEQ, CallId, MAX_UNANSWERED, Order, REFUND_SEQ},
     refund::{MIN_REFUND, OpenRefund, RefundRequest, RefundStatus, RefundStep, Refunds, Transfer},
-    reply::{Effects, Reply, Revenue, Sale, Standing, Verdict},
+    reply::{Effects, Reply, Revenue, Sale, SignersHubs, Standing, Verdict},
     rows::{Attempt, AttemptKey, Balance, Change, Gap, Pair, Rows, Unclaimed, Waiter},
     rules::BareTakings,
     table::{Survey, Table, Totals},

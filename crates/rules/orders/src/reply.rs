@@ -1,6 +1,6 @@
 //! What the rules give back: a reply for the caller, and effects for the store to save.
 
-use meterline_protocol::{AccountId, Amount, Epoch, Receipt, Voucher};
+use meterline_protocol::{AccountId, Amount, Epoch, HubId, Receipt, Voucher};
 use smallvec::SmallVec;
 
 use crate::{Attempt, AttemptKey, CallId, Change, Closed, Item, Progress, RefundStatus};
@@ -22,7 +22,11 @@ pub struct Reply {
     pub received: Amount,
     /// The worth of the work that this command ended unpaid.
     pub written_off: Amount,
+    pub hubs: SignersHubs,
 }
+
+/// The command's hub, and each other at which its signer has a pair.
+pub type SignersHubs = SmallVec<[HubId; 4]>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -38,6 +42,8 @@ pub enum Verdict {
     AskDeposit,
     /// A refund depends on [accounts that are unknown](crate::Finding::UnknownAccounts). The order stays unused.
     AskAccounts,
+    /// The sale is [unanchored](crate::Finding::Unanchored). Anchor the store at the reply's `hubs`.
+    AskAnchor,
     /// The attempt is open: send the voucher under its id, with no price.
     Send(AttemptKey),
     /// The order lacks money that these attempts may have brought. Ask the hub about them.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AccountIndex, AccountLeaf, Amount, AttemptId, Delegation, Epoch, GroupProof, Height, HubId,
     LedgerId, ProviderId, PublicKey, Receipt, Refusal, Statement, Submission, Voucher,
-    mark::SignedMark,
+    anchor::{Anchor, Keep, Part},
     rules::{RatesPage, RuleChange, Rules},
 };
 
@@ -193,9 +193,14 @@ pub enum Query {
     /// Public. How this replica is doing.
     Status,
     /// For its payer. An account's standing, no older than the query.
-    Balance { account: AccountIndex },
+    Balance {
+        account: AccountIndex,
+    },
     /// For its two parties. A pair's newest voucher and receipt, no older than the query.
-    Pair { account: AccountIndex, provider: ProviderId },
+    Pair {
+        account: AccountIndex,
+        provider: ProviderId,
+    },
     /// Public. What this replica has answered since it started.
     Traffic,
     /// For the operator of a hub that is closed on the ledger. It stops intake for good, and is
@@ -208,17 +213,40 @@ pub enum Query {
     ChangeRule(RuleChange),
     /// For a relay. One page of the providers' rates. The relay also says whether vouchers for this
     /// hub are queueing there, since no rate may be earned meanwhile.
-    Rates { from: ProviderId, is_overloaded: bool },
+    Rates {
+        from: ProviderId,
+        is_overloaded: bool,
+    },
     /// For a relay that cannot read the ledger. The hot keys of the next providers, in order.
-    Keys { from: ProviderId },
+    Keys {
+        from: ProviderId,
+    },
     /// For its payer. What was released for each of an account's recent requests for a withdrawal.
-    Releases { account: AccountIndex },
-    /// For its provider. The marks that this replica or relay has.
-    Marks { provider: ProviderId },
-    /// For its provider. Adds one to those. It is answered with its writer's higher mark, if any.
-    KeepMark { provider: ProviderId, mark: SignedMark },
-    /// Public. Those of the marks that have this [token](crate::mark::Mark::token).
-    MarksWith { provider: ProviderId, token: u64 },
+    Releases {
+        account: AccountIndex,
+    },
+    /// Retired, like the next two. Whoever asks is told that there are [none](Finding::Marks).
+    Marks {
+        provider: ProviderId,
+    },
+    KeepMark {
+        provider: ProviderId,
+        mark: [u8; 152],
+    },
+    MarksWith {
+        provider: ProviderId,
+        token: u64,
+    },
+    /// For its provider, or with a [token](Anchor::token), which selects one. The anchors of its stores,
+    /// no older than the query.
+    Anchors {
+        provider: ProviderId,
+        part: Part,
+        token: Option<u64>,
+    },
+    /// For its provider. It is answered once it is in the log, with the anchor that is held instead,
+    /// if any.
+    KeepAnchor(Keep),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -235,7 +263,9 @@ pub enum Finding {
     },
     Keys(Vec<PublicKey>),
     Releases(Box<Releases>),
-    Marks(Vec<SignedMark>),
+    /// An empty list.
+    Marks([u8; 4]),
+    Anchors(Vec<Anchor>),
 }
 
 /// How an account's `released` divides among its requests, which no root shows.

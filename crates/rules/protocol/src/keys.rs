@@ -17,8 +17,6 @@ pub enum Domain {
     Voucher,
     /// A payer's order, which spends its balance at a provider.
     Order,
-    /// A provider's statement of how far its store has come.
-    Mark,
     /// A hub's or the ledger's statement of how far its log has come.
     GroupAnchor,
     Receipts,
@@ -45,7 +43,6 @@ impl Domain {
         match self {
             Self::Voucher => *b"\x04MLv1",
             Self::Order => *b"\x04MLo2",
-            Self::Mark => *b"\x04MLk1",
             Self::GroupAnchor => *b"\x04MLg1",
             Self::Receipts => *b"\x04MLr1",
             Self::Transaction => *b"\x04MLt1",

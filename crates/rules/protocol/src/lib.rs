@@ -8,6 +8,8 @@
 extern crate alloc;
 
 mod amount;
+#[cfg(not(target_arch = "bpf"))]
+pub mod anchor;
 mod awaited;
 mod certificate;
 #[cfg(not(target_arch = "bpf"))]
@@ -18,8 +20,6 @@ pub mod hub;
 mod ids;
 mod keys;
 pub mod ledger;
-#[cfg(not(target_arch = "bpf"))]
-pub mod mark;
 mod receipt;
 mod refusal;
 pub mod relay;

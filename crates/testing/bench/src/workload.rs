@@ -28,6 +28,9 @@ pub struct Workload {
     pub connections: u32,
     #[serde(default)]
     pub resident_pairs: u64,
+    /// Whether each sender anchors a store, as a gateway does.
+    #[serde(default)]
+    pub anchors: bool,
     pub cores: Option<usize>,
     /// Between any two replicas of a hub.
     #[serde(default)]

@@ -2,11 +2,12 @@
 //!
 //! The model is the rules written as a small program, with amounts of a few units and with
 //! signatures and hashes that cannot be forged. [`search`] visits every state that a scenario can
-//! reach, and checks every promise in each. There are three models, since they share no state:
+//! reach, and checks every promise in each. There are four models, since they share no state:
 //!
 //! - [`settlement`] has the ledger, a hub, its validators, two payers and two providers.
 //! - [`handover`] decides when a hub's leader gives way to another replica (S4).
 //! - [`cap`] computes a provider's default cap (S5).
+//! - [`copies`] has copies of a provider's store, and its anchors at two hubs (S5).
 //!
 //! Every important sentence of the rules is a [`Clause`] that can be switched off. The tests show
 //! that all promises hold with every clause on, and that one breaks with any single clause off.
@@ -17,6 +18,7 @@
 
 pub mod cap;
 mod clause;
+pub mod copies;
 pub mod handover;
 mod search;
 pub mod settlement;

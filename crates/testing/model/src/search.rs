@@ -34,6 +34,9 @@ pub enum Violation {
     LeaderBlocksRoots,
     SteadyProviderStopped,
     LiarRaisesCap,
+    CreditSpentTwice,
+    CreditIsNotExact,
+    SoundStoreRefused,
 }
 
 pub(crate) fn require(condition: bool, otherwise: Violation) -> Result<(), Violation> {

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{AccountIndex, Amount, AttemptId, ProviderId, Signature};
 use unsigned_varint::{decode, encode};
 
-use crate::{Account, Pair, Provider, checksum::Checksummed};
+use crate::{Account, Pair, checksum::Checksummed};
 
 pub trait Row: Sized {
     fn put(&self, out: &mut Vec<u8>);
@@ -95,16 +95,6 @@ pub fn put_below(out: &mut Vec<u8>, later: Amount, earlier: Amount) {
 pub fn take_below(bytes: &mut &[u8], later: Amount) -> io::Result<Amount> {
     let earlier = later.0.checked_sub(u64::take(bytes)?);
     earlier.map(Amount).ok_or_else(|| malformed("a total is negative"))
-}
-
-impl Row for Provider {
-    fn put(&self, out: &mut Vec<u8>) {
-        put_borsh(out, self);
-    }
-
-    fn take(bytes: &mut &[u8]) -> io::Result<Self> {
-        Self::deserialize(bytes)
-    }
 }
 
 impl Row for Account {

@@ -1,5 +1,6 @@
 //! The hub's rules, as tables and against a simple model.
 
+mod anchors;
 mod checkpoints;
 mod deltas;
 mod epochs;

@@ -4,8 +4,8 @@ use meterline_protocol::Amount;
 
 use super::{Transaction, wide};
 use crate::{
-    Balance, CallId, Closed, Delivery, Ending, Item, Job, MAX_AHEAD_MS, Pair, Payment, Progress,
-    Purpose, RETENTION_MS, State, Take, Token, Verdict,
+    Balance, CallId, Closed, Delivery, Ending, Finding, Item, Job, MAX_AHEAD_MS, Pair, Payment,
+    Progress, Purpose, RETENTION_MS, State, Take, Token, Verdict,
 };
 
 /// The most attempts that one verdict asks about.
@@ -258,6 +258,10 @@ impl Transaction<'_> {
             }
             if !has_started && !self.has_paid(voucher.account) && !take.is_signer_known {
                 return Err(Verdict::AskSigner);
+            }
+            let is_unanchored = take.findings.iter().any(|it| matches!(it, Finding::Unanchored));
+            if !has_started && amount > Amount::ZERO && is_unanchored {
+                return Err(Verdict::AskAnchor);
             }
             self.leave_queue(id);
             self.rows.balance.awaits_pledge = false;

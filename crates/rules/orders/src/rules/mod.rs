@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 pub use self::converting::BareTakings;
 use crate::{
     Allowance, Attempt, AttemptKey, Balance, Call, CallId, Change, Command, Context, Effects, Pair,
-    RETENTION_MS, Reply, Rows, Standing, State, Verdict,
+    RETENTION_MS, Reply, Rows, SignersHubs, Standing, State, Verdict,
 };
 
 /// The most rows that a signer can have for calls that never ran, which cost it nothing.
@@ -89,6 +89,7 @@ impl Rows {
             ended: std::mem::take(&mut transaction.ended),
             received: transaction.received(),
             written_off: transaction.written_off(),
+            hubs: transaction.hubs(command),
         };
         transaction.list_changes(before);
         (reply, effects)
@@ -150,6 +151,14 @@ impl Transaction<'_> {
     fn paid_and_unspent(&self, pair: &Pair) -> i128 {
         let gaps = pair.gaps.iter().map(|gap| wide(gap.to - gap.from));
         wide(self.rows.balance.unspent) + wide(pair.over_cap) + gaps.sum::<i128>()
+    }
+
+    fn hubs(&self, command: &Command) -> SignersHubs {
+        let own = command.hub().map(|(hub, _)| hub);
+        let others = self.rows.pairs.keys().map(|it| it.hub).filter(|it| Some(*it) != own);
+        let mut hubs = SignersHubs::from_iter(own.into_iter().chain(others));
+        hubs.dedup();
+        hubs
     }
 
     fn received(&self) -> Amount {

@@ -103,6 +103,7 @@ impl Transaction<'_> {
                 Finding::NoReceipt
                 | Finding::HighestTotal(_)
                 | Finding::UnknownAccounts
+                | Finding::Unanchored
                 | Finding::Secured(_) => {}
                 Finding::Refused(key) => self.set_attempt(key, None),
                 Finding::Forgotten(key) => self.presume_paid(&mut pair, key),

@@ -5,6 +5,7 @@
 //! [`Share`] of the senders. Generators' results add up, so it makes no
 //! difference whether they are [children](Generators) of one benchmark or on separate machines.
 
+mod anchors;
 mod generators;
 mod outlet;
 mod prefill;
@@ -129,6 +130,8 @@ pub struct Harvest {
     /// How often a connection failed, and how often one was told to slow down.
     pub reconnections: u64,
     pub slow_downs: u64,
+    /// How many anchors the hubs have answered since the warm-up began.
+    pub anchors: u64,
     pub threads: usize,
     pub senders: usize,
     /// The sockets that the senders held once all had connected, if the system can tell.
@@ -145,6 +148,7 @@ impl Harvest {
         self.unanswered += other.unanswered;
         self.reconnections += other.reconnections;
         self.slow_downs += other.slow_downs;
+        self.anchors += other.anchors;
         self.threads += other.threads;
         self.senders += other.senders;
         self.checks.merge(other.checks);

@@ -3,12 +3,12 @@
 
 use std::{
     ops::Range,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU64},
     task::{Context, Poll},
 };
 
 use meterline_client::{
-    Identity, Trouble,
+    Identity, Inquirer, Trouble,
     link::{Decision, Full, LAST_TRY, Limits, Links, Lobby, Sent, Sink, Verified, Waiter, is_paid},
 };
 use meterline_host::prefetch;
@@ -16,9 +16,9 @@ use meterline_protocol::{
     HubId, Refusal, Statement, Submission,
     hub::{Party, Stamp},
 };
-use tokio::time::Instant;
+use tokio::{sync::Notify, task::JoinSet, time::Instant};
 
-use super::{Shared, shard::Token};
+use super::{Shared, anchors, shard::Token};
 use crate::{
     check::{Promise, Violations},
     plan::{Providers, Sender, Share},
@@ -31,6 +31,9 @@ pub struct Outlets {
     links: Links<Waiter<Token>>,
     /// By link.
     lobbies: Vec<Lobby<Token>>,
+    /// By link, if the senders anchor. Each hears that its link has had a receipt.
+    sales: Vec<Arc<Notify>>,
+    anchoring: JoinSet<()>,
     batch: Vec<usize>,
     pub inbox: Inbox,
 }
@@ -42,6 +45,7 @@ pub struct Inbox {
     pub answers: Vec<Answered>,
     pub reconnections: u64,
     pub slow_downs: u64,
+    pub anchors: Arc<AtomicU64>,
     pub violations: Violations,
     watchers: Option<Arc<Watchers>>,
 }
@@ -68,6 +72,19 @@ impl Outlets {
         for hub in &shared.hubs {
             self.links.add(client.route_to(hub), identity.clone(), limits(shared, sender, hub.id));
             self.lobbies.push(Lobby::default());
+            if let Some(provider) =
+                sender.providers.iter().next().filter(|_| shared.scene.workload.anchors)
+            {
+                let (inquirer, sold) =
+                    (Inquirer::new(client.route_to(hub), identity.clone()), Arc::default());
+                self.sales.push(Arc::clone(&sold));
+                self.anchoring.spawn(anchors::run(
+                    inquirer,
+                    provider,
+                    sold,
+                    self.inbox.anchors.clone(),
+                ));
+            }
         }
         first..self.lobbies.len()
     }
@@ -95,11 +112,17 @@ impl Outlets {
 
     /// Runs a few of the links that have work. Returns false if there were none.
     pub fn run_some(&mut self, clock: Option<Clock>) -> bool {
-        let Self { links, lobbies, batch, inbox } = self;
+        let Self { links, lobbies, sales, batch, inbox, .. } = self;
         links.take_ready(batch);
         batch.iter().for_each(|link| prefetch(&lobbies[*link]));
         for &link in &*batch {
+            let before = inbox.answers.len();
             links.run(link, &mut Outlet { lobby: &mut lobbies[link], inbox, clock });
+            if let Some(sold) = sales.get(link)
+                && inbox.answers[before..].iter().any(|it| it.answer.is_ok())
+            {
+                sold.notify_one();
+            }
         }
         !batch.is_empty()
     }

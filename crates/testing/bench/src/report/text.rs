@@ -178,6 +178,9 @@ impl Report {
                 known(self.watcher_lag_s_max)
             )?;
         }
+        if let anchors @ 1.. = self.anchors {
+            writeln!(f, "anchors {anchors}")?;
+        }
         let outage = wait(self.outage_s_max);
         writeln!(
             f,

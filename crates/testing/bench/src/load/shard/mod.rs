@@ -179,6 +179,7 @@ impl Shard {
         self.clock = Some(clock);
         self.outlets.inbox.reconnections = 0;
         self.outlets.inbox.slow_downs = 0;
+        self.outlets.inbox.anchors.store(0, Relaxed);
     }
 
     /// Has the links write what was submitted and read what has arrived, and judges the answers.
@@ -219,6 +220,7 @@ impl Shard {
             unanswered: self.in_flight,
             reconnections: inbox.reconnections,
             slow_downs: inbox.slow_downs,
+            anchors: inbox.anchors.load(Relaxed),
             threads: 1,
             senders,
             sockets: None,
