@@ -55,6 +55,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A stranger's deposit in an abandoned move's account started top-ups there](commands/dust-refills-a-cut-off-agent.md) | A command reads one page of the feed for each further funded account of a signer that has moved. |
 | [A `move` that had nothing to move said that money was waiting to be deposited](commands/empty-move-loses-a-race.md) | None. |
 | [A group of one that had been started on an old disk with the unsafe flag refused its next start](commands/flag-needed-twice.md) | A start with the flag syncs the folder once more. After it, the disk that it replaced counts as old too, since it lacks what was confirmed since. |
+| [A second fleet that is founded from the same files is the same network to every signature](commands/fleet-founded-twice.md) | `fleet write` runs twice, with the ledger's start in between. A ledger with a fixed id that is first started over a day after its folders were written needs `member adopt`. |
 | [The benchmark reported a broken failover in a run in which nothing failed](commands/h5-benchmark-replays-after-top-up.md) | None. |
 | [An interrupted move left its user to work out what to deposit](commands/interrupted-move-leaves-money-on-the-key.md) | A move to a new account costs one more fee. One that overlaps an earlier withdrawal waits for one more root, and a partial withdrawal fails during a move. |
 | [Folders that a move had left behind served again without asking](commands/left-machines-serve-unasked.md) | after a restart of all its replicas, a hub waits up to 1 s for a silent ledger or validator, and the ledger up to 1.5 s for a silent hub or validator. A false objection now holds a group back after such a restart, as after a reboot. |
@@ -90,18 +91,21 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [nginx kept giving a call to an instance that had no store, while two others were selling](gateways/calls-return-to-an-instance-that-cannot-sell.md) | nginx asks a gateway before each request, and opens a new connection for the request itself. Neither was measured. A gateway no longer passes on the path `/.meterline-ready`. |
 | [A call was charged after its retry had been told a charge of 0](gateways/charge-rises-after-its-retry.md) | What an instance that was cut off had released goes unpaid, if the call's payer has retried meanwhile. |
 | [After a step of the store's clock, a lost answer stayed charged and could not be fetched](gateways/clock-step-drops-a-lost-answer.md) | After a step forward, rows stay up to ten minutes longer, and so do the funds of a call that is due and never paid. |
+| [A gateway cannot tell why a tool's stream was closed](gateways/closed-tool-stream-is-ambiguous.md) | One more request for each MCP call that its caller closes before the response. |
 | [A compressed answer that broke off was charged, and not fetched again](gateways/compressed-answer-is-not-fetched-again.md) | The SDKs hash all of an answer, and not only its first 16 MiB. |
 | [A compressed body was refused wherever another method cost more](gateways/compressed-body-is-refused.md) | Such a body is decompressed once at the gateway. |
 | [A paid request could fail because the gateway had closed the connection of its 402 without saying so](gateways/connection-closed-unannounced.md) | A request whose body is not read before its answer, such as an unpaid `POST`, now always ends its connection. |
 | [A gateway's crash pledged the price of an answer that it had not sent](gateways/crash-pledges-a-due-answer.md) | None. |
 | [If an API leaves out chunked encoding when told to close, its crash can look like the end of its answer](gateways/crash-without-framing.md) | An API that sends neither a length nor chunks works unpaid, and its payers get 502, until it sends one or its route has `allow_unframed`. |
 | [A shared cache gave a customer's answer to strangers](gateways/customers-answer-is-cached.md) | None. |
+| [An API's dead first address stalled calls for 133 s, and their payers were charged](gateways/dead-first-address-stalls-calls.md) | None beyond [that of the same fault at a database](silent-address-hides-the-next.md). |
 | [An answer that was dropped unpaid was then charged in full from its payer's credit](gateways/dropped-answer-paid-from-credit.md) | A provider gets no more than a call's funds for an answer that it drops. |
 | [A wallet gave up on a `due` payment after 2.5 s, and the call was charged with no answer](gateways/due-given-up-in-seconds.md) | A call whose gateway dies while its answer is due fails after a minute, and not after 2.5 s. |
 | [A call whose later payment got `meterline_busy` was charged, and had no answer](gateways/due-meets-a-busy-gateway.md) | The provider earns nothing for a call whose payment it shed, unless some text was released. Each open call may have one undecided payment beyond the bounds. |
 | [Half of a paid answer was returned as a whole one](gateways/end-of-connection-ends-an-answer.md) | A paid answer with neither a length nor chunks is fetched again, and fails if it was not kept. The proxy holds back an answer of unknown length from a Node client whose connection may close. |
 | [A stream that was cut off was charged ten times its whole price, if its prompt was cached](gateways/estimate-ignores-the-cache.md) | For a call that ends with no report, the provider earns only the cached price of its input. |
 | [The FastAPI example charged twice for one answer if the URL ended in a slash](gateways/example-charges-without-a-handler.md) | None. |
+| [Behind a facilitator, a duplicate of a running call runs too](gateways/facilitator-runs-a-duplicate.md) | A duplicate fails with 402, and gets no answer, since such a service keeps none. |
 | [A facilitator served anyone who could reach it](gateways/facilitator-serves-anyone.md) | A facilitator that is not on loopback needs `--token-file`, and its service must send the token. |
 | [A stranger could fill the gateway's memory by sending a prompt one byte at a time](gateways/g1-byte-at-a-time.md) | None. |
 | [One request header gave a stranger any priced route for nothing, if the API ran under Gunicorn](gateways/g2-script-name-header.md) | An API no longer gets a client's headers whose names have an underscore or a dot, such as `api_key`, nor the five that override a method or a path. |
@@ -129,6 +133,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Reading slowly kept a server with running counts working unpaid](gateways/g26-slow-reading.md) | A stream with running counts is ended if its reader keeps the gateway from the server for `payment_timeout_s`, on balance. It is charged to the next report. |
 | [A hostile site could make closing a Python stream hang for ever](gateways/g28-closing-a-stream.md) | None. |
 | [The chunked body of a `GET` was dropped, and the request was charged](gateways/g29-chunked-get.md) | None. |
+| [A gateway that ends just before it resends an answer leaves the charge](gateways/gateway-ends-before-it-resends.md) | A retry that overtakes its first request gets 409 until that has ended, or its instance's lease has. |
 | [A gateway that started just as PostgreSQL failed over could exit](gateways/gateway-exits-at-its-start.md) | None. |
 | [Some bills rested on a guess](gateways/guessed-bills.md) | A stream with no running counts that fails, or whose gateway ends, earns less: only a token for each word or event. A decimal cost that has two readings needs `cost_unit`. |
 | [Python paid, and then raised on a header that was not ASCII](gateways/header-beyond-ascii-loses-a-paid-answer.md) | None. |
@@ -161,6 +166,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A payer paid for an answer that a migration had dropped](gateways/migration-drops-a-due-answer.md) | A migration also copies up to 1 GiB of answers. |
 | [`migrate-store --to` left a killed gateway's unsent answer charged](gateways/migration-keeps-an-unsent-charge.md) | After such a kill, the gateway must run once before the move. |
 | [A retried upload with an `Idempotency-Key` was charged each time](gateways/named-upload-is-charged-again.md) | The SDKs copy a named form once, to hash it. |
+| [A NAT dropped a long call, and the provider lost its price](gateways/nat-drops-a-long-call.md) | Every connection that has been quiet for 30 s sends a probe. One whose peer is cut off for two minutes is closed. |
 | [On a nearly full disk, each retry of a named call was charged again](gateways/nearly-full-disk-keeps-no-answers.md) | Small answers may take the last 1 MiB of a disk, so a gateway whose disk is filling up exits a little sooner. |
 | [A change of the hot key made a cut-off tool's result free](gateways/new-hot-key-frees-results.md) | The payer of such a call gets an error, and must call again. |
 | [The shipped nginx file dropped a tool's header with an underscore](gateways/nginx-drops-a-tools-header.md) | none |
@@ -174,8 +180,10 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [One pause of the gateway lengthened all of a stream's later waits for money](gateways/pause-lengthens-later-waits.md) | None. |
 | [A paused `exit` could stop a gateway's payments](gateways/paused-exit-stops-a-gateway.md) | beside a gateway, an `exit` that is run again fetches its proofs again |
 | [A gateway that was paused dropped the answer of a payer that had paid at once, and kept its first payment](gateways/paused-gateway-drops-answers.md) | While the store is stalled, unpaid calls keep their places for longer than `payment_timeout_s`. |
+| [A paused gateway finishes answers that nobody pays for](gateways/paused-gateway-finishes-unpaid.md) | A read of the store for each answer under way after a pause of 4 s. An answer whose call was closed is cut if it cannot be stored, or does not end within 10 s. |
 | [A command that was paused while it shared a gateway's store made that gateway exit](gateways/paused-process-ends-the-gateway.md) | A gateway still takes no payment while a process that writes to its store is paused inside a commit. |
 | [A gateway refused a willing payer's second payment for a reason of its own, dropped the answer, and kept the first payment](gateways/payment-turned-away.md) | The provider earns nothing for a call whose payment it could not take, unless some text was released. |
+| [A polled tool is charged although its server then dies](gateways/polled-tool-is-charged-for-a-crash.md) | A polled tool holds its client's connection and a place at the gateway until its response, and a stopping gateway waits for it. |
 | [A tool that ended its stream for polling could not be cancelled, and its free error was charged](gateways/polled-tool-is-out-of-reach.md) | A polled tool in `free_errors` keeps its client's request open, and must speak within `upstream_timeout_s`. |
 | [A wallet paid for a call whose answer a loss of power at the gateway had kept from it](gateways/power-cut-before-the-answer.md) | After a loss of power, a dishonest payer can take back the price of an answer that left during the last sync. Each payment grows by 60 bytes, and by up to 1.7 KB at an origin where calls have failed. |
 | [The proxy counted charged calls as free, and free ones as charged](gateways/proxy-guesses-a-keys-charge.md) | A call that a balancer turns away after its order has left counts against its key, as does the first call of a route that has become free. |
@@ -209,6 +217,9 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A failed stream was billed for its thinking's signature](gateways/signature-is-billed-as-words.md) | In a stream with no report, output in a field that we do not know costs one token for each event. |
 | [Calls to a dead gateway kept a payer from being served at its healthy sibling](gateways/signed-again-behind-a-dead-gateway.md) | If a server that gave no answer has just come back, two calls may sign the same total, and one of them must sign again. |
 | [After a silence of 30 s, a stream was charged for output that never left](gateways/silence-charges-withheld-output.md) | None |
+| [A name's silent first address hid its second, for the database and the API](gateways/silent-address-hides-the-next.md) | While a name's first address is silent, each new connection takes 250 ms longer. |
+| [One silent name server cut gateways off from PostgreSQL](gateways/silent-name-server-cuts-off-the-database.md) | A process's first connection to a host name waits for its lookup, beyond `connect_timeout`. |
+| [One silent name server limited a gateway to about 100 new connections a second to its API](gateways/silent-name-server-throttles-the-api.md) | While lookups are slow, a connection may first go to the name's old address. |
 | [One silent name server stopped roots, failovers and new connections](gateways/silent-name-server.md) | While lookups are slow, a connection to a name waits 0.1 s, and may first go to the name's old address. |
 | [A paid tool that sent no progress could not be cancelled](gateways/silent-tool-cannot-be-cancelled.md) | A stopped tool can have its effect for a tenth of its price in pledges. |
 | [A program that read a long stream slowly lost the rest of it](gateways/slow-reader-loses-its-stream.md) | A program that is 10 s behind can pay for up to 16 MiB of events that it has not read yet. |
@@ -251,6 +262,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [The benchmark counted a voucher as unserved if its refusal for want of funds was lost](hubs/lost-refusal-counted-as-unserved.md) | None in the hub. While a short payer's top-up lands, the benchmark no longer notices that one of its resent vouchers was overtaken. |
 | [A payer whose reply was lost never got that payment's receipt](hubs/lost-reply-loses-its-receipt.md) | A call's later order asks the hub one question, if it carries the pair's newest voucher. An attempt's id has 48 random bits, where it had 64. |
 | [`withdraw --collect` could not collect while the hub was down](hubs/m7-collect-needs-the-hub.md) | None. |
+| [A lost reply's receipt is never given once a later voucher is paid](hubs/overtaken-receipt-is-never-given.md) | A call's row has 23 more bytes, and an open attempt 17. A later order that pays nothing reads the store once more. |
 | [`payments` left out a call that cost nothing until its retry](hubs/payments-omits-a-retried-call.md) | `payments` holds up to a million free calls in memory while it reads. |
 | [A hub that was retired as documented paged its providers](hubs/retired-hub-pages-its-providers.md) | While a hub that it has used cannot be reached and is not frozen, an idle provider asks the ledger about it every 3 s, as one with open receipts does. |
 | [Names that took turns at paying themselves starved established providers](hubs/s7-rates-earned-in-turn.md) | A provider that has been busy for only a few seconds loses its rate sooner in a pause. |
@@ -265,6 +277,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A lost answer at a hub that was dead and frozen stayed undecided for up to an hour](ledger/c21-dead-and-frozen.md) | One lookup a second for each hub that leaves a payment unanswered. |
 | [Routine claims spent the fees that presenting needed](ledger/claims-spend-the-last-fees.md) | With 50 fees or fewer on the hot key, earnings wait in their roots until it is given more, or until `meterline claim` is run. |
 | [`accounts open` printed a frozen hub's accounts, and exited with 0](ledger/dead-accounts-pass-for-open.md) | A list that names a signer with only such an account now ends with exit code 1. |
+| [A top-up of exactly the recent fees hid them from `books`](ledger/exact-top-up-hides-fees.md) | Two more lookups at each of a seller's looks, and an index at each ledger node of one row for each sender in the blocks that it keeps. |
 | [A provider's `exit` exited with 1, and its receipts were then presented and paid](ledger/exit-fails-although-it-presented.md) | None. |
 | [`exit` did not present a hidden receipt from a replaced store, and after the window said that it was paid](ledger/exit-overlooks-a-covered-receipt.md) | After the window too, `exit`, `claim`, `statement` and `forget-store` fetch a proof for each pair with a covered receipt, until the watcher retires the hub. For that they and the watcher need a validator, even if the hub has paid out. |
 | [`exit` spent its owner's last fees on accounts that had nothing left](ledger/exit-spends-fees-on-empty-accounts.md) | none. |
@@ -282,6 +295,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A transaction was reported as failed and then executed, so a retry paid twice](ledger/m3-failed-then-executed.md) | There is one new command, `meterline resend`, and `withdraw`, `move` and `hub wind-up` now exit with 3 where they are cut short. |
 | [`meterline dev` could not start again once a hub was frozen and empty](ledger/o7-dev-after-a-freeze.md) | None. |
 | [After a power cut, a ledger that is over a day old can take itself for unfounded](ledger/old-ledger-seems-unfounded.md) | one confirmed read after a reboot. |
+| [One hub's word holds back a sound ledger](ledger/one-hub-holds-the-ledger.md) | that of [anchors](../../decisions/anchors-of-groups.md). A group with no running majority needs a quorum of validators to start. |
 | [Overlapping withdrawals from a converted account each reported only their sum](ledger/overlapping-withdrawals-report-their-sum.md) | A withdrawal reads its account twice more. |
 | [A payment between two overlapping withdrawals shifted its amount from one report to the other](ledger/payment-between-withdrawals.md) | The ledger numbers each account's requests. A hub keeps each account's last 64 releases, in up to 2 KiB, and has one more query (protocol version 6, format 12). A withdrawal asks the hub once more. `account_paid` and `collected` replace `for_other_requests`, and the library's `withdraw` returns a `Withdrawal`. |
 | [A restarted gateway said that it was ready, and then took no payment while the ledger was away](ledger/restarted-gateway-needs-the-ledger.md) | A gateway lists the hubs once before it listens. |
@@ -307,8 +321,10 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [`exit` refunded only a payer's newest account at the hub, and reported success](refunds/l13-one-account-refunded.md) | Each account costs a fee, and a payer with accounts at several hubs must name one with `--hub`. |
 | [A refund that 0.2.0 made over a day into a rolling upgrade could be repeated](refunds/late-refund-of-an-old-instance.md) | Each instance on PostgreSQL that has a refund key reads the day's sales once an hour, and all signers' rows if those show a refund. |
 | [A provider that was away for long could not learn whether a refund was paid](refunds/ledger-forgets-outcomes.md) | None beyond the ledger's count of refunds. A transfer that release 0.2.0 began still needs the operator's word. |
+| [A refund of 0.2.0 that only a lost store knew of can be repeated](refunds/lost-store-knew-of-a-refund.md) | Credit from a backup of an earlier release buys work, and is never refunded. |
 | [A `due` that credit had lowered got only one try](refunds/lowered-due-gets-one-try.md) | None. |
 | [`refund` told a payer with no credit that its provider does not pay credit back](refunds/no-credit-is-called-kept.md) | None. |
+| [A provider without a refund key keeps unused credit](refunds/no-refund-key.md) | Credit reaches the payee only once it is spent. A claim can take a second fee. A stolen hot key can give money back to its payers, up to a daily ceiling. |
 | [After an MCP call, the proxy's `--refund-on-stop` asked for no refund](refunds/no-refund-on-stop-after-mcp.md) | None. |
 | [An old copy of a store could still repeat a refund](refunds/old-copy-refunds-after-two-faults.md) | A new action and table of the ledger, which keeps about 80 bytes for each signer that a provider has refunded. On Solana that is an account, for about $0.13. A refund is two blocks and two fees cheaper than with leaps. |
 | [Converted or restored credit was not refunded once its hub was frozen](refunds/old-credit-at-a-frozen-hub.md) | Such a request for a refund needs the ledger and a validator. |
@@ -316,6 +332,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After a restore, a lost store's refund was debited from money paid since](refunds/old-refund-takes-new-credit.md) | none |
 | [A call that had paid could be told that it was short, beside an overtaken one](refunds/overtaken-order-takes-anothers-credit.md) | An order whose voucher was overtaken now asks its hub one more question even when it has credit. |
 | [Pledged credit that a running call held was set aside twice](refunds/pledge-set-aside-twice.md) | None. |
+| [Pledged credit never goes back](refunds/pledged-credit-never-goes-back.md) | A cheat's allowance of unpaid work is renewed each day. Pledged credit that was asked for goes back by a second transfer, and so for a second fee. A rest of no more than the fee stays credit, as any such credit does. |
 | [A refund behind a reserved receipt was dropped](refunds/refund-dropped-behind-a-reservation.md) | One more lookup for each round of refunds at a hub whose window has closed. |
 | [A gateway took its refund key as its next hot key](refunds/refund-key-becomes-the-hot-key.md) | None. |
 | [`status --key` showed a refunded account as still having its money](refunds/refunded-account-shown-as-available.md) | For an account at a frozen hub, `status` no longer shows what is spent. `statement` does. |
@@ -330,6 +347,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [One stuck transfer held up all refunds](refunds/stuck-transfer-holds-up-refunds.md) | None. |
 | [`refund` said "Nothing to refund" while it could not know](refunds/unknown-refund-is-called-nothing.md) | none |
 | [A copy of a store that nobody had noticed refunded the same credit again](refunds/unnoticed-copy-refunds-twice.md) | Refunds need a ledger of this release. |
+| [What a frozen hub left unpaid is held back from other payers' refunds](refunds/unpaid-sum-holds-back-refunds.md) | The store keeps a proof for each account with credit at a frozen hub. |
 | [Refunds that could never be paid kept other idle credit from going back](refunds/unpayable-refunds-stop-others.md) | None |
 | [A `withdraw` that was paused through a whole presentation window reported part of the refund as its own](refunds/withdrawal-reports-a-refund.md) | A withdrawal that another command collected before the freeze exits with 3 too, if it resumes only after the window. |
 | [Running relays cannot reach an added hub whose public port is closed to them](relays/added-hub-behind-running-relays.md) | A relay has one more thread, which reads its configuration every second. The operator must still add the hub's lines to each relay's file. |
@@ -373,8 +391,10 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A second without answers let a flooding payer's backlog grow for ten more](relays/silence-excuses-a-flood.md) | A payer that is already being turned away goes on being so through a failover that its relay hides. |
 | [A silent hub used up the descriptors of a process with many links](relays/silent-hub-uses-up-descriptors.md) | In a process that has spent its budget, a link gives up a handshake after a second, and so loses its place at a hub that is slow to shake hands. |
 | [Providers stayed with one slow relay and shed vouchers, while every replica had room](relays/slow-relay-is-never-left.md) | A slow relay's busy providers connect straight to the replicas, for 20 to 40 s at a time. In an overload of the whole hub, they make a few handshakes there and stay where they are. |
+| [A relay with older marks hides the newer ones at its hub's replicas](relays/stale-relay-hides-a-mark.md) | A start reads each anchor through its hub's log, so a relay that cannot reach its hub gives no answer. |
 | [A relay that had just started passed a refused provider's vouchers](relays/starting-relay-passes-a-refused-provider.md) | a relay serves a hub up to half a second later after its start, or some seconds if it first asks a replica that is paused. Providers go another way meanwhile. |
 | [Three dead relays stopped a provider, although others served](relays/three-dead-relays-stop-a-provider.md) | none. |
+| [Restored machines that have met no objection take the newest folders for old](replicas/asking-machines-refuse-newest-folders.md) | that of [anchors](../../decisions/anchors-of-groups.md). A group with no running majority needs a quorum of validators to start. |
 | [An `epoch_ms` that is too long passes a rolling restart, and then stops the hub](replicas/bad-epoch-passes-a-rolling-restart.md) | none |
 | [Old copies that caught up on other machines are taken for old on their first machines](replicas/caught-up-disks-taken-for-old.md) | A majority that moves back at once still needs `member adopt`, as after any such move. |
 | [A checkpoint's transfer through a narrow link might not end](replicas/checkpoint-through-a-narrow-link.md) | On a link that has just been slow, a dead stream is noticed later; probes are sent less often between distant replicas; a receiver no longer gives up on a sender whose disk hangs, and waits for the next leader instead. |
@@ -428,6 +448,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A restarted leader never repaired the damaged checkpoint that its only peer needed](replicas/repair-after-a-restart.md) | None. |
 | [A restored ledger that had heard that it was old served after a restart](replicas/restart-forgets-a-contradiction.md) | one empty file and one sync at a ledger that a hub calls old. |
 | [A change to the voids came with no new version, so an upgraded replica replayed its log differently](replicas/rule-changed-without-a-version.md) | The folders' format becomes 10, the version between replicas 14, and the protocol's 5. |
+| [A restored replica that kept running overwrites a majority that returns to its old machines](replicas/running-replica-overwrites-a-returned-majority.md) | a request for a vote and a heartbeat each have up to 142 more bytes, and a new link for entries begins with 30 bytes for each election that the group has had. No call is added. The protocol between replicas is version 28. |
 | [A running replica did not notice that one of its files was gone, so its next restart lost data](replicas/scrub-misses-a-missing-file.md) | None. |
 | [A second `declare-lost` undoes the first](replicas/second-declaration-undoes-the-first.md) | none |
 | [If every replica of five had a cut link, the clients of one follower could wait for the whole cut](replicas/several-cut-links.md) | While a link is cut, a third replica carries that follower's log and commands too. The protocol between replicas has two more kinds of stream, and a replica takes a peer's word for whose stream it passes on. |
@@ -453,6 +474,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A mirror that had lost its disk could not start from a node that prunes](solana/mirror-needs-all-history.md) | Such a mirror takes 12 s longer at each start, and keeps the program's accounts in memory. They must fit one answer of an RPC node. |
 | [A mirror stayed with an RPC node that lagged or was slow](solana/mirror-stays-with-a-poor-node.md) | A mirror with several nodes asks each for its slot every 0.4 s, not every 2 s. |
 | [A mirror never got past 300 empty sweeps at a node that limits its rate](solana/mirror-stuck-behind-unnumbered-transactions.md) | While its calls fail, a mirror remembers up to 2^20 transactions for each node. |
+| [A mirror without the history vouched for a key that 0.2.0 had replaced](solana/mirror-vouches-for-an-old-key.md) | Through such a mirror, a gateway needs `payee` in its file, and `facilitator` and `accept` need `--payee`. |
 | [A mirror waited for a confirmation that never became final](solana/mirror-waits-for-a-dead-fork.md) | None. |
 | [A mistyped key stranded a deployment on Solana](solana/mistyped-key-strands-a-deployment.md) | None. |
 | [A refund whose key lacked only the rent locked the credit, and logged nothing](solana/refund-waits-silently-for-rent.md) | One more lookup for each waiting refund in each round. |
@@ -461,6 +483,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [One sender could use up a mirror's allowance of new accounts](solana/strangers-use-up-a-mirrors-rent.md) | A new instruction. Beyond the allowance, a transfer to a new key costs its sender a registration fee more. |
 | [A shortage of threads stopped or aborted validators and mirrors](solana/validators-without-threads.md) | A validator has one more thread. It tries a bucket's addresses in the name server's order, and no longer in a random one. |
 | [After `forget-store`, `accept` said that a step was never paid although it was](stores/accept-after-forget-store.md) | None. |
+| [An `accept` that is killed as it prints refuses its repeat](stores/accept-killed-as-it-prints.md) | `accept` needs `--request`. If it cannot open its store, it exits with 3 and not 1, since an earlier run may have been paid. |
 | [`accept --attempt` paid for a voucher that the hub never saw, out of another step](stores/accept-pays-a-voucher-never-accepted.md) | The store's format changed. |
 | [A store's first `accept` of a pair never ended if its hub came back after 30 s](stores/accept-waits-for-an-outage-that-has-ended.md) | None. |
 | [A gateway credited a payment that `accept` had taken](stores/accepted-voucher-credited-again.md) | A pair's first bare voucher waits for one more sync of the store. If a pair may have paid both ways, an order's forgotten payment waits for the next root. |
@@ -471,6 +494,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Two advised retries left out an option, and so exited with 0 after doing the wrong thing](stores/advice-drops-options.md) | None. |
 | [Stored answers had no bound in PostgreSQL, and could fill its disk](stores/answers-fill-the-database.md) | Beyond 1 GiB, answers are dropped before their ten minutes, as in a file. Each instance makes one more query a second, and an answer can wait up to 3 s while room is made. |
 | [A backup serves on its own machine if the runs since had another `/var/tmp`](stores/backup-outlasts-a-run-elsewhere.md) | one more root for each folder that moves. If a whole hub starts from moved folders before that root is signed, they wait for it, and so need the validators and perhaps the ledger. With a private `/var/tmp`, that is so at each restart of a whole group. |
+| [After replicas have moved one at a time, an older backup can serve until a root is signed](stores/backup-serves-before-a-moves-root.md) | that of [anchors](../../decisions/anchors-of-groups.md). A group with no running majority needs a quorum of validators to start. |
 | [A bare `Provider` sold beside a gateway, which could give credit for the same payment](stores/bare-provider-beside-a-store.md) | A program that uses `Provider::accept` after its provider has used a store must first run `forget-store`. |
 | [The books said that nothing was missing, because other earnings made up for it](stores/books-hide-missing-money.md) | None |
 | [`books` printed an old copy's figures as current](stores/books-of-an-old-copy.md) | eight more bytes in a mark, and `books` waits 2 s for a silent hub |
@@ -517,6 +541,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [An interrupted `accept` took the payment, printed nothing, and refused the repeat](stores/interrupted-accept.md) | `accept` takes up to 3 s to obey a signal. With `--request` it reads all the attempts that its store remembers. |
 | [After an interrupted migration, neither the file nor the database could be the store](stores/interrupted-migration-strands-the-store.md) | The file that stays behind can no longer be read by `sales`, as is true of other old copies. |
 | [The default cap refused a steady provider's payers with a code that tells agents to stop](stores/k9-cap-says-stop.md) | None. Payments above the cap still wait for the next root. |
+| [The fees that were kept could present at most 3,200 pairs](stores/kept-fees-present-few-pairs.md) | The hot key needs one fee for each pair with an unrooted receipt. Without that, new pairs wait. |
 | [A validator that started on a kept store with another key erased every hub that had paid out](stores/kept-store-erased.md) | A validator that was replaced while it was down keeps that hub's objects until its operator deletes them. |
 | [The repeat of a killed `accept` hid a sum that was owed](stores/killed-accept-hides-a-sum.md) | None. |
 | [A killed `accept` with no `--request` refused its repeat](stores/killed-accept-refuses-its-repeat.md) | With no `--request`, `accept` syncs its store twice more, and leaves a small record for a day. A refusal reads all the attempts that the store remembers. |
@@ -531,6 +556,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A step whose answer was lost could hide a root that left another receipt out](stores/lost-answer-hides-a-short-root.md) | A store keeps one more receipt for each pair, about 500 bytes, which each compaction rewrites. Compaction also rebuilds every receipt in the log; that was not measured. An instance fetches a proof for each pair that has paid since its last comparison: when a sum is short, before it answers in a round of recovery, and during a frozen hub's window, where the holder does so for its members' pairs too. While a member is away without having left, or was stopped with open attempts, the others compare with each root. The store's format is 9. |
 | [A lost answer gets no credit for as long as a member has an open attempt for another payer's replay](stores/lost-answer-waits-for-a-replay.md) | Several instances need PostgreSQL, and none sells while it is down. |
 | [An adopted store sold on although it had failed to make its earlier copies old](stores/lost-errors-of-the-stores.md) | One more sync at an adopted store's first payment. |
+| [A repair could not always tell whose lost credit it was](stores/lost-rows-of-bare-payers.md) | A gateway's first start on a database reads all its signers, sales and calls once. If a payer's row, its calls and a sale are all lost, that sale becomes credit. |
 | [If several answers for one pair are lost, `accept` cannot always tell how their sum divides](stores/lost-steps-divided-wrongly.md) | `accept` and `Keeper::submit` wait for the disk once more, before they send a voucher. Their callers must handle the outcome `undivided`. |
 | [A validator that could not read its store at its start never read it again, so a frozen hub paid nobody](stores/m6-store-unreadable-at-the-start.md) | None. |
 | [A gateway whose whole machine was restored to a recent snapshot served from old books](stores/machine-restored-with-its-store.md) | That of [the marks](../../decisions/marks.md) |
@@ -556,6 +582,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [`books` lost the fees around a new hot key, and said nothing](stores/new-hot-key-hides-fees.md) | None. |
 | [An instance that started during an outage of PostgreSQL closed the other instances' calls](stores/new-instance-closes-live-calls.md) | If every instance is replaced at once, the dead ones' calls stay open for the first six seconds of the new ones. |
 | [A new hot key changed the verdicts of `accept --request`](stores/new-key-forgets-requests.md) | One more sync for each run with `--request`. |
+| [No instance presents while its database takes no commits](stores/no-presenting-without-the-standby.md) | One more connection for each instance. During such an outage instances take no turns, so several may pay for one presentation. |
 | [After an outage, an instance sold nothing until a backup had ended](stores/no-sales-during-a-backup.md) | The database's user must keep the right to create a table in its schema. |
 | [`forget-store` waited up to an hour for a hub that the provider had never used](stores/o8-forget-store-waits.md) | At a hub whose root takes over a minute, the new count may start too low, as it does at a hub that is down. |
 | [A restored backup gave credit for payments that had bought their work](stores/o12-backup-gives-credit.md) | A payment that was undecided at the backup, and that the store never went on to decide, gets nothing. |
@@ -568,6 +595,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A gateway that was started on an old copy of its folder served from old books, with no warning](stores/p8-old-copy-of-a-folder.md) | One write to memory after each sync, and two small files in `/dev/shm` for each store. |
 | [A changed password file was never read again](stores/password-file-is-read-once.md) | Each new connection to PostgreSQL reads the password file. |
 | [A typing mistake in gate.toml printed the database's password](stores/password-in-an-error.md) | An error names a wrong value's place, and no longer shows it. |
+| [A paused `accept` or watcher can stop a gateway that shares its file](stores/paused-accept-stops-a-gateway.md) | Neither command runs on a file that a gateway sells from. A provider that also takes bare vouchers registers twice. |
 | [Second payments that met the cap together lost their answers, and their first payments were kept](stores/payments-meet-the-cap-together.md) | The provider earns nothing for a call whose payment stayed pending, unless some text was released. |
 | [Behind a pooler, a silent connection to a sound database held calls for 15 s](stores/pooler-hides-a-silent-connection.md) | Each connection holds one advisory lock. Only the probe of a statement that has taken 2 s reads `pg_locks`. |
 | [A promotion went unnoticed for as long as the silent primary was waited for](stores/promotion-waits-for-the-silent-primary.md) | While one server is silent, each search connects to the others four times a second. |
@@ -605,6 +633,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [While one hub was silent, every `accept` at the others took 4 s](stores/silent-hub-delays-every-accept.md) | A replica is asked for marks whenever its relay takes over 250 ms. A silent hub still costs each start 2.25 s. |
 | [A slow disk at the holder of a count made its members refuse payments as over the cap](stores/slow-holder.md) | A member notices a holder that has stalled after 20 s, and not 3. A payment beyond its allowance waits that long. |
 | [After a lagging standby was refused, instances refused the sound primary too](stores/sound-primary-is-refused-after-a-lagging-standby.md) | none |
+| [A gateway refuses its newest store in a new container](stores/sound-store-is-refused.md) | A copy of the folder that is started elsewhere, beside its running gateway, is no longer refused. The first of the two to sell stops the other. |
 | [An instance that started beside a full database exited](stores/start-beside-a-full-database.md) | An instance waits for a server with a lasting internal error too, and logs why. |
 | [After another store had held the count, a payment whose answer was lost was decided wrongly](stores/swapped-roles-cost-a-lost-answer.md) | After a change of holder, a payment that was open and would get less than its pair shows stays undecided until the previous holder's store joins, or for an hour. If that store never joins, the payment then gets no credit, even where the new holder's own earlier count would have given it. A member's report has one more field, in version 5 between instances and the store's format 9. |
 | [After the count had moved, a replay took another payer's credit while a member had yet to join](stores/tallies-not-handed-over.md) | The tallies go in the new message of version 6 between instances. A store also records its former names, in format 10. |
@@ -645,6 +674,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A read-only validator could not serve a copy that was mounted read-only](validators/copy-on-a-read-only-mount.md) | None. |
 | [A receipt that a lost answer hid was not paid if no validator answered during the whole window](validators/covered-receipt-not-presented.md) | If no validator answers the watcher or `exit` for 15 s in the last six hours of a window, it reserves a receipt for each pair that has paid since the last comparison. The cap does not bound their number. Reserving costs fees, and each pair then costs one more to settle, and holds up its payer's refund until a validator is back. |
 | [A rebooted hub waited for the ledger although it reached all its validators](validators/crashed-validators-hold-a-hub.md) | validators that have truly lost a signed root can agree to a hub that has lost it too, as the ledger already could. |
+| [A provider's `claim` and `statement` fail at a hub whose leaves were deleted](validators/deleted-leaves-fail-a-paid-providers-claim.md) | At such a hub, other earnings can hide a loss that nothing could recover any more. |
 | [Leaves that an earlier release had deleted kept every validator unready](validators/deleted-leaves-keep-validators-unready.md) | None. |
 | [A read-only validator with nothing in its store said that it was ready](validators/empty-copy-is-ready.md) | None. |
 | [If somebody else froze a hub and none of its validators answered for the whole window, a provider lost the receipts that were in no root](validators/frozen-without-validators.md) | The ledger has two more actions and two more tables. A reserved pair's proof becomes public, and its payer's refund needs a validator and one more fee. |
@@ -655,12 +685,14 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A compaction that did not fit took all of a validator's free room, and two such validators stopped roots](validators/l9-compaction-without-room.md) | A compaction that fails is put off for up to ten minutes, and only the log tells of it. |
 | [A restored hub served before its starting validators could object](validators/ledger-outruns-the-validators.md) | a rebooted hub waits up to 20 s if two of its four validators run but cannot read the ledger. |
 | [URLs that psql takes were refused](validators/libpq-url-is-refused.md) | None |
+| [Two lying validators hold back a rebooted hub](validators/lying-validators-hold-a-hub.md) | that of [anchors](../../decisions/anchors-of-groups.md). A group with no running majority needs a quorum of validators to start. |
 | [One validator of four, or another hub's key, stopped a hub's roots](validators/m1-one-validator-stops-roots.md) | A buffer that changes by 16 KiB updates two more maps. The effect on speed has not been measured. |
 | [A payer could not leave during the notice for replacing a validator, and its deposit was stolen](validators/m5-notice-too-short.md) | Replacing a validator takes two days in place of one, which changes a rule of the ledger. |
 | [A provider's `exit` failed at a hub that had paid it everything, and the hub's leaves went three days early](validators/m8-exit-at-an-empty-hub.md) | `HubInfo` has one more field, and validators keep an empty hub's leaves until its window has closed. |
 | [A stream of new connections could keep all waiting ones from their turns, so one validator stopped a hub's roots](validators/new-connections-overtake-the-woken.md) | A class may spend up to twice its credit in one round, and repays that in the next. The effect on speed has not been measured. |
 | [`fleet add-hub` seated stolen validator keys in place of the honest ones](validators/o1-stolen-validators-seated.md) | The fleet file must name every validator by its `key` before a hub is added. |
 | [A validator that no hub could reach said that it was ready, so a rolling change stopped roots](validators/o11-unreachable-validator-is-ready.md) | None. |
+| [A replaced validator kept its open connections to the ledger's admitted port](validators/replaced-validator-keeps-its-connection.md) | Each admitted connection looks through the hubs once a block. An honest validator that was replaced, and misses the second in which it can read the further root, keeps its leaves until its operator deletes them. |
 | [A used payment header could read its pair for good](validators/used-header-reads-its-pair.md) | `meterline_replay` and `meterline_expired` no longer say where the pair stands, and an inquiry needs a fresh id. |
 | [A validator that moved away and back did not count as faulty](validators/validator-moves-back.md) | a validator [counts as faulty after an orderly restart](restarted-validator-counts-as-faulty.md) again, as in 0.2.0. |
 | [Validators that restarted behind a lagging mirror overlooked their own leaves](validators/validator-overlooks-its-own-leaves.md) | none. |
@@ -731,6 +763,8 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After one lost voucher, a wallet with thousands of calls took quadratic time to sign them again](wallets/signing-again-is-quadratic.md) | None. |
 | [A site could steer a wallet to any account of its key](wallets/site-steers-a-wallet.md) | A wallet whose key does not own its account follows a move only if it is given the owner's public key. A refusal of a moved account is up to 1 KB longer. |
 | [Sixteen small uploads of unknown length stalled the proxy](wallets/small-uploads-stall-the-proxy.md) | None. |
+| [A stopping proxy loses a polled tool's result](wallets/stopping-proxy-loses-a-polled-result.md) | A proxy whose client may yet resume a tool takes its whole ten seconds to stop. |
+| [Beside another open call, a stream that fits its budget stalls](wallets/stream-near-its-budget-waits.md) | One more refused order for each other call that ends while the stream waits. |
 | [A stream that would have ended within its ceiling was cut short, and charged](wallets/stream-within-its-ceiling-is-cut.md) | A `need` has one more field. A stream that does pass its limit is now cut at that limit, and so is charged for up to 120 tokens more, which it gets. |
 | [Past the retry horizon, a wallet told its owner `refused` of a voucher that was charged](wallets/superseded-is-told-refused.md) | A settlement's `extra` has one more field, `inconclusive`, which older clients ignore. |
 | [With two wallets on one account, a call gave up on its answer after five overtaken vouchers](wallets/two-wallets-outbid-a-due.md) | A hostile site can take up to the ceiling on a call from two wallets that share an account, and not only five times what is due. After a collision a wallet pauses for up to 1.25 s and makes one more request. After repeated replays it pays a few units too much, which are credit. |
