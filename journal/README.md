@@ -27,6 +27,8 @@ The folders are `decisions`, `measurements`, `trials` for the code of paths not 
 - [A mirror between the fleet and Solana](decisions/solana-mirror.md)
 - [A review of the Solana program and its mirror](decisions/solana-review.md)
 - [Fees on Solana: defaults, wasted fees, and a deployment that can be repeated](decisions/solana-fees.md)
+- [Credit waits in a float on the ledger](decisions/float.md)
+- [The ledger draws its id](decisions/drawn-id.md)
 
 ### A hub's speed
 
@@ -58,6 +60,9 @@ The folders are `decisions`, `measurements`, `trials` for the code of paths not 
 - [The restart gate, on real Raft](decisions/restart-gate.md)
 - [A restart that skips the barrier](decisions/restart-witness.md)
 - [Fencing a machine that was replaced](decisions/incarnations.md)
+- [No replica gives up an entry that it knows to be committed](decisions/guard-of-commits.md)
+- [Validators keep each group's anchor, and a start asks before Raft](decisions/anchors-of-groups.md)
+- [Two replicas that restart together in new containers still wait for `member adopt`](decisions/two-replicas-in-new-containers.md)
 - [Changing a group's members, and the machine that does not return](decisions/membership.md)
 - [Leadership follows progress](decisions/leadership.md)
 - [A starved leader steps aside](decisions/starved-leader.md)
@@ -98,6 +103,11 @@ The folders are `decisions`, `measurements`, `trials` for the code of paths not 
 - [Selling MCP tools](decisions/mcp-tools.md)
 - [Changing prices and keys while gateways serve](decisions/changing-a-running-gateway.md)
 - [Refunds of unused credit](decisions/refunds.md)
+- [Refunds from the float: the provider's side](decisions/refunds-from-the-float.md)
+- [A pledge costs time, and never money](decisions/pledges-end.md)
+- [One ending for a paid call](decisions/one-ending.md)
+- [What hops and the gateway hold back](decisions/held-back-streams.md)
+- [One dialler](decisions/one-dialler.md)
 
 ### A provider's store and watcher
 
@@ -106,7 +116,10 @@ The folders are `decisions`, `measurements`, `trials` for the code of paths not 
 - [Where a store runs its commands](decisions/store-speed.md)
 - [What the checks on a payment's way cost](decisions/cost-of-the-checks-on-payments.md)
 - [One store in PostgreSQL for all of a provider's instances](decisions/shared-store.md)
-- [Hubs and relays as a store's witnesses](decisions/marks.md)
+- [A store's anchors are in its hubs' logs, and only credit without a voucher waits for them](decisions/store-anchors.md)
+- [One door into a provider's store](decisions/one-door.md)
+- [A fee for each open pair](decisions/fees-for-open-receipts.md)
+- [Files go to format 12 and databases to 3, and no earlier release shares them](decisions/formats-12-and-3.md)
 - [Converting providers' stores](decisions/converting-stores.md)
 - [Converting the first release's data](decisions/converting-the-first-formats.md)
 - [A store's first root, a hub's last payments, and smuggled requests](decisions/store-edges.md)
@@ -118,6 +131,7 @@ The folders are `decisions`, `measurements`, `trials` for the code of paths not 
 - [One record of each move](decisions/record-of-a-move.md)
 - [The wallets: limits on a call, bills, and the binding to an origin](decisions/wallet-limits.md)
 - [The paying proxy](decisions/paying-proxy.md)
+- [A wallet's limits and names outlast it](decisions/lasting-budgets-and-keys.md)
 
 ### Testing and tools
 
@@ -146,6 +160,7 @@ The folders are `decisions`, `measurements`, `trials` for the code of paths not 
 | [Fairness between payers: the hub advises, and the link holds back](decisions/fairness.md) | [One fair queue for vouchers, and when a sender sheds](decisions/fair-queue.md) |
 | [Keeping receipts, and claiming without being asked](decisions/keeper.md) | [One store for a provider](decisions/provider-store.md) |
 | [Payments whose answer is lost](decisions/lost-answers.md) | [One store in PostgreSQL for all of a provider's instances](decisions/shared-store.md) |
+| [Hubs and relays as a store's witnesses](decisions/marks.md) | [A store's anchors](decisions/store-anchors.md) |
 | [Paying over HTTP](decisions/paying-over-http.md) | [Selling by signed orders against one balance](decisions/orders.md) |
 | [The SDKs: what an agent may believe](decisions/agent-sdks.md) | [The wallet's rules under orders](decisions/wallet-orders.md) |
 
