@@ -265,6 +265,7 @@ impl Transaction<'_> {
             }
             self.leave_queue(id);
             self.rows.balance.awaits_pledge = false;
+            self.pledge_pooled(id, amount);
             return Ok(());
         }
         let pair = self.pair(voucher.account);

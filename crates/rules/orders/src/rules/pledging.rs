@@ -7,7 +7,7 @@
 use meterline_protocol::Amount;
 
 use super::Transaction;
-use crate::{Balance, PLEDGE_MS};
+use crate::{Balance, CallId, PLEDGE_MS, State};
 
 impl Transaction<'_> {
     /// Pledged credit is used first. Returns how much of `amount` it makes up.
@@ -41,6 +41,16 @@ impl Transaction<'_> {
         self.pledge(amount);
         let balance = &mut self.rows.balance;
         balance.doubted = (balance.doubted + amount).min(balance.unspent);
+    }
+
+    /// A call is about to take `amount`. What that has of due calls' funds answers for their work, so it
+    /// is taken as pledged credit, and comes back as such. A due call's own charge never comes back free.
+    pub(super) fn pledge_pooled(&mut self, id: CallId, amount: Amount) {
+        let Balance { unspent, held, due, .. } = self.rows.balance;
+        let pooled = amount.saturating_sub((unspent - held).saturating_sub(due));
+        if pooled > Amount::ZERO && !matches!(self.state(id), State::Due { .. }) {
+            self.pledge(pooled);
+        }
     }
 
     pub(super) fn back_pledge(&mut self) {

@@ -191,3 +191,19 @@ fn a_call_knows_its_attempt_whichever_command_found_it_paid() {
         assert_eq!(claimed, (finder != "nobody").then_some(attempt));
     }
 }
+
+#[test]
+fn a_due_calls_funds_start_no_other_although_a_free_call_has_passed_through_them() {
+    let settle = Purpose::Settle { item: Item::new("/", None), price: Amount(100), keep_ms: 1 };
+    for purpose in [wholly(100), settle] {
+        let mut store = Store::with_credit(100);
+        let (due, call) = (store.start(100).unwrap(), store.new_call());
+        store.finish(due, 1000, true);
+        let mut pooling = store.order(call, 0, 100, purpose);
+        pooling.payment = Payment::Refused;
+        store.take(&pooling);
+        assert_eq!(store.credit(), 0);
+        store.run(Command::Cancel { call, token: pooling.token });
+        assert_eq!((store.credit(), store.start(100)), (100, None));
+    }
+}
