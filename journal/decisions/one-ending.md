@@ -27,4 +27,6 @@ The test plays every order of the events for five kinds of call, with a private 
 - The first driver told the machine that the end had left after every whole answer's commit, even a failed one. The machine then rightly took the price as owed. The driver now asks what may leave first. The test of the machine cannot find such a fault, so the tests of real processes stay.
 - The model first let a stream's reader be cut off for room, and reported an overcharge. Only whole answers are cut off so.
 
-One ending stays outside: a tool whose server cannot be reached for a poll is dropped with no commit, and so with no pledge. Its row must stay open to a later charge, since the client may yet fetch the response.
+- A tool whose server could not be reached for a poll was first dropped with no commit, so that its response could still be charged. A review showed that this pledged nothing, so one price bought its progress without end. If progress has left, the call is now in doubt, which pledges and can also be charged later, though for ten minutes and not for a day.
+
+One ending stays outside the machine: such a tool of which nothing has left is dropped, and its row stays open for that day.

@@ -110,22 +110,26 @@ def test_a_reader_that_is_far_behind_at_a_crash_pays_the_share_that_left(fleet, 
 
 
 # known limit: journal/bugs/gateways/unpaid-work.md
-def test_a_kill_costs_a_payer_nothing_and_its_provider_100_tokens_and_an_event_or_one_price(fleet):
+@pytest.mark.parametrize("server", ["vllm", "generic"])
+def test_a_kill_costs_a_payer_nothing_and_its_provider_100_tokens_and_an_event_or_one_price(fleet, server):
     class Both(Halting):
+        def event(self, data):
+            super().event({"choices": data["choices"]} if server == "generic" else data)
+
         def do_POST(self):
             self.server.halfway = 590
             super().do_POST()
 
-    gate = begin(fleet, api=Both)
+    gate = begin(fleet, server, api=Both)
     signer = gate.signer(CHAT, QUESTION)
     gate.api.may_answer.clear()
     require((route := gate.send("/work", gate.signer("/work").header(2000))).read(10) == b"first part")
-    stream = gate.send(CHAT, signer.header(2000), QUESTION)
+    stream = gate.send(CHAT, signer.header(2000, 1000), QUESTION)
     words = (it for it in stream if b"word" in it)
     require(all(next(words) for _ in range(590)))
     fleet.kill("gate")
     assert (rest_of(route), "word" in rest_of(stream)) == ("", False)
-    assert 590 - 101 <= 2000 - books(gate.start(SETTINGS % (300, "vllm")), signer)[0] <= 590
+    assert 590 - 101 <= 2000 - books(gate.start(SETTINGS % (300, server)), signer)[0] <= 590
 
 
 def test_a_stream_whose_call_was_closed_in_a_pause_releases_nothing_after_it(fleet, shop):

@@ -209,9 +209,23 @@ def test_a_call_whose_server_was_away_for_a_moment_is_charged_once_its_response_
     fleet.launch()
     gate = Gateway(fleet, Tools).start(SETTINGS % [])
     gate.api.sessions, signer = {}, gate.signer("/mcp", call("a"))
-    assert cost_of(gate, "a", "events id progress stop") == 0
+    assert cost_of(gate, "a", "events id progress stop") == PRICE // 10
+    assert gate.standing(signer)["credit"] == "10000"
     rest_of(gate.send("/mcp", headers={"last-event-id": gate.api.alias}))
     until("the charge", lambda: gate.standing(signer)["standing"] == str(PRICE))
+    assert gate.standing(signer)["credit"] == str(10_000 - PRICE)
+
+
+def test_one_price_buys_the_progress_of_eleven_tools_whose_polls_fail(fleet):
+    fleet.launch()
+    gate, parts = Gateway(fleet, Tools).start(SETTINGS % []), 0
+    gate.api.sessions, signer = {}, gate.signer("/mcp", call("a"))
+    for number in range(20):
+        headers = {"mcp-session-id": f"events id progress stop end {number}"}
+        if (answer := gate.send("/mcp", signer.header(PRICE), call("a"), headers)).status != 200:
+            break
+        parts += "progress" in rest_of(answer)
+    assert (parts, answer.status, gate.standing(signer)["credit"]) == (11, 402, str(PRICE))
 
 
 def test_a_question_that_is_left_unanswered_in_the_sessions_stream_pledges_a_tenth(fleet):

@@ -98,10 +98,14 @@ def half_a_stream(gate):
 def test_a_request_is_charged_by_what_its_api_does(fleet):
     gate, charges = begin(fleet, timeout_s=5), {}
     for target in ROWS:
-        signer = gate.signer(target)
+        signer, text = gate.signer(target), ""
         with suppress(ConnectionError):
-            rest_of(gate.send(target, signer.header(10_000)))
-        charges[target] = 10_000 - int(gate.standing(signer)["credit"]) - sum(charges.values())
+            text = rest_of(gate.send(target, signer.header(10_000)))
+        told = gate.standing(signer)
+        charges[target] = 10_000 - int(told["credit"]) - sum(charges.values())
+        # The gateway may see a break together with the first part, and then passes none of it on.
+        pledges = {0} if target != "/work?break" else {25} if text else {0, 25}
+        assert int(told["standing"]) - sum(charges.values()) in pledges, target
     assert charges == ROWS
 
 

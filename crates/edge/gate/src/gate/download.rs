@@ -207,7 +207,9 @@ impl Download {
                     // The head has named the price, so the answer must not pass for whole.
                     (self.end, self.is_earned_at_first_byte) = (Some(End::Broken), false);
                 }
-                cause
+                // A request can make its server fail, and this ending stays open to a later charge too.
+                let has_given_part = self.is_resumable && self.has_released();
+                if cause == Cause::Failed && has_given_part { Cause::InDoubt } else { cause }
             }
             (None, Stop::Ended) => Cause::Answered,
             (None, Stop::HungUp) => Cause::HungUp,

@@ -247,7 +247,7 @@ impl PricedRequest {
         let ending =
             download.send_all_but_the_end(&payer, cost, gate.upstream.patience, &mut end).await;
         if ending.cause == Cause::Failed && download.is_resumable {
-            // A call that is dropped costs nothing, but can still be charged if its response is fetched.
+            // None of its answer has left. A call that is dropped is free, but charged if its response is fetched.
             return;
         }
         let answer = download.take_copy().await.map(|body| WholeAnswer { body, ..head });
