@@ -12,6 +12,9 @@ Now each hub keeps an *anchor* of each store in its replicated state: a run and 
 | None, with the credit in each attempt id | Nothing | Credit that is spent with no later voucher leaves no trace. |
 | A sale with no voucher, and a refund | A sync and a round trip for those, and at most one anchor a second for the rest | Chosen. |
 
+Our first form let any receipt excuse an order. A second reading showed that vouchers of one unit then sold all the spent credit of a copy that had started unchecked, although the hub that gave those receipts held an anchor which the copy lacked.
+So a sale that needs older credit beside its voucher waits too, but only until its hub has taken one anchor from this process. The model leaves that wait out, so its bound is the looser one.
+
 The later payments of a call do not wait. A copy either has that call under way, or lacks the anchor of its start, and a stream should not stall with its hub.
 
 ## Where the count is

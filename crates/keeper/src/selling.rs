@@ -54,6 +54,10 @@ impl Exposure for Keeper {
         self.store().progress().is_some()
     }
 
+    fn has_anchored(&self, hub: HubId) -> bool {
+        self.hubs.witnesses.has_anchor(hub)
+    }
+
     async fn anchor(&self, hubs: &[HubId], call_ms: u64) -> Result<bool, Unavailable> {
         Ok(self.hubs.anchor(hubs, call_ms).await?)
     }

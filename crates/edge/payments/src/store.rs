@@ -84,6 +84,11 @@ pub trait Exposure: Send + Sync {
         false
     }
 
+    /// Whether this hub has taken an anchor since this process began to use this copy of the store.
+    fn has_anchored(&self, _hub: HubId) -> bool {
+        true
+    }
+
     /// Tries once to have these hubs stop every copy of the store from before now, for a call of this date.
     async fn anchor(&self, _hubs: &[HubId], _call_ms: u64) -> Result<bool, Unavailable> {
         Ok(true)

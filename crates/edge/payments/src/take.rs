@@ -266,8 +266,7 @@ impl Request {
         let mut findings = std::mem::take(&mut self.take.findings);
         findings.extend(self.highest_total.map(Finding::HighestTotal));
         findings.extend(self.has_unknown_accounts.then_some(Finding::UnknownAccounts));
-        findings
-            .extend((!self.is_anchored && self.receipt.is_none()).then_some(Finding::Unanchored));
+        findings.extend(self.needs_anchor().then_some(Finding::Unanchored));
         let command = Command::Take(Take { findings, ..self.take.clone() }.into());
         // A copy of a settlement has the same token, and may be the one that its service acts on.
         self.is_in_doubt = !self.take.order.is_inquiry() && !self.is_settlement();
@@ -376,8 +375,19 @@ impl Request {
         Ok(())
     }
 
+    /// A voucher excuses its order, unless that also needs older credit, and its hub has yet to take
+    /// an anchor from this copy. That hub is answering, and may know the copy to be old.
+    fn needs_anchor(&self) -> bool {
+        let is_excused = |Receipt { statement, .. }: &Receipt| {
+            Some(statement.total.saturating_sub(statement.previous)) >= self.price()
+                || self.shared.exposure.has_anchored(self.hub())
+        };
+        !self.is_anchored && !self.receipt.as_ref().is_some_and(is_excused)
+    }
+
     async fn try_to_anchor(&self) -> Result<bool, Refused> {
-        let anchored = self.shared.exposure.anchor(&self.hubs, self.take.order.call.unix_ms());
+        let hubs: &[HubId] = if self.receipt.is_some() { &[self.hub()] } else { &self.hubs };
+        let anchored = self.shared.exposure.anchor(hubs, self.take.order.call.unix_ms());
         Ok(self.unless_overdue(anchored).await.unwrap_or(Ok(false))?)
     }
 

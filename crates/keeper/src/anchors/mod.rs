@@ -206,6 +206,7 @@ impl Hubs {
             let (number, anchor) = *self.anchors.newest.lock();
             if timeout(PATIENCE, self.swap(hub, &mut lane, anchor)).await.unwrap_or(Ok(false))? {
                 lane.kept = number;
+                self.witnesses.note_anchor(hub);
             } else {
                 // A dead hub cannot say that it is frozen.
                 let _ = timeout(LOOKUP_TIMEOUT, self.look_up(hub)).await;

@@ -1,7 +1,7 @@
 //! Asks all hubs for their anchors, since an old copy need not know where its store went on to sell.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
@@ -32,6 +32,8 @@ pub struct Witnesses {
     provider: Provider,
     store: u64,
     hubs: Mutex<BTreeMap<HubId, HubInfo>>,
+    /// Those that have taken an anchor from the copy that is in use.
+    anchored: Mutex<BTreeSet<HubId>>,
     floor_ms: AtomicU64,
 }
 
@@ -43,8 +45,8 @@ pub struct Answers {
 
 impl Witnesses {
     pub fn new(provider: &Provider, store: &Storage) -> Self {
-        let (hubs, floor_ms) = Default::default();
-        Self { provider: provider.clone(), store: store.instance(), hubs, floor_ms }
+        let (hubs, anchored, floor_ms) = Default::default();
+        Self { provider: provider.clone(), store: store.instance(), hubs, anchored, floor_ms }
     }
 
     /// No hub thaws, so an older record changes nothing about one that is frozen.
@@ -67,6 +69,19 @@ impl Witnesses {
 
     pub(super) fn info(&self, hub: HubId) -> Option<HubInfo> {
         self.hubs.lock().get(&hub).cloned()
+    }
+
+    pub fn has_anchor(&self, hub: HubId) -> bool {
+        self.anchored.lock().contains(&hub)
+    }
+
+    pub(super) fn note_anchor(&self, hub: HubId) {
+        self.anchored.lock().insert(hub);
+    }
+
+    /// A database that has restarted or been promoted may be another copy.
+    pub fn note_new_server(&self) {
+        self.anchored.lock().clear();
     }
 
     /// As [`meterline_payments::Exposure::floor_ms`].

@@ -79,6 +79,7 @@ impl Target {
             // It may be a former primary, so the next try may find the right one.
             let refusal = self.refuse_if_lacking(db, &witnesses.ask(None).await.evidence).await?;
             refusal.map(Fault::Unavailable).map_or(Ok(()), Err)?;
+            witnesses.note_new_server();
             passed.clone_from(&db.run);
         }
         Ok(())
