@@ -222,8 +222,7 @@ impl Report {
         let (seals, faults) = (evidence.seal_reports(), evidence.fault_reports());
         let blocks = evidence.block_reports();
         let (shape, watcher_lag_s_max) = (evidence.shape(), evidence.watcher_lag_s_max());
-        let costs = evidence.costs();
-        let seconds = evidence.series();
+        let (costs, seconds) = (evidence.costs(), evidence.series());
         let Evidence { workload, mut harvest, findings, meter, machine, noise, .. } = evidence;
         let sealing = evidence.seals.iter().map(|seals| seals.epochs.values().cloned().collect());
         let (sealing_wait_ms, sealing_receipts) =
