@@ -177,3 +177,18 @@ fn the_float_pays_a_refunds_fee_and_it_counts_under_both_bounds() {
     assert_eq!([float.held, float.today, float.refunded], [92, 8, 8].map(Amount));
     assert_eq!(balances(chain.book(), [HOT, THIEF]), [2, 6]);
 }
+
+#[test]
+#[ignore = "known bug: journal/bugs/refunds/thief-inflates-a-count.md"]
+fn a_thief_of_the_hot_key_bars_no_refund_once_that_key_is_replaced() {
+    let (mut book, leaves) = after_sales(book());
+    act(&mut book, RICH, fund(500)).unwrap();
+    let inflated = Repayment { before: Amount(1 << 60), ..first_of(1, 0, 0) };
+    let theft = repay(book.ledger(), HOT, inflated);
+    let _ = act(&mut book, THIEF, theft);
+    let new_key = Attestation::sign(&KEYS[SPARE], &provider_key_message(book.ledger(), PROVIDER));
+    act(&mut book, RICH, Action::Transfer { to: key(PAYEE), amount: Amount(50) }).unwrap();
+    act(&mut book, PAYEE, Action::ReplaceProviderKey { provider: PROVIDER, new_key }).unwrap();
+    let refunded = act(&mut book, SPARE, leaves.repay_from_float(1, first_of(2, 0, 20)));
+    assert_eq!(refunded.map(drop), Ok(()));
+}
