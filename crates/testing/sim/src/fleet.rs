@@ -145,6 +145,13 @@ impl Fleet {
         hubs.map(|(_, node)| (node.machine, world.machine(node.machine).drive.image())).collect()
     }
 
+    /// From its next start on.
+    pub fn skip_the_barrier_at(&mut self, machine: MachineId) {
+        for node in self.nodes.values_mut().filter(|it| it.machine == machine) {
+            node.setup.config.unsafe_skip_restart_barrier = true;
+        }
+    }
+
     /// Starts every node that should be running and is not.
     pub fn restart(&mut self, world: &mut World) {
         for (&(group, replica), node) in &mut self.nodes {

@@ -221,6 +221,9 @@ impl Run {
             for (machine, image) in self.backup.take().unwrap_or_default() {
                 self.world.cut_power(machine);
                 self.world.machine(machine).drive.replace(image);
+                if self.scenario.settings.is_restore_forced {
+                    self.fleet.skip_the_barrier_at(machine);
+                }
             }
         } else if now >= restored_at - BACKUP_AGE && self.backup.is_none() {
             self.backup = Some(self.fleet.back_up_hubs(&mut self.world));

@@ -111,6 +111,7 @@ fn a_thief_gets_no_false_root_signed_and_is_frozen_by_what_it_leaves_out() {
 #[test]
 fn a_restored_hub_stops_and_says_why() {
     run("restore", "12", "FrozenByOwner Refunded");
+    run("forced-restore", "6", "FrozenByOwner Refunded");
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod checkpoints;
 mod deltas;
 mod failover;
 mod faults;
+mod floors;
 mod folders;
 mod forks;
 mod harness;

@@ -36,6 +36,8 @@ pub enum Story {
     Retire,
     /// After its faults, all of one hub's replicas are restored from an old backup.
     Restore,
+    /// The same, and its operator overrides the anchors. The hub must stop at the first root that it lacks.
+    ForcedRestore,
     /// Any set of machines goes back to a snapshot. A group that then lacks an anchor must not serve.
     Snapshots,
     /// A hub dies as in `dead-hub`, and a thief with its hot key tries what it can.

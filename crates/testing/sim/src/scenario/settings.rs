@@ -56,6 +56,8 @@ pub struct Settings {
     pub is_robbed: bool,
     /// When the hub is restored from a backup, if it is.
     pub restored_at: Option<Millis>,
+    /// Whether its replicas then start with `--unsafe-skip-restart-barrier`.
+    pub is_restore_forced: bool,
     /// Whether sets of machines go back to snapshots, in place of other faults.
     pub restores_machines: bool,
     /// When its owner closes the hub, if it does.
@@ -91,6 +93,7 @@ impl Settings {
             Story::Validators => usual.with_only_validators_failing(dice),
             Story::Retire => usual.with_a_retirement(dice),
             Story::Restore => usual.with_a_restore(dice),
+            Story::ForcedRestore => Self { is_restore_forced: true, ..usual.with_a_restore(dice) },
             Story::Snapshots => Self {
                 restores_machines: true,
                 gentle: false,
@@ -173,6 +176,7 @@ impl Settings {
             dies_at: None,
             is_robbed: false,
             restored_at: None,
+            is_restore_forced: false,
             restores_machines: false,
             closes_at: None,
             only_validators_fail: false,

@@ -47,8 +47,8 @@ impl Story {
         let replicas = 0..market.scenario.settings.hub_replicas;
         for status in join_all(replicas.map(|replica| route.status(replica, PATIENCE))).await {
             let status = status?;
-            let is_refused =
-                Awaited::of(status.replica, &status.waiting_for) == Some(Awaited::Operator);
+            let is_refused = !market.scenario.settings.is_restore_forced
+                && Awaited::of(status.replica, &status.waiting_for) == Some(Awaited::Operator);
             let has_stopped = (is_refused || status.foreign_root.is_some()) && !status.serving;
             ensure!(has_stopped, "restored hub runs: {status:?}");
         }
