@@ -33,6 +33,7 @@ pub fn play(seed: u64, script: impl Future<Output = ()> + 'static) {
     world.is_steady = true;
     let stage = Stage { world: Rc::new(RefCell::new(world)), doomed: Rc::default() };
     CURRENT.set(Some(stage.clone()));
+    let _curtain = Curtain;
     let mut script = Process::new(dice.any(), async {
         script.await;
         Exit::Done
@@ -45,7 +46,15 @@ pub fn play(seed: u64, script: impl Future<Output = ()> + 'static) {
             assert_eq!(exit, Exit::Done);
         }
     }
-    CURRENT.take();
+}
+
+/// Lets go of the world even if the script panics. To drop it with its thread would abort the program.
+struct Curtain;
+
+impl Drop for Curtain {
+    fn drop(&mut self) {
+        CURRENT.take();
+    }
 }
 
 impl Stage {
