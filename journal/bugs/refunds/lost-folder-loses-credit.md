@@ -9,4 +9,6 @@ A hub knows what a payer has paid, and only the store knows what it has spent. T
 A signed bill would let the payer prove the credit that it once had, but the payer of the second history can show the same bill. [Marks](../../decisions/marks.md) could show that some bill is not the store's last, but not whose credit the later sales used.
 To know that, each sale must be saved on a second machine, which is PostgreSQL with a synchronous standby. So with one copy either the payer or the provider bears the loss, and it is at most the credit.
 
+A cure that moves the loss to the provider is [built, and not merged](../../decisions/catching-up-is-built-and-not-merged.md).
+
 Tests: `test_credit_outlasts_the_loss_of_a_folder` is expected to fail, and `test_a_lost_folder_costs_a_payer_only_its_credit_and_the_provider_nothing` holds the bound.
