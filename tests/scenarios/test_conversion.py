@@ -95,7 +95,7 @@ def test_a_merge_that_ends_at_any_write_leaves_the_old_store_or_the_whole_new_on
 @stopped
 def test_a_store_of_a_later_format_is_refused_unchanged(old):
     old.restore_records()
-    old.start("ledger-0")
+    old.start("ledger-0", *VALIDATORS)
     store = old.store("lone")
     change_record(store, "meta", 0, lambda owner: owner[:20] + struct.pack("<I", 99) + b"new fields")
     present = old.do("--version").rpartition("provider_store: ")[2]
@@ -107,7 +107,7 @@ def test_a_store_of_a_later_format_is_refused_unchanged(old):
 @killed
 def test_nothing_is_converted_until_every_member_is_stopped_and_given_or_lost(old):
     old.restore_records()
-    old.start("ledger-0")
+    old.start("ledger-0", *VALIDATORS)
     old.replace_count_settings()
     holder, member = old.store("holder"), old.store("member")
     assert "migrate-store" in refusal(old, "gate holder.toml", holder)
@@ -134,7 +134,7 @@ def test_nothing_is_converted_until_every_member_is_stopped_and_given_or_lost(ol
 @stopped
 def test_the_files_that_a_migration_leaves_behind_take_no_payments(old):
     old.restore_records()
-    old.start("ledger-0")
+    old.start("ledger-0", *VALIDATORS)
     old.replace_count_settings()
     folders = [old.folder / f"{it}-data" for it in ("holder", "member")]
     copies = [shutil.copytree(it, it.with_suffix(".copy")) for it in folders]
@@ -162,7 +162,7 @@ def test_the_books_can_be_the_first_to_open_an_old_store(old):
 
 @stopped
 def test_an_old_store_is_adopted_on_another_machine(old):
-    old.start("ledger-0")
+    old.start("ledger-0", *VALIDATORS)
     assert "adopt-store" in old.run("gate lone.toml", seconds=30).err
     old.do(f"adopt-store --key solo.key --receipts {old.store('lone')}")
     old.start_gate("lone")
@@ -190,7 +190,7 @@ def test_an_old_backup_is_restored_without_its_undecided_payments(old):
 @killed
 def test_an_answer_that_a_killed_gateway_had_not_sent_becomes_credit(old):
     old.restore_records()
-    old.start("ledger-0")
+    old.start("ledger-0", *VALIDATORS)
     store, unsent, in_doubt = old.store("lone"), b"u" * 16, b"d" * 16
     day = (date.fromisoformat(old.facts["sales"]["lone"]["sold"][0]["day"]) - date(1970, 1, 1)).days
     # One more record of the log gives keys to two sales of /work to account 0/0, as a gateway does before it answers.

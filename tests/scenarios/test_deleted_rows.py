@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 
 from doors import set_door, taking_bare_vouchers
-from fleet import PRICE, require, within
+from fleet import PRICE, VALIDATORS, require, within
 from servers import Postgres
 from test_damaged_rows import refund
 from test_refunds_once import CALLS, CREDIT
@@ -171,7 +171,7 @@ def test_a_lost_sale_is_no_credit_although_its_payer_has_no_row(fleet, shop, tri
 @pytest.mark.parametrize("old", ["2e0b9e42-stopped"], indirect=True)
 def test_a_lost_sale_is_no_credit_although_its_payers_converted_row_looks_new(old):
     old.restore_records()
-    old.start("ledger-0")
+    old.start("ledger-0", *VALIDATORS)
     with closing(Postgres(old.address())) as database:
         old.do(f"migrate-store --key solo.key --receipts {old.store('lone')} --to {database.url()}")
         before = database.sql(credits := "SELECT unspent FROM meterline.signer ORDER BY key")

@@ -67,7 +67,7 @@ def test_a_damaged_folder_is_refused_unchanged(old):
 @killed
 def test_a_ledger_that_replays_its_old_log_has_what_one_with_an_old_checkpoint_has(old):
     """Only replica 1 has no checkpoint. Once replica 2 is gone, no block is shown unless the other two agree."""
-    old.start(*old.ledgers())
+    old.start(*old.ledgers(), *VALIDATORS)
     until("the ledger", lambda: all(map(old.is_ready, old.ledgers())))
     old.kill("ledger-2")
     old.do(f"transfer 5 --to {old.new_key('new')} --key other.key")
@@ -92,7 +92,7 @@ def test_an_old_account_withdraws_what_it_has_left(old):
 
 @stopped
 def test_a_store_is_converted_once_no_old_process_has_it_open_and_needs_no_adoption(old):
-    old.start("ledger-0")
+    old.start("ledger-0", *VALIDATORS)
     with closing(sqlite3.connect(old.store("lone"))) as database:
         before = list(database.iterdump())
         assert "stop that first" in old.run("gate lone.toml").err
