@@ -22,3 +22,5 @@
 | What of an unpaid stream's pledge? | It stays within the call's unspent funds | To demand all that was written off would lock out a payer whose deposit had merely run out. |
 
 An answer that broke off twice used to remember only the second count of what had left. That was harmless while the charge stood. With the take-back, a retry that hung up at once would have erased the first count, so the higher one is kept.
+
+The retry that meets another sender was first given the verdict of a running call. A gateway answers a later payment for such a call with success, as for a stream. So under a failover, a repeated payment for a due answer got 200 with no answer and no bill, and its wallet stopped paying that provider. It now has a verdict of its own, which is always 409.

@@ -152,7 +152,10 @@ def test_a_retry_waits_for_the_request_that_is_sending_and_takes_over_at_its_dea
     sql("DROP TRIGGER refuse ON meterline.call; UPDATE meterline.lease SET until_ms = until_ms + 3600000")
     dead = sql("SELECT instance FROM meterline.lease")
     shop.start(0)
-    assert call.order().getresponse().status == 409
+    # A repeated payment for a due answer must not be taken for a top-up, whose reply has no answer.
+    for path in f"/work?meterline-call={call.id}", "/work":
+        call.path = path
+        assert call.order().getresponse().status == 409
     sql(f"DELETE FROM meterline.lease WHERE instance = {dead}")
     assert call.retry().read() == b"work"
     assert (shop.books(), fleet.api.calls.qsize()) == ((PRICE, PRICE), 0)

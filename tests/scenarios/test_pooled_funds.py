@@ -10,7 +10,8 @@ model = [{ name = "m", input = 0, output = "$1 / 1M", max_output = 1000 }]
 route = [{ path = "/missing", per_request = 100 }]
 """
 QUESTION = {"model": "m", "stream": False, "max_tokens": 1000, "messages": [{"role": "user", "content": "a"}]}
-BEYOND_THE_DEPOSIT = 1 << 50
+#: It is within the cap, so the hub refuses it.
+BEYOND_THE_DEPOSIT = 1_000_001
 
 
 class Model(Api):

@@ -300,7 +300,9 @@ fn charge_of(accepted: Accepted) -> Result<Amount, Failure> {
     match accepted {
         Accepted::Settled { charge } => Ok(charge),
         Accepted::Inquiry => Err(Failure::Inquiry),
-        Accepted::Started(_) | Accepted::Running(_) | Accepted::Due { .. } => Err(Failure::Running),
+        Accepted::Started(_) | Accepted::Running(_) | Accepted::Sending | Accepted::Due { .. } => {
+            Err(Failure::Running)
+        }
         Accepted::Closed(closed) => Err(Failure::Closed(closed.charge)),
         Accepted::Answered { charge, delivery, .. } => {
             // The gateway still gives the answer, so its payer must not be able to disown it here.

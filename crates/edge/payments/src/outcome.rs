@@ -49,6 +49,8 @@ pub enum Accepted {
     },
     /// Another request does the work. The call is funded up to the order's limit.
     Running(Progress),
+    /// Another request is sending the stored answer, so its payer must ask again.
+    Sending,
     Due {
         funded: Amount,
         cost: Amount,

@@ -417,6 +417,7 @@ impl Request {
             ))),
             Verdict::Settled { charge } => Ok(Accepted::Settled { charge }),
             Verdict::Running(progress) => Ok(Accepted::Running(progress)),
+            Verdict::Sending => Ok(Accepted::Sending),
             Verdict::Due { funded, cost } => Ok(Accepted::Due { funded, cost }),
             Verdict::Closed { closed, must_confirm } if closed.has_answer => {
                 self.stored_answer(closed, self.guard(must_confirm)).await

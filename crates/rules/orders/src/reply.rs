@@ -72,8 +72,9 @@ pub enum Verdict {
     Settled {
         charge: Amount,
     },
-    /// Another request is doing the call's work, or sending its answer.
     Running(Progress),
+    /// Another request is sending the call's stored answer. This one must ask again.
+    Sending,
     Due {
         funded: Amount,
         cost: Amount,

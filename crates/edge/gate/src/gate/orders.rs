@@ -222,6 +222,7 @@ impl Gate {
                     Ok(Taken::Started(FundedCall { running, payer, seq, path, pauses }.into()))
                 }
                 Ok(Accepted::Running(progress)) => Ok(Taken::Running(progress.funded)),
+                Ok(Accepted::Sending) => Err(Failure::Running),
                 Ok(Accepted::Due { funded, cost }) => {
                     Ok(Taken::Done(Served::due(Need::new(&path, id, funded, cost)).into()))
                 }

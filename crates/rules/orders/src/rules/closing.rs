@@ -4,8 +4,7 @@ use meterline_protocol::Amount;
 
 use super::{Transaction, unused_row_ms};
 use crate::{
-    CallId, Closed, Delivery, Ending, InstanceId, Job, Progress, RETENTION_MS, State, Token,
-    Verdict, Work,
+    CallId, Closed, Delivery, Ending, InstanceId, Job, RETENTION_MS, State, Token, Verdict, Work,
 };
 
 /// How long a charge that is in doubt waits for its payer's word.
@@ -190,10 +189,10 @@ impl Transaction<'_> {
     /// it, the failure of one would show nothing.
     pub(super) fn other_sender(&self, id: CallId, token: Token) -> Option<Verdict> {
         match &self.rows.calls.get(&id)?.state {
-            State::Closed { job, closed, delivery: Delivery::Pending(_, sender), .. }
+            State::Closed { closed, delivery: Delivery::Pending(_, sender), .. }
                 if closed.has_answer && *sender != token =>
             {
-                Some(Verdict::Running(Progress { funded: job.funded, ..Progress::default() }))
+                Some(Verdict::Sending)
             }
             _ => None,
         }

@@ -168,7 +168,7 @@ fn an_answer_that_two_requests_both_failed_to_send_is_not_charged() {
 fn an_answer_whose_two_senders_both_ended_is_not_charged() {
     let mut store = Store::with_credit(100);
     let call = pay_for_a_due_answer(&mut store).order.call;
-    assert!(matches!(store.buy(call, 2, 100, Purpose::Resume), Verdict::Running(_)));
+    assert_eq!(store.buy(call, 2, 100, Purpose::Resume), Verdict::Sending);
     store.instance += 1;
     assert_eq!((store.give_up(call), store.credit()), (true, 100));
 }

@@ -122,7 +122,7 @@ impl Server {
                 self.deliver(delivery, cost)
             }
             Ok(Accepted::Settled { .. }) => Said::Answer,
-            Ok(Accepted::Running(_)) => Said::Running,
+            Ok(Accepted::Running(_) | Accepted::Sending) => Said::Running,
             Ok(Accepted::Due { cost, .. }) => Said::Need(cost),
             Ok(Accepted::Closed(_)) => Said::Closed,
             Ok(Accepted::Inquiry) => Said::Done,
