@@ -2,6 +2,7 @@
 
 import json
 
+from fleet import require
 from gateways import CHAT, Api, Gateway, settlement
 
 SETTINGS = """
@@ -32,5 +33,6 @@ def test_one_first_payment_leaves_at_most_ten_times_itself_and_one_call_due(flee
             break
         unpaid += 1000
         # A refused voucher lets this call take the due one's funds. The API refuses it, so they come back unpledged.
-        gate.send("/missing", route.header(BEYOND_THE_DEPOSIT))
+        refused = gate.send("/missing", route.header(BEYOND_THE_DEPOSIT))
+        require((refused.status, refused.read()) == (404, b"{}"))
     assert 0 < unpaid <= 10 * 100 + 1000, (unpaid, gate.standing(model))
