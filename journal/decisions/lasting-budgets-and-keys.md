@@ -28,7 +28,7 @@ The cost is a sync for each payment, and a file that grows by 45 bytes for each.
 
 ## Keys
 
-A call's id begins with its time, and a server starts only ids of the last ten minutes. A key with no time counts as made in 1970, with one id for each five minutes. Every try begins 40 minutes back and takes the first id that has not expired, so it meets a used one before it starts another. That costs six or seven refused requests, each with the whole body. The first try in five minutes also makes the store save each as its floor. On an overloaded machine that took up to a second for each. With one id a minute, as a timed key has, it would be thirty. So a UUID of version 7 stays the cheapest key, and the only one that is sure of an id amid thousands of refusals.
+A call's id begins with its time, and a server starts only ids of the last ten minutes. A key with no time counts as made in 1970, with one id for each five minutes. Every try begins 40 minutes back and takes the first id that has not expired, so it meets a used one before it starts another. That costs six or seven refused requests, each with the whole body. The first try in five minutes also makes the store save each as its floor. On an overloaded machine that took up to a second for each. With one id a minute, as a timed key has, it would be thirty. So a UUID of version 7 stays the cheapest key, and the only one that is sure of an id amid thousands of refusals, or in the four minutes after a store is replaced. To fall back on ids in between would be unsafe, since a later try that passed only the usual ones would not meet them.
 
 A call is made again only if the provider says that it cost nothing. A retry is already the payer's word that no answer came, so a charge that is in doubt is taken back before that verdict. Otherwise the status is 402, since clients retry a 409 and a 502.
 

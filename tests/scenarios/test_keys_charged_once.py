@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from fleet import PRICE, until
+from fleet import PRICE, require, until
 from gateways import CHAT, Gateway
 from meterline import paying_client
 from test_silent_requests import start_proxy, wallet_of
@@ -101,3 +101,18 @@ def test_a_write_that_is_retried_with_no_key_is_charged_once_for_each_run(fleet)
     send = sender(fleet, gate, "proxy")
     assert [send("/work", {})[0] for _ in range(4)] == [200] * 4
     assert len(gate.api.seen) == 8 and 4 * PRICE <= charged(gate) <= 8 * PRICE
+
+
+@pytest.mark.xfail(reason="known bug: journal/bugs/wallets/timeless-key-waits-after-a-repair.md")
+def test_a_key_with_no_time_works_just_after_a_store_is_replaced(fleet, trigger):
+    """Trigger: the request has such a key."""
+    fleet.launch()
+    gate = Gateway(fleet).start(SETTINGS)
+    send = sender(fleet, gate, "python")
+    require(send("/work", {})[0] == 200)
+    fleet.kill("gate")
+    fleet.do("forget-store --lost --key shop.key")
+    gate.head = gate.head.replace("gate-data", "new-data")
+    gate.start(SETTINGS)
+    require(send("/work", {})[0] == 200)
+    assert send("/work", {}, "job-1" if trigger else None)[0] == 200

@@ -1,9 +1,13 @@
 """Open bugs by which a wallet's call fails or waits, uncharged."""
 
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
 import httpx2
 import pytest
 
-from fleet import within
+from fleet import until, within
 from gateways import CHAT, Gateway
 from meterline import PayingTransport, Wallet, paying_client
 from test_tool_charges import SETTINGS, Tools, call
@@ -64,3 +68,40 @@ def test_a_tool_stops_soon_after_its_client_has_closed_its_stream(fleet, trigger
     with paying_client(wallet_of(fleet)).stream("POST", url, json=call("a"), headers={"mcp-session-id": "events work"}):
         pass
     assert within(10, lambda: ended)
+
+
+@pytest.mark.xfail(reason="known bug: journal/bugs/wallets/question-after-a-break-is-not-seen.md")
+def test_a_client_whose_connection_drops_sees_a_later_question_or_the_break(fleet, trigger):
+    """Trigger: the connection drops before the question."""
+
+    class Asking(Tools):
+        def answer(self, asked):
+            self.begin_events()
+            self.chunk("id: 1\ndata:\n\n")
+            self.event({"method": "notifications/progress"})
+            within(60, lambda: has_begun)
+            self.event({"id": 7, "method": "elicitation/create"})
+            self.server.may_answer.wait(120)
+            self.event({"id": asked["id"], "result": {}})
+            self.chunk("")
+
+    def listen():
+        with suppress(httpx2.TransportError), client.stream("POST", f"{gate.url}/mcp", json=call("a")) as answer:
+            for line in answer.iter_lines():
+                if "progress" in line and not has_begun:
+                    if trigger:
+                        answer.extensions["network_stream"].get_extra_info("socket").shutdown(socket.SHUT_RDWR)
+                    has_begun.append(True)
+                if "elicitation" in line:
+                    break
+
+    fleet.launch()
+    gate, has_begun = Gateway(fleet, Asking).start(SETTINGS.replace("= 5", "= 300") % []), []
+    gate.api.may_answer.clear()
+    with paying_client(wallet_of(fleet)) as client, ThreadPoolExecutor() as threads:
+        try:
+            listening = threads.submit(listen)
+            until("the tool", lambda: has_begun)
+            assert within(5, listening.done)
+        finally:
+            gate.api.may_answer.set()

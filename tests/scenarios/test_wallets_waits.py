@@ -109,7 +109,9 @@ def test_a_tool_whose_caller_closes_its_stream_is_stopped_and_free(fleet, wallet
         with client, client.stream("POST", url, **request):
             pass
     assert within(10, lambda: "tools/call" in ended)
-    assert within(10, lambda: gate.standing(gate.signer("/mcp", call("a")))["standing"] == "0")
+    # All that it paid is credit, of which a stopped tool pledges a tenth.
+    signer = gate.signer("/mcp", call("a"))
+    assert within(10, lambda: [gate.standing(signer)[it] for it in ("credit", "standing")] == ["100", "10"])
 
 
 def test_a_stopping_proxy_passes_on_a_reply_to_a_tools_question_and_starts_no_call(fleet):

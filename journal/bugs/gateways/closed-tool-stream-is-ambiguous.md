@@ -1,7 +1,7 @@
 # A gateway cannot tell why a tool's stream was closed
 
 State: fixed
-Symptom: A paid tool runs on for a minute after a client cancels it by closing its stream. After a dropped connection the wallet waits for the stored answer, so a tool that then asks its client a question gets no reply.
+Symptom: A paid tool runs on for a minute after a client cancels it by closing its stream.
 Found by: an independent test of the clients
 Cost: One more request for each MCP call that its caller closes before the response.
 
@@ -9,6 +9,6 @@ A client of the 2026 protocol cancels by closing its stream, an older one resume
 
 **How it ended.** A wallet whose caller closes or cancels a call lists it as unanswered at once, and the gateway then cancels the tool. See [the decision](../../decisions/lasting-budgets-and-keys.md).
 
-The wallets still hide the break of a connection, and wait for the stored answer. So a question that a tool asks after such a break still gets no reply. To show the break, the gateway would have to leave its own stream, since the official Python server serves only one. That was not built.
+This entry had a second symptom, which is [still open](../wallets/question-after-a-break-is-not-seen.md).
 
 Tests: `test_a_tool_stops_soon_after_its_client_has_closed_its_stream`, and `test_a_tool_whose_caller_closes_its_stream_is_stopped_and_free` for each wallet.

@@ -1,0 +1,11 @@
+# A key with no time finds no id just after a store is replaced
+
+State: open
+Symptom: For up to four minutes after a provider's store is replaced or repaired, an SDK's call whose `Idempotency-Key` is not a UUID of version 7 fails, uncharged, as `meterline_expired`.
+Found by: a second reading of the wallets
+
+Such a store takes no id from before its start, and none that is over a minute ahead. Such a key has [one id for each five minutes](../../decisions/lasting-budgets-and-keys.md).
+
+**Not chosen.** With an id for each minute, every try would first send some thirty refused requests. To use those only after a refusal is unsafe, since a later try would not meet them. The cure is a request that asks about many ids at once.
+
+Test, expected to fail in four runs of five: `test_a_key_with_no_time_works_just_after_a_store_is_replaced`.
