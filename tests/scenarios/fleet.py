@@ -6,6 +6,7 @@ import os
 import secrets
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from http.server import BaseHTTPRequestHandler
 
 from addresses import addresses_at, own_host
@@ -133,6 +134,15 @@ class Fleet:
             self.processes[name].send_signal(how)
             if how in (signal.SIGKILL, signal.SIGTERM):
                 self.processes[name].wait()
+            elif how == signal.SIGSTOP:
+                within(10, lambda name=name: self.is_still(name), 0.001)
+
+    def is_still(self, name):
+        """One thread takes a signal to pause, and the others go on working until that one has had a turn."""
+        process, states = self.processes[name], os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT
+        with suppress(ChildProcessError):
+            return process.returncode is not None or os.waitid(os.P_PID, process.pid, states)
+        return True
 
     def look(self, name, path):
         try:
