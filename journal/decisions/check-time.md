@@ -124,3 +124,25 @@ The longest scenario takes 205 s and came last in the alphabet. A model of xdist
 The scenarios that unpack one old sample take turns, since its addresses are on its ledger. At a load average of 150 to 300 that queue took 14 minutes. On a quiet machine none waited over 83 s.
 
 With those changes, two whole runs from fresh clones passed in 1,336 and 1,175 s. The first shared the machine with other builds. The second's stages took 420, 201 and 554 s, and `./check quick` then took 110. A third run [failed one scenario](../measurements/eased-tests.md#a-wait-on-a-sampled-metric).
+
+## Seeds that repeat, and less waste
+
+The check took 25 to 28 minutes, and two of five runs in CI failed by chance. The aim is 23 minutes from a fresh clone.
+
+| Change | Basis |
+|---|---|
+| Test builds leave out aws-lc's jitter entropy | A sample of 60 scenarios spent 39% of its CPU on seeding it, in some 1,500 starts. Not measured again by itself |
+| The simulator has the program's allocator | 6 to 9% in three earlier turns |
+| A scenario's registration and deposit share a block | One block of 2 s less for each of about 800 fleets. The ledger's [own first start](drawn-id.md) takes some of that back |
+| CI keeps its built libraries outside the clone | The build then took 216 s, for 3,460 s of CPU, all of it for the project's own crates |
+| Each fresh seed is a hash of the source and the tests | A failure repeats on its commit, and a change to a document draws no other |
+
+| Not taken | Why |
+|---|---|
+| Copy one `initdb` folder for every server | A store knows its database by the cluster's system identifier, among other things. Copies would all have the same one, so tests of a move or a restore would test something else |
+| Play every seed that has ever failed | The journal names 19 of the promises and 5 of the independent check. One of the promises takes 245 s on 6 cores of its own, so those alone would fill the machine for 15 minutes. And the stories have changed since, so most no longer deal the faults that they failed with. The check plays 4008 and each that fails from now on. `tests/check/search --earlier` plays the rest |
+
+**A group's tests on the simulated clock.** The harness already built each replica's `Host`, so a test needs no rewriting. It becomes one more process of the world, and each replica gets the world's network and threads, with a real folder in memory. Each process has a runtime of its own, so that a kill ends its tasks. The test holds handles into those runtimes, so their clocks are put forward to its own. 27 tests of failovers, leadership and slowness took 22 s in all that way, against 183 s in real time, on a busy machine. Tests that block a thread cannot be ported, since all threads take turns.
+No original is retired yet. That needs, for each, the same bug to be caught with its fix undone.
+
+**The first whole run** took 1,899 s from a fresh clone: 809 to compute, with 6.5 cores stolen, 228 for the deadlines and 862 for the suites. Three planted bugs were hidden by the groups' new defences, and their search took 4,838 s of CPU before it was stopped. One scenario took 620 s. So that run says little about the changes above.
