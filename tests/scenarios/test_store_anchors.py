@@ -3,6 +3,8 @@
 import shutil
 import signal
 import time
+from contextlib import suppress
+from http.client import HTTPException
 
 import pytest
 
@@ -149,3 +151,19 @@ def test_a_copy_from_the_middle_of_a_call_sells_only_that_calls_price_again(flee
 def test_a_copy_whose_hubs_have_all_frozen_sells_only_its_own_credit_again(fleet, shop):
     assert calls_beyond_those_paid_after_a_freeze(fleet, shop, True) <= 2
     assert fleet.earned() == 3 * PRICE
+
+
+# known limit: journal/bugs/refunds/old-copy-with-no-witness.md
+def test_a_running_copy_that_was_overtaken_sells_for_vouchers_only_until_its_next_anchor(fleet, shop):
+    """It has had an anchor taken, so its first such sale waits for none. That sale alone then stops it."""
+    fleet.launch()
+    shop.sell(source := shop.start(0), 4)
+    shop.await_last_anchor(), shop.database.snapshot()
+    assert shop.spend_credit(shop.start(1, url=copy_of(shop).url())) == 3
+    signer, worked = shop.signer(source), []
+    fleet.api.on_work = lambda: worked.append(True)
+    for more in 1, 2:
+        with suppress(OSError, HTTPException):
+            fleet.buy(source, signer.header(4 * PRICE + more, seq=0))
+        assert within(30, lambda: "a sale that it lacks" in shop.log(0)), shop.log(0)
+    assert len(worked) <= 1

@@ -24,4 +24,4 @@ A store keeps its last 256 runs, and takes an anchor from before those as contai
 In all cases no payer is charged more, and the ledger lets no refund be paid twice.
 
 Tests of the fix: `test_a_copy_sells_no_spent_credit_although_no_hub_answers_at_its_start`, `test_a_voucher_of_one_unit_unlocks_no_credit_that_another_copy_has_spent` and `test_a_copy_sells_no_spent_credit_although_its_hub_has_restarted`.
-`test_a_copy_from_the_middle_of_a_call_sells_no_spent_credit` is expected to fail. `test_a_copy_from_the_middle_of_a_call_sells_only_that_calls_price_again` and `test_a_copy_whose_hubs_have_all_frozen_sells_only_its_own_credit_again` hold the bounds.
+`test_a_copy_from_the_middle_of_a_call_sells_no_spent_credit` is expected to fail. `test_a_copy_from_the_middle_of_a_call_sells_only_that_calls_price_again`, `test_a_running_copy_that_was_overtaken_sells_for_vouchers_only_until_its_next_anchor` and `test_a_copy_whose_hubs_have_all_frozen_sells_only_its_own_credit_again` hold the bounds.
