@@ -131,6 +131,21 @@ def test_an_unpaid_sum_spares_other_payers_although_the_validators_went_first(fl
     assert refund_after_a_hub_has_left_another_payers_sum_unpaid(fleet, True) == CREDIT
 
 
+def test_a_refund_waits_whole_for_a_validator_if_nobody_has_saved_its_proof(fleet, shop):
+    launch_two_hubs_with_their_own_validators(fleet)
+    shop.sell(gate := fleet.gate(), 1 + CREDIT // PRICE)
+    fleet.claim(fleet.store()), fleet.kill("gate")
+    fleet.reach(fleet.freeze() + 1)
+    fleet.do(f"hub wind-up {fleet.as_owner()}")
+    fleet.kill(*VALIDATORS), fleet.gate()
+    before = fleet.balance("payer")
+    assert fleet.run(f"refund --to {gate} --key payer.key --wait-s 0").code == 3
+    until("the obstacle", lambda: "why=no validator of hub 0" in fleet.log("gate"))
+    shop.sell(gate, 0)
+    fleet.start(*VALIDATORS)
+    assert within(60, lambda: fleet.balance("payer") == before + CREDIT - PRICE - FEE)
+
+
 def test_a_payer_with_no_credit_is_not_told_that_the_provider_keeps_it(fleet):
     fleet.launch()
     fleet.sell(gate := fleet.gate())

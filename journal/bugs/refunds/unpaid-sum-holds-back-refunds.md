@@ -11,6 +11,6 @@ No payment that a hub never paid may become cash. Only a pair's leaf shows whose
 
 **Fix.** A refund from the float needs its pair's proof anyway. So from a freeze on the watcher saves those of all accounts with credit, and of all pairs if anything stays unpaid. The note and the guess are deleted.
 
-If no watcher runs between the freeze and the loss of the last copy of the leaves, no proof exists, and the refund waits. A8 excludes that. The marked test did just that, so it now lets a gateway run for a moment within the window, with no fee to present.
+If no watcher runs between the freeze and the loss of the last copy of the leaves, no proof exists, and the refund waits. A8 excludes that. The marked test did just that, so it now lets a gateway run for a moment within the window, with no fee to present. `test_a_refund_waits_whole_for_a_validator_if_nobody_has_saved_its_proof` plays the other history.
 
 Tests: `test_a_sum_that_a_hub_left_unpaid_does_not_count_against_its_other_payers` and `test_an_unpaid_sum_spares_other_payers_although_the_validators_went_first`.

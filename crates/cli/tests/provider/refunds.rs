@@ -10,6 +10,7 @@ use meterline_client::{
     KEPT_FEES, Outcome, Provider,
     ledger::{Error, Ledger, Undecided},
 };
+use meterline_host::keyfile;
 use meterline_keeper::{Keeper, Location, Policy, refunds::RefundPolicy};
 use meterline_orders::{Command, RefundStep};
 use meterline_protocol::{Amount, ledger::*};
@@ -170,4 +171,46 @@ async fn a_refund_that_the_earlier_release_made_enters_the_ledgers_count() {
     }
     assert_eq!(Vec::from_iter(counts().await.iter().map(|it| it.total)), [amount]);
     assert_eq!(ledger.balance(signer).await, before);
+}
+
+#[tokio::test]
+async fn a_transfer_that_a_refund_key_had_signed_is_paid_once_whether_or_not_that_key_was_emptied()
+{
+    let (shop, policy) = start().await;
+    let (keeper, ledger) = (open(&shop, shop.provider()).await, shop.fleet.ledger());
+    let (amount, fee) = (Amount(CREDIT), Terms::default().fee);
+    let mut owners = Vec::new();
+    for (payer, money) in [(0, amount), (1, fee)] {
+        let (signer, key) = (shop.payers[payer as usize].public(), keyfile::generate());
+        let fund = Action::Transfer { to: key.public(), amount: money };
+        ledger.execute(&shop.key, fund).await.unwrap();
+        leave_credit(&shop, &keeper, payer).await;
+        let step =
+            async |step| keeper.orders().run(signer, Command::Refund(step), None).await.unwrap();
+        step(RefundStep::RequestIfIdle { since_s: u32::MAX }).await;
+        let store = keeper.store().instance();
+        let repay = keeper.provider().repay(Repayment {
+            provider: keeper.provider().id(),
+            position: StorePosition { store, generation: 0, records: 0 },
+            origin: store,
+            account: account(payer),
+            amount: amount - fee,
+            before: Amount::ZERO,
+            seen: Amount::ZERO,
+            totals: amount,
+        });
+        let transaction = ledger.sign(&key, repay).await.unwrap().into();
+        let open = keeper.open_refunds().await.unwrap();
+        let version = open.iter().find(|it| it.0 == signer).unwrap().1.row.version;
+        step(RefundStep::Begin { version, account: account(payer), amount, transaction }).await;
+        owners.push((signer, ledger.balance(signer).await.unwrap()));
+    }
+    tokio::select! {
+        () = until("both refunds", async || keeper.open_refunds().await.unwrap().is_empty()) => {}
+        never = keeper.keep_refunding(&policy) => match never {},
+    }
+    for (owner, before) in owners {
+        assert_eq!(ledger.balance(owner).await, Ok(before + amount - fee));
+    }
+    assert_eq!(keeper.float().await.unwrap().refunded, amount, "only the second is the float's");
 }
