@@ -6,7 +6,7 @@ use std::{convert::Infallible, pin::pin, time::Duration};
 
 use foldhash::HashMap;
 use meterline_client::KEPT_FEES;
-use meterline_protocol::{AccountId, HubId};
+use meterline_protocol::{AccountId, Amount, HubId};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -194,14 +194,24 @@ impl Hubs {
         self.fees.pairs.lock().seen.len() as u64
     }
 
-    /// How many fees the hot key has beyond the kept ones. It counts the pairs only if they leave none.
-    pub async fn spare_fees(&self) -> Result<u64, Error> {
-        let (fees, has_counted) =
-            (self.read_fees().await?, self.fees.pairs.lock().counted.is_some());
-        match fees.saturating_sub(self.known_kept_fees()) {
-            spare if has_counted && (spare > 0 || fees <= KEPT_FEES) => Ok(spare),
-            _ => Ok(fees.saturating_sub(self.kept_fees(&[]).await?)),
+    /// What the hot key has beyond the kept fees. It counts the pairs only if they leave no other.
+    pub async fn spare_money(&self) -> Result<Amount, Error> {
+        let client = self.provider.client();
+        let balance = client.ledger().balance(self.provider.key().public()).await?;
+        let fee = client.terms().await?.fee;
+        let beyond = |kept| balance.saturating_sub(Amount(fee.0.saturating_mul(kept)));
+        let (spare, has_counted) =
+            (beyond(self.known_kept_fees()), self.fees.pairs.lock().counted.is_some());
+        if has_counted && (spare >= fee || beyond(KEPT_FEES) < fee) {
+            return Ok(spare);
         }
+        Ok(beyond(self.kept_fees(&[]).await?))
+    }
+
+    /// How many fees that is.
+    pub async fn spare_fees(&self) -> Result<u64, Error> {
+        let fee = self.provider.client().terms().await?.fee;
+        Ok(self.spare_money().await?.0.checked_div(fee.0).unwrap_or(u64::MAX))
     }
 }
 

@@ -317,9 +317,8 @@ impl Keeper {
             ready.sort_by_key(|it| it.3);
             let rents = ready.iter().map(|it| ledger.repay_rent(self.provider().id(), it.2));
             let rents = join_all(Vec::from_iter(rents)).await;
-            let spare = self.hubs.spare_fees().await?.saturating_sub(under_way.len() as u64);
-            let spare =
-                if fee > Amount::ZERO { Amount(fee.0.saturating_mul(spare)) } else { Amount::MAX };
+            let advanced = Amount(fee.0.saturating_mul(under_way.len() as u64));
+            let spare = self.hubs.spare_money().await?.saturating_sub(advanced);
             let (float, now) = (self.hubs.float().await?, ledger.reach(Height(0)).await?);
             let mut funds = Funds::new(&float, now, sum(under_way.into_values()), spare, fee);
             funds.is_dry = self.refund_vitals().is_dry;
