@@ -149,3 +149,18 @@ def test_a_refund_key_is_refused_with_the_step_of_the_upgrade(fleet):
     assert "must keep its fees" in fleet.run("float --fund all --key shop.key").err
     before = fleet.balance("other")
     assert fleet.json("float --provider 0 --fund all --key other.key")["held"] == before - FEE
+
+
+@pytest.mark.xfail(reason="known bug: journal/bugs/refunds/presented-before-a-float.md")
+def test_credit_that_was_presented_before_any_float_goes_back(fleet, shop, trigger):
+    """Trigger: the hot key is left with one fee, which presents the receipt."""
+    fleet.launch()
+    gate = fleet.gate()
+    fleet.lose_the_hub(lambda: shop.sell(gate, 41))
+    if trigger:
+        fleet.leave_fees(1)
+    fleet.freeze()
+    until("the payout", lambda: fleet.earned() == 41 * PRICE)
+    fleet.do(f"transfer {100 * FEE} --to {fleet.keys['shop']} --key other.key")
+    fleet.do(f"float --provider 0 --fund {40 * PRICE} --key other.key")
+    assert refund(fleet, gate) == 40 * PRICE
