@@ -185,6 +185,7 @@ The folders are `decisions`, `measurements`, `trials` for the code of paths not 
 - [Trying to lose money with orders](measurements/breaking-orders.md)
 - [Trying to break catching up, and the speed rewrites](measurements/breaking-the-rewrites.md)
 - [Trying to break the newest features](measurements/breaking-new-features.md)
+- [Second readings of the cures for the known losses](measurements/second-readings-of-the-losses.md)
 - [Bugs that the fault checks found](measurements/bugs-found.md)
 - [Tests that had been eased](measurements/eased-tests.md)
 - [How the leads of the search of 0.2.0 ended](measurements/leads.md)

@@ -1,6 +1,6 @@
 # A retry that does not name its call is charged again
 
-State: open
+State: limit
 Symptom: A call under way when the paying proxy or an SDK's program is killed may be charged. A retry is **charged again** unless it has the same `Idempotency-Key`.
 Found by: a review of the documents' limits
 
@@ -16,3 +16,5 @@ Any key now names a call, in all three wallets: see [the decision](../../decisio
 The loss is one price for each call under way. `test_ten_kills_under_load_do_not_add_to_any_budget` holds that bound.
 
 Test, expected to fail: `test_retries_after_a_kill_neither_run_nor_pay_again`, with no keys.
+
+A second reader [could not break this argument](../../measurements/second-readings-of-the-losses.md).

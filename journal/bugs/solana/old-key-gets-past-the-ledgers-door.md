@@ -1,6 +1,6 @@
 # The rules themselves do not bar a hot key that 0.2.0 replaced
 
-State: open
+State: limit
 Symptom: A hot key that 0.2.0 replaced can still be registered by a thief that carries its own Solana transaction, or whose transaction was queued before the replacement took effect. No gateway of this release sells for that thief's payee.
 Found by: the repair of [those keys](key-replaced-by-the-earlier-release.md)
 
@@ -15,3 +15,5 @@ An action that bars a key afterwards would need that key's signature, or anyone 
 `nothing_is_sold_with_an_old_key_that_its_thief_has_registered_through_any_mirror` shows the bound, on a model of Solana.
 
 Test, expected to fail: `the_program_does_not_register_a_key_that_the_earlier_release_replaced`.
+
+A second reader [could not break this argument](../../measurements/second-readings-of-the-losses.md).

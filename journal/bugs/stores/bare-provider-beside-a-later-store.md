@@ -1,6 +1,6 @@
 # A Rust program can submit vouchers past its provider's store
 
-State: open
+State: limit
 Symptom: If a program sells through `Provider::submit`, or a `Provider` from `new` or `sibling`, beside a gateway with the same key, the gateway can give **such a step again as credit,** once. No payer loses anything.
 Found by: a review of the documented limits
 Cost: A bare provider's first `accept` takes a block and a fee, and it then asks the ledger once a second while it sells. A store that follows it needs `forget-store`.
@@ -17,3 +17,5 @@ Only a hub that refused a voucher which does not name the ledger's store could p
 **The bound.** The payer gets the doubt. Credit comes only from totals that the pair has paid and the store has not taken, so each step is given again at most once.
 
 Tests: `a_bare_provider_takes_nothing_after_a_store_is_named_later` and `no_store_sells_beside_a_bare_provider_until_that_is_forgotten` show the cure, and `a_step_that_submit_sells_beside_a_store_is_given_again_only_once` the bound. `a_step_that_submit_sells_beside_a_store_is_no_credit_there` is expected to fail.
+
+A second reader [could not break this argument](../../measurements/second-readings-of-the-losses.md).

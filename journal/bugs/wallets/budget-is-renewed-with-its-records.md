@@ -1,6 +1,6 @@
 # A budget starts again with a new budget file or folder
 
-State: open
+State: limit
 Symptom: A new or lost `budget_file` is a new budget, and so is a proxy's new folder for `--own-budget`, `--daily` and each API key. Only the deposit bounds those. If the file beside a key is lost, each provider can get one budget.
 Found by: a review of the documents' limits
 
@@ -20,3 +20,5 @@ A provider gains nothing by hiding its newest voucher: the next total then count
 A restarted `Payer` forgets the vouchers that its hub has not seen. Old and new ones overlap within a pair, so its budget can be passed only by those that were under way to other providers.
 
 Test, expected to fail: `test_a_budget_outlasts_the_loss_of_its_records`, with an API key's budget and a new folder.
+
+A second reader [could not break this argument](../../measurements/second-readings-of-the-losses.md).

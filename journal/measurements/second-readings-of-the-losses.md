@@ -1,0 +1,38 @@
+# Second readings of the cures for the known losses
+
+Each part was read by one who had not written it. That reader compared the replaced tests with their originals, tried to break the argument of each proposed limit, and made one attempt on real processes. The verdicts are model-labelled.
+Seven of the eight readings found a fault that the part's own tests had missed.
+
+| Part | What the reader found | How it ended |
+|---|---|---|
+| [The float](../decisions/float.md) | By reading: a thief of the hot key can have the ledger count refunds that were never paid | [Its own entry](../bugs/refunds/thief-inflates-a-count.md). An attempt with the ledger and the gateway killed during a refund held |
+| [Refunds and fees](../decisions/refunds-from-the-float.md) | By reading: the watcher's own `Freeze` could spend the fee that was kept for the last receipt, and then also skip the float's target | Two more fees are kept. On real processes, the least that sells now freezes, presents and is paid |
+| [Pledges](../decisions/pledges-end.md) | A call that the API refuses could pass through due calls' funds and free them. It got 10,000 of unpaid work for 100, against a bound of 2,000 | Those funds stay pledged |
+| [The gateway's endings](../decisions/one-ending.md) | A resumable tool whose poll fails had sent its progress with no pledge, so one price repeated it without end. One changed test no longer saw a wrong pledge | It pledges, and the test checks each row's pledge again |
+| [Wallets](../decisions/lasting-budgets-and-keys.md) | A key with no time fails for some minutes after a repair, and half of a bug that was called fixed was not | Both are open entries. Twelve wallets that raced with one key, and 16 that raced for one budget, held |
+| [One door](../decisions/one-door.md) | Nothing. A conversion of 0.2.0's store with 12 killed starts, three times, gave exact credit | Nobody checked that a kill fell inside the conversion |
+| [Stores' anchors](../decisions/store-anchors.md) | A copy that had started unchecked could unlock its old credit with a voucher of one unit | Its first sale at a hub now waits for an anchor |
+| [Groups' anchors](../decisions/anchors-of-groups.md) | A regression. With the validators away, a restored ledger served beside a hub that had read later blocks, and a confirmed transfer was gone. 8765dfb2 had stopped | See that entry. The guard and [the drawn id](../decisions/drawn-id.md) were only read |
+
+## The proposed limits
+
+| Remainder | Verdict |
+|---|---|
+| Strangers learn an only customer | Accepted under the corrected promise. For the rest of that entry a cure is known, and was not built |
+| `submit` beside a store | Accepted. Its test injects the hub's forgetting, and plays no restart |
+| An old key on Solana | Accepted once its bound named the harm of a stolen hot key. Its test runs on a model of Solana |
+| A new budget file; a write with no key | Accepted |
+| A reader far behind; input beyond its bound | Accepted |
+| Unpaid work, and padded reasoning | **Left open.** Two readers broke the daily bound, and nobody has tried the two cures. Without running counts, a gateway's death can also give away more than the 100 tokens that were proposed |
+| Receipts that nobody presents | **Left open.** Accepted for fees that were taken away, and for a lost store. But first payments that come together, and a process that has not heard its balance, can still pass the check of fees, and both can be cured |
+| An old copy of a store | **Left open.** Accepted for a copy from the middle of a call, and for frozen hubs. A running copy that another has overtaken sells for vouchers until its next anchor, which is the price of not waiting, and no impossibility |
+| A restored group | **Left open.** Its bound was wrong for the ledger, and was corrected after the reading |
+
+## Replaced tests that are weaker
+
+- Three tests of a store's copies now allow the second before an anchor, since a sale with a voucher waits for none.
+- If a payer's row, its calls and a sale are all lost, a repair gives that sale as pledged credit, where it gave nothing.
+- After a restored hub has stopped for good, going back to its newest folders needs the machines' records too.
+- The test of moves in turn no longer keeps the validators away. That case is a part of the restored group's remainder.
+- Nothing shows any more that credit which 0.2.0 left undated is refunded, since that test ran an old instance on the new database.
+- A retry may now get 409 for 30 s in one test, where a lease is 6 s.
