@@ -14,7 +14,7 @@ A group signs an **anchor**, which names a committed entry and [its run](guard-o
 | Receipts need an anchor under 2 s old | The limit would always be 2 s, with the same outage |
 | A mere restart serves if nobody answers, as before | The model loses an anchored entry that way, once the machines that a group has left return |
 | Count the starting replica in the running majority | The model loses an anchored entry with three replicas, and with five |
-| Hub replicas keep the ledger's anchor too | A second kind of keeper, for a ledger whose validators are all away while a hub runs. Not built |
+| Only validators keep the ledger's anchor | Built first. A review showed that it lost what the old check had: with validators away, a restored ledger served beside a hub that had read later blocks. Hubs now stand in, but only while a set of validators takes no anchor, so a sound fleet has no further traffic |
 | The public proof listener carries anchors | A flood could then hold a start back. They use the peer listener, which the ledger must now reach |
 | An anchor before each offer of a root | Any replica makes offers, so it needs a call to the leader. A hub still stops at a root that it lacks. Not built |
 

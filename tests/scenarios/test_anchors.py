@@ -44,6 +44,25 @@ def test_a_snapshot_that_lacks_a_receipt_of_two_seconds_ago_does_not_start(fleet
     assert not any("leader=Some" in fleet.log(node)[at:] for node, at in zip(nodes, logged, strict=True))
 
 
+# known limit: journal/bugs/replicas/hub-restored-with-its-machines.md
+@pytest.mark.parametrize("keeper", ["validators", "a hub"])
+def test_a_snapshot_of_the_ledger_that_lacks_a_block_of_a_few_seconds_ago_does_not_start(fleet, keeper):
+    """The other kind of keeper is down meanwhile. All restart before the restored ledger does."""
+    launch(fleet, 1)
+    fleet.kill(*(ONE if keeper == "validators" else VALIDATORS))
+    fleet.kill(*LEDGER, how=signal.SIGSTOP)
+    restore = keep_machine(fleet, *LEDGER)
+    fleet.kill(*LEDGER, how=signal.SIGCONT)
+    fleet.do(f"transfer 90000 --to {fleet.keys['payee']} --key other.key")
+    time.sleep(2 if keeper == "validators" else 4)
+    restore()
+    fleet.kill(*ONE, *VALIDATORS)
+    fleet.start(*ONE, *VALIDATORS)
+    until("the hub", lambda: fleet.is_ready(*ONE))
+    fleet.start(*LEDGER)
+    assert not serves(fleet, LEDGER)
+
+
 def cut_power(fleet, groups, meanwhile=lambda: None):
     fleet.kill(*groups, *VALIDATORS)
     lose_memory(fleet, groups)

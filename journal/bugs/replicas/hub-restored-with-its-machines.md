@@ -1,7 +1,7 @@
 # A group serves from old disks if its machines' records are as old
 
 State: open
-Symptom: If most of a group's machines are restored from snapshots that lack at most its last 2 s, or the time in which it reached no quorum of validators, **it serves without the later receipts or blocks.** A hub stops once a running provider or relay that got such a receipt connects.
+Symptom: If most of a group's machines are restored from snapshots that lack at most its last 2 s, or the time in which it could not reach the keepers that answer at its next start, **it serves without the later receipts or blocks.** A hub stops once a running provider or relay that got such a receipt connects.
 Found by: a review of the design
 Cost: that of [anchors](../../decisions/anchors-of-groups.md). A link copies one receipt for each frame of answers, and a hub checks one signature for each connection.
 
@@ -15,7 +15,9 @@ A hub stopped once it read a root that it lacked, but served until then, for up 
 
 **What is left, and why no fix is possible.** Take the machines that a receipt waits for. To restore them to just before that receipt leaves the same bytes, on every machine of the fleet, as a power cut at that moment. So a fleet that returns from a power cut by itself also serves that copy. To await validators too would only move the limit to a larger set of machines, and end the promise that receipts need none.
 
-**The bound.** A leader anchors its newest commit once a second. So the copy lacks at most 2 s, or the time in which no quorum of validators saved an anchor. A hub's harm ends at the first connection of a provider or relay with a later receipt, and each provider loses at most its cap. A relay can delay that word by 20 s, or lose it if over 1,000 providers connect at once. A folder from before the first anchor has none to lack.
+**The bound.** A leader anchors its newest commit once a second. So the copy lacks at most 2 s, or the time in which no quorum of validators saved an anchor. A hub's harm ends at the first connection of a provider or relay with a later receipt, and each provider loses at most its cap. A relay can delay that word by 20 s, or lose it if over 1,000 providers connect at once. 
+A ledger has several sets of keepers, and waits for only one set of validators, so that no dead hub holds it back. Its copy lacks at most 4 s if a live hub or a reachable set of validators answers at its start, and otherwise the time in which those that do answer were cut off. It stops when another returns.
+A snapshot from before the first root lists no validator that is known to run. It waits for none, lacks any amount while they are away, and stops when one returns. A hub has no lease then, and so gives no receipt.
 
-**The tests.** `test_a_snapshot_that_lacks_a_receipt_of_two_seconds_ago_does_not_start` and `test_such_a_hub_stops_once_the_provider_is_back_and_the_lost_receipt_is_paid` have the bound. The simulation's story `snapshots` restores any set of machines.
+**The tests.** `test_a_snapshot_that_lacks_a_receipt_of_two_seconds_ago_does_not_start`, `test_a_snapshot_of_the_ledger_that_lacks_a_block_of_a_few_seconds_ago_does_not_start` and `test_such_a_hub_stops_once_the_provider_is_back_and_the_lost_receipt_is_paid` have the bound. The simulation's story `snapshots` restores any set of machines.
 `test_a_hub_that_is_restored_within_an_epoch_stops_with_nobody_to_tell_it` shows what is left. So do `a_group_that_is_restored_with_its_machines_does_not_serve` and `a_restored_machine_and_a_laggard_with_old_files_do_not_go_on_without_a_removed_member`, for a group with no validators.

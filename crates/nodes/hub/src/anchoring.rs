@@ -20,7 +20,7 @@ pub fn of(config: &Config, key: SecretKey, view: Arc<View>) -> Anchoring {
         let head = view.head.borrow();
         // It gives no receipt again, and must be able to say so.
         let committees = Vec::from_iter((!head.has_ended()).then(|| committee(&head)));
-        Keepers { ledger: group.0, hub: Some(group.1), committees, needs_adoption: false }
+        Keepers { ledger: group.0, hub: Some(group.1), committees, ..Keepers::default() }
     };
     Anchoring { key, keepers: Box::new(keepers) }
 }

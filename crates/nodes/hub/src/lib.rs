@@ -21,6 +21,7 @@ mod exposure;
 mod hello;
 mod idle;
 mod intake;
+mod ledgers_anchor;
 mod machine;
 mod queries;
 mod rates;
@@ -94,6 +95,7 @@ struct Hub {
     /// What this replica last read on the ledger about the hot key's money.
     fees: Mutex<Option<Fees>>,
     tally: Tally,
+    ledgers_anchor: ledgers_anchor::Held,
     anchors: anchors::Queue,
     replication_sent_bytes: Arc<AtomicU64>,
     phase: watch::Sender<Phase>,
@@ -157,6 +159,7 @@ pub async fn run_with(
         validators: ValidatorStates::default(),
         fees: Mutex::default(),
         tally: Tally::default(),
+        ledgers_anchor: ledgers_anchor::load(&*host.disk),
         anchors: anchors::Queue::default(),
         replication_sent_bytes,
         phase: watch::Sender::new(Phase::Away),
@@ -172,18 +175,12 @@ pub async fn run_with(
         node: probed.vitals(),
         listeners: listeners.iter().map(|listener| listener.report()).collect(),
     });
+    let saver = ledgers_anchor::keep_saved(hub.clone(), hub.ledgers_anchor.subscribe());
+    hub.spawn("anchor", Priority::Normal, saver);
     intake::start(&hub, ports);
     hub.spawn("sealer", Priority::Background, sealer::run(hub.clone(), seals));
     hub.spawn("certifier", Priority::Background, certifier::run(hub.clone()));
-    // After a start, the intake threads' cores are idle until the log has been replayed.
-    for _ in 0..hub.config.tuning.intake_threads(&hub.host) {
-        let view = hub.view.clone();
-        hub.spawn("keys", Priority::Background, async move {
-            directory::prepare_ahead(&view.directory, view.head.subscribe()).await;
-        });
-    }
-    let view = hub.view.clone();
-    hub.spawn("keys", Priority::Background, async move { busy_keys::run(&view.directory).await });
+    hub.prepare_keys();
     let result = tokio::select! {
         biased;
         error = hub.replica.failed() => Err(error.into()),
@@ -217,6 +214,22 @@ impl Hub {
                 () = job => {}
             }
         });
+    }
+
+    fn prepare_keys(&self) {
+        // After a start, the intake threads' cores are idle until the log has been replayed.
+        for _ in 0..self.config.tuning.intake_threads(&self.host) {
+            let view = self.view.clone();
+            self.spawn("keys", Priority::Background, async move {
+                directory::prepare_ahead(&view.directory, view.head.subscribe()).await;
+            });
+        }
+        let view = self.view.clone();
+        self.spawn(
+            "keys",
+            Priority::Background,
+            async move { busy_keys::run(&view.directory).await },
+        );
     }
 
     /// Waits until this replica's state has what `find` looks for.

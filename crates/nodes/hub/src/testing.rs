@@ -68,6 +68,7 @@ impl TestHub {
             validators: Default::default(),
             fees: Default::default(),
             tally: Default::default(),
+            ledgers_anchor: Default::default(),
             anchors: Default::default(),
             phase: watch::Sender::new(Phase::Away),
             key: keyfile::generate(),

@@ -1,4 +1,4 @@
-//! Says who keeps the ledger's anchor (R7): the validators of its hubs.
+//! Says who keeps the ledger's anchor (R7): the validators of its hubs, or else those hubs.
 
 use std::{io, sync::Once};
 
@@ -33,7 +33,10 @@ pub fn of(key: SecretKey, view: View, is_too_old: bool) -> Anchoring {
         }
         let (ledger, hubs) = latest
             .read(|chain| (chain.book().ledger(), Vec::from_iter(chain.book().hubs(HubId(0)))));
-        Keepers { ledger, hub: None, committees: committees(hubs), needs_adoption }
+        // A hub may have been frozen because its key was stolen, or because it is gone.
+        let live = hubs.iter().filter(|hub| hub.frozen.is_none()).take(MOST_COMMITTEES);
+        let stand_ins = live.map(|hub| Committee::of_replicas(hub.key, &hub.addresses)).collect();
+        Keepers { ledger, hub: None, stand_ins, committees: committees(hubs), needs_adoption }
     };
     Anchoring { key, keepers: Box::new(keepers) }
 }

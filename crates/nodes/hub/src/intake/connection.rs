@@ -25,7 +25,7 @@ use super::{
 use crate::{
     Hub, anchoring,
     hello::{self, Admitted},
-    queries,
+    ledgers_anchor, queries,
 };
 
 /// For the handshake and the hello together.
@@ -45,7 +45,15 @@ pub async fn run(hub: Arc<Hub>, desks: Arc<[Desk]>, own: usize, arrival: Arrival
     let place = arrival.place.clone();
     let mut frames = place.frames(MAX_REQUEST);
     let greeted = timeout(GREETING, Box::pin(greet(&hub, arrival, &mut frames))).await;
-    let Ok(Some((stream, party, key, admitted))) = greeted else { return };
+    let (stream, party, key, admitted) = match greeted {
+        Ok(Some(Greeted::Client(stream, party, key, admitted))) => (stream, party, key, admitted),
+        Ok(Some(Greeted::Ledger(stream))) => {
+            return Box::pin(ledgers_anchor::converse(&hub, stream, frames))
+                .await
+                .unwrap_or_default();
+        }
+        Ok(None) | Err(_) => return,
+    };
     let client = Client::new(party, place);
     let (input, output) = tokio::io::split(stream);
     let reading = async {
@@ -80,12 +88,20 @@ pub async fn run(hub: Arc<Hub>, desks: Arc<[Desk]>, own: usize, arrival: Arrival
     }
 }
 
+enum Greeted {
+    Client(Stream, Party, Option<PublicKey>, Admitted),
+    Ledger(Stream),
+}
+
 async fn greet(
     hub: &Hub,
     Arrival { port, incoming, place }: Arrival,
     frames: &mut Frames,
-) -> Option<(Stream, Party, Option<PublicKey>, Admitted)> {
+) -> Option<Greeted> {
     let (mut stream, key) = incoming.secure().await.ok()?;
+    if key == Some(hub.config.network.key) {
+        return Some(Greeted::Ledger(stream));
+    }
     let admitted = match frames.next(&mut stream).await {
         Ok(Request::Hello(hello)) => {
             hello::admit(hub, port, &place, hello, key).await.map(|it| (hello.party, it))
@@ -94,7 +110,7 @@ async fn greet(
         Err(error) => Err(explain(error)?),
     };
     match admitted {
-        Ok((party, admitted)) => Some((stream, party, key, admitted)),
+        Ok((party, admitted)) => Some(Greeted::Client(stream, party, key, admitted)),
         Err(goodbye) => {
             frame::send(&mut stream, &Reply::Goodbye(goodbye)).await.ok()?;
             stream.shutdown().await.ok().and(None)

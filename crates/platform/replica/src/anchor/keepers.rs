@@ -1,6 +1,6 @@
 //! Who keeps a group's anchor. A start needs that before any state is applied, so the folder has a note.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_host::Disk;
@@ -10,11 +10,16 @@ use crate::{checkpoint::UNFINISHED_PREFIX, record};
 
 const NAME: &str = "keepers";
 
+/// A key, and an address at which it listens. A hub's replicas share their key.
+pub type Keeper = (PublicKey, String);
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Keepers {
     pub ledger: LedgerId,
     /// `None` for the ledger's own group.
     pub hub: Option<HubId>,
+    /// They are asked at every start, and are given anchors only while a committee takes none.
+    pub stand_ins: Vec<Committee>,
     pub committees: Vec<Committee>,
     /// The state itself shows that only an operator may let the group answer.
     #[borsh(skip)]
@@ -24,7 +29,7 @@ pub struct Keepers {
 /// One hub's validators. Any two quorums of them share an honest one.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Committee {
-    pub(super) addresses: BTreeMap<PublicKey, String>,
+    pub(super) members: BTreeSet<Keeper>,
     pub(super) quorum: u8,
     /// One that has never signed a root may not run yet. It can object, and is not waited for.
     pub(super) has_signed: bool,
@@ -32,15 +37,28 @@ pub struct Committee {
 
 impl Committee {
     pub fn new(validators: &[ValidatorInfo], quorum: u8, has_signed: bool) -> Self {
-        let addresses = validators.iter().map(|it| (it.key, it.address.clone())).collect();
-        Self { addresses, quorum, has_signed }
+        let members = validators.iter().map(|it| (it.key, it.address.clone())).collect();
+        Self { members, quorum, has_signed }
+    }
+
+    /// A hub's replicas. A dead hub must not keep its payers from their exit, so none is waited for.
+    pub fn of_replicas(key: PublicKey, addresses: &[String]) -> Self {
+        let members = addresses.iter().map(|address| (key, address.clone())).collect();
+        Self { members, quorum: (addresses.len() / 2 + 1) as u8, has_signed: false }
+    }
+
+    pub(super) fn has_quorum(&self, counts: impl Fn(&Keeper) -> bool) -> bool {
+        self.members.iter().filter(|it| counts(it)).count() >= self.quorum.into()
     }
 }
 
 impl Keepers {
-    pub(super) fn addresses(&self) -> BTreeMap<PublicKey, &str> {
-        let all = self.committees.iter().flat_map(|it| &it.addresses);
-        all.map(|(key, address)| (*key, address.as_str())).collect()
+    pub(super) fn all(&self) -> Vec<Committee> {
+        [&self.committees[..], &self.stand_ins[..]].concat()
+    }
+
+    pub(super) fn members(&self) -> BTreeSet<&Keeper> {
+        self.committees.iter().chain(&self.stand_ins).flat_map(|it| &it.members).collect()
     }
 
     /// Without a sound note, the group's leader still finds any anchor that it lacks before it answers.

@@ -1,17 +1,17 @@
 //! Keeps the validators' anchors, and the folder's note of those validators, up to date.
 
-use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use meterline_host::note_rare;
-use meterline_protocol::PublicKey;
+use parking_lot::Mutex;
 use tokio::{
     sync::watch,
     time::{Instant, sleep, sleep_until, timeout},
 };
 
 use super::{
-    Anchoring, Keepers,
+    Anchoring, Keeper, Keepers,
     link::{DUE_WITHIN, Link, RETRY_AFTER},
     rule::{Decision, Evidence, Word, decide},
 };
@@ -21,7 +21,17 @@ use crate::{fork, node::Node, raft::Raft, reads};
 const ANCHOR_EVERY: Duration = Duration::from_secs(1);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
-type Words = watch::Sender<BTreeMap<PublicKey, Word>>;
+/// One leader's dealings with one list of keepers.
+struct Tenure<'a> {
+    node: &'a Node,
+    raft: &'a Raft,
+    anchoring: &'a Anchoring,
+    keepers: Keepers,
+    began: Instant,
+    words: watch::Sender<BTreeMap<Keeper, Word>>,
+    /// When each last showed that it holds the newest anchor.
+    saved_at: Mutex<BTreeMap<Keeper, Instant>>,
+}
 
 pub async fn run(node: Arc<Node>, raft: Raft) {
     let Some(anchoring) = &node.anchoring else { return };
@@ -76,25 +86,18 @@ async fn complain(node: &Node) {
 /// Returns when the keepers have changed.
 async fn lead(node: &Node, raft: &Raft, anchoring: &Anchoring) {
     confirm_leadership(node, raft).await;
-    let (keepers, words) = ((anchoring.keepers)(), Words::default());
-    let keep = async |validator: (PublicKey, &str)| {
-        loop {
-            let Err(error) = keep(node, raft, anchoring, &keepers, validator, &words).await;
-            tracing::debug!(%error, address = validator.1, "cannot replace an anchor");
-            words.send_modify(|words| _ = words.entry(validator.0).or_insert(Word::Away));
-            sleep(if node.standing.lock().is_anchored() { ANCHOR_EVERY } else { RETRY_AFTER })
-                .await;
-        }
-    };
+    let (keepers, began) = ((anchoring.keepers)(), Instant::now());
+    let (words, saved_at) = Default::default();
+    let tenure = Tenure { node, raft, anchoring, keepers, began, words, saved_at };
     let judge = async {
-        let (mut heard, due) = (words.subscribe(), Instant::now() + DUE_WITHIN);
-        while (anchoring.keepers)() == keepers {
-            judge(node, &keepers, &heard.borrow_and_update(), Instant::now() >= due);
+        let mut heard = tenure.words.subscribe();
+        while (anchoring.keepers)() == tenure.keepers {
+            judge(node, &tenure.keepers, &heard.borrow_and_update(), began.elapsed() >= DUE_WITHIN);
             let _ = timeout(RETRY_AFTER, heard.changed()).await;
         }
     };
     let keep_all = async {
-        join_all(keepers.addresses().into_iter().map(keep)).await;
+        join_all(tenure.keepers.members().into_iter().map(|it| tenure.serve(it))).await;
         std::future::pending().await
     };
     tokio::select! {
@@ -104,13 +107,13 @@ async fn lead(node: &Node, raft: &Raft, anchoring: &Anchoring) {
     }
 }
 
-fn judge(node: &Node, keepers: &Keepers, words: &BTreeMap<PublicKey, Word>, is_overdue: bool) {
-    let mut standing = node.standing.lock();
+fn judge(node: &Node, keepers: &Keepers, words: &BTreeMap<Keeper, Word>, is_overdue: bool) {
+    let (mut standing, committees) = (node.standing.lock(), keepers.all());
     let evidence = Evidence {
         running: 0,
         holds_their_commits: true,
         majority: node.members.majority(),
-        committees: &keepers.committees,
+        committees: &committees,
         words,
         is_overdue,
         era: standing.era,
@@ -125,40 +128,65 @@ fn judge(node: &Node, keepers: &Keepers, words: &BTreeMap<PublicKey, Word>, is_o
     }
 }
 
-/// A validator agrees once it has saved an anchor of this leader's.
-async fn keep(
-    node: &Node,
-    raft: &Raft,
-    anchoring: &Anchoring,
-    keepers: &Keepers,
-    validator: (PublicKey, &str),
-    words: &Words,
-) -> io::Result<Infallible> {
-    let mut link = Link::open(node, &anchoring.key, keepers, validator).await?;
-    let say = |word| words.send_if_modified(|words| words.insert(validator.0, word) != Some(word));
-    loop {
-        let (next, standing) = (Instant::now() + ANCHOR_EVERY, *node.standing.lock());
-        let held = link.held().filter(|(era, _)| *era >= standing.era);
-        if let Some((era, claim)) = held
-            && !fork::has_committed(node, claim).await
-        {
-            // A leader that was deposed lacks its successor's anchors, and gets no further.
-            confirm_leadership(node, raft).await;
-            if !fork::has_committed(node, claim).await {
-                note_rare("anchor-lacking");
-                say(Word::Objects { era });
+impl Tenure<'_> {
+    async fn serve(&self, keeper: &Keeper) {
+        loop {
+            if let Err(error) = self.keep(keeper).await {
+                tracing::debug!(%error, address = keeper.1, "cannot replace an anchor");
+                self.words.send_modify(|it| _ = it.entry(keeper.clone()).or_insert(Word::Away));
+                let is_anchored = self.node.standing.lock().is_anchored();
+                sleep(if is_anchored { ANCHOR_EVERY } else { RETRY_AFTER }).await;
+            }
+            while !self.is_needed(keeper) {
                 sleep(RETRY_AFTER).await;
-                continue;
             }
         }
-        let era = held.map_or(standing.era, |(era, _)| era);
-        // An old copy must not move the anchors of validators that have missed the newer history.
-        if let Some(entry) = fork::newest_commit(node).filter(|_| standing.refused_in().is_none())
-            && link.swap(era, entry).await?
-        {
-            say(Word::Agrees { era });
+    }
+
+    fn is_needed(&self, keeper: &Keeper) -> bool {
+        let (saved_at, mut committees) = (self.saved_at.lock(), self.keepers.committees.iter());
+        let is_fresh =
+            |it: &Keeper| saved_at.get(it).unwrap_or(&self.began).elapsed() < 2 * ANCHOR_EVERY;
+        committees.any(|it| it.members.contains(keeper) || !it.has_quorum(is_fresh))
+    }
+
+    /// A validator agrees once it has saved an anchor of this leader's. A stand-in that is not needed is
+    /// only read.
+    async fn keep(&self, keeper: &Keeper) -> io::Result<()> {
+        let node = self.node;
+        let mut link = Link::open(node, &self.anchoring.key, &self.keepers, keeper).await?;
+        let say =
+            |word| self.words.send_if_modified(|it| it.insert(keeper.clone(), word) != Some(word));
+        loop {
+            let (next, standing) = (Instant::now() + ANCHOR_EVERY, *node.standing.lock());
+            let held = link.held().filter(|(era, _)| *era >= standing.era);
+            if let Some((era, claim)) = held
+                && !fork::has_committed(node, claim).await
+            {
+                // A leader that was deposed lacks its successor's anchors, and gets no further.
+                confirm_leadership(node, self.raft).await;
+                if !fork::has_committed(node, claim).await {
+                    note_rare("anchor-lacking");
+                    say(Word::Objects { era });
+                    sleep(RETRY_AFTER).await;
+                    continue;
+                }
+            }
+            let era = held.map_or(standing.era, |(era, _)| era);
+            if !self.is_needed(keeper) {
+                say(Word::Agrees { era });
+                return Ok(());
+            }
+            // An old copy must not move the anchors of keepers that have missed the newer history.
+            if let Some(entry) =
+                fork::newest_commit(node).filter(|_| standing.refused_in().is_none())
+                && link.swap(era, entry).await?
+            {
+                self.saved_at.lock().insert(keeper.clone(), Instant::now());
+                say(Word::Agrees { era });
+            }
+            sleep_until(next).await;
         }
-        sleep_until(next).await;
     }
 }
 

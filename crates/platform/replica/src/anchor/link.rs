@@ -4,7 +4,7 @@ use std::{io, time::Duration};
 
 use meterline_host::{Stream, frame};
 use meterline_protocol::{
-    PublicKey, SecretKey, VERSION,
+    SecretKey, VERSION,
     validator::{
         IDLE_TIMEOUT, Reply, Request,
         anchors::{self, GroupAnchor},
@@ -12,7 +12,7 @@ use meterline_protocol::{
 };
 use tokio::{io::AsyncWriteExt, time::timeout};
 
-use super::Keepers;
+use super::{Keeper, Keepers};
 use crate::{error::invalid, fork::Claim, node::Node};
 
 /// After this long, those who have answered decide if they are enough.
@@ -36,10 +36,10 @@ impl<'a> Link<'a> {
         node: &Node,
         key: &'a SecretKey,
         keepers: &'a Keepers,
-        (validator, address): (PublicKey, &str),
+        (validator, address): &Keeper,
     ) -> io::Result<Self> {
         let open = async {
-            let mut stream = node.host.net.dial(address, validator, Some(key)).await?;
+            let mut stream = node.host.net.dial(address, *validator, Some(key)).await?;
             let (ledger, hub) = (keepers.ledger, keepers.hub.unwrap_or_default());
             let mut hello = Vec::new();
             frame::put(&mut hello, &Request::AnchorHello { version: VERSION, ledger, hub });

@@ -20,6 +20,7 @@ pub mod start;
 
 use meterline_protocol::{Awaited, SecretKey};
 
+use self::keepers::Keeper;
 pub use self::keepers::{Committee, Keepers};
 use crate::{fork::Claim, net::Report, node::Node};
 
@@ -113,7 +114,7 @@ pub fn update(node: &Node) -> Standing {
 
 fn complain_of_old_copy() {
     tracing::error!(
-        "validators hold an anchor that this group lacks, so it runs on old copies of its folders. \
+        "others hold an anchor that this group lacks, so it runs on old copies of its folders. \
          Start it on the newest ones, or see \"Restored machines\" in docs/replicas.md. `member \
          adopt` goes on from these, and loses all that came later"
     );

@@ -2,9 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meterline_protocol::PublicKey;
-
-use super::Committee;
+use super::{Committee, Keeper};
 
 /// What one validator has said. One that is not listed has yet to answer or fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,7 +25,7 @@ pub struct Evidence<'a> {
     pub holds_their_commits: bool,
     pub majority: usize,
     pub committees: &'a [Committee],
-    pub words: &'a BTreeMap<PublicKey, Word>,
+    pub words: &'a BTreeMap<Keeper, Word>,
     /// Those who have said nothing have had their time.
     pub is_overdue: bool,
     /// The highest that is known otherwise.
@@ -61,11 +59,10 @@ pub fn decide(evidence: &Evidence) -> Decision {
         return if evidence.holds_their_commits { Decision::Go } else { Decision::Wait };
     }
     let has_quorum = |committee: &Committee| {
-        let said = committee.addresses.keys().filter_map(|key| words.get(key));
-        said.filter(|word| **word != Word::Away).count() >= committee.quorum.into()
+        committee.has_quorum(|it| words.get(it).is_some_and(|word| *word != Word::Away))
     };
     let is_heard = |committee: &Committee| {
-        has_quorum(committee) || committee.addresses.keys().all(|key| words.contains_key(key))
+        has_quorum(committee) || committee.members.iter().all(|key| words.contains_key(key))
     };
     // The first answer alone could be a void anchor, or hide what another committee knows.
     if !evidence.is_overdue && !committees.iter().all(is_heard) {
@@ -84,15 +81,19 @@ pub fn decide(evidence: &Evidence) -> Decision {
 
 #[cfg(test)]
 mod tests {
+    use meterline_protocol::PublicKey;
+
     use super::{Decision::*, Word::*, *};
 
     /// Each committee has four validators, of whom these have spoken.
     fn decision(committees: &[(bool, &[Word])], change: impl FnOnce(&mut Evidence)) -> Decision {
-        let key = |committee: usize, place: usize| PublicKey([(4 * committee + place) as u8; 32]);
+        let key = |committee: usize, place: usize| {
+            (PublicKey([(4 * committee + place) as u8; 32]), String::new())
+        };
         let (mut sets, mut words) = (Vec::new(), BTreeMap::new());
         for (at, &(has_signed, said)) in committees.iter().enumerate() {
-            let addresses = (0..4).map(|place| (key(at, place), String::new())).collect();
-            sets.push(Committee { addresses, quorum: 3, has_signed });
+            let members = (0..4).map(|place| key(at, place)).collect();
+            sets.push(Committee { members, quorum: 3, has_signed });
             words.extend(said.iter().enumerate().map(|(place, word)| (key(at, place), *word)));
         }
         let mut evidence = Evidence {

@@ -7,7 +7,7 @@ use meterline_host::note_rare;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
-    Keepers,
+    Keeper, Keepers,
     link::{DUE_WITHIN, Link, RETRY_AFTER},
     rule::{Decision, Evidence, Word, decide},
 };
@@ -32,7 +32,8 @@ pub async fn permits(node: &Node, round: &Round<'_>) -> bool {
     let held = join_all(shown.iter().map(|(_, claim)| is_in_newest_log(node, round, *claim))).await;
 
     let keepers = Keepers::recall(&*node.host.disk).unwrap_or_default();
-    let ask = async |validator: (_, &str)| {
+    let committees = keepers.all();
+    let ask = async |validator: &Keeper| {
         let link = Link::open(node, &anchoring.key, &keepers, validator).await;
         let (word, anchor) = match link.map(|link| link.held()) {
             Err(_) => (Word::Away, None),
@@ -43,9 +44,9 @@ pub async fn permits(node: &Node, round: &Round<'_>) -> bool {
                 None => (Word::Away, None),
             },
         };
-        (validator.0, word, anchor)
+        (validator.clone(), word, anchor)
     };
-    let mut answers: FuturesUnordered<_> = keepers.addresses().into_iter().map(ask).collect();
+    let mut answers: FuturesUnordered<_> = keepers.members().into_iter().map(ask).collect();
     let (mut words, due) = (BTreeMap::new(), Instant::now() + DUE_WITHIN);
     loop {
         let standing = super::update(node);
@@ -53,7 +54,7 @@ pub async fn permits(node: &Node, round: &Round<'_>) -> bool {
             running: running.len(),
             holds_their_commits: held.iter().all(|it| *it == Some(true)),
             majority: round.group.majority(),
-            committees: &keepers.committees,
+            committees: &committees,
             words: &words,
             is_overdue: Instant::now() >= due,
             era: standing.era,

@@ -165,7 +165,7 @@ impl<const N: usize> Group<N> {
                 true => Word::Agrees { era: 0 },
                 false => Word::Objects { era: 0 },
             };
-            let keys = members(asked).map(|place| PublicKey([place as u8; 32]));
+            let keys = members(asked).map(|place| (PublicKey([place as u8; 32]), String::new()));
             let decision = decide(&Evidence {
                 running: counted,
                 holds_their_commits: commits().all(|it| self.contains(newest, it)),
