@@ -23,6 +23,7 @@ A group signs an **anchor**, which names a committed entry and [its run](guard-o
 - **An override must last.** After `member adopt`, a validator that was away, or a liar, still has a validly signed anchor of the abandoned history, and could refuse every later start. So anchors have an era, which an override raises. Any quorum shows the newest era, and earlier ones are void. An adoption voids only what has been found lacking, so one that was given for silence does not cover a later objection.
 - **A founding cannot wait for validators,** which get their folders only once the ledger has its id. So a start waits only for validators that have signed a root. Others may still object.
 - **A folder with no note of its keepers** (from an earlier release, or never served) starts Raft without asking. Its group answers only once its leader has read and replaced the anchors.
+- **A frozen hub must be able to say so,** and it may have been frozen because its validators are gone. The independent check found one that waited for them for ever. A waiting hub now reads the ledger, and starts if it is frozen there. It answers only once its own state has the freeze.
 - **A refused disk must not count as intact.** At first a refusal left no trace. A test put the newest disks of a refused hub back one at a time. The first was a follower's, which held the anchor and lacked the last commit. The two old disks made a majority with it, the hub served, and the other two newest disks were then of another history. A replica that is refused after hearing all its peers now reports its disk as old, so the barrier waits for a majority of others. That is kept only in memory.
 
 ## The model

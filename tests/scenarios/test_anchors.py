@@ -128,6 +128,14 @@ def test_a_running_hub_stops_at_an_anchor_that_it_lacks(fleet):
     assert within(30, lambda: awaits_operator(fleet, HUB))
 
 
+def test_a_hub_that_was_frozen_while_it_was_down_starts_without_its_validators(fleet):
+    launch(fleet, 1)
+    fleet.kill(*ONE, *VALIDATORS)
+    fleet.freeze()
+    fleet.start(*ONE)
+    assert within(30, lambda: "phase=Serving frozen=true" in fleet.log(*ONE))
+
+
 def test_a_running_replica_does_not_vouch_for_two_peers_in_new_containers(fleet):
     """Neither it nor a validator has seen the receipt that their folders lack."""
     launch(fleet, 3)

@@ -3,16 +3,21 @@
 //! Its validators keep its anchor, and are asked before it starts. Only providers and relays know the
 //! receipts since that anchor, and each shows one whenever it connects.
 
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use meterline_escrow::{Command, Head};
+use meterline_ledger_client::Ledger;
 use meterline_protocol::{Epoch, Receipt, SecretKey, hub::Goodbye};
 use meterline_replica::{Anchoring, Committee, Keepers};
+use tokio::time::sleep;
 
 use crate::{
     Config, Hub,
     machine::{Machine, View},
+    steward,
 };
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 pub fn of(config: &Config, key: SecretKey, view: Arc<View>) -> Anchoring {
     let group = (config.network.ledger, config.hub);
@@ -27,6 +32,18 @@ pub fn of(config: &Config, key: SecretKey, view: Arc<View>) -> Anchoring {
 
 fn committee(Head { terms, epochs, .. }: &Head) -> Committee {
     Committee::new(&terms.validators, terms.quorum, epochs.posted > Epoch(0))
+}
+
+/// A hub may have been frozen because its validators are gone. It must still start, to say so.
+pub async fn start_if_frozen(hub: &Hub, ledger: &dyn Ledger) -> Infallible {
+    loop {
+        sleep(LOOK_EVERY).await;
+        let is_held = hub.replica.status().borrow().awaited.is_some();
+        if is_held && steward::admission(hub, ledger).await.frozen.is_some() {
+            hub.replica.note_end();
+            return std::future::pending().await;
+        }
+    }
 }
 
 /// Stops the hub for good if it gave this receipt and has lost it. A receipt is signed only after

@@ -189,6 +189,7 @@ pub async fn run_with(
         never = duties::run(&hub, &ledger) => match never {},
         never = hub.report_foreign_root() => match never {},
         never = hub.replica.confirm_founding(steward::has_no_root(&hub, &ledger)) => match never {},
+        never = anchoring::start_if_frozen(&hub, &ledger) => match never {},
         never = hub.keep_phase() => match never {},
         never = anchors::run(&hub) => match never {},
         never = rates::run(&hub) => match never {},

@@ -82,7 +82,7 @@ pub struct Node {
     pub raft: OnceLock<Raft>,
     pub is_well_formed: CommandCheck,
     pub anchoring: Option<Anchoring>,
-    pub standing: Mutex<Standing>,
+    pub standing: Arc<Mutex<Standing>>,
     /// A peer's results differ from ours, and no majority has said which are right (R8).
     pub is_disputed: AtomicBool,
     /// The newest entry at which a majority is known to have this replica's results.
@@ -280,6 +280,7 @@ pub struct Parts<M: Machine> {
     pub key: SecretKey,
     pub machine: M,
     pub anchoring: Option<Anchoring>,
+    pub standing: Arc<Mutex<Standing>>,
     pub lanes: Arc<Lanes<M::Output>>,
     pub progress: Arc<Progress>,
     pub peeks: mpsc::Receiver<Peek<M>>,
@@ -384,7 +385,7 @@ async fn assemble<M: Machine>(
         barrier: Mutex::new(RestartBarrier::new(&config, disk_state)),
         is_well_formed: M::is_well_formed,
         anchoring: parts.anchoring,
-        standing: Mutex::default(),
+        standing: parts.standing,
         is_disputed: false.into(),
         raft: OnceLock::new(),
         inlet: Inlet::closed(),

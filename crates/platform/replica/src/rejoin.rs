@@ -226,8 +226,9 @@ async fn find_floor(node: &Node) -> io::Result<Floor> {
             Step::AskLeader(_) | Step::Wait | Step::MajorityLost => {}
         }
         if Instant::now() >= complain_at {
-            complain(node, &forked);
-            anchor::start::complain(node);
+            if !anchor::start::complain(node) || !forked.is_empty() {
+                complain(node, &forked);
+            }
             complain_at = Instant::now() + COMPLAIN_EVERY;
         }
         sleep(node.config.tuning.heartbeats(1)).await;

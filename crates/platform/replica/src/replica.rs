@@ -14,6 +14,7 @@ use tokio::{
 use crate::{
     Anchoring, Config, Duty, Error, Lane, Machine, ReplicaId, Unknown,
     adoption::Adoption,
+    anchor::Standing,
     apply::{Peek, Progress},
     error::Alarm,
     lanes::{Lanes, Origin},
@@ -76,6 +77,7 @@ struct Inner<M: Machine> {
     alarm: Alarm,
     owner_reports: Arc<Mutex<OwnerReports>>,
     adoption: Arc<Mutex<Adoption>>,
+    standing: Arc<Mutex<Standing>>,
     stop: watch::Sender<()>,
 }
 
@@ -121,11 +123,13 @@ impl<M: Machine> Replica<M> {
             alarm: Alarm::default(),
             owner_reports: Arc::default(),
             adoption: Arc::default(),
+            standing: Arc::default(),
             stop: watch::Sender::default(),
         };
         let parts = Parts {
             owner_reports: inner.owner_reports.clone(),
             adoption: inner.adoption.clone(),
+            standing: inner.standing.clone(),
             host: host.clone(),
             config,
             members: inner.members.clone(),
@@ -225,6 +229,12 @@ impl<M: Machine> Replica<M> {
             adoption.is_founding_denied = !is_confirmed;
         }
         std::future::pending().await
+    }
+
+    /// The group is known to have ended, so its start asks for no anchor. It answers once its own state
+    /// shows that, and so lists no keepers.
+    pub fn note_end(&self) {
+        self.0.standing.lock().has_ended = true;
     }
 
     /// Hands over leadership, lets commands in flight finish, and waits for every thread to end.

@@ -50,6 +50,8 @@ pub struct Standing {
     /// An operator has said that this start needs no validator's word.
     is_waived: bool,
     needs_adoption: bool,
+    /// See [`crate::Replica::note_end`].
+    pub has_ended: bool,
 }
 
 impl Standing {
@@ -59,7 +61,7 @@ impl Standing {
 
     /// Such a disk is not intact. One newer disk that holds the anchor may still lack later commits.
     pub fn is_old(&self) -> bool {
-        self.was_refused_with_all && self.refused_in().is_some()
+        self.was_refused_with_all && self.refused_in().is_some() && !self.has_ended
     }
 
     fn begin(&mut self, shown: Option<Claim>) {

@@ -31,7 +31,8 @@ pub async fn permits(node: &Node, round: &Round<'_>) -> bool {
     let mut shown = Vec::from_iter(commits.map(|claim| (u64::MAX, claim)));
     let held = join_all(shown.iter().map(|(_, claim)| is_in_newest_log(node, round, *claim))).await;
 
-    let keepers = Keepers::recall(&*node.host.disk).unwrap_or_default();
+    let has_ended = node.standing.lock().has_ended;
+    let keepers = Keepers::recall(&*node.host.disk).filter(|_| !has_ended).unwrap_or_default();
     let committees = keepers.all();
     let ask = async |validator: &Keeper| {
         let link = Link::open(node, &anchoring.key, &keepers, validator).await;
@@ -93,14 +94,15 @@ pub fn take_leaders_word(node: &Node, entry: Claim) {
     node.standing.lock().begin(Some(entry));
 }
 
-/// Says why the last attempt has failed, if it was for the anchors.
-pub fn complain(node: &Node) {
+/// Says why the last attempt has failed, if it was for the anchors. Returns whether that is all.
+pub fn complain(node: &Node) -> bool {
     let standing = *node.standing.lock();
     if standing.refused_in().is_some() {
         super::complain_of_old_copy();
     } else if standing.is_asking {
         super::complain_of_silence();
     }
+    standing.is_asking
 }
 
 fn note(node: &Node, round: &Round, decision: Decision, has_majority: bool) {
