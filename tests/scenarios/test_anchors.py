@@ -128,6 +128,19 @@ def test_a_running_hub_stops_at_an_anchor_that_it_lacks(fleet):
     assert within(30, lambda: awaits_operator(fleet, HUB))
 
 
+def test_a_replica_whose_peers_were_refused_first_takes_the_operators_word_too(fleet):
+    launch(fleet, 3)
+    restore = snapshot(fleet, HUB)
+    time.sleep(2)
+    restore()
+    fleet.start(*HUB)
+    assert not serves(fleet, HUB)
+    reboot(fleet, HUB[:1])
+    assert not serves(fleet, HUB)
+    adopt(fleet, HUB[0])
+    assert within(30, lambda: all(map(fleet.is_ready, HUB)))
+
+
 def test_a_hub_that_was_frozen_while_it_was_down_starts_without_its_validators(fleet):
     launch(fleet, 1)
     fleet.kill(*ONE, *VALIDATORS)

@@ -275,6 +275,7 @@ async fn try_for_floor(node: &Node) -> io::Result<(Step, Vec<ReplicaId>)> {
         adoption.lacks_majority = step == Step::MajorityLost;
         adoption.looks_newly_founded = round.looks_newly_founded();
     }
+    node.standing.lock().is_asking &= step != Step::MajorityLost;
     let step = match step {
         Step::Found(_) if !anchor::start::permits(node, &round).await => Step::Wait,
         Step::Found(_) => {

@@ -44,7 +44,7 @@ pub struct Standing {
     /// Its start was refused although it had heard every peer.
     was_refused_with_all: bool,
     /// Its start has asked validators, and too few have answered.
-    is_asking: bool,
+    pub is_asking: bool,
     /// A quorum holds an anchor of this group from after it last had no running majority.
     is_confirmed: bool,
     /// An operator has said that this start needs no validator's word.
@@ -83,8 +83,9 @@ impl Standing {
     }
 
     /// An operator's word. It voids the anchors that were found lacking, and none that is found later.
-    pub fn adopt(&mut self) {
-        self.era = self.refused_in().map_or(self.era, |era| era.saturating_add(1));
+    pub fn adopt(&mut self, peers_refused_in: Option<u64>) {
+        let lacked = self.lacked.max(peers_refused_in);
+        self.era = self.era.max(lacked.map_or(0, |era| era.saturating_add(1)));
         self.is_waived = true;
     }
 
@@ -109,7 +110,7 @@ pub fn update(node: &Node) -> Standing {
         }
     }
     if node.config.unsafe_skip_restart_barrier || node.anchoring.is_none() {
-        standing.adopt();
+        standing.adopt(None);
     }
     *standing
 }

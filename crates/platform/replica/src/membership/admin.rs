@@ -211,6 +211,11 @@ fn adopt(node: &Node, start: Option<u64>) -> Result<(), Refusal> {
     if report.lost_data {
         return Err(Refusal::LostData);
     }
+    // A replica whose peers were refused first waits at its barrier, and never gets to ask.
+    let old_peers = node.reports().into_iter().filter(|(_, it)| it.is_old && !report.is_voter);
+    let peers_refused_in = old_peers.filter_map(|(_, it)| it.refused_in).max();
+    let is_unanchored =
+        peers_refused_in.is_some() || node.standing.lock().awaited(report.serving).is_some();
     if report.is_on_new_machine {
         let entry = report.last.unwrap_or_default().index;
         if start != Some(node.boot) {
@@ -221,9 +226,7 @@ fn adopt(node: &Node, start: Option<u64>) -> Result<(), Refusal> {
             "an operator says that this disk is the last that this replica wrote"
         );
         node.adoption.lock().is_adopted = true;
-    } else if (report.keeps_apart || node.standing.lock().awaited(report.serving).is_some())
-        && start != Some(node.boot)
-    {
+    } else if (report.keeps_apart || is_unanchored) && start != Some(node.boot) {
         if node.adoption.lock().has_forked {
             return Err(Refusal::Forked);
         }
@@ -233,7 +236,7 @@ fn adopt(node: &Node, start: Option<u64>) -> Result<(), Refusal> {
             return Err(Refusal::Unanchored { start: number });
         }
         tracing::warn!("an operator says that this group's state is current");
-        node.standing.lock().adopt();
+        node.standing.lock().adopt(peers_refused_in);
     }
     Ok(())
 }
