@@ -185,6 +185,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A gateway refused a willing payer's second payment for a reason of its own, dropped the answer, and kept the first payment](gateways/payment-turned-away.md) | The provider earns nothing for a call whose payment it could not take, unless some text was released. |
 | [A polled tool is charged although its server then dies](gateways/polled-tool-is-charged-for-a-crash.md) | A polled tool holds its client's connection and a place at the gateway until its response, and a stopping gateway waits for it. |
 | [A tool that ended its stream for polling could not be cancelled, and its free error was charged](gateways/polled-tool-is-out-of-reach.md) | A polled tool in `free_errors` keeps its client's request open, and must speak within `upstream_timeout_s`. |
+| [One first payment could leave any number of answers due](gateways/pooled-funds-come-back-unpledged.md) | None. |
 | [A wallet paid for a call whose answer a loss of power at the gateway had kept from it](gateways/power-cut-before-the-answer.md) | After a loss of power, a dishonest payer can take back the price of an answer that left during the last sync. Each payment grows by 60 bytes, and by up to 1.7 KB at an origin where calls have failed. |
 | [The proxy counted charged calls as free, and free ones as charged](gateways/proxy-guesses-a-keys-charge.md) | A call that a balancer turns away after its order has left counts against its key, as does the first call of a route that has become free. |
 | [The proxy listed a call as charged in full before its answer was whole](gateways/proxy-takes-a-head-for-the-charge.md) | None. |
@@ -653,6 +654,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [The check of the promises took "outcome unknown" for a refusal](tests/checker-takes-pending-for-refused.md) | None. |
 | [Both middleware examples did their priced work for `HEAD`, unpaid](tests/g27-head-in-the-examples.md) | None. |
 | [The tests could read a garbled address of the model server](tests/model-servers-address-garbled.md) | None. |
+| [A scenario went on before the process that it had paused was still](tests/pause-returned-before-its-process-stopped.md) | None. |
 | [The check of the promises reported three sound runs as broken](tests/promise-check-misreads-three-cases.md) | None. |
 | [The proxies of the check of the promises split every group at once when a long cut ended](tests/proxies-of-the-check-split-every-group.md) | None in the system. The check runs 18 small processes in place of one. |
 | [A running call's payment was turned away at the bound on undecided payments](tests/running-call-has-no-spare-place.md) | 256 of the 16,384 places that a hub keeps for accounts' first payments can go to calls under way. |

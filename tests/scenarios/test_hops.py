@@ -24,6 +24,7 @@ from test_tool_charges import call
 
 MODEL = 'server = "vllm"\nmodel = [{ name = "m", input = "$3 / 1M", output = "$15 / 1M" }]\n'
 QUESTION = {"model": "m", "max_tokens": 600, "messages": [{"role": "user", "content": "count"}]}
+BUFFERS = {"buffer": 32 << 10, "hoarder": 16 << 20}
 
 
 def wallet_of(fleet):
@@ -42,7 +43,7 @@ class Hop(BaseHTTPRequestHandler):
         )
         answer = gateway.getresponse()
         is_spared = kind == "polite" and "no-transform" in answer.getheader("cache-control", "")
-        gzip = kind != "buffer" and not is_spared and zlib.compressobj(wbits=31)
+        gzip = kind not in BUFFERS and not is_spared and zlib.compressobj(wbits=31)
         self.server.has_compressed |= bool(gzip) and "event-stream" in answer.getheader("content-type", "")
         self.send_response_only(answer.status)
         for name, value in answer.getheaders():
@@ -56,7 +57,7 @@ class Hop(BaseHTTPRequestHandler):
         self.end_headers()
         self.close_connection = True
         with suppress(OSError, HTTPException):
-            while piece := answer.read(32 << 10) if kind == "buffer" else answer.read1(65536):
+            while piece := answer.read(BUFFERS[kind]) if kind in BUFFERS else answer.read1(65536):
                 self.chunk(gzip.compress(piece) if gzip else piece)
             self.chunk(gzip.flush() if gzip else b"")
             self.wfile.write(b"0\r\n\r\n")
@@ -71,6 +72,15 @@ class Hop(BaseHTTPRequestHandler):
 
 @pytest.mark.parametrize("kind", ["polite", "compressor", "buffer"])
 def test_a_stream_is_paid_for_and_whole_behind_a_hop_that_holds_bytes_back(fleet, kind):
+    stream_through(fleet, kind)
+
+
+@pytest.mark.xfail(reason="known bug: journal/bugs/gateways/hop-that-waits-for-a-whole-answer.md")
+def test_a_stream_is_paid_for_and_whole_behind_a_hop_that_waits_for_its_end(fleet):
+    stream_through(fleet, "hoarder")
+
+
+def stream_through(fleet, kind):
     class Counting(Api):
         def event(self, data):
             time.sleep(0.005)
