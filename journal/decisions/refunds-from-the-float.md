@@ -43,3 +43,14 @@ The gateway stays up, since it must still present and claim. A new store, a new 
 ## The upgrade
 
 A gateway could have emptied the key in `refund_key_file` by itself. But the documents let that be any key, and the quickstart's had other uses. So the setting is refused, with the command that moves the balance. A transfer that the old key has signed stays in its row, and is sent as before. It is paid, fails for want of money or expires, and only in the last two cases is the refund made again.
+
+## What the tests found
+
+| Test | What was wrong |
+|---|---|
+| `test_a_refund_waits_behind_a_reserved_receipt` | The target was set only with more than the 50 kept fees, and not before a reservation was settled. So that credit went to the payee. Before presenting or settling it now needs only a fee beyond the open pairs'. |
+| `test_a_refund_needs_no_validator_of_a_hub_that_has_paid_out` | A hub with no open receipt was looked at once an hour, whatever the window. Its proofs were then never saved. The watcher now lists the hubs at least three times in a window. |
+| `test_each_client_gets_its_credit_back_once_through_kills_and_an_outage` | The books lacked two fees. They count from a store's first reading, and a gateway now spends one at its start. So that reading comes before the start ends. |
+| `credit_stays_spendable_while_the_hot_key_lacks_only_the_rent` | Spare money was rounded down to whole fees, so a top-up of just the rent changed nothing. |
+
+One case is [still open](../bugs/refunds/presented-before-a-float.md).
