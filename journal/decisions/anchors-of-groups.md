@@ -24,6 +24,7 @@ A group signs an **anchor**, which names a committed entry and [its run](guard-o
 - **A founding cannot wait for validators,** which get their folders only once the ledger has its id. So a start waits only for validators that have signed a root. Others may still object.
 - **A folder with no note of its keepers** (from an earlier release, or never served) starts Raft without asking. Its group answers only once its leader has read and replaced the anchors.
 - **A frozen hub must be able to say so,** and it may have been frozen because its validators are gone. The independent check found one that waited for them for ever. A waiting hub now reads the ledger, and starts if it is frozen there. It answers only once its own state has the freeze.
+- **An operator's word must count at any replica.** Once two disks of three are known to be old, the third waits at its barrier and never asks. `member adopt` there voided nothing. It now voids what its peers were refused for.
 - **A refused disk must not count as intact.** At first a refusal left no trace. A test put the newest disks of a refused hub back one at a time. The first was a follower's, which held the anchor and lacked the last commit. The two old disks made a majority with it, the hub served, and the other two newest disks were then of another history. A replica that is refused after hearing all its peers now reports its disk as old, so the barrier waits for a majority of others. That is kept only in memory.
 
 ## The model
@@ -40,6 +41,12 @@ A group signs an **anchor**, which names a committed entry and [its run](guard-o
 The last three leave out kills, and appends that commit nothing. With those, a promotion took 3.6 million states and held, and five replicas did not finish in two minutes.
 
 The removal broke the property as first stated. A leader commits its own removal, two of the three members are restored and start, and only then does that leader anchor the entry. No member has it, and its own log no longer counts. Nothing was anchored when they started, so that is [the known limit](../bugs/replicas/hub-restored-with-its-machines.md), and their leader stops once it reads that anchor.
+
+## The simulation
+
+The story `snapshots` takes any set of replicas, and at most one validator, back to a snapshot. A group that loses a majority that way lacks an anchor, must not serve, and then gets its newest disks back. It deals no restore within the limit. It passed 550 fresh seeds, and `faults` passed 350. The 5,000 that were wanted have not been run.
+
+Anchors hid three planted bugs from the simulation, since they refuse the same starts and leaders. Those are now caught in groups with no anchors, or by a forced restore.
 
 ## The costs
 
