@@ -14,6 +14,8 @@ Seven of the eight readings found a fault that the part's own tests had missed.
 | [Stores' anchors](../decisions/store-anchors.md) | A copy that had started unchecked could unlock its old credit with a voucher of one unit | Its first sale at a hub now waits for an anchor |
 | [Groups' anchors](../decisions/anchors-of-groups.md) | A regression. With the validators away, a restored ledger served beside a hub that had read later blocks, and a confirmed transfer was gone. 8765dfb2 had stopped | See that entry. The guard and [the drawn id](../decisions/drawn-id.md) were only read |
 
+The fixes for those finds had one more reading. It found [three faults of the hubs as stand-ins](../bugs/replicas/hub-restored-with-its-machines.md), and [a tool's response that can leave unpaid](../bugs/gateways/unpaid-work.md), which are open. It also found that playing the conversion's kills in eight lanes, for 62 s in place of 326, let a refused store pass. That change was undone.
+
 ## The proposed limits
 
 | Remainder | Verdict |
@@ -23,10 +25,10 @@ Seven of the eight readings found a fault that the part's own tests had missed.
 | An old key on Solana | Accepted once its bound named the harm of a stolen hot key. Its test runs on a model of Solana |
 | A new budget file; a write with no key | Accepted |
 | A reader far behind; input beyond its bound | Accepted |
-| Unpaid work, and padded reasoning | **Left open.** Two readers broke the daily bound, and nobody has tried the two cures. Without running counts, a gateway's death can also give away more than the 100 tokens that were proposed |
+| Unpaid work, and padded reasoning | **Left open.** Two readers broke the daily bound, and one of the two cures opened another gap. Without running counts, a gateway's death can also give away more than the 100 tokens that were proposed |
 | Receipts that nobody presents | **Left open.** Accepted for fees that were taken away, and for a lost store. But first payments that come together, and a process that has not heard its balance, can still pass the check of fees, and both can be cured |
 | An old copy of a store | **Left open.** Accepted for a copy from the middle of a call, and for frozen hubs. A running copy that another has overtaken sells for vouchers until its next anchor, which is the price of not waiting, and no impossibility |
-| A restored group | **Left open.** Its bound was wrong for the ledger, and was corrected after the reading |
+| A restored group | **Left open.** Its bound was wrong for the ledger, and a further reading broke the corrected one |
 
 ## Replaced tests that are weaker
 

@@ -21,3 +21,9 @@ A snapshot from before the first root lists no validator that is known to run. I
 
 **The tests.** `test_a_snapshot_that_lacks_a_receipt_of_two_seconds_ago_does_not_start`, `test_a_snapshot_of_the_ledger_that_lacks_a_block_of_a_few_seconds_ago_does_not_start` and `test_such_a_hub_stops_once_the_provider_is_back_and_the_lost_receipt_is_paid` have the bound. The simulation's story `snapshots` restores any set of machines.
 `test_a_hub_that_is_restored_within_an_epoch_stops_with_nobody_to_tell_it` shows what is left. So do `a_group_that_is_restored_with_its_machines_does_not_serve` and `a_restored_machine_and_a_laggard_with_old_files_do_not_go_on_without_a_removed_member`, for a group with no validators.
+
+**A later reading of the hubs as stand-ins found three faults.** None was run, and none has a test yet. They correct what is said above of the ledger.
+
+- A leader does not ask a hub again that was away at its first try, while its validators are fresh. So a ledger that was restored to the middle of an outage of its validators, and started while that hub was down, **goes on serving when the hub returns,** until the next election, change of keepers or outage. The cure is to retry until each stand-in has been read once.
+- The ledger's 4 s assume one leader. Each election can add 2 s, and its own time.
+- After `member adopt`, an idle hub keeps its void anchor. If that hub answers before the validators after a later power cut, the ledger is refused and does not ask again, so **it needs a restart or an operator.** That costs only time. The cure is to overwrite a stand-in's anchor of a lower era, and to keep asking after a refusal that no quorum of validators has joined.
