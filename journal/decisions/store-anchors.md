@@ -53,4 +53,29 @@ With three runs it has 5.7 million states, and 3.5 million without catching up. 
 - **A replica proposes one entry of anchors at a time,** with at most 16 of one provider's, since anchors pay no fee and pass no fair queue.
 - **A store in a new container keeps its generation.** A new one would cost a fee at each start, and a trial of a copy would take the store from its machine.
 
-The cost to a hub on `market.toml` is measured by running it with and without `anchors = true`.
+## What it costs a hub
+
+The aim was at most 5% of a hub's CPU and bytes on `market.toml`. **The bytes meet it. The CPU is at the line, and these runs do not show it to be under.**
+
+Each round played `meterline bench workloads/market.toml --scale 0.7` for 25 s, on a release build and 32 cores of an AMD EPYC with the `avx2` verifier. It ran `8765dfb2`, then `977db2ab` without `anchors = true`, and then with it. Every run served 356,000 or 357,000 vouchers a second, with none unserved and no violation. CPU and bytes are for one receipt.
+
+| Round | Program | Hub, µs | Relays, µs | Replication, bytes | Disk, bytes | p99, ms | Longest, ms | Stolen cores |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `8765dfb2` | 16.6 | 10.7 | 223 | 193 | 24 | 57 | 0.3 |
+| 1 | No anchors | 16.1 | 11.4 | 223 | 186 | 111 | 257 | 5.3 |
+| 1 | 819,325 anchors | 17.4 | 14.1 | 228 | 196 | 531 | 1,378 | 5.9 |
+| 2 | `8765dfb2` | 16.5 | 11.5 | 223 | 194 | 25 | 91 | 1.1 |
+| 2 | No anchors | 15.7 | 10.9 | 223 | 194 | 23 | 66 | 0.4 |
+| 2 | 836,032 anchors | 16.7 | 13.9 | 230 | 195 | 273 | 1,370 | 0.9 |
+| 3 | `8765dfb2` | 15.6 | 10.7 | 223 | 193 | 23 | 110 | 0.1 |
+| 3 | No anchors | 16.6 | 11.8 | 223 | 193 | 45 | 141 | 3.2 |
+| 3 | 838,957 anchors | 16.8 | 14.0 | 230 | 194 | 82 | 295 | 2.5 |
+
+The counts include 5 s of warm-up, so there is about one anchor for 13 vouchers.
+
+- **The hub's CPU** rose by 8.1%, 6.4% and 1.2%, or by 4.3% between the medians. The quietest round had 6.4%.
+- **Its replication** rose by 2 to 3%. The bytes between relays and the hub were not counted.
+- **The relays' CPU rose by 19 to 28%,** which we had not expected. We did not profile it. An anchor takes a relay's path for queries, and a packet each way that no voucher shares. Sending it in a voucher's frame is the next thing to try.
+- **The slowest answers were worse in every round,** even the quiet one. The senders' own CPU rose by about 30% on the same machine, so these runs do not say whether the cause is there, at the relays or at the hub.
+
+The earlier runs of `market.toml` had no marks, which real gateways did send. So this is the cost against sending nothing. Sales with no voucher are not in the workload.
