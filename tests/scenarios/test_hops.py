@@ -77,7 +77,10 @@ def test_a_stream_is_paid_for_and_whole_behind_a_hop_that_holds_bytes_back(fleet
 
 @pytest.mark.xfail(reason="known bug: journal/bugs/gateways/hop-that-waits-for-a-whole-answer.md")
 def test_a_stream_is_paid_for_and_whole_behind_a_hop_that_waits_for_its_end(fleet):
-    stream_through(fleet, "hoarder")
+    try:
+        stream_through(fleet, "hoarder")
+    except httpx2.ReadError as error:
+        raise AssertionError("the stream was cut") from error
 
 
 def stream_through(fleet, kind):
