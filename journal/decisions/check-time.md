@@ -146,3 +146,16 @@ The check took 25 to 28 minutes, and two of five runs in CI failed by chance. Th
 No original is retired yet. That needs, for each, the same bug to be caught with its fix undone.
 
 **The first whole run** took 1,899 s from a fresh clone: 809 to compute, with 6.5 cores stolen, 228 for the deadlines and 862 for the suites. Three planted bugs were hidden by the groups' new defences, and their search took 4,838 s of CPU before it was stopped. One scenario took 620 s. So that run says little about the changes above.
+
+**The second whole run, of 885f08fa, did not pass.** With the libraries and most crates built, it took 421 s to compute, and 426 for the deadlines, of which 212 are the kept seed of the independent check. Those stages passed. In the last stage the host began to take a third to a half of the machine's time, and attempts to repeat the first failures were run beside it, at a load of 185.
+
+| Step | What failed | What is known |
+|---|---|---|
+| `scenarios` | One of 833, a new marked test that ended with the client's error and not an assertion | Fixed |
+| `interop` | `test_eight_processes_on_one_account_fail_no_call[no room under the ceiling-stream]`: three of 80 streams ended with `over_ceiling`, at 290 to 320 against 250. The payouts' test then found 40 units of that account without a receipt in its records | **Not explained, and it began before the extra load.** It had passed in the first run. The wallets' new way of paying a part of a `need` is the first suspect. Nobody has run it repeatedly on 8765dfb2 |
+| `attacks-settlement` | `a_validator_that_sends_admissions_does_not_delay_roots` waited 120 s in vain for its flood's first 500 answers | **Not explained.** It took 23 s in the first run. On the starved host it took over 45 s eight times, and passed once in 71 s, with the ledger's intake busy throughout |
+| `promises`, seeds 2542226167 and 4008 | Only B9. Seed 4008's three listed waits were 14 to 16 s | They ran during the extra load. That this caused it is not shown |
+| `attacks-answers` | Two of `freezes` | The same. All five of that file passed when run again by themselves |
+| `attacks-gateway` | Most of its tests ended with errors, and it was stopped | The same. It had passed in the first run |
+
+A run of the promises with the next commit's seed, 2298937780, failed too, while the host took half of the time. It is not among the kept seeds yet.
