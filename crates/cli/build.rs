@@ -9,7 +9,11 @@ fn git(arguments: &[&str]) -> Option<String> {
 }
 
 fn main() {
-    println!("cargo::rerun-if-changed=build.rs");
+    // Whoever builds from an archive can name the commit. The compiler then reads the variable itself.
+    println!("cargo::rerun-if-env-changed=METERLINE_COMMIT");
+    if std::env::var_os("METERLINE_COMMIT").is_some() {
+        return;
+    }
     // The reflog grows with every commit, checkout and rebase.
     let reflog = git(&["rev-parse", "--git-path", "logs/HEAD"]);
     if let Some(reflog) = reflog.filter(|path| Path::new(path).exists()) {
