@@ -12,6 +12,7 @@ mod probes { use super::{*, super::{Field, Loose}}; type T = %s; type W = <T as 
   @ fn NAME_sub(o: &mut W, a: &W, b: &W) { *o = Loose::sub(a, b) }
   @ fn NAME_negate(o: &mut W, a: &W, m: u8) { *o = Loose::negate(a, m) }
   @ fn NAME_tighten(o: &mut T, a: &W) { *o = Loose::tighten(a) }
+  @ fn NAME_loose(o: &mut W, a: &T) { *o = Field::loose(a) }
   @ fn NAME_load(o: &mut T, a: &[Words; 8]) { *o = Field::load(|lane| &a[lane]) }
   @ fn NAME_lane(o: &mut Serial, a: &T, lane: usize) { *o = Field::lane(a, lane) }
   @ fn NAME_store(o: &mut Words, a: &Serial) { *o = a.store() } }
@@ -21,7 +22,7 @@ SCALARS = """
 #[unsafe(no_mangle)] fn odd(o: &mut Words, a: &Words) { *o = made_odd(*a) }
 #[unsafe(no_mangle)] fn below(o: &mut u64, a: &Words) { *o = is_below_order(a).into() }
 """
-FEATURES = {"ifma": "avx512dq,avx512ifma", "avx2": "avx2,fma", "serial": "sse2"}
+FEATURES = {"ifma": "avx512dq,avx512ifma,avx512vbmi2", "avx2": "avx2,fma", "serial": "sse2"}
 MANIFEST = """
 [package]
 name = "probes"

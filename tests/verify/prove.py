@@ -22,11 +22,12 @@ P = 2**255 - 19
 L = 2**252 + 27742317777372353535851937790883648493
 # The bound on the limbs of a product in the serial backend.
 S = 2**51 + 2**18
-# Each backend's lanes, the range of a limb that may be multiplied, and that of a product's limb.
+# Each backend's lanes, the bits from one limb to the next, the range of a limb that may be multiplied, and that of a
+# product's limb. With no range, a limb may hold anything, and only its low bits count.
 BACKENDS = {
-    "ifma": (8, (0, 2**51 + 2**18 - 1), (0, (267 << 52) - 1)),
-    "avx2": (4, (0, 2**51 + 2**17 - 1), (-(2**59), 2**59)),
-    "serial": (1, (-4 * S, 4 * S), (-S, S)),
+    "ifma": (8, 52, None, (0, 2**56 - 1)),
+    "avx2": (4, 51, (0, 2**51 + 2**17 - 1), (-(2**59), 2**59)),
+    "serial": (1, 51, (-4 * S, 4 * S), (-S, S)),
 }
 
 
@@ -77,33 +78,39 @@ def prove(title, claim):
     print(f"proved  {title}{note or ''}" + (f" ({paths} paths)" if paths > 1 else ""), flush=True)
 
 
-def field(name, lanes, tight, product):
+def field(name, lanes, width, tight, product):
     """Proves each of a backend's operations, given the bounds of a tight limb and of a product's."""
     loose = -4 * product[1], 4 * product[1]
 
     def fresh(bounds):
+        if bounds is None:
+            return [unknown(0, 2**width - 1) + unknown(0, 2 ** (64 - width) - 1) * 2**width for _ in range(5 * lanes)]
         return [unknown(*bounds) for _ in range(5 * lanes)]
 
-    def values(limbs):
-        return [total(limbs[lane::lanes], 51) for lane in range(lanes)]
+    def read(limbs, bounds):
+        return [x.low(width) if bounds is None else x.signed(64) for x in limbs]
+
+    def values(limbs, bounds):
+        return [total(read(limbs[lane::lanes], bounds), width) for lane in range(lanes)]
+
+    def within(limbs, bounds):
+        lo, hi = min(x.lo for x in limbs), max(x.hi for x in limbs)
+        assert bounds is None or (bounds[0] <= lo and hi <= bounds[1]), f"limbs from {lo} to {hi} are out of bounds"
+        return f": limbs from {lo / 2**width:.7g} to {hi / 2**width:.13g} times 2^{width}"
 
     def holds(out, expected, bounds):
-        out = [x.signed(64) for x in out]
-        lo, hi = min(x.lo for x in out), max(x.hi for x in out)
-        assert len(out) == 5 * lanes and bounds[0] <= lo and hi <= bounds[1], (
-            f"limbs from {lo} to {hi} are out of bounds"
-        )
-        for ours, theirs in zip(values(out), expected, strict=True):
+        assert len(out) == 5 * lanes
+        for ours, theirs in zip(values(out, bounds), expected, strict=True):
             congruent(ours, theirs, P)
-        return f": limbs from {lo / 2**51:.7g} to {hi / 2**51:.13g} times 2^51"
+        return within(read(out, bounds), bounds)
 
     def two(op, bounds, rule, result):
         a, b = fresh(bounds), fresh(bounds)
-        return holds(call(f"{name}_{op}", a, b), map(rule, values(a), values(b)), result)
+        return holds(call(f"{name}_{op}", a, b), map(rule, values(a, bounds), values(b, bounds)), result)
 
     def one(op, bounds, rule, result):
         a = fresh(bounds)
-        return holds(call(f"{name}_{op}", a), map(rule, values(a)), result)
+        return holds(call(f"{name}_{op}", a), map(rule, values(a, bounds)), result)
 
     def negate():
         a = fresh(loose)
@@ -114,15 +121,16 @@ def field(name, lanes, tight, product):
     def load():
         numbers = [[unknown(0, 1) for _ in range(256)] for _ in range(lanes)]
         words = [total(n[at : at + 64], 1) for n in numbers for at in range(0, 256, 64)]
-        return holds(call(f"{name}_load", words), [total(n[:255], 1) for n in numbers], (0, 2**51 - 1))
+        return holds(call(f"{name}_load", words), [total(n[:255], 1) for n in numbers], tight and (0, 2**51 - 1))
 
     def lane():
         a = fresh(tight)
-        assert all(
-            [x.terms for x in call(f"{name}_lane", a, n)] == [x.terms for x in a[n::lanes]] for n in range(lanes)
-        )
+        for n, value in enumerate(values(a, tight)):
+            out = [x.signed(64) for x in call(f"{name}_lane", a, n)]
+            congruent(total(out, 51), value, P)
+            within(out, tight if name == "serial" else (-S, S))
 
-    assert tight[1] <= (loose[1] if name == "serial" else min(S, product[1]))
+    prove(f"{name} loose", lambda: one("loose", tight, lambda a: a, loose if name == "serial" else product))
     prove(f"{name} mul", lambda: two("mul", tight, Integer.__mul__, product))
     prove(f"{name} square", lambda: one("square", tight, lambda a: a * a, product))
     prove(f"{name} tighten", lambda: one("tighten", loose, lambda a: a, tight))

@@ -16,7 +16,7 @@ use rand_chacha::rand_core::Rng;
 
 use super::comb::prefetch;
 use super::field::{Field, MAX_LANES, ONE, Serial, Words, ZERO, has, mask};
-use super::point::{Addend, Affine, Point};
+use super::point::{Addend, Affine, Point, Sum};
 use super::scalar::{add_multiple, is_below_order};
 use super::{challenges, fill, halves};
 use crate::{Check, portable};
@@ -69,7 +69,7 @@ pub(super) fn is_zero_times_eight(sum: Point<Serial>) -> bool {
 pub(super) fn decode_all<F: Field>(encodings: &[Words]) -> Option<Vec<Addend>> {
     let mut addends = Vec::with_capacity(encodings.len());
     for group in encodings.chunks(F::LANES) {
-        let (points, is_point) = Affine::<F>::decode(&fill::<F, _>(group, |encoding| *encoding));
+        let (points, is_point) = Affine::<F>::decode(&fill::<F, _, _>(group, |encoding| *encoding));
         let parts = points.addends();
         for lane in 0..group.len() {
             if !has(is_point, lane) {
@@ -197,7 +197,7 @@ impl<'a> Schedule<'a> {
     /// The running sum is added to the total after each bucket. A point of bucket d is therefore
     /// counted d times.
     fn run<F: Field>(&self) -> Point<F> {
-        let mut running = Point::<F>::identity();
+        let mut running = Sum::<F>::zero();
         let mut total = Point::<F>::identity();
         let mut next = 0;
         for &length in self.lengths[1..].iter().rev() {
@@ -210,7 +210,7 @@ impl<'a> Schedule<'a> {
                 running.add(&step.points, mask::<F>(|lane| step.is_negative[lane]));
             }
             next += length;
-            total = total.plus(&running);
+            total = total.plus(&running.point());
         }
         total
     }

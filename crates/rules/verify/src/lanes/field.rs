@@ -14,6 +14,10 @@ macro_rules! five {
     (|$i:ident| $limb:expr) => { unrolled!($i in 0 1 2 3 4, $limb) };
 }
 
+macro_rules! sixteen {
+    (|$i:ident| $item:expr) => { unrolled!($i in 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15, $item) };
+}
+
 #[cfg(target_arch = "x86_64")]
 #[macro_use]
 mod vector;
@@ -43,6 +47,7 @@ pub const ONE: Words = [1, 0, 0, 0];
 pub trait Field: Copy {
     const LANES: usize;
     type Loose: Loose<Tight = Self>;
+    type Word: Word;
 
     /// Runs `work`, compiled for this backend's instructions so that the arithmetic in it can be
     /// inlined. That is only a matter of speed. Mark the closure `#[inline(always)]`.
@@ -56,6 +61,7 @@ pub trait Field: Copy {
     fn square(&self) -> Self::Loose;
 
     /// The same number in every lane.
+    #[inline(always)]
     fn splat(number: &Words) -> Self {
         Self::load(|_| number)
     }
@@ -123,6 +129,30 @@ pub trait Loose: Copy {
     fn is_zero(&self) -> Mask {
         let tight = self.tighten();
         mask::<Self::Tight>(|lane| tight.residue(lane) == ZERO)
+    }
+}
+
+/// 64 bits in each lane, for hashing and for reading scalars.
+pub trait Word: Copy {
+    fn splat(word: u64) -> Self;
+    /// From a number for each lane to a vector for each of its words.
+    fn transpose(lane: impl Fn(usize) -> Words) -> [Self; 4];
+    fn lanes(self) -> [u64; MAX_LANES];
+    /// The lanes whose highest bit is set.
+    fn signs(self) -> Mask;
+    /// It wraps around.
+    fn add(self, other: Self) -> Self;
+    fn and(self, other: Self) -> Self;
+    fn or(self, other: Self) -> Self;
+    fn xor(self, other: Self) -> Self;
+    /// By less than 64, like the next.
+    fn shl(self, bits: usize) -> Self;
+    fn shr(self, bits: usize) -> Self;
+    fn swap_bytes(self) -> Self;
+
+    #[inline(always)]
+    fn rotate_right(self, bits: usize) -> Self {
+        self.shr(bits).or(self.shl(64 - bits))
     }
 }
 

@@ -8,9 +8,11 @@
 //! A table that was damaged in memory makes the sum leave the curve, where that equation can hold
 //! for a forgery. Such a check is handed to the library, which uses none of our tables.
 
+#[macro_use]
+mod field;
+
 mod batch;
 mod comb;
-mod field;
 mod point;
 mod scalar;
 mod sha512;
@@ -21,19 +23,19 @@ mod tests;
 use bytemuck::must_cast as cast;
 use sha2::{Digest, Sha512};
 
-use self::comb::{Table, Terms};
+use self::comb::{Sums, Terms};
 use self::field::{Field, MAX_LANES, Mask, Serial, ZERO, each_lane, has};
 #[cfg(target_arch = "x86_64")]
 pub use self::field::{avx2, ifma};
-use self::point::{Affine, Point};
+use self::point::{Addend, Affine, Point};
 use self::scalar::{is_below_order, made_odd, reduced};
 pub use self::tables::KeyTables;
-use self::tables::{LARGE_BASE, LargeBaseTable, SMALL_BASE};
+use self::tables::{LARGE_BASE, LargeBase, LargeKey, SMALL_BASE, SmallBase, SmallKey};
 pub use self::{field::Words, scalar::multiply_add};
 use crate::{Check, Hashed, Routines, portable};
 
 /// The place of a check that may hold, and a table of its key.
-type Candidate<'a, const BLOCKS: usize, const TEETH: usize> = (usize, &'a Table<BLOCKS, TEETH>);
+type Candidate<'a> = (usize, &'a [Addend]);
 
 /// One lane, for any processor with 64-bit words in the order of a signature's bytes.
 pub fn serial() -> Option<Routines> {
@@ -51,71 +53,55 @@ fn routines<F: Field>() -> Routines {
 
 fn hash_all<F: Field>(inputs: &[Hashed], challenges: &mut Vec<Words>) {
     for group in inputs.chunks(F::LANES) {
-        let digests = sha512::digests::<F>(group.iter().map(|input| [input, &[][..], &[]]));
-        challenges.extend(digests[..group.len()].iter().map(|digest| reduced(cast(*digest))));
+        let digests = sha512::digests::<F>(group.iter().map(|input| {
+            let (points, message) = input.as_chunks();
+            (&points[0], &points[1], message)
+        }));
+        challenges.extend(digests[..group.len()].iter().map(|digest| reduced(*digest)));
     }
 }
 
 /// Sets the verdicts of the checks that hold.
 fn verify<F: Field>(checks: &[Check], verdicts: &mut [bool]) {
     tables::build_missing::<F>(checks.iter().map(|check| check.key));
-    let (mut small, mut guards) =
-        (Vec::with_capacity(checks.len()), Vec::with_capacity(checks.len()));
+    let pinned = &crossbeam_epoch::pin();
+    let [mut small, mut large] = [(); 2].map(|()| Vec::with_capacity(checks.len()));
     for (i, check) in checks.iter().enumerate().filter(|(_, it)| is_below_order(&halves(it)[1])) {
         let tables = &check.key.tables;
-        match tables.large() {
-            Some(guard) => guards.push((i, guard)),
+        match tables.large(pinned) {
+            Some(table) => large.push((i, table)),
             None => small.extend(tables.small().map(|table| (i, table))),
         }
     }
     // A group has tables of one size, so those left over take the small ones' spare lanes if they fit.
-    let left_over = guards.len() % F::LANES;
+    let left_over = large.len() % F::LANES;
     if small.len() + left_over <= small.len().next_multiple_of(F::LANES) {
-        let moved = guards.drain(guards.len() - left_over..);
+        let moved = large.drain(large.len() - left_over..);
         small.extend(moved.filter_map(|(i, _)| Some((i, checks[i].key.tables.small()?))));
     }
-    let large = Vec::from_iter(guards.iter().filter_map(|(i, guard)| Some((*i, guard.as_ref()?))));
-    match (&small[..], &large[..]) {
-        ([only], []) => verify_alone::<F, _, _>(checks, *only, verdicts),
-        ([], [only]) => verify_alone::<F, _, _>(checks, *only, verdicts),
-        _ => {
-            let (small, mut points) = sums::<F, _, _>(checks, &small);
-            let (large, more) = sums::<F, _, _>(checks, &large);
-            points.extend(more);
-            judge(checks, small.chunks(F::LANES).chain(large.chunks(F::LANES)), &points, verdicts);
-        }
+    let groups = small.chunks(F::LANES).chain(large.chunks(F::LANES));
+    let terms = &mut Terms::default();
+    if let ([only], []) | ([], [only]) = (&small[..], &large[..]) {
+        multiply::<F>(checks, &[*only], terms);
+        return judge(checks, groups, &[comb::sum_alone::<F>(terms, 0)], verdicts);
     }
+    let mut sums = Sums::<F>::new(groups.clone().count());
+    for group in groups.clone() {
+        multiply::<F>(checks, group, terms);
+        sums.push(terms);
+    }
+    judge(checks, groups, &sums.finish(), verdicts);
 }
 
-fn verify_alone<F: Field, const BLOCKS: usize, const TEETH: usize>(
-    checks: &[Check],
-    only: Candidate<BLOCKS, TEETH>,
-    verdicts: &mut [bool],
-) {
-    let point = comb::combine_alone::<F>(&terms::<F, _, _>(checks, &[only], LARGE_BASE.get())[0]);
-    judge(checks, [only.0].chunks(1), &[point], verdicts);
-}
-
-/// The candidates' places, and s B - k A for each group of them.
-fn sums<F: Field, const BLOCKS: usize, const TEETH: usize>(
-    checks: &[Check],
-    candidates: &[Candidate<BLOCKS, TEETH>],
-) -> (Vec<usize>, Vec<Point<F>>) {
-    // It is read once, since all groups need the same size, and another thread may be building it.
-    let base = LARGE_BASE.get();
-    let groups = candidates.chunks(F::LANES).map(|group| terms::<F, _, _>(checks, group, base));
-    (candidates.iter().map(|(i, _)| *i).collect(), comb::combine(groups))
-}
-
-/// Compares R with s B - k A, which `points` holds for the checks whose places are in `groups`.
+/// Compares R with s B - k A, which `points` holds for the checks of `groups`.
 fn judge<'a, F: Field>(
     checks: &[Check],
-    groups: impl Iterator<Item = &'a [usize]>,
+    groups: impl Iterator<Item = &'a [Candidate<'a>]>,
     points: &[Point<F>],
     verdicts: &mut [bool],
 ) {
     for ((group, point), affine) in groups.zip(points).zip(Affine::all(points)) {
-        let claimed = fill::<F, _>(group, |&i| halves(&checks[i])[0]);
+        let claimed = fill::<F, _, _>(group, |&(i, _)| halves(&checks[i])[0]);
         let mut holds = Mask::MAX;
         let mut is_on_curve = Mask::MAX;
         // A sum that has collapsed to (0, 0) encodes as zeros, so a match on zeros proves nothing.
@@ -125,7 +111,7 @@ fn judge<'a, F: Field>(
             let (r, is_point) = Point::decode(&claimed);
             holds = is_point & point.plus(&r.negate(Mask::MAX)).has_small_order();
         }
-        for (lane, &i) in group.iter().enumerate() {
+        for (lane, &(i, _)) in group.iter().enumerate() {
             if has(is_on_curve, lane) {
                 verdicts[i] = has(holds, lane);
             } else {
@@ -135,25 +121,20 @@ fn judge<'a, F: Field>(
     }
 }
 
-/// s B and -k A, for each of a group.
-fn terms<'a, F: Field, const BLOCKS: usize, const TEETH: usize>(
-    checks: &[Check],
-    group: &[Candidate<'a, BLOCKS, TEETH>],
-    base: Option<&'a LargeBaseTable>,
-) -> Vec<Terms<'a>> {
-    let challenges = challenges::<F>(group.iter().map(|(i, _)| &checks[*i]));
-    let mut terms = Vec::with_capacity(group.len());
-    for (&(i, key), k) in group.iter().zip(challenges) {
-        let (s, k) = (made_odd(halves(&checks[i])[1]), made_odd(k));
-        F::with_features(
-            #[inline(always)]
-            || match base {
-                Some(large) => terms.push([large.times(&s), key.times(&k)]),
-                None => terms.push([SMALL_BASE.times(&s), key.times(&k)]),
-            },
-        );
+/// Sets the terms to s B and -k A, for each of a group whose tables are of one size.
+fn multiply<'a, F: Field>(checks: &[Check], group: &[Candidate<'a>], [s_b, k_a]: &mut Terms<'a>) {
+    let k = challenges::<F>(group.iter().map(|(i, _)| &checks[*i]));
+    let k = &each_lane::<F, _>(|lane| made_odd(k[lane]));
+    let s = &fill::<F, _, _>(group, |&(i, _)| made_odd(halves(&checks[i])[1]));
+    let tables = fill::<F, _, _>(group, |&(_, table)| table);
+    match LARGE_BASE.get() {
+        Some(base) => LargeBase::multiply::<F>([base; _], s, s_b),
+        None => SmallBase::multiply::<F>([&SMALL_BASE; _], s, s_b),
     }
-    terms
+    match tables[0].len() {
+        LargeKey::ADDENDS => LargeKey::multiply::<F>(tables, k, k_a),
+        _ => SmallKey::multiply::<F>(tables, k, k_a),
+    }
 }
 
 /// R and s.
@@ -167,9 +148,9 @@ fn challenges<'a, F: Field>(
 ) -> [Words; MAX_LANES] {
     let mut challenges = [ZERO; MAX_LANES];
     let lanes = challenges.iter_mut().take(group.len());
-    if group.len() > 1 && group.clone().all(|check| 64 + check.message.len() <= sha512::MAX_BYTES) {
-        let inputs = group.map(|check| [&check.signature[..32], &check.key.bytes, check.message]);
-        lanes.zip(sha512::digests::<F>(inputs)).for_each(|(k, digest)| *k = reduced(cast(digest)));
+    if group.len() > 1 && group.clone().all(|check| check.message.len() <= sha512::MAX_MESSAGE) {
+        let inputs = group.map(|it| (&it.signature.as_chunks().0[0], &it.key.bytes, it.message));
+        lanes.zip(sha512::digests::<F>(inputs)).for_each(|(k, digest)| *k = reduced(digest));
     } else {
         lanes.zip(group).for_each(|(k, check)| *k = challenge(check));
     }
@@ -183,7 +164,7 @@ fn challenge(Check { key, message, signature }: &Check) -> Words {
     reduced(cast::<[u8; 64], _>(hash.finalize().into()))
 }
 
-/// A number for each item, in a lane of its own. Spare lanes repeat the first.
-fn fill<F: Field, T>(group: &[T], number: impl Fn(&T) -> Words) -> [Words; MAX_LANES] {
-    each_lane::<F, _>(|lane| number(group.get(lane).unwrap_or(&group[0])))
+/// A value for each item, in a lane of its own. Spare lanes repeat the first.
+fn fill<F: Field, T, V: Copy>(group: &[T], value: impl Fn(&T) -> V) -> [V; MAX_LANES] {
+    each_lane::<F, _>(|lane| value(group.get(lane).unwrap_or(&group[0])))
 }

@@ -3,9 +3,7 @@
 //! The formulas are those of Hisil, Wong, Carter and Dawson (2008). They are complete: any two
 //! points of the curve add correctly, and Z is never zero.
 
-use super::field::{
-    Field, Loose, MAX_LANES, Mask, ONE, Serial, Words, ZERO, has, invert_all, mask,
-};
+use super::field::{Field, Loose, MAX_LANES, Mask, ONE, Serial, Words, ZERO, invert_all, mask};
 
 /// -121665 / 121666
 const D: Words = [0x75eb4dca135978a3, 0x00700a4d4141d8ab, 0x8cc740797779e898, 0x52036cee2b6ffe73];
@@ -32,10 +30,22 @@ pub struct Affine<F> {
 /// One point, in the form that is cheapest to add: y + x, y - x and 2 d x y.
 pub type Addend = [Words; 3];
 
+/// A sum of addends. P - Q is -(-P + Q), so it is kept negated in the lanes that last subtracted, and
+/// every lane reads its addend alike.
+pub struct Sum<F: Field> {
+    turned: Point<F>,
+    negative: Mask,
+}
+
 impl<F: Field> Point<F> {
     pub fn identity() -> Self {
-        let (zero, one) = (F::splat(&ZERO).loose(), F::splat(&ONE).loose());
-        Point { x: zero, y: one, z: one, t: zero }
+        F::with_features(
+            #[inline(always)]
+            || {
+                let (zero, one) = (F::splat(&ZERO).loose(), F::splat(&ONE).loose());
+                Point { x: zero, y: one, z: one, t: zero }
+            },
+        )
     }
 
     /// The points, and which lanes held one. The rest get the identity, so that no lane is ever off
@@ -67,7 +77,10 @@ impl<F: Field> Point<F> {
 
     /// Negates the lanes of `mask`.
     pub fn negate(&self, mask: Mask) -> Self {
-        Point { x: self.x.negate(mask), t: self.t.negate(mask), ..*self }
+        F::with_features(
+            #[inline(always)]
+            || Point { x: self.x.negate(mask), t: self.t.negate(mask), ..*self },
+        )
     }
 
     pub fn double(&mut self) {
@@ -100,34 +113,6 @@ impl<F: Field> Point<F> {
         )
     }
 
-    /// Adds each lane's addend, or in the lanes of `negative` subtracts it. This is `plus` where
-    /// the other Z is 1, and most of a signature's cost.
-    pub fn add(&mut self, addends: &[&Addend; MAX_LANES], negative: Mask) {
-        self.add_affine(addends, negative, true);
-    }
-
-    /// Doubling does not read T, which saves a multiplication.
-    pub fn add_and_double(&mut self, addends: &[&Addend; MAX_LANES], negative: Mask) {
-        self.add_affine(addends, negative, false);
-        self.double();
-    }
-
-    fn add_affine(&mut self, addends: &[&Addend; MAX_LANES], negative: Mask, sets_t: bool) {
-        // Negating a point swaps y + x with y - x.
-        let sums = |lane: usize| &addends[lane][usize::from(has(negative, lane))];
-        let differences = |lane: usize| &addends[lane][usize::from(!has(negative, lane))];
-        F::with_features(
-            #[inline(always)]
-            || {
-                let a = self.y.sub(&self.x).tighten().mul(&F::load(differences));
-                let b = self.y.add(&self.x).tighten().mul(&F::load(sums));
-                let c = self.t.tighten().mul(&F::load(|lane| &addends[lane][2])).negate(negative);
-                let d = self.z.add(&self.z);
-                self.complete(b.sub(&a), d.sub(&c), d.add(&c), b.add(&a), sets_t);
-            },
-        )
-    }
-
     /// Becomes (e / g, h / f), which is how both adding and doubling end.
     #[inline(always)]
     fn complete(&mut self, e: F::Loose, f: F::Loose, g: F::Loose, h: F::Loose, sets_t: bool) {
@@ -146,6 +131,51 @@ impl<F: Field> Point<F> {
         self.double();
         // The points with x = 0 are the two that double to the identity.
         self.x.is_zero()
+    }
+}
+
+impl<F: Field> Sum<F> {
+    pub fn zero() -> Self {
+        Sum { turned: Point::identity(), negative: 0 }
+    }
+
+    pub fn point(&self) -> Point<F> {
+        self.turned.negate(self.negative)
+    }
+
+    pub fn double(&mut self) {
+        self.turned.double();
+    }
+
+    /// Adds each lane's addend, or in the lanes of `negative` subtracts it. This is [`Point::plus`]
+    /// where the other Z is 1, and most of a signature's cost.
+    #[inline(always)]
+    pub fn add(&mut self, addends: &[&Addend; MAX_LANES], negative: Mask) {
+        self.add_affine(addends, negative, true);
+    }
+
+    /// Doubling does not read T, which saves a multiplication.
+    #[inline(always)]
+    pub fn add_and_double(&mut self, addends: &[&Addend; MAX_LANES], negative: Mask) {
+        self.add_affine(addends, negative, false);
+        self.double();
+    }
+
+    #[inline(always)]
+    fn add_affine(&mut self, addends: &[&Addend; MAX_LANES], negative: Mask, sets_t: bool) {
+        let turn = std::mem::replace(&mut self.negative, negative) ^ negative;
+        let point = &mut self.turned;
+        F::with_features(
+            #[inline(always)]
+            move || {
+                let (x, t) = (point.x.negate(turn), point.t.negate(turn));
+                let a = point.y.sub(&x).tighten().mul(&F::load(|lane| &addends[lane][1]));
+                let b = point.y.add(&x).tighten().mul(&F::load(|lane| &addends[lane][0]));
+                let c = t.tighten().mul(&F::load(|lane| &addends[lane][2]));
+                let d = point.z.add(&point.z);
+                point.complete(b.sub(&a), d.sub(&c), d.add(&c), b.add(&a), sets_t);
+            },
+        )
     }
 }
 

@@ -1,6 +1,6 @@
 //! Tests below the public interface, where a challenge can be chosen and a table can be damaged.
 
-use std::cell::Cell;
+use std::{cell::Cell, thread};
 
 use curve25519_dalek::{EdwardsPoint, Scalar, edwards::CompressedEdwardsY};
 use ed25519_zebra::{SigningKey, VerificationKeyBytes};
@@ -23,14 +23,15 @@ type Damage = fn(&mut [Addend]);
 fn damaged_key(seed: u8, damage: Damage) -> Key {
     let mut key = key(seed);
     build_missing::<Serial>([&key].into_iter());
-    damage(key.tables.small.get_mut().unwrap().as_mut().unwrap().addends_mut());
+    damage(key.tables.small.get_mut().unwrap().as_mut().unwrap().as_mut_slice());
     key
 }
 
 fn damaged_large_key(seed: u8, damage: Damage) -> Key {
-    let mut key = key(seed);
-    enlarge::<Serial>(&[&key]);
-    damage(key.tables.large.get_mut().unwrap().as_mut().unwrap().addends_mut());
+    let key = key(seed);
+    let mut table = LargeKey::of_keys::<Serial>(&[&key]).next().unwrap().unwrap();
+    damage(&mut table);
+    key.tables.set_large(Some(table));
     key
 }
 
@@ -61,13 +62,26 @@ fn the_sizes_of_tables_and_of_messages_change_no_verdict() {
     }
 }
 
+/// A table that was freed too soon would be the other key's by now, or the allocator's.
 #[test]
-fn a_check_does_not_wait_for_a_table_that_is_being_replaced() {
-    let (key, mut verdicts) = (&key(1), Vec::new());
-    let _replacing = key.tables.large.write().unwrap();
-    let check = Check { key, message: b"paid", signature: &sign(1, b"paid") };
-    Verifier::new().verify(&[check], &mut verdicts);
-    assert_eq!(verdicts, [true]);
+fn a_large_table_outlasts_the_checks_that_read_it() {
+    let (first, second) = (&key(1), &key(2));
+    let replace = |key: &Key| {
+        key.shrink();
+        enlarge::<Serial>(&[key]);
+    };
+    replace(first);
+    let pinned = &crossbeam_epoch::pin();
+    let table = first.tables.large(pinned).unwrap();
+    let before = table.to_vec();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            first.shrink();
+            (0..20).for_each(|_| replace(second));
+        });
+    });
+    assert!(first.tables.large(pinned).is_none());
+    assert!(table == before);
 }
 
 #[test]
@@ -147,12 +161,15 @@ fn every_bit_of_r_is_compared() {
     let signature = sign(1, b"paid");
     let good = Check { key: &key(1), message: b"paid", signature: &signature };
     build_missing::<Serial>([good.key].into_iter());
-    let (places, sum) = sums::<Serial, _, _>(&[good], &[(0, good.key.tables.small().unwrap())]);
+    let group = &[(0, good.key.tables.small().unwrap())];
+    let terms = &mut Terms::default();
+    multiply::<Serial>(&[good], group, terms);
+    let sum = [comb::sum_alone::<Serial>(terms, 0)];
     for bit in 0..256 {
         let mut altered = signature;
         altered[bit / 8] ^= 1 << (bit % 8);
         let mut verdicts = [true];
-        judge(&[Check { signature: &altered, ..good }], places.chunks(1), &sum, &mut verdicts);
+        judge(&[Check { signature: &altered, ..good }], group.chunks(1), &sum, &mut verdicts);
         assert_eq!(verdicts, [false], "bit {bit}");
     }
 }
@@ -186,32 +203,40 @@ pub fn check_chosen_scalars_and_points<F: Field>() {
     let rng = &mut ChaCha8Rng::seed_from_u64(1);
     let times_eight =
         |words: Words| CompressedEdwardsY(cast(words)).decompress().unwrap().mul_by_cofactor();
+    enlarge::<F>(&[]);
     for round in 0..900 {
         let keys = Vec::from_iter((0..rng.random_range(1..=F::LANES)).map(|_| extreme_point(rng)));
         let (has_large_base, has_large_keys) = (round >= 300, round >= 800);
         build_missing::<F>(keys.iter().map(|(key, _)| key));
         enlarge::<F>(&Vec::from_iter(keys.iter().filter(|_| has_large_keys).map(|(key, _)| key)));
-        let large = Vec::from_iter(keys.iter().map(|(key, _)| key.tables.large.read().unwrap()));
-        let mut terms = Vec::new();
-        let mut expected = Vec::new();
-        for ((key, point), large) in keys.iter().zip(&large) {
+        let (mut scalars, mut expected) = (Vec::new(), Vec::new());
+        for (_, point) in &keys {
             let s = Scalar::from_bytes_mod_order(extreme_bytes(rng));
             let hash =
                 [extreme_bytes(rng), if rng.random() { extreme_bytes(rng) } else { [0; 32] }];
             let k = Scalar::from_bytes_mod_order_wide(&cast(hash));
-            let (odd_s, odd_k) = (made_odd(cast(s.to_bytes())), made_odd(reduced(cast(hash))));
-            let small = key.tables.small().unwrap();
-            terms.push([
-                LARGE_BASE
-                    .get()
-                    .filter(|_| has_large_base)
-                    .map_or(SMALL_BASE.times(&odd_s), |it| it.times(&odd_s)),
-                large.as_ref().map_or(small.times(&odd_k), |it| it.times(&odd_k)),
-            ]);
+            scalars.push([made_odd(cast(s.to_bytes())), made_odd(reduced(cast(hash)))]);
             expected.push((EdwardsPoint::mul_base(&s) - point * k).mul_by_cofactor());
         }
-        let alone = Vec::from_iter(terms.iter().map(comb::combine_alone::<F>));
-        let together = Affine::all(&comb::combine::<F>([terms].into_iter())).next().unwrap();
+        let [s, k] = &[0, 1].map(|i| fill::<F, _, _>(&scalars, |it| it[i]));
+        let pinned = &crossbeam_epoch::pin();
+        let tables = Vec::from_iter(
+            keys.iter().filter_map(|(key, _)| key.tables.large(pinned).or(key.tables.small())),
+        );
+        let tables = fill::<F, _, _>(&tables, |table| *table);
+        let mut terms = Terms::default();
+        match has_large_base {
+            true => LargeBase::multiply::<F>([LARGE_BASE.get().unwrap(); _], s, &mut terms[0]),
+            false => SmallBase::multiply::<F>([&SMALL_BASE; _], s, &mut terms[0]),
+        }
+        match has_large_keys {
+            true => LargeKey::multiply::<F>(tables, k, &mut terms[1]),
+            false => SmallKey::multiply::<F>(tables, k, &mut terms[1]),
+        }
+        let alone = Vec::from_iter((0..keys.len()).map(|lane| comb::sum_alone::<F>(&terms, lane)));
+        let mut sums = Sums::<F>::new(1);
+        sums.push(&terms);
+        let together = Affine::all(&sums.finish()).next().unwrap();
         for (lane, expected) in expected.into_iter().enumerate() {
             let alone = Affine::all(&[alone[lane]]).next().unwrap();
             assert_eq!(times_eight(together.encode(lane)), expected);
@@ -280,6 +305,7 @@ impl Counted {
 impl Field for Counted {
     const LANES: usize = 1;
     type Loose = Counted;
+    type Word = u64;
 
     fn with_features<T>(work: impl FnOnce() -> T) -> T {
         work()
@@ -325,7 +351,7 @@ impl Loose for Counted {
 fn no_formula_sums_more_than_four_products() {
     let key = key(1);
     let signature = sign(1, b"paid");
-    SmallKeyTable::build(Point::<Counted>::decode(&[cast(key.bytes)]).0, 1);
+    SmallKey::build(Point::<Counted>::decode(&[cast(key.bytes)]).0, 1);
     let checks =
         [b"paid", b"owed"].map(|message| Check { key: &key, message, signature: &signature });
     let mut verdicts = [false; 2];

@@ -8,7 +8,7 @@ use meterline_verify::Verifier;
 
 /// Each backend, and the flags in `/proc/cpuinfo` that it needs.
 const BACKENDS: [(&str, &[&str]); 4] = [
-    ("avx512-ifma", &["avx512dq", "avx512ifma"]),
+    ("avx512-ifma", &["avx512dq", "avx512ifma", "avx512_vbmi2"]),
     ("avx2", &["avx2", "fma"]),
     ("serial", &[]),
     ("ed25519-zebra", &[]),

@@ -122,6 +122,11 @@ fn verdicts(cases: &[Case]) -> Vec<bool> {
             assert!(!verifier.all_hold(&batch), "{verifier:?}, {:?}", cases[i]);
         }
         assert_eq!(verifier.all_hold(&checks), valid.len() == checks.len(), "{verifier:?}");
+        if verifier.backend() == Verifier::name() {
+            verifier.enlarge(&Vec::from_iter(&keys));
+            verifier.verify(&checks, &mut verdicts);
+            assert_eq!(verdicts, expected, "{verifier:?}, with large tables");
+        }
     }
     expected
 }

@@ -33,7 +33,12 @@ struct Tight([__m256i; 5]);
 #[derive(Clone, Copy)]
 struct Wide([__m256i; 5]);
 
-vector_field!("avx2", "fma");
+vector_field! {
+    features: "avx2", "fma"; vector: __m256i; shuffle: _mm256_shuffle_epi8; signs: _mm256_movemask_pd;
+    pairs: add = _mm256_add_epi64, and = _mm256_and_si256, or = _mm256_or_si256,
+        xor = _mm256_xor_si256;
+    shifts: shl = _mm256_sllv_epi64, shr = _mm256_srlv_epi64;
+}
 
 const fn splat(x: u64) -> __m256i {
     cast([x; LANES])
@@ -89,16 +94,23 @@ fn add_product(columns: &mut [__m256i; 10], column: usize, a: __m256d, b: __m256
     }
 }
 
+#[inline]
+#[target_feature(enable = "avx2,fma")]
+fn transpose(lane: impl Fn(usize) -> Words) -> [__m256i; 4] {
+    let lanes = unrolled!(i in 0 1 2 3, lane(i));
+    let two = |a: usize, b: usize, word: usize| -> __m256i {
+        cast([lanes[a][word], lanes[a][word + 1], lanes[b][word], lanes[b][word + 1]])
+    };
+    let (a, b, c, d) = (two(0, 2, 0), two(1, 3, 0), two(0, 2, 2), two(1, 3, 2));
+    let (w0, w1) = (_mm256_unpacklo_epi64(a, b), _mm256_unpackhi_epi64(a, b));
+    [w0, w1, _mm256_unpacklo_epi64(c, d), _mm256_unpackhi_epi64(c, d)]
+}
+
 impl Tight {
     #[inline]
     #[target_feature(enable = "avx2,fma")]
     fn load<'a>(lane: impl Fn(usize) -> &'a Words) -> Tight {
-        let two = |a: usize, b: usize, word: usize| -> __m256i {
-            cast([lane(a)[word], lane(a)[word + 1], lane(b)[word], lane(b)[word + 1]])
-        };
-        let (a, b, c, d) = (two(0, 2, 0), two(1, 3, 0), two(0, 2, 2), two(1, 3, 2));
-        let (w0, w1) = (_mm256_unpacklo_epi64(a, b), _mm256_unpackhi_epi64(a, b));
-        let (w2, w3) = (_mm256_unpacklo_epi64(c, d), _mm256_unpackhi_epi64(c, d));
+        let [w0, w1, w2, w3] = transpose(|i| *lane(i));
         let unmasked = [
             w0,
             _mm256_or_si256(_mm256_srli_epi64::<51>(w0), _mm256_slli_epi64::<13>(w1)),
@@ -112,6 +124,12 @@ impl Tight {
     #[inline]
     fn lane(&self, lane: usize) -> Serial {
         Serial::new(cast_ref::<_, [[i64; LANES]; 5]>(&self.0).each_ref().map(|limb| limb[lane]))
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx2,fma")]
+    fn loose(&self) -> Wide {
+        Wide(self.0)
     }
 
     /// AVX2 has no instruction for this, but setting the bits of UNITS in a limb adds UNITS to it.

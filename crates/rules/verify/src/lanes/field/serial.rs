@@ -5,7 +5,7 @@
 //! are, so one type is both tight and loose, and a tightened sum still counts as all its terms.
 //! Nothing overflows: the arithmetic is wrapping only to spare it the checks.
 
-use super::{Field, Loose, Mask, Words, has};
+use super::{Field, Loose, MAX_LANES, Mask, Word, Words, has};
 
 const LOW_51: i64 = (1 << 51) - 1;
 const PRODUCT_BOUND: i64 = (1 << 51) + (1 << 18);
@@ -18,6 +18,13 @@ impl Serial {
     pub fn new(limbs: [i64; 5]) -> Serial {
         debug_assert!(limbs.iter().all(|limb| limb.abs() <= 4 * PRODUCT_BOUND));
         Serial(limbs)
+    }
+
+    /// From limbs of these weights that are from 0 to 2^60.
+    #[cfg(target_arch = "x86_64")]
+    #[inline(always)]
+    pub fn carrying(limbs: [i64; 5]) -> Serial {
+        Serial(carried(limbs))
     }
 
     /// The least residue.
@@ -69,6 +76,7 @@ fn dot<const N: usize>(pairs: [(i64, i64); N]) -> i128 {
 impl Field for Serial {
     const LANES: usize = 1;
     type Loose = Serial;
+    type Word = u64;
 
     /// One copy of each point formula fits the processor's cache of decoded instructions.
     #[inline(never)]
@@ -136,6 +144,52 @@ impl Loose for Serial {
     #[inline(always)]
     fn tighten(&self) -> Serial {
         Serial::new(self.0)
+    }
+}
+
+impl Word for u64 {
+    fn splat(word: u64) -> u64 {
+        word
+    }
+
+    fn transpose(lane: impl Fn(usize) -> Words) -> Words {
+        lane(0)
+    }
+
+    fn lanes(self) -> [u64; MAX_LANES] {
+        [self; MAX_LANES]
+    }
+
+    fn signs(self) -> Mask {
+        (self >> 63) as Mask
+    }
+
+    fn add(self, other: u64) -> u64 {
+        self.wrapping_add(other)
+    }
+
+    fn and(self, other: u64) -> u64 {
+        self & other
+    }
+
+    fn or(self, other: u64) -> u64 {
+        self | other
+    }
+
+    fn xor(self, other: u64) -> u64 {
+        self ^ other
+    }
+
+    fn shl(self, bits: usize) -> u64 {
+        self << bits
+    }
+
+    fn shr(self, bits: usize) -> u64 {
+        self >> bits
+    }
+
+    fn swap_bytes(self) -> u64 {
+        u64::swap_bytes(self)
     }
 }
 
