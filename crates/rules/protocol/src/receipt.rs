@@ -11,7 +11,7 @@
 //!      a  [b    c]  d       For [b c] that is a, d. A receipt is a run of one.
 //! ```
 
-use alloc::vec::Vec;
+use alloc::{vec, vec::Vec};
 use core::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -44,12 +44,33 @@ pub struct Statement {
 
 impl Statement {
     pub fn hash(&self) -> Hash {
-        Hash::of(&[&encode_array::<47>(&(STATEMENT_TAG, self))])
+        let mut hash = [Hash::default()];
+        Hash::of_each([self.hashed()].into_iter(), &mut hash);
+        hash[0]
+    }
+
+    /// The [hash](Self::hash) of each, which takes less time than one by one.
+    pub fn hashes(statements: impl ExactSizeIterator<Item = Self>) -> Vec<Hash> {
+        let mut hashes = vec![Hash::default(); statements.len()];
+        Hash::of_each(statements.map(|statement| statement.hashed()), &mut hashes);
+        hashes
+    }
+
+    #[inline]
+    fn hashed(&self) -> [u8; 47] {
+        encode_array(&(STATEMENT_TAG, self))
     }
 }
 
-fn branch(left: &Hash, right: &Hash) -> Hash {
-    Hash::of(&[&encode_array::<65>(&(BRANCH_TAG, left, right))])
+/// Appends the level above the nodes `below`.
+fn add_branches(hashes: &mut Vec<Hash>, below: Range<usize>) {
+    let end = hashes.len();
+    hashes.resize(end + below.len() / 2, Hash::default());
+    let (known, branches) = hashes.split_at_mut(end);
+    let (pairs, alone) = known[below].as_chunks::<2>();
+    let alone = alone.first().copied();
+    Hash::of_each(pairs.iter().map(|pair| encode_array::<65>(&(BRANCH_TAG, pair))), branches);
+    hashes.extend(alone);
 }
 
 /// A statement with all that is needed to check it alone, given the hub's key (R2).
@@ -128,14 +149,7 @@ impl Group {
             if start == 0 {
                 hashes.extend_from_slice(statements);
             }
-            for left in below.clone().step_by(2) {
-                let alone = left + 1 == below.end;
-                hashes.push(if alone {
-                    hashes[left]
-                } else {
-                    branch(&hashes[left], &hashes[left + 1])
-                });
-            }
+            add_branches(&mut hashes, below);
             if level.has_right_flank() {
                 hashes.push(flank()?);
             }
@@ -220,7 +234,7 @@ mod tests {
     }
 
     fn hashes(size: usize) -> Vec<Hash> {
-        (0..size).map(|n| statement(n).hash()).collect()
+        Statement::hashes((0..size).map(statement))
     }
 
     #[test]
@@ -236,6 +250,18 @@ mod tests {
                 for place in run {
                     assert_eq!(part.prove(place..place + 1), whole.prove(place..place + 1));
                 }
+            }
+        }
+    }
+
+    /// A receipt is checked one hash at a time, and a large group is hashed in lanes.
+    #[test]
+    fn each_receipt_of_a_large_group_leads_to_its_top() {
+        for size in [37, 333, MAX_GROUP] {
+            let whole = Group::sign(&hashes(size), &SecretKey::from_seed([1; 32]));
+            for n in 0..size {
+                let alone = Group::rebuild(&[statement(n).hash()], &whole.prove(n..n + 1));
+                assert_eq!(alone.unwrap().message(), whole.message());
             }
         }
     }

@@ -1,5 +1,8 @@
 //! SHA-256, arranged for the short inputs that trees hash by the million.
 
+#[cfg(target_arch = "x86_64")]
+mod lanes;
+
 use core::fmt;
 
 use borsh::io;
@@ -29,6 +32,23 @@ impl Hash {
     #[cfg(target_arch = "bpf")]
     pub fn of(parts: &[&[u8]]) -> Hash {
         Hash(meterline_solana_syscalls::sha256(parts))
+    }
+
+    /// Sets each of `hashes` to the digest of the next input, which has at most 119 bytes. With
+    /// AVX-512 that is several times as fast as [`Self::of`].
+    #[inline]
+    pub fn of_each<const N: usize>(mut inputs: impl Iterator<Item = [u8; N]>, hashes: &mut [Hash]) {
+        #[cfg(target_arch = "x86_64")]
+        let hashes = {
+            let is_many = hashes.len() >= lanes::WORTH_LANES;
+            let done = if is_many { lanes::hash_first(&mut inputs, hashes) } else { 0 };
+            &mut hashes[done..]
+        };
+        for hash in hashes {
+            let mut short = Short::new();
+            assert!(short.push(&inputs.next().expect("each hash has an input")), "it is short");
+            *hash = short.finish();
+        }
     }
 
     /// The digest of a value's borsh encoding.
@@ -94,12 +114,18 @@ impl Short {
 
     #[inline(always)]
     #[cfg(not(target_arch = "bpf"))]
-    fn finish(&mut self) -> Hash {
+    fn pad(&mut self) -> &[[u8; 64]] {
         let end = (self.len + Self::PADDING).next_multiple_of(64);
         self.bytes[self.len] = 0x80;
         self.bytes[end - 8..end].copy_from_slice(&(self.len as u64 * 8).to_be_bytes());
+        self.bytes[..end].as_chunks().0
+    }
+
+    #[inline(always)]
+    #[cfg(not(target_arch = "bpf"))]
+    fn finish(&mut self) -> Hash {
         let mut state = Self::INITIAL_STATE;
-        compress256(&mut state, self.bytes[..end].as_chunks().0);
+        compress256(&mut state, self.pad());
         let mut hash = [0; 32];
         hash.copy_from_slice(state.map(u32::to_be_bytes).as_flattened());
         Hash(hash)
