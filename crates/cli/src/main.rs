@@ -166,6 +166,9 @@ enum Command {
     #[cfg(feature = "devtools")]
     #[command(subcommand, hide = true)]
     FaultyNode(node::Faulty),
+    #[cfg(feature = "devtools")]
+    #[command(hide = true)]
+    ShopApi(meterline_bench::ShopApi),
 }
 
 #[derive(Subcommand)]
@@ -272,6 +275,8 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
         Command::Bench(options) => bench(move || meterline_bench::bench(&options)).await,
         #[cfg(feature = "devtools")]
         Command::BenchPart(part) => bench(move || part.play()).await,
+        #[cfg(feature = "devtools")]
+        Command::ShopApi(api) => bench(move || api.serve()).await,
         Command::Fleet(command) => command.run(network).await.map(done),
         Command::Keys(it) => it.run(async |args| args.run()).await,
         Command::Transfer(it) => it.run(async |args| args.run(&network.client()?).await).await,

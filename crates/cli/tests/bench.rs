@@ -217,3 +217,17 @@ mod faults {
         assert_eq!((rows.len(), groups.count()), (13, 17));
     }
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_shop_keeps_every_promise_while_its_hub_is_paused_and_its_gateway_killed() {
+    let json = tempfile::NamedTempFile::new().unwrap();
+    let Output { status, stdout, stderr } =
+        bench("shop-smoke.toml", &["--json", json.path().to_str().unwrap()]);
+    let said = String::from_utf8([stderr, stdout].concat()).unwrap();
+    assert!(status.success(), "{said}");
+    let report: Value = serde_json::from_reader(json).unwrap();
+    assert!(report["calls_checked"].as_u64() > Some(20), "{said}");
+    assert!(report["receipted"].as_u64() > Some(200), "{said}");
+    assert_eq!(report["loads"][0]["faults"].as_array().unwrap().len(), 2);
+}

@@ -29,5 +29,6 @@ pub use layout::{Group, Layout, NodeId};
 pub use node::{Launch, Node};
 pub use plan::{
     HubPlan, LEDGER_REPLICAS, LedgerSite, Plan, RelaySite, Site, VALIDATORS, ValidatorSite,
+    free_addresses,
 };
 pub use solana::Solana;

@@ -339,7 +339,7 @@ fn default_max_pairs() -> u32 {
 
 /// On Linux all of 127/8 is loopback, so each fleet has an address to itself. Elsewhere, a random
 /// first port keeps fleets apart.
-pub(crate) fn free_addresses() -> impl Iterator<Item = String> {
+pub fn free_addresses() -> impl Iterator<Item = String> {
     let [a, b, c, d, e, ..] = Os.random().to_le_bytes();
     let own = Ipv4Addr::new(127, a.max(1), b, c.clamp(1, 254));
     let host = if reserve((own, 0).into()).is_ok() { own } else { Ipv4Addr::LOCALHOST };

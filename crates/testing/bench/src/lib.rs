@@ -26,6 +26,7 @@ mod report;
 mod run;
 mod seed;
 mod settle;
+mod shop;
 mod sign;
 mod sizing;
 mod tally;
@@ -40,11 +41,12 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 pub use crate::{
     apart::Part,
     faults::{faulty_host, lose_unsynced},
+    shop::ShopApi,
 };
 use crate::{report::Report, run::Depth, seed::Seed, workload::Workload};
 
@@ -80,15 +82,29 @@ pub struct Options {
     /// How many relays there are, which may be 0. By default, as many as the documents recommend.
     #[arg(long, value_name = "N")]
     pub relays: Option<usize>,
+    /// For a shop: the program that runs its gateways and nodes, such as an earlier release.
+    #[arg(long, value_name = "FILE")]
+    pub program: Option<PathBuf>,
+    /// For a shop: change a key of its file, such as sync_ms=1 or calls.rate=5000.
+    #[arg(long, value_name = "KEY=VALUE")]
+    pub set: Vec<String>,
+    /// For a shop: play only the loads with these names.
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    pub only: Vec<String>,
 }
 
 /// Prints the report, and says whether every promise held. Starts runtimes of its own, so it
 /// must not be called on one.
 pub fn bench(options: &Options) -> Result<bool> {
-    let workload = Workload::read(&options.file)?;
-    let json = options.json.as_deref().map(create).transpose()?;
     // Small enough to survive any JSON reader.
     let seed = Seed(options.seed.unwrap_or_else(|| rand::random::<u32>().into()));
+    let json = || options.json.as_deref().map(create).transpose();
+    if shop::is_shop(&options.file) {
+        return shop::bench(options, seed, json()?);
+    }
+    let is_plain = options.program.is_none() && options.set.is_empty() && options.only.is_empty();
+    ensure!(is_plain, "--program, --set and --only are for a workload with [shop]");
+    let (workload, json) = (Workload::read(&options.file)?, json()?);
     let run = |workload: &Workload, scale, depth| run::run(options, workload, seed, scale, depth);
     let report = match options.find_limit {
         true => limit::find(&workload, options.scale, run)?,

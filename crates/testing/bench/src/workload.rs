@@ -279,6 +279,7 @@ pub(crate) mod tests {
         let folder = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../workloads"));
         let paths = folder.unwrap().map(|entry| entry.unwrap().path());
         let files = paths.filter(|path| path.extension() == Some("toml".as_ref()));
+        let files = files.filter(|path| !crate::shop::is_shop(path));
         let read: Vec<_> = files.map(|path| Workload::read(&path).unwrap()).collect();
         assert!(read.len() >= 8);
     }

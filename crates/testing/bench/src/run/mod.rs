@@ -114,7 +114,7 @@ pub fn run(
     })
 }
 
-fn make_folder(options: &Options) -> Result<TempDir> {
+pub fn make_folder(options: &Options) -> Result<TempDir> {
     let place = options.data.clone().unwrap_or_else(machine::temporary_disk);
     let mut folder = tempfile::Builder::new();
     let folder = folder.prefix("meterline-bench-").disable_cleanup(options.keep).tempdir_in(&place);
