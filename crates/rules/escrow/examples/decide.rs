@@ -159,7 +159,7 @@ fn pay(escrow: &mut Escrow, name: &str, vouchers: impl Iterator<Item = (u64, u64
     while let batch = vouchers.by_ref().take(64).collect::<Vec<_>>()
         && !batch.is_empty()
     {
-        let bytes = encode(&Command::Vouchers(batch));
+        let bytes = Command::pack(&batch);
         let start = Instant::now();
         escrow.apply(&Command::decode(&bytes).expect("it was just encoded"));
         (all, worst) = (all + start.elapsed(), worst.max(start.elapsed()));

@@ -116,9 +116,7 @@ impl Batch {
                 None
             };
         self.refused = self.submissions.iter().zip(&self.stamps).zip(signers).map(sort).collect();
-        let mut command = Vec::with_capacity(size_of_val(&checked[..]));
-        borsh::to_writer(&mut command, &Command::Vouchers(checked)).expect("memory takes it all");
-        command.into()
+        Command::pack(&checked).into()
     }
 
     /// Answers batches that have come back from the log, with as few signatures as it may.

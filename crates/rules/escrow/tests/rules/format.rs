@@ -72,4 +72,8 @@ fn the_bytes_of_commands_and_checkpoints_never_change() {
     let [old, new] = [Command::Format14Vouchers, Command::Vouchers]
         .map(|command| encode(&command(vec![Checked::Signed(priced)])));
     assert_eq!(new, [&[10], &old[1..]].concat());
+    let packed = Command::pack(&[Checked::Signed(priced), Checked::KeyUnknown(AccountIndex(7))]);
+    let front = [0x80, 0x80, 0x18, 0, 1, 5, 6, 28, 0, 0, 0, 0, 0, 0, 0];
+    let unsigned = [0xff, 0xff, 1, 7, 0, 0, 0];
+    assert_eq!(packed, [&front[..], &priced.attempt.0, &priced.signature.0, &unsigned].concat());
 }

@@ -17,6 +17,7 @@ pub fn run(input: &[u8]) -> u64 {
         decode::<validator::proofs::Request>(input).is_some(),
         decode::<validator::proofs::Reply>(input).is_some(),
         decode::<meterline_escrow::Command>(input).is_some(),
+        meterline_escrow::Command::decode(input).is_some(),
         decode::<Vec<meterline_settlement::Checked>>(input).is_some(),
         meterline_settlement::check(LedgerId::default(), input).is_ok(),
         ledger::Genesis::from_bytes(input).is_ok(),
