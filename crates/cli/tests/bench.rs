@@ -52,6 +52,7 @@ fn uneven_hubs_with_distant_replicas_report_both() {
     assert!(figure("/hubs/0/bad") > 2.0 * figure("/hubs/1/bad"), "{report}");
     // Each of two followers gets every voucher, whose signature alone has 64 bytes.
     assert!(figure("/replication_bytes_per_receipt") > 128.0, "{report}");
+    assert!(figure("/busiest_replica_bytes_per_receipt") > 128.0 / 3.0, "{report}");
     if cfg!(target_os = "linux") {
         assert!(figure("/operator_cpu_us_per_receipt") > figure("/cpu_us_per_receipt"), "{report}");
     }

@@ -98,6 +98,7 @@ struct Hub {
     ledgers_anchor: ledgers_anchor::Held,
     anchors: anchors::Queue,
     replication_sent_bytes: Arc<AtomicU64>,
+    client_sent_bytes: Arc<AtomicU64>,
     phase: watch::Sender<Phase>,
 }
 
@@ -145,7 +146,9 @@ pub async fn run_with(
     let own_host = Host { net, ..host.clone() };
     let replica = Replica::start_with(own_host, group, keys.replica, machine, anchoring).await?;
     // A port that was open during the restore would keep callers waiting, where a closed one refuses.
-    let ports = intake::Ports::open(&host, &config, &keys.hub).await?;
+    let client_sent_bytes = Arc::<AtomicU64>::default();
+    let net = meterline_host::count_sent(host.net.clone(), client_sent_bytes.clone());
+    let ports = intake::Ports::open(&Host { net, ..host.clone() }, &config, &keys.hub).await?;
     let ledger = Remote::connect_admitted(
         host.net.clone(),
         host.system.clone(),
@@ -162,6 +165,7 @@ pub async fn run_with(
         ledgers_anchor: ledgers_anchor::load(&*host.disk),
         anchors: anchors::Queue::default(),
         replication_sent_bytes,
+        client_sent_bytes,
         phase: watch::Sender::new(Phase::Away),
         key: keys.hub,
         host,
@@ -259,6 +263,7 @@ impl Hub {
             lease_ms,
             ledger_height,
             replication_sent_bytes: self.replication_sent_bytes.load(Relaxed),
+            client_sent_bytes: self.client_sent_bytes.load(Relaxed),
             spare_replicas: (self.replica.voters().len() > 1)
                 .then(|| self.replica.status().borrow().spare_replicas),
         }

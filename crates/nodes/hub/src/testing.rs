@@ -62,6 +62,7 @@ impl TestHub {
         let (machine, view, seals) = Machine::new(host.system.clone());
         let hub = Arc::new(Hub {
             replication_sent_bytes: Arc::default(),
+            client_sent_bytes: Arc::default(),
             replica: replica.await.unwrap(),
             roots: Roots::default(),
             readers: Default::default(),

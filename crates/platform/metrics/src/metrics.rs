@@ -226,6 +226,8 @@ impl Vitals for hub::Vitals {
             "What it has sent to its fellow replicas",
             &sent,
         )?;
+        let sent = ConstCounter::new(self.client_sent_bytes);
+        sheet.one("hub_client_sent_bytes", "What it has sent to its clients", &sent)?;
         sheet.gauges(&[
             ("hub_epoch_length_seconds", "How often it seals", seconds(self.epoch_ms)),
             ("hub_lease_seconds", "How long a posted seal lets it serve", seconds(self.lease_ms)),

@@ -383,6 +383,8 @@ pub struct Vitals {
     pub ledger_height: Height,
     /// What it has sent to its fellow replicas since it started.
     pub replication_sent_bytes: u64,
+    /// The same, for providers, relays and all others that connect to it.
+    pub client_sent_bytes: u64,
     /// How many voters serve beyond a majority. A group of one has no such figure.
     pub spare_replicas: Option<usize>,
 }

@@ -1,6 +1,7 @@
 //! What a receipt cost.
 
 use meterline_cluster::{Group, LEDGER_REPLICAS, NodeId};
+use meterline_protocol::HubId;
 use serde::Serialize;
 
 use super::Evidence;
@@ -11,8 +12,16 @@ pub(super) struct Costs {
     pub operator_cpu_us_per_receipt: Option<f64>,
     pub tiers: Tiers,
     pub replication_bytes_per_receipt: Option<f64>,
+    pub busiest_replica_bytes_per_receipt: Option<f64>,
     pub rss_gib_max: Option<f64>,
     pub disk_bytes_per_receipt: Option<f64>,
+}
+
+/// The bytes that one replica has sent.
+pub struct Sent {
+    pub hub: HubId,
+    pub to_peers: u64,
+    pub to_clients: u64,
 }
 
 /// The CPU microseconds that each kind of process spent for a receipt.
@@ -52,13 +61,17 @@ impl Evidence<'_> {
         let replicas = replicas.filter(|_| all_were_watched);
         let busiest = replicas.clone().max_by_key(|(_, used)| used.written_bytes);
         let Tiers { hubs, relays, validators, ledger, .. } = tiers;
+        let sent = self.replication_bytes.as_deref();
+        let to_peers = sent.map(|sent| sent.iter().map(|it| it.to_peers).sum::<u64>());
+        let totals = sent.into_iter().flatten().map(|it| (it.to_peers + it.to_clients, it.hub));
         Costs {
             cpu_us_per_receipt: [hubs, relays].into_iter().sum(),
             operator_cpu_us_per_receipt: [hubs, relays, validators, ledger].into_iter().sum(),
             tiers,
-            replication_bytes_per_receipt: self
-                .replication_bytes
-                .and_then(|bytes| each(bytes as f64, receipts)),
+            replication_bytes_per_receipt: to_peers.and_then(|bytes| each(bytes as f64, receipts)),
+            busiest_replica_bytes_per_receipt: totals
+                .max()
+                .and_then(|(bytes, hub)| each(bytes as f64, tally.of_hub(hub.0.into()).receipts)),
             rss_gib_max: replicas.map(|(_, used)| used.rss_gib).reduce(f64::max),
             disk_bytes_per_receipt: busiest.and_then(|(hub, used)| {
                 each(used.written_bytes as f64, tally.of_hub(hub.0.into()).receipts)

@@ -13,7 +13,10 @@ use meterline_protocol::{
 };
 use serde::Serialize;
 
-pub use self::faults::{FaultReport, Struck};
+pub use self::{
+    costs::Sent,
+    faults::{FaultReport, Struck},
+};
 use self::{
     costs::Tiers,
     seconds::{SecondReport, median_p99},
@@ -50,7 +53,7 @@ pub struct Evidence<'a> {
     pub relays: usize,
     /// Between a hub's replicas. Neither of these two is measured on separate machines.
     pub round_trip_ms: Option<f64>,
-    pub replication_bytes: Option<u64>,
+    pub replication_bytes: Option<Vec<Sent>>,
     /// On separate machines, that of the first hub replica to be watched.
     pub noise: Option<Noise>,
     pub meter: Meter,
@@ -85,6 +88,7 @@ pub struct Report {
     pub operator_cpu_us_per_receipt: Option<f64>,
     pub cpu_us_per_receipt_of: Tiers,
     pub replication_bytes_per_receipt: Option<f64>,
+    pub busiest_replica_bytes_per_receipt: Option<f64>,
     pub rss_gib_max: Option<f64>,
     pub disk_bytes_per_receipt: Option<f64>,
     pub final_claims_s: Option<f64>,
@@ -220,8 +224,8 @@ impl Report {
     pub fn new(mut evidence: Evidence<'_>) -> Self {
         evidence.check_failovers();
         let (seals, faults) = (evidence.seal_reports(), evidence.fault_reports());
-        let blocks = evidence.block_reports();
-        let (shape, watcher_lag_s_max) = (evidence.shape(), evidence.watcher_lag_s_max());
+        let (blocks, shape) = (evidence.block_reports(), evidence.shape());
+        let watcher_lag_s_max = evidence.watcher_lag_s_max();
         let (costs, seconds) = (evidence.costs(), evidence.series());
         let Evidence { workload, mut harvest, findings, meter, machine, noise, .. } = evidence;
         let sealing = evidence.seals.iter().map(|seals| seals.epochs.values().cloned().collect());
@@ -234,10 +238,9 @@ impl Report {
             streams.map(|(at, it)| (it.name.clone(), stream(workload, &tally.of_stream(at))));
         let hubs = (0..workload.hubs).map(|hub| stream(workload, &tally.of_hub(hub.into())));
         let measured = workload.measured();
+        let stolen = |noise: &Noise| noise.stolen_cores(measured.start..=measured.end);
         let machine = Machine {
-            stolen_cores: noise
-                .as_ref()
-                .and_then(|it| it.stolen_cores(measured.start..=measured.end)),
+            stolen_cores: noise.as_ref().and_then(stolen),
             sync_ms: noise.and_then(|noise| noise.syncs).map(|syncs| syncs.percentiles(0)),
             generator_threads: harvest.threads,
             generator_late_ms: Some(tally.lateness.percentiles(0)),
@@ -269,6 +272,7 @@ impl Report {
             operator_cpu_us_per_receipt: costs.operator_cpu_us_per_receipt,
             cpu_us_per_receipt_of: costs.tiers,
             replication_bytes_per_receipt: costs.replication_bytes_per_receipt,
+            busiest_replica_bytes_per_receipt: costs.busiest_replica_bytes_per_receipt,
             rss_gib_max: costs.rss_gib_max,
             disk_bytes_per_receipt: costs.disk_bytes_per_receipt,
             final_claims_s: evidence.final_claims.map(|took| took.as_secs_f64()),

@@ -195,6 +195,8 @@ impl Report {
             f,
             "operator_cpu_us_per_receipt {operator}  replication_bytes_per_receipt {sent}"
         )?;
+        let busiest = known(self.busiest_replica_bytes_per_receipt);
+        writeln!(f, "busiest_replica_bytes_per_receipt {busiest}")?;
         let validators = self.processes.iter().filter(|(name, _)| name.starts_with("validator"));
         if let Some((name, used)) = validators.max_by(|a, b| a.1.cpu_s.total_cmp(&b.1.cpu_s)) {
             let written_mb = used.written_bytes as f64 / 1e6;

@@ -168,7 +168,7 @@ impl<'a> Run<'a> {
         &self,
         outcome: Outcome,
         noise: Noise,
-        replication_bytes: Option<u64>,
+        replication_bytes: Option<Vec<crate::report::Sent>>,
         clock: Clock,
         verifier: String,
     ) -> Report {
