@@ -1,11 +1,15 @@
 """Each row of the table in docs/charges.md that says when a tool's call is charged."""
 
+import itertools
 import json
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection
+from pathlib import Path
 
-from fleet import until, within
+from file_systems import preloading
+from fleet import require, until, within
 from gateways import Api, Gateway, rest_of, settlement
 from meterline import new_call_id
 
@@ -361,6 +365,28 @@ def test_a_response_that_can_no_longer_be_charged_is_withheld_from_a_resumed_str
             assert gate.send("/mcp", signer.header(PRICE), call("a"), {"mcp-session-id": "result"}).status == 200
         resumed = json.loads(rest_of(gate.send("/mcp", headers={"last-event-id": alias})).removeprefix("data:"))
         assert ("result" in resumed, resumed["id"], gate.standing(signer)["credit"]) == (False, 1, str(credit)), how
+
+
+def test_a_tool_whose_poll_failed_after_its_progress_is_charged_for_a_response_an_hour_later(fleet):
+    fleet.launch()
+    gate = Gateway(fleet, Tools).start(SETTINGS % [])
+    gate.api.sessions, signer, served = {}, gate.signer("/mcp", call("a")), new_call_id()
+    failing = {"mcp-session-id": "events id progress stop end"}
+    require("progress" in rest_of(gate.send("/mcp", signer.header(3 * PRICE), call("a"), failing)))
+    alias, seqs = gate.api.alias, itertools.count(1)
+
+    def repeat():
+        payment = signer.header(3 * PRICE, call=served, seq=next(seqs))
+        return gate.send("/mcp", payment, call("a"), {"mcp-session-id": "result"}).status
+
+    require(repeat() == 200)
+    fleet.kill("gate", how=signal.SIGTERM)
+    an_hour_later = preloading(Path(__file__).with_name("clock_ahead.c"), fleet.folder)
+    fleet.spawn("gate", f"gate gate.toml --http {fleet.monitor('gate')}", env=an_hour_later)
+    until("the gateway", lambda: gate.log().count("listening on") == 2)
+    until("the rows of that time to go", lambda: repeat() != 200)
+    assert '"result"' in rest_of(gate.send("/mcp", headers={"last-event-id": alias}))
+    assert within(30, lambda: fleet.metrics("gate")["till_owed"] == PRICE)
 
 
 def test_a_client_that_only_listens_does_not_hold_up_a_stop(fleet):

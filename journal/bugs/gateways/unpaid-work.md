@@ -1,7 +1,7 @@
 # A provider can do work that nobody pays for
 
 State: open
-Symptom: A gateway's death gives away each stream's last second, up to 100 tokens, and without running counts also the tokens that its text does not prove. It also gives away what had left of each other answer under way. In a day, a payer can have ten times as much unreleased work done as it has credit and charges, and its calls under way. A payer that makes a tool's poll fail after its progress, and resumes it over ten minutes later, may get its response for a pledge.
+Symptom: A gateway's death gives away each stream's last second, up to 100 tokens, and without running counts also the tokens that its text does not prove. It also gives away what had left of each other answer under way. In a day, a payer can have ten times as much unreleased work done as it has credit and charges, and its calls under way.
 Found by: a search of the project's own records
 
 Two parts are fixed:
@@ -18,5 +18,3 @@ The rest can only be moved to honest payers:
 - **An answer that had begun when its instance was taken for dead** [goes on only if it is charged](paused-gateway-finishes-unpaid.md).
 
 Test, expected to fail: `test_a_gateways_death_gives_no_tokens_away`.
-
-**Found by reading the last cure, not run, and with no test yet.** A resumable tool whose progress has left now ends with a pledge, so its row is kept for ten minutes, where it was kept for a day. Once the row is gone, `charge_resumed` takes the call for paid. If the server still holds the response, it then leaves uncharged. The cure is to keep that row for `RESUMABLE_MS`, for which `Finish` must say that the call can be resumed.

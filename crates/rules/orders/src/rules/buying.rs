@@ -239,7 +239,9 @@ impl Transaction<'_> {
         let (id, voucher) = (take.target(), &take.order.voucher);
         let has_started = self.job(id).is_some();
         let Balance { unspent, held, unbacked, .. } = self.rows.balance;
-        let ahead = self.amount_ahead(id, has_started && payment.is_refused());
+        let can_wait =
+            matches!(payment, Payment::Unsent(_) | Payment::Reached) && take.order.seq > 0;
+        let ahead = self.amount_ahead(id, has_started && payment.is_refused(), can_wait);
         let mut free = wide(unspent - held) - wide(barred) - ahead;
         if !has_started && unbacked > Amount::ZERO {
             free = free.min(wide(amount) - wide(unbacked));
@@ -287,9 +289,9 @@ impl Transaction<'_> {
             return Err(Verdict::AskNewest);
         }
         match payment {
-            Payment::Unsent(_) | Payment::Reached if take.order.seq > 0 => {
-                self.join_queue(id, amount, has_started);
-            }
+            _ if can_wait => self.join_queue(id, amount, has_started),
+            // Its voucher is signed, and may yet be paid.
+            Payment::Delayed => {}
             _ => self.leave_queue(id),
         }
         let [need, ahead] = [wide(pair.newest) + missing, ahead]

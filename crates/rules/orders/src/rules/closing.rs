@@ -92,9 +92,7 @@ impl Transaction<'_> {
             self.release_funds(&job);
             let closed =
                 Closed { charge: job.checkpoint, ending: Ending::Interrupted, has_answer: false };
-            let may_be_resumed = job.item.model.is_some() && closed.charge == Amount::ZERO;
-            let keep_ms = if may_be_resumed { RESUMABLE_MS } else { RETENTION_MS };
-            self.close(id, job, closed, Delivery::Sent, keep_ms);
+            self.close(id, job, closed, Delivery::Sent, RETENTION_MS);
         }
     }
 
@@ -319,6 +317,12 @@ impl Transaction<'_> {
                 (*delivery, *until_ms) = (Delivery::Failed, *at_ms + DOUBT_MS);
                 self.set_state(id, state);
             }
+            State::Closed { job, closed, at_ms, until_ms, .. }
+                if may_be_resumed(job, *closed) && self.context.now_ms < *at_ms + RESUMABLE_MS =>
+            {
+                *until_ms = *at_ms + RESUMABLE_MS;
+                self.set_state(id, state);
+            }
             _ => self.drop_call(id),
         }
     }
@@ -362,4 +366,13 @@ impl Transaction<'_> {
             self.set_state(id, state);
         }
     }
+}
+
+/// Whether it may be a tool's call that was cut off uncharged, however that came about. Once its row
+/// is gone, a response that its server has kept would pass for paid.
+fn may_be_resumed(job: &Job, closed: Closed) -> bool {
+    job.item.model.is_some()
+        && !job.is_read
+        && closed.charge == Amount::ZERO
+        && matches!(closed.ending, Ending::Interrupted | Ending::TakenBack)
 }

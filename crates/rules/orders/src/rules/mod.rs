@@ -68,6 +68,7 @@ impl Rows {
         };
         if !matches!(command, Command::Read { .. }) {
             transaction.end_old_pledge();
+            transaction.keep_places_of_payers();
         }
         let verdict = transaction.decide(command);
         if let Command::Take(take) = command {

@@ -150,8 +150,51 @@ fn a_short_call_keeps_its_place_for_a_while() {
     assert_eq!(store.buy(early, 1, 10, wholly(10)), short(2, 0));
     assert_eq!(store.buy(late, 1, 5, wholly(5)), short(7, 10));
     assert_eq!(store.buy(early, 2, 10, wholly(10)), short(2, 0));
-    store.wait(2000);
+    store.wait(1000);
+    assert_eq!(store.buy(late, 2, 5, wholly(5)), short(7, 10));
+    store.wait(1000);
+    assert!(matches!(store.buy(late, 3, 5, wholly(5)), Verdict::Started(_)));
+}
+
+#[test]
+fn a_place_outlasts_a_stall_that_silences_all_calls() {
+    let short = |need, ahead| Verdict::Short { need: Amount(need), ahead: Amount(ahead) };
+    let mut stalled = Store::with_credit(8);
+    let [early, late] = [(); 2].map(|()| stalled.new_call());
+    assert_eq!(stalled.buy(early, 1, 10, wholly(10)), short(2, 0));
+    let after = |ms| {
+        let mut store = stalled.clone();
+        store.wait(ms);
+        store
+    };
+    let mut store = after(29_000);
+    assert_eq!(store.buy(late, 1, 5, wholly(5)), short(7, 10));
+    store.wait(750);
     assert!(matches!(store.buy(late, 2, 5, wholly(5)), Verdict::Started(_)));
+    // A payer that cannot ask again is not held up by it, and after half a minute nobody is.
+    assert!(matches!(after(2000).buy(late, 0, 5, wholly(5)), Verdict::Started(_)));
+    assert!(matches!(after(30_000).buy(late, 1, 5, wholly(5)), Verdict::Started(_)));
+}
+
+#[test]
+fn a_place_lasts_while_its_voucher_is_at_the_hub() {
+    let short = |need, ahead| Verdict::Short { need: Amount(need), ahead: Amount(ahead) };
+    let mut store = Store::with_credit(0);
+    let mut paying = store.payment(10);
+    (paying.order.seq, paying.order.limit, paying.purpose) = (2, Amount(10), wholly(10));
+    let (early, late) = (paying.order.call, store.new_call());
+    assert_eq!(store.buy(early, 1, 10, wholly(10)), short(10, 0));
+    let Verdict::Send(attempt) = store.take(&paying) else { panic!("it was not sent") };
+    for seq in 1..10 {
+        store.wait(1000);
+        assert_eq!(store.buy(late, seq, 5, wholly(5)), short(15, 10));
+    }
+    // Another request finds the receipt first.
+    store.wait(1900);
+    store.learn([receipt(0, attempt)]);
+    store.wait(200);
+    assert_eq!(store.buy(late, 10, 5, wholly(5)), short(15, 10));
+    assert!(matches!(store.buy(early, 3, 10, wholly(10)), Verdict::Started(_)));
 }
 
 #[test]
