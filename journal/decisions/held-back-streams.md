@@ -17,7 +17,7 @@ Padding costs a second and 64 KiB for each payment behind such a hop, and the sa
 
 `Content-Encoding: identity` stops many compressors too. It was not used: HTTP reserves that name for requests, and the paying proxy would then no longer frame a stream for Node.
 
-A cure for the last row must be in the wallet, which would have to ask on a second connection what a silent call needs.
+The last row was [cured later, in the wallets](../bugs/gateways/hop-that-waits-for-a-whole-answer.md).
 
 ## The gateway holds back a tool's keep-alives
 

@@ -1,12 +1,14 @@
 """What reaches a payer through a hop that buffers or from an MCP tool, and what is sent once it has left."""
 
 import asyncio
+import io
 import json
 import socket
 import subprocess
 import sys
 import time
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from http.client import HTTPConnection, HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -20,11 +22,12 @@ from mcp.client.streamable_http import streamable_http_client
 from fleet import require, until, within
 from gateways import CHAT, Api, Gateway
 from meterline import Wallet, async_paying_client, new_call_id, paying_client
+from test_keys_charged_once import sender
 from test_tool_charges import call
 
 MODEL = 'server = "vllm"\nmodel = [{ name = "m", input = "$3 / 1M", output = "$15 / 1M" }]\n'
 QUESTION = {"model": "m", "max_tokens": 600, "messages": [{"role": "user", "content": "count"}]}
-BUFFERS = {"buffer": 32 << 10, "hoarder": 16 << 20}
+BUFFERS = {"buffer": 32 << 10, "hoarder": 16 << 20, "whole": 16 << 20}
 
 
 def wallet_of(fleet):
@@ -42,6 +45,8 @@ class Hop(BaseHTTPRequestHandler):
             self.command, self.path, self.rfile.read(int(self.headers["content-length"] or 0)), self.headers
         )
         answer = gateway.getresponse()
+        if kind == "whole":
+            answer.read = io.BytesIO(answer.read()).read
         is_spared = kind == "polite" and "no-transform" in answer.getheader("cache-control", "")
         gzip = kind not in BUFFERS and not is_spared and zlib.compressobj(wbits=31)
         self.server.has_compressed |= bool(gzip) and "event-stream" in answer.getheader("content-type", "")
@@ -75,12 +80,33 @@ def test_a_stream_is_paid_for_and_whole_behind_a_hop_that_holds_bytes_back(fleet
     stream_through(fleet, kind)
 
 
-@pytest.mark.xfail(reason="known bug: journal/bugs/gateways/hop-that-waits-for-a-whole-answer.md")
-def test_a_stream_is_paid_for_and_whole_behind_a_hop_that_waits_for_its_end(fleet):
-    try:
-        stream_through(fleet, "hoarder")
-    except httpx2.ReadError as error:
-        raise AssertionError("the stream was cut") from error
+def test_each_wallets_stream_is_paid_for_and_whole_behind_a_hop_that_waits_for_its_end(fleet):
+    """One hop passes the head on at once, and the other keeps that too."""
+
+    async def ask(url):
+        async with async_paying_client(wallet_of(fleet)) as client:
+            return (await client.post(url + CHAT, json=question)).text
+
+    def text_for(hop, wallet):
+        if wallet == "asyncio":
+            return asyncio.run(ask(hop.url))
+        return (proxied if wallet == "proxy" else sender(fleet, hop, wallet))(CHAT, question)[1]
+
+    fleet.launch()
+    question, hops = {**QUESTION, "stream": True}, [ThreadingHTTPServer((fleet.host, it), Hop) for it in (8080, 8081)]
+    for hop, kind in zip(hops, ["hoarder", "whole"], strict=True):
+        hop.gateway, hop.kind, hop.has_compressed = f"{fleet.host}:8402", kind, False
+        hop.url = f"http://{fleet.host}:{hop.server_port}"
+        Thread(target=hop.serve_forever, daemon=True).start()
+    Gateway(fleet).start(f"origins = {json.dumps([it.url for it in hops])}\n{MODEL}")
+    proxied = sender(fleet, hops[1], "proxy")
+    cases = [(hop, wallet) for hop in hops for wallet in ("python", "asyncio", "node")] + [(hops[1], "proxy")]
+    with ThreadPoolExecutor(len(cases)) as threads:
+        texts = list(threads.map(lambda it: text_for(*it), cases))
+    for hop in hops:
+        hop.shutdown(), hop.server_close()
+    assert [(it.count('"word"'), "padding" in it) for it in texts] == [(600, False)] * len(cases)
+    assert within(10, lambda: charged(fleet) == 9003 * len(cases))
 
 
 def stream_through(fleet, kind):

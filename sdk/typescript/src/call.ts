@@ -27,6 +27,11 @@ import { faultInBill, type Quote, quote } from "./pricing.js";
 import { UNREAD_MS } from "./purchase.js";
 import type { Wallet } from "./wallet.js";
 
+/** A gateway writes to a stream at least every 15 s. So one that runs, and is silent for longer, is being held back. */
+const HELD_BACK_MS = 18_000;
+/** How long a gateway that has just woken gets to write. */
+const WAKING_MS = 2000;
+
 export interface Buyer {
   readonly wallet: Wallet;
   readonly offers: OfferCache;
@@ -56,6 +61,7 @@ export class Call {
   #finder?: ResponseFinder;
   #quote?: Quote;
   #isStored = false;
+  #hasPaidAhead = false;
   #isStream?: boolean;
   /** It is undefined until the route has named a price for this request. */
   #payer?: Payer;
@@ -119,6 +125,42 @@ export class Call {
     }
   }
 
+  /** How long until `payAhead` is worth running. It is undefined if that can never be. */
+  timeToSilence(): number | undefined {
+    const payer = this.#payer;
+    if (this.#approved || this.#hasPaidAhead || !this.#asksForStream() || payer?.isClosed) return undefined;
+    if (!payer || payer.purchase.limit >= payer.purchase.reserve || payer.purchase.unreadSince < Infinity) {
+      return HELD_BACK_MS;
+    }
+    const isAwaited = this.isMeteredStream || (payer.isInDoubt && !payer.hasBegun);
+    return isAwaited ? Math.max(0, payer.activeAt + HELD_BACK_MS - performance.now()) : HELD_BACK_MS;
+  }
+
+  /** If a hop holds the stream back, with its needs, this pays all that it may cost. It runs beside other flows. */
+  async *payAhead(): Flow<void> {
+    if (this.timeToSilence() !== 0) return;
+    const { purchase, activeAt } = this.#payer!;
+    const [aside, path] = [
+      new Payer(this.#wallet, purchase, this.#url.href),
+      `${this.path}?meterline-call=${purchase.id}`,
+    ];
+    aside.hasBegun = true;
+    const isRunning = yield* aside.isRunning(path);
+    // With no head yet, the call may only just have begun.
+    yield this.isMeteredStream ? WAKING_MS : HELD_BACK_MS;
+    if (!isRunning || this.#payer!.activeAt !== activeAt || this.timeToSilence() !== 0) return;
+    const { limit, reserve } = purchase;
+    this.#hasPaidAhead = true;
+    try {
+      this.#wallet.checkOrigin(this.#url.origin);
+      await aside.approve(reserve - limit);
+      yield* aside.payNeed({ path, limit: reserve, least: limit + 1n });
+    } catch (error) {
+      if (!(error instanceof PaymentError)) throw error;
+      purchase.setLimit(limit);
+    }
+  }
+
   /** Ends the call. It throws if the bill is false, and then the wallet pays this origin no more. */
   checkBill(bill: Json): void {
     const [charged, { most }] = [whole(bill.charged), this.#payer!.purchase];
@@ -137,6 +179,10 @@ export class Call {
     return purchase.name !== undefined && (this.#isStored || (!mayBeRecorded && purchase.name.unixMs <= readAtMs));
   }
 
+  noteBytes(): void {
+    this.#payer!.activeAt = performance.now();
+  }
+
   noteNeed(): void {
     this.#payer!.hasNextNeed = true;
   }
@@ -144,7 +190,8 @@ export class Call {
   /** Says whether the program is waiting for more of the stream. */
   noteReading(isReading: boolean): void {
     const { purchase } = this.#payer!;
-    purchase.unreadSince = isReading ? Infinity : performance.now();
+    const now = (this.#payer!.activeAt = performance.now());
+    purchase.unreadSince = isReading ? Infinity : now;
     if (this.#isHandedOver) purchase.mayBeLeftAt = purchase.unreadSince + UNREAD_MS;
   }
 

@@ -4,7 +4,7 @@
 // would take an exception for a network error, and retry. A stream that ends early gives an error event and then fails
 // its next read, because some clients ignore the one and some the other.
 
-import { setImmediate } from "node:timers/promises";
+import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 
 import { AnswerProgress } from "./answer.js";
 import { withBacklog } from "./backlog.js";
@@ -58,6 +58,7 @@ export async function payFor(
         .run(report)
         .then(discard, () => {});
   }
+  const stopWatching = watch(call, (signal) => new Sender(payer.inner, url, () => ({ ...init, headers, signal })));
   let response: Response;
   try {
     response = await sender.run(call.start());
@@ -78,10 +79,26 @@ export async function payFor(
     return Response.json(message ? rpcError(message, error) : error, {
       status: error.code === "meterline_closed" ? 502 : 402,
     });
+  } finally {
+    if (!call.isMeteredStream) stopWatching();
   }
   if (call.isPaidAnswer) return watchedResponse(response, call, sender, body, leave, signal);
   if (!call.isMeteredStream) return response;
-  return meteredResponse(response, call, aside(PAYMENT_TIMEOUT_MS), new ReadAhead(headers), signal);
+  return meteredResponse(response, call, aside(PAYMENT_TIMEOUT_MS), new ReadAhead(headers), stopWatching, signal);
+}
+
+/** Watches for a hop that holds a stream back, until the result is called. It keeps no program from ending. */
+function watch(call: Call, senderWith: (signal: AbortSignal) => Sender): () => void {
+  if (call.timeToSilence() === undefined) return () => {};
+  const over = new AbortController();
+  async function run(): Promise<void> {
+    for (let ms; (ms = call.timeToSilence()) !== undefined;) {
+      await sleep(ms, undefined, { ref: false, signal: over.signal });
+      discard(await senderWith(over.signal).run(call.payAhead()));
+    }
+  }
+  run().catch(() => {});
+  return () => over.abort();
 }
 
 /** A paid answer. If it breaks off it is fetched again, and if that fails its call is told. */
@@ -174,6 +191,7 @@ function meteredResponse(
   call: Call,
   payments: Sender,
   readAhead: ReadAhead,
+  stopWatching: () => void,
   signal?: AbortSignal,
 ): Response {
   const source = (response.body ?? new Blob([]).stream()).getReader();
@@ -197,6 +215,7 @@ function meteredResponse(
       }
       signal?.throwIfAborted();
       if (chunk.done) return reader.finish();
+      call.noteBytes();
       for (const event of reader.feed(decoder.decode(chunk.value, { stream: true }))) {
         if (typeof event === "string") {
           readAhead.note(event);
@@ -212,6 +231,7 @@ function meteredResponse(
 
   async function close(): Promise<void> {
     signal?.removeEventListener("abort", close);
+    stopWatching();
     call.close();
     await source.cancel().catch(() => {});
     if (!signal?.aborted) await payment;

@@ -117,6 +117,8 @@ export class Payer {
   isClosed = false;
   /** Whether the stream has asked for more, which it does only once the last payment has reached it. */
   hasNextNeed = false;
+  /** When it last sent an order, or its program last had some of the stream or asked for more. */
+  activeAt = performance.now();
   /** The longest that the server has said it waits for the call's money. */
   #timeToPayMs = 0;
   /** While it pays a need: the lowest limit that would let more output through. */
@@ -197,6 +199,12 @@ export class Payer {
   /** If this is lost, the gateway ends the call at its timeout. */
   async *decline(path: string): Flow<void> {
     yield { path, method: "DELETE", payment: this.#header(this.purchase.sign(false).payload) };
+  }
+
+  /** Asks by an order that pays nothing. */
+  async *isRunning(path: string): Flow<boolean> {
+    const reply = yield { path, method: "POST", payment: this.#header(this.purchase.sign(false).payload) };
+    return reply.settlement !== undefined && !reply.code;
   }
 
   /** If this is lost, the wallet's next order there says the same. */
@@ -336,6 +344,7 @@ export class Payer {
 
   async *#sendOrder(send: Send): Flow<Reply> {
     const order = this.purchase.sign();
+    this.activeAt = performance.now();
     if (this.#untold && this.#untold.total !== order.total) this.#tellUnknown();
     // These are set first, since the caller may give up while we wait.
     const [wasInDoubt, earlier] = [this.isInDoubt, this.#untold];

@@ -138,7 +138,7 @@ impl Metered {
             if !out.is_empty() {
                 return Ok(());
             }
-            match read(&mut self.body).await {
+            match self.call.wait_for_bytes(read(&mut self.body)).await {
                 Ok(Some(chunk)) => self.reader.push(&chunk)?,
                 Ok(None) => return self.reader.finish(&self.call, "the connection was closed"),
                 Err(error) => return self.reader.finish(&self.call, &error.to_string()),

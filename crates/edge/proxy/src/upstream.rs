@@ -152,4 +152,8 @@ impl Transport for Forwarder {
     async fn pause(&self, duration: Duration) {
         tokio::time::sleep(duration).await;
     }
+
+    async fn watch(&self, duration: Duration) {
+        self.pause(duration).await;
+    }
 }

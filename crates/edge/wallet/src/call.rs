@@ -1,6 +1,6 @@
 //! One call to a paid route: its terms, its first payment, any later ones, and the check of its bill.
 
-use std::sync::Arc;
+use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll};
 
 use bytes::Bytes;
 use http::{
@@ -112,6 +112,25 @@ impl<T: Transport> Call<T> {
     /// the error after the output that was paid for.
     pub async fn top_up(&self, need: Need) -> Result<(), PaymentError> {
         self.pay_more(need).await.map(drop)
+    }
+
+    /// Waits for the stream's next bytes. Meanwhile it pays ahead, if a hop turns out to hold them back.
+    pub async fn wait_for_bytes<B>(&self, read: impl Future<Output = B>) -> B {
+        self.watching(true, read).await
+    }
+
+    async fn watching<B>(&self, has_head: bool, read: impl Future<Output = B>) -> B {
+        let is_stream = self.priced.as_ref().is_some_and(|it| it.streams);
+        let mut watch = pin!(self.payer().watch_for_a_hop(&self.transport, has_head));
+        let mut read = pin!(read);
+        poll_fn(|context| {
+            let polled = read.as_mut().poll(context);
+            if is_stream && polled.is_pending() {
+                let Poll::Pending = watch.as_mut().poll(context);
+            }
+            polled
+        })
+        .await
     }
 
     /// Ends the call. After a false bill, the wallet pays this origin no more.
@@ -252,7 +271,8 @@ impl<T: Transport> Call<T> {
         let (mut refused, mut is_repeat) = (Vec::new(), false);
         while refused.len() <= MAX_TRIES as usize {
             self.adopt(price.clone()).await?;
-            let reply = self.payer().pay(&self.transport, Target::Call).await?;
+            let reply =
+                self.watching(false, self.payer().pay(&self.transport, Target::Call)).await?;
             // A stock middleware says so with no settlement.
             let is_stale =
                 reply.settlement.is_none() || reply.code() == Some("invalid_payment_requirements");

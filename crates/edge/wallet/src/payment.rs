@@ -1,7 +1,7 @@
 //! Sends a call's orders until one is funded or the call must fail. This is the table of errors in
 //! `docs/x402.md`. Any of these futures may be dropped at any time.
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 
 use http::header::HeaderValue;
 use meterline_billing::x402::{self, Payload};
@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 use crate::{
-    Lost, Need, PaymentError, Request, Target, Transport, Units, Wallet,
+    Lost, Need, PaymentError, Request, Target, Transport, Units, Wallet, amount,
     call_state::Sent,
     messages::{Report, Settlement, Terms},
     pair::Turn,
@@ -39,6 +39,10 @@ const POLL_PER_PLACE: Duration = Duration::from_millis(20);
 const MAX_POLL: Duration = Duration::from_secs(1);
 /// How long it leaves the calls ahead of it to their own wallets.
 const PAY_FOR_OTHERS_AFTER: Duration = Duration::from_secs(1);
+/// A gateway writes to a stream at least every 15 s. So one that runs, and is silent for longer, is being held back.
+const HELD_BACK: Duration = Duration::from_secs(18);
+/// How long a gateway that has just woken gets to write.
+const WAKING: Duration = Duration::from_secs(2);
 
 /// As [`x402::Payment`], but it repeats any fields of the requirements that we do not know.
 #[derive(Serialize)]
@@ -168,6 +172,42 @@ impl Payer {
     /// If this is lost, the gateway ends the call at its timeout.
     pub async fn decline(&self, via: &impl Transport, target: Target) {
         let _ = via.send(target, Some(self.sign(false).0)).await;
+    }
+
+    /// If a hop holds the stream back, with its needs, this pays all that it may cost. It must be
+    /// dropped once any of the response comes.
+    pub async fn watch_for_a_hop(&self, via: &impl Transport, has_head: bool) -> Infallible {
+        loop {
+            via.watch(HELD_BACK).await;
+            // It is boxed, or the state of this rare step would be part of every read.
+            if Box::pin(self.pay_ahead(via, has_head)).await {
+                return pending().await;
+            }
+        }
+    }
+
+    /// Returns whether the stream is held back.
+    async fn pay_ahead(&self, via: &impl Transport, has_head: bool) -> bool {
+        let is_awaited = |it: Purchase| {
+            it.limit < it.reserve() && (has_head || (it.is_in_doubt && !it.has_begun))
+        };
+        let call = self.purchase().id;
+        if !is_awaited(self.purchase())
+            || !Reply::new(via.send(Target::Pay(call), Some(self.sign(false).0)).await).is_funded()
+        {
+            return false;
+        }
+        // With no head yet, the call may only just have begun.
+        via.watch(if has_head { WAKING } else { HELD_BACK }).await;
+        if !is_awaited(self.purchase()) {
+            return false;
+        }
+        let before = self.purchase().limit;
+        let (limit, least) = (amount(self.purchase().reserve()), Some(amount(before + 1)));
+        if self.pay_need(via, Need { call, limit, least }).await.is_err() {
+            let _ = self.purchase().set_limit(before);
+        }
+        true
     }
 
     pub fn leave(&self) -> Option<HeaderValue> {

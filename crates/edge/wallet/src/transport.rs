@@ -22,6 +22,11 @@ pub trait Transport: Sync {
     ) -> impl Future<Output = Result<Response<Self::Body>, Lost>> + Send;
 
     fn pause(&self, duration: Duration) -> impl Future<Output = ()> + Send;
+
+    /// As [`Self::pause`], beside a request that is under way. By default no hop is watched for.
+    fn watch(&self, _duration: Duration) -> impl Future<Output = ()> + Send {
+        std::future::pending()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,7 +1,7 @@
 """The twin of transport.py for asyncio."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import closing, suppress
 from typing import Any
 
@@ -68,6 +68,7 @@ class AsyncPayingTransport(TransportBase, httpx2.AsyncBaseTransport):
     async def pay_for(self, request: httpx2.Request, approved: Terms | None = None) -> httpx2.Response:
         await request.aread()
         call = self._begin(request, approved)
+        stop_watching = self._watch(call, request)
         try:
             response = await self.run(call.start(), request)
         except PaymentError as error:
@@ -75,12 +76,28 @@ class AsyncPayingTransport(TransportBase, httpx2.AsyncBaseTransport):
         except (self.httpx.TimeoutException, asyncio.CancelledError):
             self.leave(call, request)
             raise
+        finally:
+            if not call.is_metered_stream:
+                stop_watching()
         self._end(request, call, response)
         if call.is_metered_stream:
-            response = self._with_body(response, self._stream(call, request, response))
+            stream = self._stream(call, request, response)
+            stream.stop_watching = stop_watching
+            response = self._with_body(response, stream)
         elif call.is_paid_answer:
             response = self._with_answer(response, self._answer(call, request, response))
         return response
+
+    def _watch(self, call: Call, request: httpx2.Request) -> Callable[[], object]:
+        """Watches for a hop that holds a stream back, until the result is called."""
+
+        async def watch() -> None:
+            with suppress(Exception):
+                while (pause_s := call.time_to_silence()) is not None:
+                    await asyncio.sleep(pause_s)
+                    await (await self.run(call.pay_ahead(), request)).aclose()
+
+        return (lambda: None) if call.time_to_silence() is None else asyncio.create_task(watch()).cancel
 
     def leave(self, call: Call, request: httpx2.Request) -> None:
         async def send(report: Flow[None]) -> None:
@@ -137,7 +154,7 @@ class AsyncPayingTransport(TransportBase, httpx2.AsyncBaseTransport):
         except self.httpx.TransportError as error:
             return httpx2.Response(502), self._failure(error)
 
-    def _stream(self, call: Call, request: httpx2.Request, response: httpx2.Response) -> object:
+    def _stream(self, call: Call, request: httpx2.Request, response: httpx2.Response) -> "AsyncStream":
         return AsyncStream(self, call, request, response)
 
     def _answer(self, call: Call, request: httpx2.Request, response: httpx2.Response) -> Any:
@@ -216,6 +233,7 @@ class AsyncStream(httpx2.AsyncByteStream):
         self._reader = StreamReader(call)
         call.hand_over(self)
         self._payment: asyncio.Task[None] | None = None
+        self.stop_watching: Callable[[], object] = lambda: None
 
     async def __aiter__(self) -> AsyncIterator[bytes]:
         try:
@@ -245,6 +263,7 @@ class AsyncStream(httpx2.AsyncByteStream):
     async def _events(self) -> AsyncIterator[bytes]:
         try:
             async for chunk in self._response.aiter_bytes():
+                self._call.note_bytes()
                 for event in self._reader.feed(chunk):
                     if not isinstance(event, Need):
                         yield event
@@ -279,6 +298,7 @@ class AsyncStream(httpx2.AsyncByteStream):
         return not late
 
     async def aclose(self) -> None:
+        self.stop_watching()
         self._call.close()
         await self._response.aclose()
         if not ((task := asyncio.current_task()) and task.cancelling()):

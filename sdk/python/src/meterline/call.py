@@ -18,6 +18,11 @@ from .pricing import Quote, quote
 from .purchase import UNREAD_S
 from .wallet import Wallet
 
+#: A gateway writes to a stream at least every 15 s. So one that runs, and is silent for longer, is being held back.
+HELD_BACK_S = 18.0
+#: How long a gateway that has just woken gets to write.
+WAKING_S = 2.0
+
 
 class Call:
     """`approved` is the terms that a stock x402 client chose. The call then pays those at once, and no others.
@@ -49,6 +54,7 @@ class Call:
         self._declined_limits: list[int] = []
         self._is_handed_over = False
         self._is_stored = False
+        self._has_paid_ahead = False
         self._wallet = wallet
         self._offers = offers
         self._route = route
@@ -120,6 +126,36 @@ class Call:
             raise
         return reply
 
+    def time_to_silence(self) -> float | None:
+        """How long until `pay_ahead` is worth running. It is None if that can never be."""
+        payer = self._payer
+        if self._approved or self._has_paid_ahead or not self._asks_for_stream or (payer and payer.is_closed):
+            return None
+        if not payer or payer.purchase.limit >= payer.purchase.reserve or payer.purchase.unread_since < math.inf:
+            return HELD_BACK_S
+        is_awaited = self.is_metered_stream or (payer.is_in_doubt and not payer.has_begun)
+        return max(0, payer.active_at + HELD_BACK_S - time.monotonic()) if is_awaited else HELD_BACK_S
+
+    def pay_ahead(self) -> Flow[None]:
+        """If a hop holds the stream back, with its needs, this pays all that it may cost, beside other flows."""
+        if self.time_to_silence() != 0:
+            return
+        assert self._payer
+        purchase, active_at = self._payer.purchase, self._payer.active_at
+        aside = Payer(self._wallet, purchase, self._url, self._patience_s, self._timeout_s)
+        aside.has_begun, path = True, f"{self.path}?meterline-call={purchase.id}"
+        is_running = yield from aside.is_running(path)
+        # With no head yet, the call may only just have begun.
+        yield WAKING_S if self.is_metered_stream else HELD_BACK_S
+        if is_running and self._payer.active_at == active_at and self.time_to_silence() == 0:
+            self._has_paid_ahead, limit = True, purchase.limit
+            try:
+                self._wallet.check_origin(self._origin)
+                aside.approve(purchase.reserve - limit)
+                yield from aside.pay_need(Need(path, purchase.reserve, limit + 1))
+            except PaymentError:
+                purchase.set_limit(limit)
+
     def check_bill(self, bill: Json) -> None:
         """Ends the call. It raises if the bill is false, and then the wallet pays this origin no more."""
         assert self._payer
@@ -140,6 +176,10 @@ class Call:
         is_older = name and not self._payer.may_be_recorded and (not offer or name.unix_ms <= offer.read_at_ms)
         return bool(is_older or (name and self._is_stored))
 
+    def note_bytes(self) -> None:
+        assert self._payer
+        self._payer.active_at = time.monotonic()
+
     def note_need(self) -> None:
         assert self._payer
         self._payer.has_next_need = True
@@ -147,7 +187,8 @@ class Call:
     def note_reading(self, is_reading: bool) -> None:
         """Says whether the program is waiting for more of the stream."""
         assert self._payer
-        self._payer.purchase.unread_since = math.inf if is_reading else time.monotonic()
+        self._payer.active_at = now = time.monotonic()
+        self._payer.purchase.unread_since = math.inf if is_reading else now
         if self._is_handed_over:
             self._payer.purchase.may_be_left_at = self._payer.purchase.unread_since + UNREAD_S
 

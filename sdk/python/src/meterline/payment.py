@@ -121,6 +121,8 @@ class Payer:
         self.is_closed = False
         #: Whether the stream has asked for more, which it does only once the last payment has reached it.
         self.has_next_need = False
+        #: When it last sent an order, or its program last had some of the stream or asked for more.
+        self.active_at = time.monotonic()
         self._wallet = wallet
         self._url = url
         self._patience_s = patience_s
@@ -197,6 +199,11 @@ class Payer:
     def decline(self, path: str) -> Flow[None]:
         """If this is lost, the gateway ends the call at its timeout."""
         yield Send(path, "DELETE", self._header(self.purchase.sign(pays=False).payload))
+
+    def is_running(self, path: str) -> Flow[bool]:
+        """Asks by an order that pays nothing."""
+        reply = yield Send(path, "POST", self._header(self.purchase.sign(pays=False).payload))
+        return bool(reply.settlement and not reply.code)
 
     def leave(self, path: str) -> Flow[None]:
         """If this is lost, the wallet's next order there says the same."""
@@ -328,7 +335,7 @@ class Payer:
         return is_old and not self.has_begun and time.monotonic() < since + RETRY_FOR_S
 
     def _send_order(self, send: Send) -> Flow[Reply]:
-        order = self.purchase.sign()
+        order, self.active_at = self.purchase.sign(), time.monotonic()
         if self._untold and self._untold.total != order.total:
             self._tell_unknown()
         # These are set first, since the caller may give up while we wait.

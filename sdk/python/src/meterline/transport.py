@@ -8,8 +8,9 @@ its next read, because some clients ignore the one and some the other.
 import math
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
+from contextvars import copy_context
 from typing import Any, ClassVar
 
 import httpx2
@@ -168,6 +169,7 @@ class PayingTransport(TransportBase, httpx2.BaseTransport):
     def pay_for(self, request: httpx2.Request, approved: Terms | None = None) -> httpx2.Response:
         request.read()
         call = self._begin(request, approved)
+        stop_watching = self._watch(call, request)
         try:
             response = self.run(call.start(), request)
         except PaymentError as error:
@@ -175,12 +177,30 @@ class PayingTransport(TransportBase, httpx2.BaseTransport):
         except (self.httpx.TimeoutException, KeyboardInterrupt):
             self.leave(call, request)
             raise
+        finally:
+            if not call.is_metered_stream:
+                stop_watching()
         self._end(request, call, response)
         if call.is_metered_stream:
-            response = self._with_body(response, _Stream(self, call, request, response))
+            response = self._with_body(response, _Stream(self, call, request, response, stop_watching))
         elif call.is_paid_answer:
             response = self._with_answer(response, _Answer(self, call, request, response))
         return response
+
+    def _watch(self, call: Call, request: httpx2.Request) -> Callable[[], object]:
+        """Watches for a hop that holds a stream back, until the result is called."""
+
+        def watch() -> None:
+            # Its client may be closed meanwhile.
+            with suppress(Exception):
+                while (pause_s := call.time_to_silence()) is not None and not is_over.wait(pause_s):
+                    self.run(call.pay_ahead(), request).close()
+
+        if call.time_to_silence() is None:
+            return lambda: None
+        is_over = threading.Event()
+        threading.Thread(target=copy_context().run, args=[watch], name="meterline", daemon=True).start()
+        return is_over.set
 
     def leave(self, call: Call, request: httpx2.Request) -> None:
         def send(report: Flow[None]) -> None:
@@ -293,8 +313,14 @@ class _Stream(httpx2.SyncByteStream):
     """A model's stream. It pays on another thread, so that reading goes on meanwhile."""
 
     def __init__(
-        self, transport: PayingTransport, call: Call, request: httpx2.Request, response: httpx2.Response
+        self,
+        transport: PayingTransport,
+        call: Call,
+        request: httpx2.Request,
+        response: httpx2.Response,
+        stop_watching: Callable[[], object],
     ) -> None:
+        self._stop_watching = stop_watching
         self._transport = transport
         self._call = call
         self._request = request
@@ -331,6 +357,7 @@ class _Stream(httpx2.SyncByteStream):
     def _events(self) -> Iterator[bytes]:
         try:
             for chunk in self._response.iter_bytes():
+                self._call.note_bytes()
                 for event in self._reader.feed(chunk):
                     if not isinstance(event, Need):
                         yield event
@@ -360,6 +387,7 @@ class _Stream(httpx2.SyncByteStream):
         return not (payment and payment.is_alive())
 
     def close(self) -> None:
+        self._stop_watching()
         self._call.close()
         self._response.close()
         # This waits for a payment under way, so that `on_payment` has been told of it.

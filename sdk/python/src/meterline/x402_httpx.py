@@ -34,7 +34,7 @@ class SigningTransport(httpx.AsyncBaseTransport):
 class _PayingTransport(AsyncPayingTransport):
     httpx: ClassVar[Any] = httpx
 
-    def _stream(self, call: Call, request: Any, response: Any) -> object:
+    def _stream(self, call: Call, request: Any, response: Any) -> AsyncStream:
         return _Stream(self, call, request, response)
 
     def _answer(self, call: Call, request: Any, response: Any) -> Any:
