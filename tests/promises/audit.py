@@ -3,11 +3,12 @@
 import asyncio
 import os
 import random
+import time
 from collections import Counter
 from functools import partial
 
 import httpx2
-from meterline import Signer
+from meterline import Signer, new_call_id
 from meterline.messages import encode_header
 
 import ledger
@@ -34,14 +35,15 @@ class Audit:
             *map(self.pay_once_more, payers),
             asyncio.sleep(PAYMENT_TIMEOUT_S + 2),  # calls that still wait for money hold their funds until then
         )
-        async with self.http:
-            await self.ask_about_calls(History(read(os.environ["RECORD"])))
-            await asyncio.gather(*(self.take_credit_back(it, at) for it in payers for at in it.gateways))
-            await asyncio.gather(*(self.read_credit(payer, at) for payer in payers for at in payer.gateways))
+        await self.ask_about_calls(History(read(os.environ["RECORD"])))
+        await asyncio.gather(*(self.take_credit_back(it, at) for it in payers for at in it.gateways))
+        await asyncio.gather(*(self.read_credit(payer, at) for payer in payers for at in payer.gateways))
         await asyncio.gather(*map(self.read_books, PROVIDERS))
         await asyncio.gather(*map(self.take_out, payers))
         status = await self.cluster.must("status")
         await self.read_ledger(max(it["status"]["newest"]["height"] for it in status["ledger"]["replicas"]))
+        await self.let_a_day_pass([it for it in payers if "shared" in it.gateways])
+        await self.http.aclose()
         note("ended", pools=[hub["pool"] for hub in status["hubs"]])
 
     def is_frozen(self, account):
@@ -131,6 +133,24 @@ class Audit:
     async def read_credit(self, payer, gateway):
         extra = await self.inquire(payer.key, payer.account, gateway)
         note("credit", payer=payer.key, gateway=gateway, credit=int(extra["credit"]))
+
+    async def let_a_day_pass(self, payers: list[Payer]) -> None:
+        """Puts one store's clock forward, past the pledges made under the faults. All money is counted by now."""
+
+        async def read_pledge(payer: Payer, hours: int) -> bool:
+            call = new_call_id(int(time.time() + 3600 * hours) * 1000)
+            said, _ = await self.order(payer.key, payer.account, "shared", call=call)
+            if said["errorReason"] != "meterline_inquiry":
+                return False
+            credit, standing, total = (int(said["extra"][it]) for it in ("credit", "standing", "total"))
+            note("pledge", payer=payer.key, hours=hours, credit=credit, pledged=standing + credit - total)
+            return True
+
+        for hours in 0, 23, 25:
+            await asyncio.to_thread(self.cluster.database.put_clock_ahead, "shared", hours)
+            answers = await asyncio.gather(*(until(partial(read_pledge, it, hours), HEALING_S) for it in payers))
+            if not all(answers):
+                note("stuck", what=f"shared answered no inquiry with its clock {hours} hours ahead")
 
     async def balance(self, key):
         return (await self.cluster.must("status", "--key", self.cluster.key(key)))["balance"]

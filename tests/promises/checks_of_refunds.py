@@ -7,6 +7,8 @@ from history import History, Rising, by, is_served, may_be_paid, promise
 Findings = Iterator[bool | str]
 # What a `costly` call prepays, and so the most that it can leave pledged.
 PREPAID = 6_000
+# From this much on, credit goes back unasked after a day.
+IDLE_CREDIT = 100_000
 
 
 def askers(h: History) -> set[tuple[str, str]]:
@@ -56,3 +58,17 @@ def floats_hold_the_credit(h: History) -> Findings:
         if credit > h.run.terms["fee"] and provider not in h.wiped and h.run.balances[provider] == h.run.balance:
             held = books.float["held"]
             yield held >= credit or f"the float of {provider} holds {held}, for credit of {credit}"
+
+
+@promise("F10", "a pledge outlasts the faults and 23 hours, ends after a day, and costs its payer no credit")
+def pledges_end(h: History) -> Findings:
+    for payer, (first, before, after) in by(h.of["pledge"], lambda it: it.payer).items():
+        if first.pledged and first.credit < IDLE_CREDIT:
+            # An answer that nobody fetched may be given back meanwhile, and then pledges a tenth from that hour on.
+            is_renewed = before.credit > first.credit or after.credit > first.credit
+            yield (
+                before.pledged >= first.pledged
+                or f"{payer} had {before.pledged} of {first.pledged} pledged after 23 hours"
+            )
+            yield is_renewed or not after.pledged or f"{payer} still had {after.pledged} pledged after 25 hours"
+            yield after.credit >= first.credit or f"{payer} had {first.credit}, and {after.credit} after its pledge"

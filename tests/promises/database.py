@@ -24,6 +24,12 @@ class Database:
             return []
         return [list(map(int, row.split("|"))) for row in rows.split()]
 
+    def put_clock_ahead(self, name: str, hours: int) -> None:
+        now_ms = f"SELECT (extract(epoch FROM clock_timestamp() + '{hours} hours') * 1000)::int8"
+        self.primary.sql(
+            f"CREATE OR REPLACE FUNCTION meterline.now_ms() RETURNS int8 LANGUAGE sql AS $${now_ms}$$", name
+        )
+
     def restart(self):
         """Brings back whichever server was struck, and returns once commits no longer wait for the standby."""
         for server in self.primary, self.standby:
