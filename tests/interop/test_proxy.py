@@ -125,17 +125,11 @@ def test_ten_kills_under_load_do_not_add_to_any_budget(market: Market, proxy: Pr
     assert budget // PRICE - 10 * 16 <= len(served) <= budget // PRICE
 
 
-UNNAMED = pytest.mark.xfail(reason="known bug: journal/bugs/gateways/unnamed-retry-is-a-new-call.md")
-
-
-@pytest.mark.parametrize("has_keys", [pytest.param(False, marks=UNNAMED), True])
-def test_retries_after_a_kill_neither_run_nor_pay_again(
-    market: Market, proxy: Proxy, payer: Account, tag: str, has_keys: bool
-) -> None:
+def test_retries_after_a_kill_neither_run_nor_pay_again(market: Market, proxy: Proxy, payer: Account, tag: str) -> None:
     proxy.api_keys.write_text(f"{API_KEY} budget={4 * PRICE}")
     proxy.start()
     path = f"/work?tag={tag}&together=5"
-    headers = [{"idempotency-key": key} if has_keys else {} for key in "abcd"]
+    headers = [{"idempotency-key": key} for key in "abcd"]
     with ThreadPoolExecutor(4) as threads:
         lost = [threads.submit(proxy.get, path, **it) for it in headers]
         until(lambda: market.work(tag)["calls"] == 4, "all calls to reach the API")

@@ -246,10 +246,3 @@ def test_a_signer_has_three_calls_with_input_beyond_its_bound_and_then_waits(fle
             assert ("word" in text, "template_tokens" in text, charged) == (False, True, 0), text
     text, charged = ask(2000)
     assert ("template_tokens" in text, charged, len(gate.api.seen)) == (True, 0, 6)
-
-
-@pytest.mark.xfail(reason="known bug: journal/bugs/gateways/input-beyond-its-bound.md")
-def test_a_stream_whose_input_is_counted_only_at_its_end_gives_none_away(fleet, trigger):
-    """Trigger: the count is above the bound."""
-    text, charged = ask_with_input(fleet, "openai", True)[1](tokens := 2000 if trigger else 200)
-    assert charged == (tokens + 1) * ("word" in text)

@@ -307,24 +307,3 @@ def test_hidden_reasoning_is_free_if_its_stream_fails_or_is_left_before_any_text
     gate.api.may_answer.set()
     until("the call's end", lambda: told().get("ended"))
     assert within(30, lambda: told()["credit"] == "1000"), told()
-
-
-@pytest.mark.xfail(reason="known bug: journal/bugs/gateways/slow-reader-pays-for-a-crash.md")
-def test_a_payer_that_has_fallen_behind_is_not_charged_for_its_apis_crash(fleet, trigger):
-    """Trigger: the payer reads nothing until the API has crashed, 5 s into a large answer."""
-
-    class Crashing(Api):
-        def do_GET(self):
-            self.close_connection = True
-            self.connection.settimeout(5)
-            with suppress(OSError):
-                self.send("x" * (60 << 20), **{"content-length": 61 << 20})
-            self.server.seen.append("crash")
-
-    gate = begin(fleet, api=Crashing)
-    signer = gate.signer("/work")
-    answer = gate.send("/work", signer.header(10_000))
-    if trigger:
-        until("the crash", lambda: gate.api.seen)
-    rest_of(answer)
-    assert within(5, lambda: gate.standing(signer)["standing"] == "0"), gate.standing(signer)

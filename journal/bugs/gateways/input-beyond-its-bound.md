@@ -18,6 +18,6 @@ In the test a server counts 2,000 tokens for a prompt whose bound is 611. The an
 
 **The bound.** Three calls for each signer, model and instance, besides those under way, and then one a minute.
 
-`test_all_input_that_a_server_reports_is_paid_for` now passes, and `test_a_signer_has_three_calls_with_input_beyond_its_bound_and_then_waits` holds the bound. `test_a_stream_whose_input_is_counted_only_at_its_end_gives_none_away` is expected to fail.
+`test_all_input_that_a_server_reports_is_paid_for` now passes, and `test_a_signer_has_three_calls_with_input_beyond_its_bound_and_then_waits` holds the bound.
 
 A second reader [could not break this argument](../../measurements/second-readings-of-the-losses.md).

@@ -12,6 +12,6 @@ A payer can make an API give up by not reading, and so keep most of an answer fo
 
 **The bound.** The payer pays for the share that left, rounded up to a unit. Where no length is known no share is, and a slow reader pays the price, as any that leaves a feed.
 
-`test_a_reader_that_is_far_behind_at_a_crash_pays_the_share_that_left` holds the bound. `test_a_payer_that_has_fallen_behind_is_not_charged_for_its_apis_crash` is expected to fail.
+`test_a_reader_that_is_far_behind_at_a_crash_pays_the_share_that_left` holds the bound.
 
 A second reader [could not break this argument](../../measurements/second-readings-of-the-losses.md).

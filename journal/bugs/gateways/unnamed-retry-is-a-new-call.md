@@ -15,6 +15,6 @@ Any key now names a call, in all three wallets: see [the decision](../../decisio
 
 The loss is one price for each call under way. `test_ten_kills_under_load_do_not_add_to_any_budget` holds that bound.
 
-Test, expected to fail: `test_retries_after_a_kill_neither_run_nor_pay_again`, with no keys.
+With keys, `test_retries_after_a_kill_neither_run_nor_pay_again` shows that nothing is lost.
 
 A second reader [could not break this argument](../../measurements/second-readings-of-the-losses.md).

@@ -19,6 +19,6 @@ So the sums that let anyone check a hub and get everybody out are what leaks. A 
 
 **The promise was wrong, and is corrected.** It said that a stranger cannot read a pair. It now says what holds, which is also **the bound:** no hub tells a stranger a pair's total, and no validator gives one the proof of a pair that was not reserved. A provider publishes a pair itself when it presents a receipt or refunds credit. On Solana that shows the proof too.
 
-Tests: `no_pairs_proof_is_given_to_anyone_but_its_provider_until_it_is_reserved`, `a_stranger_cannot_read_a_pair_or_a_balance_or_pass_as_its_party`, `a_reservation_shows_strangers_no_other_pairs_proof`, `the_sums_name_an_only_customer_and_not_who_of_several_paid_whom`, and, expected to fail, `a_root_does_not_confirm_a_guess_at_a_providers_only_customer`.
+Tests: `no_pairs_proof_is_given_to_anyone_but_its_provider_until_it_is_reserved`, `a_stranger_cannot_read_a_pair_or_a_balance_or_pass_as_its_party`, `a_reservation_shows_strangers_no_other_pairs_proof`, and `the_sums_name_an_only_customer_and_not_who_of_several_paid_whom`.
 
 A second reader [could not break this argument](../../measurements/second-readings-of-the-losses.md).

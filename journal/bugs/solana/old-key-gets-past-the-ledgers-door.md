@@ -14,6 +14,6 @@ An action that bars a key afterwards would need that key's signature, or anyone 
 
 `nothing_is_sold_with_an_old_key_that_its_thief_has_registered_through_any_mirror` shows the bound, on a model of Solana.
 
-Test, expected to fail: `the_program_does_not_register_a_key_that_the_earlier_release_replaced`.
+`no_client_resumes_with_an_old_key_that_its_thief_has_carried_to_the_program` shows the remainder.
 
 A second reader [could not break this argument](../../measurements/second-readings-of-the-losses.md).

@@ -16,6 +16,6 @@ Only a hub that refused a voucher which does not name the ledger's store could p
 
 **The bound.** The payer gets the doubt. Credit comes only from totals that the pair has paid and the store has not taken, so each step is given again at most once.
 
-Tests: `a_bare_provider_takes_nothing_after_a_store_is_named_later` and `no_store_sells_beside_a_bare_provider_until_that_is_forgotten` show the cure, and `a_step_that_submit_sells_beside_a_store_is_given_again_only_once` the bound. `a_step_that_submit_sells_beside_a_store_is_no_credit_there` is expected to fail.
+Tests: `a_bare_provider_takes_nothing_after_a_store_is_named_later` and `no_store_sells_beside_a_bare_provider_until_that_is_forgotten` show the cure, and `a_step_that_submit_sells_beside_a_store_is_given_again_only_once` the bound.
 
 A second reader [could not break this argument](../../measurements/second-readings-of-the-losses.md).

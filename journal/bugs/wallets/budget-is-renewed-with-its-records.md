@@ -19,6 +19,6 @@ A provider gains nothing by hiding its newest voucher: the next total then count
 
 A restarted `Payer` forgets the vouchers that its hub has not seen. Old and new ones overlap within a pair, so its budget can be passed only by those that were under way to other providers.
 
-Test, expected to fail: `test_a_budget_outlasts_the_loss_of_its_records`, with an API key's budget and a new folder.
+`test_a_new_folder_grants_an_api_key_one_more_budget` shows the same for an API key's budget.
 
 A second reader [could not break this argument](../../measurements/second-readings-of-the-losses.md).

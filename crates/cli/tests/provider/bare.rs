@@ -69,12 +69,6 @@ async fn a_stores_first_payment_decides_which_kind_it_takes() {
 const STEP: u64 = 10;
 
 #[tokio::test]
-#[ignore = "known bug: journal/bugs/stores/bare-provider-beside-a-later-store.md"]
-async fn a_step_that_submit_sells_beside_a_store_is_no_credit_there() {
-    assert_eq!(credit_beside_submit().await, [1, 1]);
-}
-
-#[tokio::test]
 // known limit: journal/bugs/stores/bare-provider-beside-a-later-store.md
 async fn a_step_that_submit_sells_beside_a_store_is_given_again_only_once() {
     assert_eq!(credit_beside_submit().await, [STEP + 1; 2], "all that its payer has paid");

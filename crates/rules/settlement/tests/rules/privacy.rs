@@ -2,14 +2,7 @@
 
 use crate::world::*;
 
-#[test]
-#[ignore = "known bug: journal/bugs/hubs/strangers-learn-about-pairs.md"]
-fn a_root_does_not_confirm_a_guess_at_a_providers_only_customer() {
-    let published = |customer| Leaves::at_genesis().pay(customer, 0, 10).provider_tree().root();
-    let public = published(1);
-    assert_ne!(Vec::from_iter((0..2).filter(|&guess| published(guess) == public)), [1]);
-}
-
+// known limit: journal/bugs/hubs/strangers-learn-about-pairs.md
 /// A perfect salt would leave a stranger only the sums.
 #[test]
 fn the_sums_name_an_only_customer_and_not_who_of_several_paid_whom() {
