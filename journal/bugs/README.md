@@ -139,6 +139,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [Python paid, and then raised on a header that was not ASCII](gateways/header-beyond-ascii-loses-a-paid-answer.md) | None. |
 | [A payment behind a lost voucher had no answer for 22 s while the payer's other calls filled the gap](gateways/held-behind-a-gap.md) | A voucher that is still early 8 s after it was submitted is refused, uncharged, and must be signed again. After a long outage it therefore hardly waits for its predecessors. |
 | [A body that failed behind Hono's middleware was charged](gateways/hono-hides-a-broken-body.md) | The plug-in relies on a detail of Hono, which the test pins. |
+| [A hop that waits for a whole answer cut a paid stream](gateways/hop-that-waits-for-a-whole-answer.md) | Behind such a hop a stream pauses once, for 20 s, or 36 s if the hop keeps its head too, and its wallet prepays all that it may cost. The blocking Python transport has one more thread for each stream. |
 | [Over HTTP/1.0 with keep-alive, a connection was reset after a whole answer, which could drop that answer's end](gateways/http-1-0-keep-alive.md) | A connection of HTTP/1.0 carries one request. |
 | [Calls that hung at a paused gateway made those at its sibling take up to 34 s, or fail after their first payment](gateways/hung-calls-block-a-sibling.md) | When a hung gateway comes back, the calls that waited there may have to sign again. |
 | [A client that gave up on a hung or unreachable tool was charged](gateways/hung-tool-is-charged.md) | With PostgreSQL, the end of a session costs a write, and gets 503 while the database is away. |
@@ -205,6 +206,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A gateway whose key was replaced cut off the calls that were under way](gateways/replaced-key-cuts-calls-off.md) | Such a gateway can take 10 s longer to end. |
 | [The adapter for `requests` paid for an upload from a file or a generator, and sent no body](gateways/requests-adapter-empty-upload.md) | Such a body is read into memory first, as the other transports do. |
 | [A restart ended the grace of old prices](gateways/restart-forgets-old-prices.md) | A file `replaced-prices` in the gateway's folder, or one record in the database. During the grace, an unpaid request to a model is parsed twice. |
+| [A tool's response left unpaid if it was resumed after ten minutes](gateways/resumed-response-outlives-its-row.md) | The row of a tool's call that was cut off uncharged is written once more, and kept for a day. |
 | [After a gateway's restart, a tool's result could be fetched for nothing](gateways/resumed-result-is-free.md) | A paid call's `id` at the server has about 170 characters. |
 | [A call was charged though neither of two requests sent its answer](gateways/retry-confirms-an-unsent-answer.md) | A retry that comes while another request is sending the stored answer takes two more commands at the store, and with SQLite up to 50 ms more. |
 | [A payer that retried a tool's call could then fetch its result unpaid](gateways/retry-frees-a-resumed-result.md) | Each event of a resumed stream is held until it is whole, and a response waits for the store. The row of a call that was cut off uncharged is kept for a day. |
@@ -334,6 +336,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A call that had paid could be told that it was short, beside an overtaken one](refunds/overtaken-order-takes-anothers-credit.md) | An order whose voucher was overtaken now asks its hub one more question even when it has credit. |
 | [Pledged credit that a running call held was set aside twice](refunds/pledge-set-aside-twice.md) | None. |
 | [Pledged credit never goes back](refunds/pledged-credit-never-goes-back.md) | A cheat's allowance of unpaid work is renewed each day. Pledged credit that was asked for goes back by a second transfer, and so for a second fee. A rest of no more than the fee stays credit, as any such credit does. |
+| [Credit that was presented before its provider had a float could not go back](refunds/presented-before-a-float.md) | One fee at a gateway's first start, which also [locks the counts of refunds](thief-inflates-a-count.md). |
 | [A refund behind a reserved receipt was dropped](refunds/refund-dropped-behind-a-reservation.md) | One more lookup for each round of refunds at a hub whose window has closed. |
 | [A gateway took its refund key as its next hot key](refunds/refund-key-becomes-the-hot-key.md) | None. |
 | [`status --key` showed a refunded account as still having its money](refunds/refunded-account-shown-as-available.md) | For an account at a frozen hub, `status` no longer shows what is spent. `statement` does. |
@@ -346,6 +349,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [A short step of 1 was left out of a payer's credit for 60 s, whatever the gateway's payment timeout](refunds/short-step-outlasts-the-payment-timeout.md) | None at the default timeout. With a shorter one, a call has that much less time to pay again before other calls can spend its short step. |
 | [Small credit, and all credit behind one unpaid receipt, never went back](refunds/stranded-credit.md) | More transfers, since a wallet that closes now gets back any credit above the fee. |
 | [One stuck transfer held up all refunds](refunds/stuck-transfer-holds-up-refunds.md) | None. |
+| [A thief of a hot key could bar an account's refunds for good](refunds/thief-inflates-a-count.md) | One fee at a gateway's first start. A store with uncounted refunds that starts after another needs one command of the payee. |
 | [`refund` said "Nothing to refund" while it could not know](refunds/unknown-refund-is-called-nothing.md) | none |
 | [A copy of a store that nobody had noticed refunded the same credit again](refunds/unnoticed-copy-refunds-twice.md) | Refunds need a ledger of this release. |
 | [What a frozen hub left unpaid is held back from other payers' refunds](refunds/unpaid-sum-holds-back-refunds.md) | The store keeps a proof for each account with credit at a frozen hub. |
@@ -765,6 +769,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [After one lost voucher, a wallet with thousands of calls took quadratic time to sign them again](wallets/signing-again-is-quadratic.md) | None. |
 | [A site could steer a wallet to any account of its key](wallets/site-steers-a-wallet.md) | A wallet whose key does not own its account follows a move only if it is given the owner's public key. A refusal of a moved account is up to 1 KB longer. |
 | [Sixteen small uploads of unknown length stalled the proxy](wallets/small-uploads-stall-the-proxy.md) | None. |
+| [A provider's stall made wallets on one account pay for each other's calls](wallets/stall-loses-a-calls-place.md) | For half a minute after a wallet has left the queue without a word, the next call that lacks funds waits 0.75 s for it, where it waited only within 2 s. |
 | [A stopping proxy loses a polled tool's result](wallets/stopping-proxy-loses-a-polled-result.md) | A proxy whose client may yet resume a tool takes its whole ten seconds to stop. |
 | [Beside another open call, a stream that fits its budget stalls](wallets/stream-near-its-budget-waits.md) | One more refused order for each other call that ends while the stream waits. |
 | [A stream that would have ended within its ceiling was cut short, and charged](wallets/stream-within-its-ceiling-is-cut.md) | A `need` has one more field. A stream that does pass its limit is now cut at that limit, and so is charged for up to 120 tokens more, which it gets. |

@@ -19,9 +19,9 @@ A new pair does not need the 50, so a key with a few fees still sells to a few p
 
 A count in each commit would be exact. But the stores keep no row for "open", which ends when a root is read, so every root would have to rewrite pairs. Instead each process keeps the set of pairs that have paid it, which can only be too large. It replaces that set by the store's open receipts at its first payment, when the set fills the fees or has doubled, and before each claim. On a database it also does so about every ten seconds while new pairs come, for the other instances' pairs. That work takes at most a fiftieth of the time.
 
-A pair enters the set with its receipt, and not with its voucher, or forged vouchers could hold all the fees. So payments that arrive together can pass the limit by their number. Outside Solana a fee presents up to 64 pairs, which covers most of that. The cap bounds the rest.
+A pair enters the set with its receipt, and not with its voucher, or forged vouchers could hold all the fees. At first that let payments that arrived together pass the limit by their number. So a first payment now holds a fee while its voucher is at the hub. An order does so only once its key has been checked. A bare voucher cannot be checked, and holds one for a round trip. A hold of 30 s would have needed no guard, but refused vouchers could then have kept new pairs out.
 
-While the ledger is away its last balance counts, and a process that has none yet sells on. Refusing would turn an outage of the ledger into one of sales.
+While the ledger is away its last balance counts. A process that had none yet used to sell on, lest an outage of the ledger became one of sales. But no process sells before the ledger has named its store, so it now reads the balance then.
 
 ## Presenting without commits
 

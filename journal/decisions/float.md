@@ -33,6 +33,6 @@ The model has the float, in two new scenarios of 14,626 and 9,072 states, and in
 
 - Anyone may claim. A claim that comes before the target is raised pays the credit to the payee, and refunds then wait for new earnings or for `FundFloat`.
 - A thief can also set the target to 0, which delays refunds, or very high, which delays the payee. The payee undoes both.
-- It can [inflate an account's count of refunds](../bugs/refunds/thief-inflates-a-count.md), which nobody can undo.
+- It could [inflate an account's count of refunds](../bugs/refunds/thief-inflates-a-count.md), until the counts were locked.
 - On Solana a thief that carries its own refunds earns their fees, out of the float. Those count under both bounds.
 - Nobody pays a carrier for the rent of a float's row, about $0.06 once for each provider.

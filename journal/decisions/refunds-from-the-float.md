@@ -53,4 +53,4 @@ A gateway could have emptied the key in `refund_key_file` by itself. But the doc
 | `test_each_client_gets_its_credit_back_once_through_kills_and_an_outage` | The books lacked two fees. They count from a store's first reading, and a gateway now spends one at its start. So that reading comes before the start ends. |
 | `credit_stays_spendable_while_the_hot_key_lacks_only_the_rent` | Spare money was rounded down to whole fees, so a top-up of just the rent changed nothing. |
 
-One case is [still open](../bugs/refunds/presented-before-a-float.md).
+One case was [cured later](../bugs/refunds/presented-before-a-float.md).

@@ -139,6 +139,7 @@ Effect = Choice(
     FloatFunded={"provider": u32, "amount": u64},
     CeilingSet={"provider": u32, "ceiling": u64},
     Repaid={"provider": u32, "account": AccountId, "to": PublicKey, "amount": u64},
+    LockSet={"provider": u32, "is_locked": Bool},
 )
 Failure = Choice(
     InsufficientFunds={"balance": u64, "needed": u64}, ZeroAmount={}, WeakKey={}, UnknownHub={}, UnknownProvider={},
@@ -152,7 +153,7 @@ Failure = Choice(
     NotFrozen={}, WindowClosed={"closes": u64}, WindowOpen={"closes": u64}, BadRelays={}, OtherStore={},
     AlreadyMoved={}, Reserved={"provider": u32}, ReplacedKey={"provider": u32}, Moving={"hub": u16}, StaleMove={},
     CutOff={}, AlreadyRepaid={}, NotHotKey={}, NeverPaid={"left": u64}, AtCeiling={"room": u64, "until": u64},
-    FloatShort={"held": u64, "needed": u64},
+    FloatShort={"held": u64, "needed": u64}, CountsLocked={},
 )  # fmt: skip
 Rejection = Choice(
     TooLarge={}, Malformed={}, WrongLedger={"this": LedgerId}, BadSignature={}, WeakKey={},

@@ -151,7 +151,6 @@ def test_a_refund_key_is_refused_with_the_step_of_the_upgrade(fleet):
     assert fleet.json("float --provider 0 --fund all --key other.key")["held"] == before - FEE
 
 
-@pytest.mark.xfail(reason="known bug: journal/bugs/refunds/presented-before-a-float.md")
 def test_credit_that_was_presented_before_any_float_goes_back(fleet, shop, trigger):
     """Trigger: the hot key is left with one fee, which presents the receipt."""
     fleet.launch()

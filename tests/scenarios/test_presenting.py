@@ -2,6 +2,8 @@
 
 import os
 import shutil
+import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -45,6 +47,25 @@ def test_no_pair_is_taken_without_a_fee_to_present_it(fleet, shop, store):
     assert within(20, lambda: buy(4) == 200)
     fleet.kill("hub0-0"), fleet.start(*VALIDATORS), fleet.freeze()
     assert within(60, lambda: fleet.earned() == (taken.count(200) + 3) * PRICE)
+
+
+@pytest.mark.parametrize("trouble", ["they come together", "the ledger is away"])
+def test_first_payments_do_not_share_the_last_fees(fleet, trouble):
+    fleet.launch()
+    buy = open_payers(fleet, gate := fleet.gate(), 8)
+    fleet.sell(gate), fleet.claim(), fleet.leave_fees(5)
+    fleet.kill(*VALIDATORS, "gate"), fleet.gate()
+    if trouble == "the ledger is away":
+        fleet.kill("ledger-0")
+        taken = list(map(buy, range(8)))
+    else:
+        fleet.kill("hub0-0", how=signal.SIGSTOP)
+        with ThreadPoolExecutor(8) as threads:
+            answers = threads.map(buy, range(8))
+            time.sleep(1.5)
+            fleet.kill("hub0-0", how=signal.SIGCONT)
+            taken = list(answers)
+    assert set(taken) == {200, 503} and taken.count(200) <= 3, taken
 
 
 def test_claims_leave_a_fee_for_each_open_pair(fleet):

@@ -135,6 +135,7 @@ fn is_safe_to_repeat(action: &Action) -> bool {
             | Action::AdvanceStore { .. }
             | Action::SetFloat { .. }
             | Action::SetRefundCeiling { .. }
+            | Action::LockCounts { .. }
             | Action::RequestWithdrawal { amount: Amount::MAX, .. }
             | Action::BeginMove { .. }
             | Action::OpenAccount { deposit: Amount::ZERO, .. }

@@ -2,10 +2,11 @@
 //! payee. So the key keeps one fee for each pair with an open receipt, which is what Solana takes to
 //! present it. Whatever can wait leaves those alone, and no further pair is taken without one.
 
-use std::{convert::Infallible, pin::pin, time::Duration};
+use std::{collections::hash_map::Entry, convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use meterline_client::KEPT_FEES;
+use meterline_payments::Fee;
 use meterline_protocol::{AccountId, Amount, HubId};
 use parking_lot::Mutex;
 use tokio::{
@@ -24,7 +25,7 @@ const SLACK: usize = 1 << 16;
 
 #[derive(Default)]
 pub struct Fees {
-    pairs: Mutex<OpenPairs>,
+    pairs: Arc<Mutex<OpenPairs>>,
     is_wanted: Notify,
     has_looked: Notify,
 }
@@ -34,6 +35,8 @@ pub struct Fees {
 struct OpenPairs {
     /// Each has the number of counts that had begun when it was last known to be open.
     seen: HashMap<AccountId, u64>,
+    /// How many first payments of each pair are at their hub. No count removes these.
+    paying: HashMap<AccountId, u32>,
     counts: u64,
     /// What the last count found.
     counted: Option<usize>,
@@ -42,9 +45,35 @@ struct OpenPairs {
     looked: Option<Instant>,
 }
 
+pub struct HeldFee {
+    pairs: Arc<Mutex<OpenPairs>>,
+    account: AccountId,
+}
+
+impl Drop for HeldFee {
+    fn drop(&mut self) {
+        if let Entry::Occupied(mut holds) = self.pairs.lock().paying.entry(self.account) {
+            *holds.get_mut() -= 1;
+            if *holds.get() == 0 {
+                holds.remove();
+            }
+        }
+    }
+}
+
 impl OpenPairs {
+    fn len(&self) -> u64 {
+        let unseen = self.paying.keys().filter(|it| !self.seen.contains_key(it));
+        (self.seen.len() + unseen.count()) as u64
+    }
+
     fn is_full(&self) -> bool {
-        self.fees.is_some_and(|fees| self.seen.len() as u64 + FURTHER_FEES >= fees)
+        let room = self.fees.unwrap_or(0).saturating_sub(FURTHER_FEES);
+        (self.seen.len() + self.paying.len()) as u64 >= room && self.len() >= room
+    }
+
+    fn has_room_for(&self, account: AccountId) -> bool {
+        !self.is_full() || self.seen.contains_key(&account) || self.paying.contains_key(&account)
     }
 
     fn note(&mut self, account: AccountId) {
@@ -67,11 +96,6 @@ impl OpenPairs {
 }
 
 impl Keeper {
-    /// Call it for each receipt that an order brings.
-    pub fn note_open_pair(&self, account: AccountId) {
-        self.hubs.note_open_pair(account);
-    }
-
     /// Whether new pairs are refused, since the hot key could not pay for presenting their receipts.
     pub fn lacks_fees_for_new_pairs(&self) -> bool {
         let pairs = self.hubs.fees.pairs.lock();
@@ -88,12 +112,12 @@ impl Hubs {
     }
 
     /// Whether a receipt of this pair could be presented. While the ledger is away, its last word counts.
-    pub async fn has_fee_for(&self, account: AccountId) -> bool {
+    pub async fn fee_for(&self, account: AccountId) -> Fee {
         let Fees { pairs, is_wanted, has_looked } = &self.fees;
         let must_wait = {
             let pairs = pairs.lock();
             if pairs.seen.contains_key(&account) {
-                return true;
+                return Fee::Kept;
             }
             let must_wait = pairs.is_full() || pairs.looked.is_none();
             if !must_wait && pairs.looked.is_some_and(|it| it.elapsed() >= KEY_INTERVAL) {
@@ -102,7 +126,7 @@ impl Hubs {
             must_wait
         };
         if !must_wait {
-            return true;
+            return Fee::Spare;
         }
         // It is boxed, or the state of this rare step would be part of every payment.
         Box::pin(async {
@@ -112,9 +136,25 @@ impl Hubs {
             let _ = timeout_at(Instant::now() + PATIENCE, looked).await;
             let mut pairs = pairs.lock();
             pairs.looked.get_or_insert_with(Instant::now);
-            !pairs.is_full() || pairs.seen.contains_key(&account)
+            if pairs.has_room_for(account) { Fee::Spare } else { Fee::Lacking }
         })
         .await
+    }
+
+    /// Sets a [spare](Fee::Spare) fee aside while the pair's voucher is at its hub, unless others have
+    /// taken the last. The pair must be [noted](Self::note_open_pair) before that ends, if it has paid.
+    pub fn hold_fee(&self, account: AccountId) -> Option<HeldFee> {
+        let mut pairs = self.fees.pairs.lock();
+        pairs.has_room_for(account).then(|| {
+            *pairs.paying.entry(account).or_default() += 1;
+            HeldFee { pairs: self.fees.pairs.clone(), account }
+        })
+    }
+
+    /// A process must know its fees before it sells, since the ledger may be away by then.
+    pub async fn learn_fees(&self) -> Result<(), Error> {
+        let is_known = self.fees.pairs.lock().fees.is_some();
+        if is_known { Ok(()) } else { self.look_at_fees().await }
     }
 
     /// Looks whenever a payment asks for that, and rests in between.
@@ -147,7 +187,7 @@ impl Hubs {
         let must_count = {
             let pairs = self.fees.pairs.lock();
             let open = pairs.seen.len();
-            open as u64 + FURTHER_FEES >= fees
+            pairs.len() + FURTHER_FEES >= fees
                 || pairs.counted.is_none_or(|counted| open > 2 * counted + SLACK)
         };
         // Only a count shows the pairs of other instances.

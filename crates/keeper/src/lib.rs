@@ -309,7 +309,9 @@ impl Keeper {
             store.start_selling().await?;
         }
         let (hubs, mut tasks) = start(provider, store, policy);
-        despite_outages(|| hubs.become_named()).await?;
+        // These two share a block.
+        let locking = Box::pin(hubs.lock_counts_unless_refunded());
+        tokio::join!(despite_outages(|| hubs.become_named()), locking).0?;
         despite_outages(|| hubs.find_those_in_use()).await?;
         if let Storage::Postgres(database) = &hubs.store {
             despite_outages(|| database.check_room_for_answers()).await?;

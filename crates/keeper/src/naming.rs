@@ -247,6 +247,7 @@ impl Hubs {
             record_position(&self.provider, &self.store, &us).await?;
         }
         self.witnesses.begin_history(&self.store).await?;
+        Box::pin(self.learn_fees()).await?;
         self.note_named(asked);
         Ok(())
     }

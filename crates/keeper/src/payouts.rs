@@ -138,6 +138,7 @@ impl Trail {
                     | Effect::FloatSet { .. }
                     | Effect::FloatFunded { .. }
                     | Effect::CeilingSet { .. }
+                    | Effect::LockSet { .. }
                     | Effect::Repaid { .. }
                     | Effect::ProviderKeyReplaced { .. })
         );

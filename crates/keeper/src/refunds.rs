@@ -94,6 +94,15 @@ pub enum Obstacle {
         "a hub of signer {0} is down and not frozen, so it cannot show that the credit is unspent"
     )]
     Unanchored(PublicKey),
+    #[error(
+        "signer {0} has had refunds that the ledger has not counted: the payee can allow that with \
+         `meterline float --unlock-counts`"
+    )]
+    Uncounted(PublicKey),
+    #[error(
+        "the hot key cannot spare the fee that locks its counts of refunds: transfer money to it"
+    )]
+    Unlocked,
     #[error(transparent)]
     Keeper(#[from] Error),
     #[error(transparent)]
@@ -381,12 +390,15 @@ impl Keeper {
         }
         let position = self.store().durable_position().await?;
         let origin = self.origin(&self.store().ancestors().await?);
-        let mut steps = Vec::new();
+        let (mut steps, is_locked) = (Vec::new(), self.hubs.float().await?.has_locked_counts);
         for (signer, refund, account, amount, proof) in transfers {
             steps.push(async move {
                 let (counts, row) = (self.repaid(signer, origin).await?, &refund.row);
                 if !row.news_in(&counts).is_empty() {
                     return Ok(());
+                }
+                if is_locked && !earlier::is_counted(&counts, account, row.paid_for(account)) {
+                    return Err(Obstacle::Uncounted(signer));
                 }
                 // Another copy may have sold this credit, and only the signer's hubs would know.
                 let hubs =

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use meterline_client::Error as ClientError;
 use meterline_orders::Allowance;
-use meterline_payments::{Exposure, HubLimits, Store, Unavailable};
+use meterline_payments::{Exposure, Fee, HubLimits, Store, Unavailable};
 use meterline_protocol::{AccountId, Amount, Epoch, HubId};
 
 use crate::{Error, Keeper};
@@ -42,8 +42,16 @@ impl Exposure for Keeper {
         }))
     }
 
-    async fn has_fee_for(&self, account: AccountId) -> bool {
-        self.hubs.has_fee_for(account).await
+    async fn fee_for(&self, account: AccountId) -> Fee {
+        self.hubs.fee_for(account).await
+    }
+
+    fn hold_fee(&self, account: AccountId) -> Option<Box<dyn Send + Sync>> {
+        Some(Box::new(self.hubs.hold_fee(account)?))
+    }
+
+    fn note_open_pair(&self, account: AccountId) {
+        self.hubs.note_open_pair(account);
     }
 
     fn floor_ms(&self) -> u64 {

@@ -1,13 +1,13 @@
-# Credit that was presented before its provider had a float cannot go back
+# Credit that was presented before its provider had a float could not go back
 
-State: open
-Symptom: If a provider presents a receipt before its float's target has ever been set, the credit of that receipt stays spendable, but is never refunded.
+State: fixed
 Found by: a review of [refunds from the float](../../decisions/refunds-from-the-float.md)
+Cost: One fee at a gateway's first start, which also [locks the counts of refunds](thief-inflates-a-count.md).
 
-The ledger notes a presented total for refunds only if the provider has a float, and no root proves that total. The watcher sets the target before it presents. But presenting has a deadline, so it goes ahead if the hot key has no fee to spare, or if that takes over 6 s. A receipt that an earlier release presented is in the same position.
+The ledger notes a presented total for refunds only if the provider has a float, and no root proves that total. The watcher sets the target before it presents. But presenting has a deadline, so it went ahead if the hot key had no fee to spare, or if that took over 6 s.
 
-It takes a dead hub, and a provider that has never claimed with credit in its store, nor had 0.10 of credit for a minute. The account can still get back as much as the last root shows it to have paid.
+A gateway now makes the float before its first sale. To set a target of 0 would have done that too, but it could land just after another instance's target or after `--fund`, and pass that money on to the payee. The lock moves nothing.
 
-**Not tried.** A gateway could set a target of 0 at its first start, for one fee.
+A key with no more than its 50 kept fees leaves that for later, and so does a store whose earlier refunds are being counted. A receipt that an earlier release presented is not noted either. Such an account can still get back as much as the last root shows it to have paid, and its credit stays spendable.
 
-Test, expected to fail: `test_credit_that_was_presented_before_any_float_goes_back`.
+The test is `test_credit_that_was_presented_before_any_float_goes_back`.

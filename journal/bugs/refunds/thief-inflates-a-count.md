@@ -1,25 +1,24 @@
-# A thief of a hot key can bar an account's refunds for good
+# A thief of a hot key could bar an account's refunds for good
 
-State: open
-Symptom: For one fee an account, a thief of a provider's hot key can have the ledger count refunds that were never paid. The store then takes that payer's credit for refunded, and **the account gets no later refund** from that provider, even after the key is replaced. The thief gains nothing.
+State: fixed
 Found by: a second reading of [the float](../../decisions/float.md)
+Cost: One fee at a gateway's first start. A store with uncounted refunds that starts after another needs one command of the payee.
 
-A refund states `before`, which is all that its store knows to have gone back. The ledger checks only that this is not below its own count, because release 0.2.0 refunded by plain transfers that it never counted. So `Repay` with no amount and a huge `before` sets any count, and no ceiling applies.
-
-That was so before the float. But the float starts an account's count from those of all stores, so a new store no longer escapes it.
+A refund states `before`, which is all that its store knows to have gone back. The ledger checked only that this is not below its own count, because release 0.2.0 refunded by plain transfers that it never counted. So `Repay` with no amount and a huge `before` set any count, for one fee. The store then took that payer's credit for refunded, even after the key was replaced. A thief could also fill a signer's 256 counts with stores that it made up, which no entry had said.
 
 | Option | Outcome |
 |---|---|
 | Refuse a `before` above the ledger's count | The refunds of 0.2.0 could then never be counted, and old blocks must replay as they ran. |
-| Leave the stores' counts out of the float's | An account that a refund key has paid could get its payments back twice, and its store would still be misled. |
-| Let the payee lower a count to what the float has paid | The likely cure, as a new action. The store must then give back what it debited. Not built. |
+| Refuse it once there is a float, unless the payee sends it | The first design. But the upgrade funds the float before any gateway starts, so every provider of 0.2.0 would have had to bring its cold key to its store. |
+| Count the unpaid rise against the daily ceiling | A thief would still destroy $100 of credit a day, and no alert would fire. |
+| Ignore the unpaid rise | The store's count and the ledger's would differ, and a copy could repeat a refund within the difference. |
+| Let the payee lower a count | The store would have to give back what it had debited, and could not tell which of its debits were true. |
+| **The gateway locks the counts once it has nothing left to count** | Chosen. `LockCounts` is new, so old blocks replay as before. A count then rises only by a payment, and a full table drops its oldest count of another store. Only the payee unlocks. |
 
-**The cure's design,** which is untried. No check of the ledger alone is enough, because the store believes the ledger's counts.
+A store that has never refunded locks at its start, in the block that names it. Any other first has its earlier refunds counted. If its counts are locked before that, it signs no refund for those accounts, and names the payee's command.
 
-1. Keep what the ledger has *paid* apart from what a store has *claimed*. The float's count for an account then holds only amounts that really moved.
-2. Once a provider has a float, a `before` above the ledger's count needs the payee's signature. Only the count of 0.2.0's transfers and a new store's first refund state one, so the first becomes a step of the upgrade, and the second takes the account's count as it is. Older blocks have no float, and replay as they ran.
-3. A provider with no float yet is still exposed. So its payee can also reset an account's claimed counts, and the store takes a lower count back as pledged credit.
+**What a thief can still do** is to make true refunds of one unit, each of which uses a fee's worth of that payer's credit. From the float that is within the ceiling, and stops the gateway's sales. From its own money it costs the thief as much. A count that was inflated before the lock stays.
 
-The harm is the credit of the accounts that the thief names. The provider can still pay them by `transfer`.
+The settlement model has no `before`, so it does not have the lock either. The Solana program is compared with the mock on random locks.
 
-Test, expected to fail: `a_thief_of_the_hot_key_bars_no_refund_once_that_key_is_replaced`.
+Tests: `a_thief_of_the_hot_key_bars_no_refund_once_that_key_is_replaced`, which now begins with the lock that a gateway makes, `a_thief_of_the_hot_key_has_no_refund_counted_that_was_never_paid`, which shows on real processes that it does, `stores_that_a_thief_makes_up_leave_room_for_the_true_one`, and `the_payee_lets_earlier_refunds_be_counted_after_all`.

@@ -9,7 +9,7 @@ Presenting costs a fee in advance, and only the store that took a receipt can pr
 
 **What is left** takes an act of the key's holder after the sale, or the loss of the only copy. A provider that has moved its fees away on purpose looks the same as one that was robbed, and the ledger cannot tell either from a stranger who floods it.
 
-The count of fees also has two gaps, while the key is nearly empty. First payments that arrive together can all get the last fee, and a process that has never heard the key's balance sells while the ledger is away. [The decision](../../decisions/fees-for-open-receipts.md) says why.
+The count of fees had two gaps, which are closed: first payments that arrived together could all get the last fee, and a process that had never heard the key's balance sold while the ledger was away. `test_first_payments_do_not_share_the_last_fees` shows both. Instances on one database still learn of each other's pairs only every ten seconds. [The decision](../../decisions/fees-for-open-receipts.md) has more.
 
 **With no money on the key,** the ledger would have to take the fee from the payout. It would then verify and queue a transaction before anyone has paid for it, and a stolen hot key could fill the queue of exits for nothing, during other providers' windows. That trades one provider's loss for everyone's, and is not built.
 

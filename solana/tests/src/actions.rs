@@ -312,7 +312,8 @@ impl Generator {
             0..2 => (hot, Action::SetFloat { provider, target: amount }),
             2 => (self.anyone(), Action::FundFloat { provider, amount }),
             3 => (payee, Action::SetRefundCeiling { provider, ceiling: amount }),
-            4..12 => return self.next(),
+            4 => (payee, Action::LockCounts { provider, is_locked: self.one_in(3) }),
+            5..12 => return self.next(),
             _ => match self.refund_of(provider, hot) {
                 (_, Action::Repay { repayment, .. }) => (hot, self.out_of_the_float(*repayment)),
                 naming => naming,

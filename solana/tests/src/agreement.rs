@@ -188,6 +188,6 @@ fn the_program_agrees_with_the_mock() {
         // All but `TooManyHubs` and `TooLarge`, which are in `sizes`, and the mock's `QueueFull`.
         let kinds =
             ["succeeded", "failed", "bad rows", "rejected", "others"].map(|kind| tally[kind].len());
-        assert_eq!(kinds, [37, 53, 5, 7, 2], "some kind of action or answer never came up");
+        assert_eq!(kinds, [38, 54, 5, 7, 2], "some kind of action or answer never came up");
     }
 }

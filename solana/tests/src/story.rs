@@ -239,6 +239,7 @@ impl<'a> Story<'a> {
             PAYEES[0],
             Action::SetRefundCeiling { provider, ceiling: amount },
         );
+        self.act("`LockCounts`", HOT, Action::LockCounts { provider, is_locked: true });
     }
 
     /// For the account whose receipts are presented.

@@ -34,6 +34,10 @@ pub struct Args {
     /// As the payee or the hot key: keep only this much, and pay the payee the rest at once
     #[arg(long, value_name = "AMOUNT", group = "change")]
     target: Option<Amount>,
+    /// As the payee: let a gateway have refunds counted that the ledger has not seen, as those of
+    /// release 0.2.0. It then locks the counts again
+    #[arg(long, group = "change")]
+    unlock_counts: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -80,7 +84,10 @@ impl Args {
             let action = amount.map(|amount| Action::FundFloat { provider, amount });
             let action = action
                 .or(self.ceiling.map(|ceiling| Action::SetRefundCeiling { provider, ceiling }))
-                .or(self.target.map(|target| Action::SetFloat { provider, target }));
+                .or(self.target.map(|target| Action::SetFloat { provider, target }))
+                .or(self
+                    .unlock_counts
+                    .then_some(Action::LockCounts { provider, is_locked: false }));
             if let Some(action) = action {
                 match (ledger.execute(key, action).await, self.fund) {
                     // A refund that this key had signed came first, so all is now less.

@@ -163,13 +163,20 @@ async fn a_refund_that_the_earlier_release_made_enters_the_ledgers_count() {
     ledger.send(&plain).await.unwrap();
     step(RefundStep::End { transaction: plain.id(), is_paid: true }).await;
 
-    let before = ledger.balance(signer).await;
-    let counts = async || ledger.repaid(keeper.provider().id(), signer).await.unwrap();
+    // That release locked no counts.
+    let fund = Action::Transfer { to: shop.payee.public(), amount: fee };
+    let (provider, before) = (keeper.provider().id(), ledger.balance(signer).await);
+    ledger.execute(&shop.key, fund).await.unwrap();
+    ledger.execute(&shop.payee, Action::LockCounts { provider, is_locked: false }).await.unwrap();
+    keeper.leave().await.unwrap();
+    drop(keeper);
+    let keeper = open(&shop, shop.provider()).await;
     tokio::select! {
-        () = until("the count", async || !counts().await.is_empty()) => {}
+        () = until("the lock", async || keeper.float().await.unwrap().has_locked_counts) => {}
         never = keeper.keep_refunding(&policy) => match never {},
     }
-    assert_eq!(Vec::from_iter(counts().await.iter().map(|it| it.total)), [amount]);
+    let counts = ledger.repaid(provider, signer).await.unwrap();
+    assert_eq!(Vec::from_iter(counts.iter().map(|it| it.total)), [amount]);
     assert_eq!(ledger.balance(signer).await, before);
 }
 
@@ -213,4 +220,29 @@ async fn a_transfer_that_a_refund_key_had_signed_is_paid_once_whether_or_not_tha
         assert_eq!(ledger.balance(owner).await, Ok(before + amount - fee));
     }
     assert_eq!(keeper.float().await.unwrap().refunded, amount, "only the second is the float's");
+}
+
+#[tokio::test]
+async fn a_thief_of_the_hot_key_has_no_refund_counted_that_was_never_paid() {
+    let (shop, policy) = start().await;
+    let (keeper, ledger) = (open(&shop, shop.provider()).await, shop.fleet.ledger());
+    let (owner, store) = (shop.payers[0].public(), keeper.store().instance());
+    let theft = keeper.provider().repay(Repayment {
+        provider: keeper.provider().id(),
+        position: StorePosition { store, generation: 0, records: 0 },
+        origin: store,
+        account: account(0),
+        amount: Amount::ZERO,
+        before: Amount(1 << 60),
+        seen: Amount::ZERO,
+        totals: Amount::MAX,
+    });
+    let stolen = ledger.execute(&shop.key, theft).await;
+    assert!(matches!(stolen, Err(Error::Failed(Failure::CountsLocked))), "{stolen:?}");
+    let paid = ledger.balance(owner).await.unwrap() + Amount(CREDIT) - Terms::default().fee;
+    leave_credit(&shop, &keeper, 0).await;
+    tokio::select! {
+        () = until("the refund", async || ledger.balance(owner).await == Ok(paid)) => {}
+        never = keeper.keep_refunding(&policy) => match never {},
+    }
 }

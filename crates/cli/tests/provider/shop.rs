@@ -27,7 +27,7 @@ pub struct Shop {
     fixture: Fixture,
     pub key: SecretKey,
     pub payers: Vec<SecretKey>,
-    payee: SecretKey,
+    pub payee: SecretKey,
 }
 
 extends_fixture!(Shop);

@@ -28,5 +28,5 @@ pub use crate::{
     lookup::Lookup,
     outcome::{Accepted, Outcome, Refused},
     processor::{Health, Processor},
-    store::{Exposure, HubLimits, Store, Unavailable},
+    store::{Exposure, Fee, HubLimits, Store, Unavailable},
 };

@@ -63,6 +63,15 @@ pub struct HubLimits {
     pub is_frozen: bool,
 }
 
+/// The provider's money for presenting one pair's receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fee {
+    Kept,
+    /// It has a fee that no pair needs yet, and that other pairs' first payments may take.
+    Spare,
+    Lacking,
+}
+
 /// The provider's view of the hubs' roots on the ledger (S5).
 #[async_trait]
 pub trait Exposure: Send + Sync {
@@ -70,9 +79,17 @@ pub trait Exposure: Send + Sync {
     async fn limits(&self, hub: HubId) -> Result<Option<HubLimits>, Unavailable>;
 
     /// Whether the provider could pay for presenting a receipt of this pair. If not, it has no room for one.
-    async fn has_fee_for(&self, _account: AccountId) -> bool {
-        true
+    async fn fee_for(&self, _account: AccountId) -> Fee {
+        Fee::Kept
     }
+
+    /// Sets a [spare](Fee::Spare) fee aside until the result is dropped, unless others have taken the last.
+    fn hold_fee(&self, _account: AccountId) -> Option<Box<dyn Send + Sync>> {
+        None
+    }
+
+    /// The pair has a receipt, or may get one, so its fee is kept.
+    fn note_open_pair(&self, _account: AccountId) {}
 
     /// A store that was lost or restored may have run any call that is dated no later than this.
     fn floor_ms(&self) -> u64 {

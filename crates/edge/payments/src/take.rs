@@ -14,7 +14,7 @@ use tokio::{
 };
 
 use crate::{
-    Accepted, HubLimits, Outcome, Processor, Refused, RunningCall, Unconfirmed,
+    Accepted, Fee, HubLimits, Outcome, Processor, Refused, RunningCall, Unconfirmed,
     handles::CancelGuard,
     hubs::Sent,
     processor::{HAND_BACK_AFTER, HUB_TIMEOUT, Shared},
@@ -42,6 +42,8 @@ struct Request {
     /// Whether the last command may have started or charged the call without our knowing.
     is_in_doubt: bool,
     has_sent: bool,
+    fee: Fee,
+    held_fee: Option<Box<dyn Send + Sync>>,
     /// How far the deposit reaches, once the rules have asked.
     highest_total: Option<Amount>,
     has_unknown_accounts: bool,
@@ -78,6 +80,8 @@ impl Processor {
             obstacle: None,
             is_in_doubt: false,
             has_sent: false,
+            fee: Fee::Kept,
+            held_fee: None,
             highest_total: None,
             has_unknown_accounts: false,
             is_anchored: !self.0.exposure.needs_anchors(),
@@ -113,6 +117,9 @@ impl Request {
             result => result.unwrap_or(Err(Refused::Busy)),
         };
         drop(self.guard(self.is_in_doubt));
+        if self.has_sent && !matches!(self.take.payment, Payment::Refused | Payment::Frozen) {
+            self.shared.exposure.note_open_pair(self.take.order.voucher.account);
+        }
         let (ended, receipt) = (std::mem::take(&mut self.ended), self.receipt.take());
         let Self { standing, now_ms, store_time, .. } = self;
         let is_handed_back =
@@ -197,9 +204,11 @@ impl Request {
             let mut limits = self.limits().await?.ok_or(Reason::UnknownHub(hub))?;
             if matches!(self.take.payment, Payment::Unsent(_))
                 && !(limits.is_frozen || self.take.order.is_inquiry())
-                && !self.shared.exposure.has_fee_for(self.take.order.voucher.account).await
             {
-                limits.allowance.limit = Amount::ZERO;
+                self.fee = self.shared.exposure.fee_for(self.take.order.voucher.account).await;
+                if self.fee == Fee::Lacking {
+                    limits.allowance.limit = Amount::ZERO;
+                }
             }
             if limits.is_frozen && matches!(self.take.payment, Payment::Unsent(_)) {
                 self.check_signer().await?;
@@ -292,6 +301,14 @@ impl Request {
         self.shared.in_flight.lock().insert(key);
         self.in_flight = Some(key);
         let (shared, hub) = (self.shared.clone(), self.hub());
+        // The key has been checked by now, so no stranger's order can hold a fee.
+        if self.fee == Fee::Spare {
+            self.held_fee = shared.exposure.hold_fee(key.account);
+            if self.held_fee.is_none() {
+                self.take.findings.push(Finding::Refused(key));
+                return self.note(Sent::Delayed(Refused::AtCap));
+            }
+        }
         let is_connected = self.wait_in_line().is_ok() && self.connect(hub).await;
         if !is_connected {
             self.take.findings.push(Finding::Refused(key));

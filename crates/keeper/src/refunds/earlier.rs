@@ -2,17 +2,20 @@
 //!
 //! The ledger is made to count those that the store knows, so that no older copy repeats them. Credit
 //! that an old backup has brought back may have gone by one that nobody knows, so it is never released.
+//!
+//! For that the ledger takes the hot key's word, and so would take its thief's. So the counts are
+//! locked as soon as there is nothing left to count.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use meterline_orders::{Command, Item, RefundStep, Rows};
 use meterline_protocol::{
-    Amount, PublicKey,
-    ledger::{Action, Rejection, Repaid, Repayment, StorePosition},
+    AccountId, Amount, PublicKey,
+    ledger::{Action, BLOCK_INTERVAL, Rejection, Repaid, Repayment, StorePosition},
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{Obstacle, Result, WARNING_INTERVAL};
 use crate::{Error, Keeper, exposure::sum, hubs::Hubs, sales::Day, storage::Memo};
@@ -20,6 +23,8 @@ use crate::{Error, Keeper, exposure::sum, hubs::Hubs, sales::Day, storage::Memo}
 const SIGNERS_AT_ONCE: usize = 32;
 /// A refund is dated by the store's clock, which may be this far behind ours.
 const SLACK_MS: u64 = 3600 * 1000;
+/// The longest that a start waits for the lock.
+const STARTING_PATIENCE: Duration = BLOCK_INTERVAL.saturating_mul(3);
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct AreCounted {
@@ -68,14 +73,43 @@ impl Hubs {
         }
         store.update(|it: &mut IsVetted| it.0 = true).await
     }
+
+    /// For a start, so that the provider has a float before its first sale. Only then does the ledger
+    /// note its presented receipts for refunds. What this leaves undone is done after the counting.
+    pub async fn lock_counts_unless_refunded(&self) {
+        let lock = async {
+            if !self.float().await?.has_locked_counts {
+                let days = self.store.sales(Day(0)..).await?;
+                if days.values().all(|it| !it.sold.contains_key(&Item::refund())) {
+                    self.lock_counts().await?;
+                }
+            }
+            Result::<()>::Ok(())
+        };
+        let _ = timeout(STARTING_PATIENCE, lock).await;
+    }
+
+    async fn lock_counts(&self) -> Result {
+        if self.float().await?.has_locked_counts {
+            return Ok(());
+        }
+        if self.spare_fees().await? == 0 {
+            return Err(Obstacle::Unlocked);
+        }
+        let (provider, ledger) = (self.provider.id(), self.provider.client().ledger());
+        let lock = Action::LockCounts { provider, is_locked: true };
+        ledger.execute(&self.provider.key(), lock).await?;
+        Ok(())
+    }
 }
 
 impl Keeper {
     pub(super) async fn count_earlier_refunds(&self) {
         // A try may read every signer's row.
         for pause in (0..).map(|tries: u32| WARNING_INTERVAL * (1 << tries.min(6))) {
-            match self.try_to_count().await {
+            match self.try_to_count().and_then(|()| self.hubs.lock_counts()).await {
                 Ok(()) => return,
+                Err(why @ Obstacle::Unlocked) => tracing::warn!("{why}"),
                 Err(why) => {
                     tracing::warn!(%why, "the ledger does not count all earlier refunds yet")
                 }
@@ -130,10 +164,11 @@ impl Keeper {
         // A restored store has these, and no pairs' rows.
         for account in Vec::from_iter(row.accounts()) {
             let (counts, before) = (self.repaid(signer, origin).await?, row.paid_for(account));
-            if counts.iter().find(|it| it.account == account).map_or(Amount::ZERO, |it| it.total)
-                >= before
-            {
+            if is_counted(&counts, account, before) {
                 continue;
+            }
+            if self.hubs.float().await?.has_locked_counts {
+                return Err(Obstacle::Uncounted(signer));
             }
             // No payer waits for this, so it waits for a mirror's next free account.
             if ledger.repay_rent(provider, account).await? > Amount::ZERO {
@@ -153,6 +188,13 @@ impl Keeper {
         }
         Ok(())
     }
+}
+
+/// Whether the ledger's `counts` for our origin have the `paid` that has gone back for this account.
+pub(super) fn is_counted(counts: &[Repaid], account: AccountId, paid: Amount) -> bool {
+    let find = |account| counts.iter().find(|it| it.account == account);
+    let is_shared = find(Repaid::OTHERS).is_some();
+    find(account).map_or(is_shared || paid == Amount::ZERO, |it| it.total >= paid)
 }
 
 fn has_plain_transfer(rows: &Rows) -> bool {

@@ -200,9 +200,9 @@ impl Needs<'_> {
                 self.repayment(repayment).add([Seed::Roots(repayment.account.hub)])
             }
             Action::SetFloat { provider, .. } => self.payee(provider),
-            Action::FundFloat { provider, .. } | Action::SetRefundCeiling { provider, .. } => {
-                self.add([Seed::Provider(provider)])
-            }
+            Action::FundFloat { provider, .. }
+            | Action::SetRefundCeiling { provider, .. }
+            | Action::LockCounts { provider, .. } => self.add([Seed::Provider(provider)]),
             Action::OpenAccount { hub, signer, .. } => self.opening(sender, hub, signer),
             Action::Redeposit { from, hub, .. } => match book.account(from) {
                 Some(old) => self.account(from).opening(old.owner, hub, old.signer),

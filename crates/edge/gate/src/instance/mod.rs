@@ -196,7 +196,6 @@ impl Instance {
         if receipt.is_some() {
             self.metrics.payments.count("paid");
             self.verifier.remember(signer);
-            self.keeper.note_open_pair(voucher.account);
         } else if is_later_order
             && result.is_ok()
             && let Some(newest) = standing.and_then(|it| it.newest)

@@ -31,6 +31,8 @@ pub struct Float {
     pub released: Amount,
     /// All that refunds ever took, with their fees.
     pub refunded: Amount,
+    /// Whether a count of refunds rises only by what is paid, and not on the hot key's word.
+    pub has_locked_counts: bool,
 }
 
 impl Default for Float {
@@ -45,6 +47,7 @@ impl Default for Float {
             funded: Amount::ZERO,
             released: Amount::ZERO,
             refunded: Amount::ZERO,
+            has_locked_counts: false,
         }
     }
 }

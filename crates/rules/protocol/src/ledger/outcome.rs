@@ -136,6 +136,10 @@ pub enum Effect {
         to: PublicKey,
         amount: Amount,
     },
+    LockSet {
+        provider: ProviderId,
+        is_locked: bool,
+    },
 }
 
 /// Why one row paid less than it asked for. The other rows stand (R9).
@@ -276,6 +280,8 @@ pub enum Failure {
     AtCeiling { room: Amount, until: Height },
     #[error("this needs {needed}, and the float holds {held}: claim, or fund the float")]
     FloatShort { held: Amount, needed: Amount },
+    #[error("only what is paid is counted: the payee can unlock the counts of refunds")]
+    CountsLocked,
 }
 
 fn successor_name(successor: Option<HubId>) -> String {

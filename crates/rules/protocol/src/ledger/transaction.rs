@@ -150,6 +150,9 @@ pub enum Action {
     /// `proof` shows that in a root, and a pair whose receipt was presented needs none. The sender
     /// must be the hot key, and gets its fee back.
     RepayFromFloat { repayment: Box<Repayment>, proof: Option<(Epoch, Box<PairProof>)> },
+    /// Sets [`Float::has_locked_counts`](super::Float::has_locked_counts). The hot key may lock them,
+    /// and the payee may do either.
+    LockCounts { provider: ProviderId, is_locked: bool },
 }
 
 /// What a move asks for, where a withdrawal of everything asks for [`Amount::MAX`]. No rule treats

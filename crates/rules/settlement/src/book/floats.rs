@@ -1,7 +1,8 @@
 //! A provider's float: earnings that wait on the ledger, because they are its payers' credit.
 //!
 //! The hot key orders refunds, so its thief can too. Two rules bound that: no account gets back
-//! more than it has paid, and the payee's ceiling limits each day.
+//! more than it has paid, and the payee's ceiling limits each day. And once the counts of refunds
+//! are locked, it cannot have one counted that was not paid.
 //!
 //! A provider has no float until an action names it. Until then no table here changes, so older
 //! blocks lead to the state that they always did.
@@ -118,6 +119,26 @@ impl Book {
         }
         self.floats.all.entry(provider).or_default().ceiling = ceiling;
         Ok(Effect::CeilingSet { provider, ceiling })
+    }
+
+    #[inline(never)]
+    pub(super) fn lock_counts(
+        &mut self,
+        sender: PublicKey,
+        provider: ProviderId,
+        is_locked: bool,
+    ) -> Outcome {
+        let record = self.known_provider(provider)?;
+        if sender != record.payee && !(is_locked && sender == record.key) {
+            return Err(if is_locked { Failure::NotHotKey } else { Failure::NotPayee });
+        }
+        self.floats.all.entry(provider).or_default().has_locked_counts = is_locked;
+        Ok(Effect::LockSet { provider, is_locked })
+    }
+
+    #[inline(never)]
+    pub(super) fn has_locked_counts(&self, provider: ProviderId) -> bool {
+        self.floats.all.get(&provider).is_some_and(|it| it.has_locked_counts)
     }
 
     #[inline(never)]

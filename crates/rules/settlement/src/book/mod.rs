@@ -162,6 +162,7 @@ impl Book {
             Op::SetRefundCeiling { provider, ceiling } => {
                 self.set_ceiling(sender, provider, ceiling)
             }
+            Op::LockCounts { provider, is_locked } => self.lock_counts(sender, provider, is_locked),
             Op::RepayFromFloat { ref repayment, ref rooted } => {
                 self.repay_from_float(sender, repayment, rooted.as_ref())
             }

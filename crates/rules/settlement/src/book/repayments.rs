@@ -59,6 +59,17 @@ impl Book {
         if !is_current || before < counted {
             return Err(Failure::AlreadyRepaid);
         }
+        if self.has_locked_counts(provider) {
+            if before > counted || amount == Amount::ZERO {
+                return Err(Failure::CountsLocked);
+            }
+            // Only a thief makes up so many stores, and it must not keep the true one out.
+            if let Some(oldest) = counts.iter().position(|it| it.origin != origin)
+                && counts.len() >= MAX_REPAID
+            {
+                counts.remove(oldest);
+            }
+        }
         // With no amount, it only counts what went back by plain transfers.
         let fee = if amount > Amount::ZERO { self.head.terms.fee } else { Amount::ZERO };
         let total = [amount, fee].into_iter().try_fold(before, Amount::checked_add);

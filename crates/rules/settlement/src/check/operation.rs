@@ -179,6 +179,10 @@ pub(crate) enum Op {
         provider: ProviderId,
         amount: Amount,
     },
+    LockCounts {
+        provider: ProviderId,
+        is_locked: bool,
+    },
     SetRefundCeiling {
         provider: ProviderId,
         ceiling: Amount,
@@ -255,6 +259,7 @@ fn reduce(ledger: LedgerId, action: Action) -> Result<Op, Failure> {
         Action::SetRefundCeiling { provider, ceiling } => {
             Op::SetRefundCeiling { provider, ceiling }
         }
+        Action::LockCounts { provider, is_locked } => Op::LockCounts { provider, is_locked },
         Action::RepayFromFloat { repayment, proof } => from_float(repayment, proof),
         Action::CashOut { amount, .. } => Op::CashOut { amount },
         Action::NameStore { store } => Op::NameStore { store },

@@ -23,6 +23,10 @@ fn fund(amount: u64) -> Action {
     Action::FundFloat { provider: PROVIDER, amount: Amount(amount) }
 }
 
+fn lock(is_locked: bool) -> Action {
+    Action::LockCounts { provider: PROVIDER, is_locked }
+}
+
 fn claim(leaves: &Leaves, epoch: u32) -> Action {
     Action::Claim { provider: PROVIDER, rows: vec![leaves.row(0, epoch, 0)] }
 }
@@ -179,16 +183,44 @@ fn the_float_pays_a_refunds_fee_and_it_counts_under_both_bounds() {
 }
 
 #[test]
-#[ignore = "known bug: journal/bugs/refunds/thief-inflates-a-count.md"]
 fn a_thief_of_the_hot_key_bars_no_refund_once_that_key_is_replaced() {
     let (mut book, leaves) = after_sales(book());
     act(&mut book, RICH, fund(500)).unwrap();
-    let inflated = Repayment { before: Amount(1 << 60), ..first_of(1, 0, 0) };
-    let theft = repay(book.ledger(), HOT, inflated);
-    let _ = act(&mut book, THIEF, theft);
+    act(&mut book, HOT, lock(true)).unwrap();
+    assert_eq!(act(&mut book, HOT, lock(false)), Err(Failure::NotPayee));
+    let inflated = |amount| Repayment { before: Amount(1 << 60), ..first_of(1, 0, amount) };
+    let theft = repay(book.ledger(), HOT, inflated(0));
+    assert_eq!(act(&mut book, THIEF, theft), Err(Failure::CountsLocked));
+    assert_eq!(refund(&mut book, &leaves, inflated(1)), Err(Failure::CountsLocked));
     let new_key = Attestation::sign(&KEYS[SPARE], &provider_key_message(book.ledger(), PROVIDER));
     act(&mut book, RICH, Action::Transfer { to: key(PAYEE), amount: Amount(50) }).unwrap();
     act(&mut book, PAYEE, Action::ReplaceProviderKey { provider: PROVIDER, new_key }).unwrap();
     let refunded = act(&mut book, SPARE, leaves.repay_from_float(1, first_of(2, 0, 20)));
     assert_eq!(refunded.map(drop), Ok(()));
+}
+
+#[test]
+fn stores_that_a_thief_makes_up_leave_room_for_the_true_one() {
+    let (mut book, leaves) = after_sales(book());
+    act(&mut book, RICH, fund(500)).unwrap();
+    for origin in 100..100 + MAX_REPAID as u64 {
+        let theft = repay(book.ledger(), HOT, first_of(origin, 0, 0));
+        act(&mut book, THIEF, theft).unwrap();
+    }
+    assert_eq!(refund(&mut book, &leaves, first_of(1, 0, 20)), Err(Failure::Overflow));
+    act(&mut book, HOT, lock(true)).unwrap();
+    refund(&mut book, &leaves, first_of(1, 0, 20)).unwrap();
+    assert_eq!(refund(&mut book, &leaves, first_of(1, 0, 20)), Err(Failure::AlreadyRepaid));
+}
+
+#[test]
+fn the_payee_lets_earlier_refunds_be_counted_after_all() {
+    let (mut book, leaves) = after_sales(book());
+    act(&mut book, RICH, fund(500)).unwrap();
+    assert_eq!(act(&mut book, STRANGER, lock(true)), Err(Failure::NotHotKey));
+    act(&mut book, HOT, lock(true)).unwrap();
+    let next = Repayment { before: Amount(40), ..first_of(1, 0, 20) };
+    assert_eq!(refund(&mut book, &leaves, next), Err(Failure::CountsLocked));
+    act(&mut book, PAYEE, lock(false)).unwrap();
+    refund(&mut book, &leaves, next).unwrap();
 }

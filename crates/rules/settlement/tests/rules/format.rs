@@ -77,6 +77,7 @@ fn a_float() -> Vec<Vec<(usize, Action)>> {
         (HUBS[0], certified(leaves.root(&book(), 0, 1))),
         (PAYEES[0], Action::SetRefundCeiling { provider, ceiling: Amount(40) }),
         (RICH, Action::FundFloat { provider, amount: Amount(4) }),
+        (PROVIDERS[0], Action::LockCounts { provider, is_locked: true }),
         (HUB_OWNER, Action::Freeze { hub: HUB }),
         (STRANGER, leaves.present(0, vec![leaves.presented((0, 0, 13, 2))])),
         (PROVIDERS[0], refund),
@@ -180,8 +181,8 @@ fn the_bytes_of_transactions_and_checkpoints_never_change() {
     assert_eq!(
         of_floats,
         [
-            "3d529e0b05fc9bd153620c2a55c3ca69bb02c50415b02edba6807ec946c7833d",
-            "4a042ac0bb3a83a9ad93e0c58673f2454216736092af56ab8786ad8edc8a77fb"
+            "5604399f4e73c1a26c449313ac765b23e07b64c15fcc19c0f48fa35e3944817e",
+            "e31abacde94cec463fbf673a1d3bc9f6b010d740056c4837f2104964ab2bb583"
         ]
     );
     // An empty table leaves no chunk, and would not be pinned.
