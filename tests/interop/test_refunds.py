@@ -204,8 +204,8 @@ def check_books(market: Market, shop: Shop, calls: int) -> None:
     shop.kill()
 
     def fees() -> int:
-        """The first one named the store, before it could note any."""
-        return shop.fee_money - FEE - shop.balance(f"{shop.name}.key")
+        """The first two named the store and locked the counts of refunds, before it could note any."""
+        return shop.fee_money - 2 * FEE - shop.balance(f"{shop.name}.key")
 
     # A killed gateway's last claim may still be on its way.
     fewest, books = fees(), market.run("books", "--receipts", shop.store, "--by=payer")
