@@ -24,6 +24,10 @@ SIMULATED = "package(meterline-sim) | package(meterline-model) | (package(meterl
 #: It plays its seeds one at a time. With the same priority as hundreds of others it would end long after them.
 REPLAYS = "package(meterline-sim) & test(=a_seed_repeats_exactly)"
 BENCH = "binary_id(meterline::bench)"
+#: It bounds a node's size, so the node must have the huge pages that it has in use.
+SIZE = "test(=security::silent_slow_and_flooding_connections_do_not_exhaust_memory)"
+REST = f"not ({SIMULATED} | {BENCH} | {SIZE})"
+FRUGAL = "tests/check/frugal "
 
 
 def nextest(tests: str, options: str = "") -> str:
@@ -87,9 +91,9 @@ STAGES = {
     ],
     # These mostly wait for blocks. The longest come first.
     "suites": [
-        Step("interop", "tests/interop/run tests/interop", 6, WITH_PACKAGES),
-        Step("rust", nextest(f"not ({SIMULATED} | {BENCH})", "--test-threads $(($(nproc) * 3 / 2))"), 8),
-        Step("scenarios", "tests/scenarios/run", 10, WITH_PACKAGES),
+        Step("interop", FRUGAL + "tests/interop/run tests/interop", 6, WITH_PACKAGES),
+        Step("rust", FRUGAL + nextest(REST, "--test-threads $(($(nproc) * 3 / 2))"), 8),
+        Step("scenarios", FRUGAL + "tests/scenarios/run", 10, WITH_PACKAGES),
         Step("floods-by-providers", "tests/attacks/run listener callers::established::", 4),
         Step("floods-by-others", "tests/attacks/run listener callers:: --skip callers::established::", 4),
         *seeded("promises", 6),
@@ -97,6 +101,7 @@ STAGES = {
         Step("planted-tests", "tests/planted/run --tests", 4, ("planted-build",)),
         *seeded("storage", 4),
         Step("attacks-settlement", "tests/attacks/run settlement", 4),
+        Step("size", nextest(SIZE), 4),
         Step("known", "tests/known/run", 4),
         Step("s3", "tests/s3/run", 2, ("build", "more-packages")),
         Step("unit", nextest(f"(kind(lib) | binary(rules)) - ({SIMULATED})"), 16),
