@@ -166,6 +166,7 @@ The folders are `decisions`, `measurements`, `trials` for the code of paths not 
 
 ## Measurements and reviews
 
+- [Where the time goes](measurements/where-the-time-goes.md)
 - [The baseline, and what others do on the same machine](measurements/baseline.md)
 - [Speed against 2e0b9e42](measurements/speed-against-2e0b9e42.md)
 - [Earlier figures](measurements/earlier-figures.md), and [the runs before those](measurements/earlier-runs.md)

@@ -159,3 +159,28 @@ No original is retired yet. That needs, for each, the same bug to be caught with
 | `attacks-gateway` | Most of its tests ended with errors, and it was stopped | The same. It had passed in the first run |
 
 A run of the promises with the next commit's seed, 2298937780, failed too, while the host took half of the time. It is not among the kept seeds yet.
+
+## Asking less of the host
+
+CI then failed 3a61fbbf in six steps, after 2,205 s. Nearly every failure fell in the same few minutes of the last stage, in tests that share nothing: fleets that never started, a database that did not, a command that took over 30 s. Tests ran up to ten times as long as usual. The timed stage before, and three runs of the promises afterwards, passed. That is two hosts which stalled at the same point, so we measured what that stage asks of one. On a calm host, the same commit had no failure in the four minutes that we watched.
+
+| In the stage's second minute | Before | With `tests/check/frugal` |
+|---|---|---|
+| Cores busy | 12 to 18 | 12 to 15 |
+| Anonymous memory, for 460 nodes and commands | 25 to 31 GB, two thirds of it in huge pages | 9.7 GB |
+| Huge pages touched for the first time, a second | 500 to 1,400, or 1 to 2.8 GB | Under 10 |
+| Flushes of the machine's one disk, a second | 5,000 to 7,000 | 1,700 to 2,700, from the floods |
+| Discards a second | 450 to 1,400 | 17 to 39 |
+| Context switches a second | 190,000 to 280,000 | 180,000 to 310,000 |
+
+So the cores were under half full, and the load was on memory and the disk. A virtual machine hands free huge pages back to its host, and must ask again for each. **That this caused the stalls is a guess,** since we cannot see the host, or make it stall.
+
+The Rust tests, the scenarios and the interoperation tests now run without huge pages, in a temporary folder that is an ext4 in memory. The tests that bound a process's size keep their huge pages. The benchmark's tests, the floods and both independent checks keep them and the real disk.
+
+| Not taken | Why |
+|---|---|
+| A plain tmpfs | It never reuses an inode's number, so the tests of copied folders would be weaker |
+| Small pages in the product, until a process is large | A relay is small and busy, and huge pages were worth 0.3 to 0.5 µs a receipt in a trial of the hub |
+| Fewer tests at once | The stage would be longer, and a stall of ten times fails a test whatever runs beside it |
+
+**Every call of Cargo built the benchmark and the program again,** for 1,450 s of CPU with their tests. The two crates share a build script, which asked to be run again whenever `build.rs` changed, and the benchmark's folder has no such file. Cargo counts a missing file as changed.
