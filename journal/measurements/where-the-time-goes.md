@@ -33,12 +33,12 @@ This is 9ac2dccc. 8765dfb2 was within 3% of it in every tier's CPU, and its p99 
 | The hub's fullest threads | Intake 0.51 to 0.62, Raft 0.46, deciding 0.40 | **Intake 0.90, deciding 0.79, Raft 0.72** | |
 | The machine's busy cores, of 32 | 26.5 | 27 | |
 
-**How the limits were counted.** A check of a signature averages 66 point operations of about 650 instructions for eight lanes. At 4.5 IFMA instructions a ns that is 1.35 µs with its hash, and AVX2 takes about three times as long. Encrypting, copying, logging and deciding 82 bytes on three replicas adds 1.45. The relay's and the senders' figures are those of a throw-away flat trial, so they are upper bounds on a limit. The least wait is one batch's check, two syncs, a decision and a confirming round: the medians of those were 0.3, 1.5, 0.7 and 0.4 ms in an earlier profile. So the hub is at twice its limit in CPU on this processor, and a typical request waits six to nine times as long as it must.
+**How the limits were counted.** A check of a signature averages 66 point operations of about 650 instructions for eight lanes. At 4.5 IFMA instructions a ns that is 1.35 µs with its hash, and we assume three times that for AVX2. Encrypting, copying, logging and deciding 82 bytes on three replicas adds 1.45. The relay's and the senders' figures are those of a throw-away flat trial, so they are upper bounds on a limit. The least wait is one batch's check, two syncs, a decision and a confirming round: the medians of those were 0.3, 1.5, 0.7 and 0.4 ms in an earlier profile. So the hub is at twice its limit in CPU on this processor, and a typical request waits six to nine times as long as it must.
 
 **Why the last were last.**
 
 - *Waiting for a core.* On `market` the hub's threads were queued for 0.6 to 0.75 s for each second that they ran. The machine is 83% busy, and the operator's share is only 63% of that.
-- *More work, at a seal.* On a Xeon with IFMA, at 1,019,000 a second, the three seconds after the first seal had a p99 of 289 to 602 ms, against 61 in the median second. The two later seals cost only 10 ms, with less of the machine stolen. Validators then want more cores than there are, and a root took up to 9.3 s, of which 1.7 to 2.6 went to building it.
+- *More work, at a seal.* On a Xeon with IFMA, at 1,019,000 a second, the three seconds after the first seal had a p99 of 289 to 602 ms, against 61 in the median second. The two later seals cost only 10 to 20 ms, with less of the machine stolen. Validators then want more cores than there are, and a root took up to 9.3 s, of which 1.7 to 2.6 went to building it.
 - *A slower machine.* On that Xeon the host took 5 to 9 cores in two runs, and a second's p99 followed what was stolen in it, with correlations of 0.44 and 0.68. At 8.6 stolen cores, 713,000 a second left vouchers unserved.
 - *One thread.* On `hot-hub` three threads are over 70% full on average, so any burst queues behind them.
 
