@@ -54,7 +54,7 @@ def test_a_snapshot_of_the_ledger_that_lacks_a_block_of_a_few_seconds_ago_does_n
     restore = keep_machine(fleet, *LEDGER)
     fleet.kill(*LEDGER, how=signal.SIGCONT)
     fleet.do(f"transfer 90000 --to {fleet.keys['payee']} --key other.key")
-    time.sleep(2 if keeper == "validators" else 4)
+    time.sleep(2)
     restore()
     fleet.kill(*ONE, *VALIDATORS)
     fleet.start(*ONE, *VALIDATORS)

@@ -10,6 +10,7 @@ from test_replaced_disks import HUB, adopt, awaits_operator, data
 from test_restored_machines import LONG_EPOCH_MS, ONE, is_comparing, lose_memory, snapshot
 
 LEDGER = ["ledger-0"]
+THREE_LEDGERS = [f"ledger-{index}" for index in range(3)]
 
 
 def serves(fleet, nodes):
@@ -60,7 +61,7 @@ def test_a_restart_does_not_end_a_refusal_and_an_operator_does(fleet):
     assert within(30, lambda: fleet.is_ready(*LEDGER))
 
 
-def test_a_replica_that_hears_no_validator_does_not_overrule_peers_that_did(fleet):
+def plan_three_ledgers(fleet):
     write_file = fleet.write_file
 
     def write_three_ledgers():
@@ -68,7 +69,11 @@ def test_a_replica_that_hears_no_validator_does_not_overrule_peers_that_did(flee
         write_file()
 
     fleet.write_file = write_three_ledgers
-    *early, late = nodes = [f"ledger-{index}" for index in range(3)]
+
+
+def test_a_replica_that_hears_no_validator_does_not_overrule_peers_that_did(fleet):
+    plan_three_ledgers(fleet)
+    *early, late = nodes = THREE_LEDGERS
     restore_the_ledger(fleet, nodes)
     fleet.start(*nodes)
     require(not serves(fleet, nodes), "the validators object")

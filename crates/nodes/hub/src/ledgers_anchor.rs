@@ -1,5 +1,5 @@
-//! Keeps the ledger's anchor while validators do not (R7). Otherwise a restored ledger could serve
-//! without blocks that this hub has read.
+//! Keeps the ledger's anchor, as validators do (R7). Otherwise a ledger that is restored while they
+//! are away, or with them, could serve without blocks that this hub has read.
 //!
 //! The ledger proves its key at a client port, and speaks as to a validator. It waits for no hub, so an
 //! answer need not wait for the disk.

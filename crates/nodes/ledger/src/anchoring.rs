@@ -1,4 +1,4 @@
-//! Says who keeps the ledger's anchor (R7): the validators of its hubs, or else those hubs.
+//! Says who keeps the ledger's anchor (R7): its hubs, and their validators.
 
 use std::{io, sync::Once};
 
@@ -35,14 +35,15 @@ pub fn of(key: SecretKey, view: View, is_too_old: bool) -> Anchoring {
             .read(|chain| (chain.book().ledger(), Vec::from_iter(chain.book().hubs(HubId(0)))));
         // A hub may have been frozen because its key was stolen, or because it is gone.
         let live = hubs.iter().filter(|hub| hub.frozen.is_none()).take(MOST_COMMITTEES);
-        let stand_ins = live.map(|hub| Committee::of_replicas(hub.key, &hub.addresses)).collect();
-        Keepers { ledger, hub: None, stand_ins, committees: committees(hubs), needs_adoption }
+        let replicas = live.map(|hub| Committee::of_replicas(hub.key, &hub.addresses));
+        let committees = [replicas.collect(), validators_of(hubs)].concat();
+        Keepers { ledger, hub: None, committees, needs_adoption }
     };
     Anchoring { key, keepers: Box::new(keepers) }
 }
 
 /// Those of hubs that have run come first, and of those the ones that are not frozen.
-fn committees(mut hubs: Vec<HubInfo>) -> Vec<Committee> {
+fn validators_of(mut hubs: Vec<HubInfo>) -> Vec<Committee> {
     hubs.sort_by_key(|hub| (hub.newest.is_none(), hub.frozen.is_some()));
     let mut committees = Vec::new();
     for hub in hubs {

@@ -9,7 +9,8 @@ use openraft::raft::VoteRequest;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Error, ReplicaId, anchor,
+    Error, ReplicaId,
+    anchor::{self, readings::Readings, start::Attempt},
     apply::Applier,
     barrier::{DiskState, Floor, RestartBarrier, Round, Step},
     fork::{self, Claim},
@@ -217,9 +218,18 @@ fn fence_predecessors(node: &Node, round: &Round) -> bool {
 }
 
 async fn find_floor(node: &Node) -> io::Result<Floor> {
+    let readings = Readings::new(node);
+    tokio::select! {
+        biased;
+        never = readings.keep_up(node) => match never {},
+        floor = poll_for_floor(node, &readings) => floor,
+    }
+}
+
+async fn poll_for_floor(node: &Node, readings: &Readings) -> io::Result<Floor> {
     let mut complain_at = Instant::now() + FIRST_COMPLAINT;
     loop {
-        let (step, forked) = try_for_floor(node).await?;
+        let (step, forked) = try_for_floor(node, Attempt::begin(node, readings)).await?;
         match step {
             Step::Found(floor) => return Ok(floor),
             Step::Confirm => continue,
@@ -236,7 +246,7 @@ async fn find_floor(node: &Node) -> io::Result<Floor> {
 }
 
 /// One round of polls, and what follows from it. Also returns the peers that have another history.
-async fn try_for_floor(node: &Node) -> io::Result<(Step, Vec<ReplicaId>)> {
+async fn try_for_floor(node: &Node, attempt: Attempt<'_>) -> io::Result<(Step, Vec<ReplicaId>)> {
     let ask = async |peer| Some((peer, survey(node, peer).await?));
     let mut polls: FuturesUnordered<_> = node.members.contacts().into_iter().map(ask).collect();
     let (own, mut answers) = (Survey::of(node), Vec::new());
@@ -251,7 +261,7 @@ async fn try_for_floor(node: &Node) -> io::Result<(Step, Vec<ReplicaId>)> {
         // One more peer may make a running majority, which needs no validator.
         let answer = tokio::select! {
             biased;
-            true = anchor::start::permits(node, &round), if may_resume => {
+            true = attempt.permits(&round), if may_resume => {
                 return Ok((Step::Found(resume(node)), Vec::new()));
             }
             Some(answer) = polls.next() => Some(answer),
@@ -275,9 +285,12 @@ async fn try_for_floor(node: &Node) -> io::Result<(Step, Vec<ReplicaId>)> {
         adoption.lacks_majority = step == Step::MajorityLost;
         adoption.looks_newly_founded = round.looks_newly_founded();
     }
+    if step == Step::MajorityLost {
+        attempt.reconsider(&round).await;
+    }
     node.standing.lock().is_asking &= step != Step::MajorityLost;
     let step = match step {
-        Step::Found(_) if !anchor::start::permits(node, &round).await => Step::Wait,
+        Step::Found(_) if !attempt.permits(&round).await => Step::Wait,
         Step::Found(_) => {
             if node.config.unsafe_skip_restart_barrier || is_loss_possible(node, &round) {
                 quarantine::raise_loss_mark(node).await?;

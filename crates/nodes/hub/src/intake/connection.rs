@@ -4,7 +4,7 @@ use std::{convert::Infallible, io, pin::pin, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use meterline_host::{Stream, frame};
-use meterline_listener::{Frames, Place, Share, SumOfRates};
+use meterline_listener::{Caller, Class, Frames, Place, Share, SumOfRates};
 use meterline_protocol::{
     Delegation, ProvenProviders, PublicKey, Submission,
     hub::{
@@ -100,6 +100,7 @@ async fn greet(
 ) -> Option<Greeted> {
     let (mut stream, key) = incoming.secure().await.ok()?;
     if key == Some(hub.config.network.key) {
+        place.identify(Class::Operator, Caller::Key(hub.config.network.key));
         return Some(Greeted::Ledger(stream));
     }
     let admitted = match frames.next(&mut stream).await {

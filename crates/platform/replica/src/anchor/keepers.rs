@@ -18,15 +18,13 @@ pub struct Keepers {
     pub ledger: LedgerId,
     /// `None` for the ledger's own group.
     pub hub: Option<HubId>,
-    /// They are asked at every start, and are given anchors only while a committee takes none.
-    pub stand_ins: Vec<Committee>,
     pub committees: Vec<Committee>,
     /// The state itself shows that only an operator may let the group answer.
     #[borsh(skip)]
     pub needs_adoption: bool,
 }
 
-/// One hub's validators. Any two quorums of them share an honest one.
+/// One hub's validators, or its replicas. Any two quorums of them share an honest one.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Committee {
     pub(super) members: BTreeSet<Keeper>,
@@ -53,12 +51,8 @@ impl Committee {
 }
 
 impl Keepers {
-    pub(super) fn all(&self) -> Vec<Committee> {
-        [&self.committees[..], &self.stand_ins[..]].concat()
-    }
-
     pub(super) fn members(&self) -> BTreeSet<&Keeper> {
-        self.committees.iter().chain(&self.stand_ins).flat_map(|it| &it.members).collect()
+        self.committees.iter().flat_map(|it| &it.members).collect()
     }
 
     /// Without a sound note, the group's leader still finds any anchor that it lacks before it answers.

@@ -1,10 +1,9 @@
-//! Keeps the validators' anchors, and the folder's note of those validators, up to date.
+//! Keeps the keepers' anchors, and the folder's note of those keepers, up to date.
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use meterline_host::note_rare;
-use parking_lot::Mutex;
 use tokio::{
     sync::watch,
     time::{Instant, sleep, sleep_until, timeout},
@@ -15,9 +14,14 @@ use super::{
     link::{DUE_WITHIN, Link, RETRY_AFTER},
     rule::{Decision, Evidence, Word, decide},
 };
-use crate::{fork, node::Node, raft::Raft, reads};
+use crate::{
+    fork::{self, Claim},
+    node::Node,
+    raft::Raft,
+    reads,
+};
 
-/// This bounds what a restore can lose unnoticed. Each anchor costs a validator one write.
+/// This bounds what a restore can lose unnoticed. Each anchor costs a keeper one write.
 const ANCHOR_EVERY: Duration = Duration::from_secs(1);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
@@ -27,10 +31,7 @@ struct Tenure<'a> {
     raft: &'a Raft,
     anchoring: &'a Anchoring,
     keepers: Keepers,
-    began: Instant,
     words: watch::Sender<BTreeMap<Keeper, Word>>,
-    /// When each last showed that it holds the newest anchor.
-    saved_at: Mutex<BTreeMap<Keeper, Instant>>,
 }
 
 pub async fn run(node: Arc<Node>, raft: Raft) {
@@ -87,8 +88,7 @@ async fn complain(node: &Node) {
 async fn lead(node: &Node, raft: &Raft, anchoring: &Anchoring) {
     confirm_leadership(node, raft).await;
     let (keepers, began) = ((anchoring.keepers)(), Instant::now());
-    let (words, saved_at) = Default::default();
-    let tenure = Tenure { node, raft, anchoring, keepers, began, words, saved_at };
+    let tenure = Tenure { node, raft, anchoring, keepers, words: Default::default() };
     let judge = async {
         let mut heard = tenure.words.subscribe();
         while (anchoring.keepers)() == tenure.keepers {
@@ -108,12 +108,12 @@ async fn lead(node: &Node, raft: &Raft, anchoring: &Anchoring) {
 }
 
 fn judge(node: &Node, keepers: &Keepers, words: &BTreeMap<Keeper, Word>, is_overdue: bool) {
-    let (mut standing, committees) = (node.standing.lock(), keepers.all());
+    let mut standing = node.standing.lock();
     let evidence = Evidence {
         running: 0,
         holds_their_commits: true,
         majority: node.members.majority(),
-        committees: &committees,
+        committees: &keepers.committees,
         words,
         is_overdue,
         era: standing.era,
@@ -131,61 +131,49 @@ fn judge(node: &Node, keepers: &Keepers, words: &BTreeMap<Keeper, Word>, is_over
 impl Tenure<'_> {
     async fn serve(&self, keeper: &Keeper) {
         loop {
-            if let Err(error) = self.keep(keeper).await {
-                tracing::debug!(%error, address = keeper.1, "cannot replace an anchor");
-                self.words.send_modify(|it| _ = it.entry(keeper.clone()).or_insert(Word::Away));
-                let is_anchored = self.node.standing.lock().is_anchored();
-                sleep(if is_anchored { ANCHOR_EVERY } else { RETRY_AFTER }).await;
-            }
-            while !self.is_needed(keeper) {
-                sleep(RETRY_AFTER).await;
-            }
+            let Err(error) = self.keep(keeper).await;
+            tracing::debug!(%error, address = keeper.1, "cannot replace an anchor");
+            self.words.send_modify(|it| _ = it.entry(keeper.clone()).or_insert(Word::Away));
+            let is_anchored = self.node.standing.lock().is_anchored();
+            sleep(if is_anchored { ANCHOR_EVERY } else { RETRY_AFTER }).await;
         }
     }
 
-    fn is_needed(&self, keeper: &Keeper) -> bool {
-        let (saved_at, mut committees) = (self.saved_at.lock(), self.keepers.committees.iter());
-        let is_fresh =
-            |it: &Keeper| saved_at.get(it).unwrap_or(&self.began).elapsed() < 2 * ANCHOR_EVERY;
-        committees.any(|it| it.members.contains(keeper) || !it.has_quorum(is_fresh))
-    }
-
-    /// A validator agrees once it has saved an anchor of this leader's. A stand-in that is not needed is
-    /// only read.
-    async fn keep(&self, keeper: &Keeper) -> io::Result<()> {
+    /// A keeper agrees once it has taken an anchor of this leader's.
+    async fn keep(&self, keeper: &Keeper) -> io::Result<Infallible> {
         let node = self.node;
         let mut link = Link::open(node, &self.anchoring.key, &self.keepers, keeper).await?;
         let say =
             |word| self.words.send_if_modified(|it| it.insert(keeper.clone(), word) != Some(word));
         loop {
-            let (next, standing) = (Instant::now() + ANCHOR_EVERY, *node.standing.lock());
-            let held = link.held().filter(|(era, _)| *era >= standing.era);
-            if let Some((era, claim)) = held
-                && !fork::has_committed(node, claim).await
-            {
-                // A leader that was deposed lacks its successor's anchors, and gets no further.
-                confirm_leadership(node, self.raft).await;
-                if !fork::has_committed(node, claim).await {
+            let (next, known_era) = (Instant::now() + ANCHOR_EVERY, node.standing.lock().era);
+            if let Some((era, claim)) = link.held().filter(|(era, _)| *era >= known_era) {
+                if !self.has_committed(claim).await {
                     note_rare("anchor-lacking");
                     say(Word::Objects { era });
                     sleep(RETRY_AFTER).await;
                     continue;
                 }
+                // A void anchor may have come first, and this ends that refusal.
+                node.standing.lock().hear_of_era(era);
             }
-            let era = held.map_or(standing.era, |(era, _)| era);
-            if !self.is_needed(keeper) {
-                say(Word::Agrees { era });
-                return Ok(());
-            }
+            let standing = *node.standing.lock();
             // An old copy must not move the anchors of keepers that have missed the newer history.
-            if let Some(entry) =
-                fork::newest_commit(node).filter(|_| standing.refused_in().is_none())
-                && link.swap(era, entry).await?
+            let entry = fork::newest_commit(node).filter(|_| standing.refused_in().is_none());
+            if let Some(entry) = entry
+                && link.swap(standing.era, entry).await?
             {
-                self.saved_at.lock().insert(keeper.clone(), Instant::now());
-                say(Word::Agrees { era });
+                say(Word::Agrees { era: standing.era });
             }
             sleep_until(next).await;
+        }
+    }
+
+    async fn has_committed(&self, claim: Claim) -> bool {
+        fork::has_committed(self.node, claim).await || {
+            // A leader that was deposed lacks its successor's anchors, and gets no further.
+            confirm_leadership(self.node, self.raft).await;
+            fork::has_committed(self.node, claim).await
         }
     }
 }

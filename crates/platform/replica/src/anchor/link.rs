@@ -46,9 +46,13 @@ impl<'a> Link<'a> {
             stream.write_all(&hello).await?;
             let frames = frame::Reader::new(anchors::MAX_FRAME);
             let mut this = Self { key, keepers, stream, frames, held: None };
-            this.ask(&Request::Anchor).await.map(|()| this)
+            this.read().await.map(|()| this)
         };
         timeout(IDLE_TIMEOUT, open).await?
+    }
+
+    pub async fn read(&mut self) -> io::Result<()> {
+        self.ask(&Request::Anchor).await
     }
 
     /// Its era and its entry. One that the group has not signed is as good as none.

@@ -15,6 +15,7 @@
 mod keepers;
 pub mod leader;
 mod link;
+pub mod readings;
 pub mod rule;
 pub mod start;
 
@@ -89,8 +90,12 @@ impl Standing {
         self.is_waived = true;
     }
 
+    fn hear_of_era(&mut self, era: u64) {
+        self.era = self.era.max(era);
+    }
+
     fn hear(&mut self, voter: &Report) {
-        self.era = self.era.max(voter.era);
+        self.hear_of_era(voter.era);
         self.is_confirmed |= voter.is_anchored;
     }
 }
@@ -100,7 +105,7 @@ pub fn update(node: &Node) -> Standing {
     let (reports, ballot) = (node.reports(), node.log.ballot());
     let mut standing = node.standing.lock();
     for (_, report) in reports.iter().filter(|(id, _)| node.members.is_voter(*id)) {
-        standing.era = standing.era.max(report.era);
+        standing.hear_of_era(report.era);
         if node.raft.get().is_some() {
             standing.hear(report);
         }
