@@ -148,7 +148,7 @@ impl Run {
         let nemesis = Nemesis::new(settings, dice.fork(), lookout.clone(), outsiders);
         let restores = settings
             .restores_machines
-            .then(|| Restores::new(settings, dice.fork(), lookout.clone(), validators.machines()));
+            .then(|| Restores::new(&scenario, dice.fork(), lookout.clone(), validators.machines()));
         Self {
             scenario,
             world,

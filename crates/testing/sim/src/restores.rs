@@ -3,6 +3,9 @@
 //! A group that has lost only a minority that way must mend itself. Any other lacks an anchor, since
 //! its remaining replicas lose power some seconds earlier. It must not serve, and its operator then
 //! puts the newest disks back. So every promise must hold at the end.
+//!
+//! Nothing could tell a group that goes back to the same moment as the keepers that answer it. So in
+//! such a round, the snapshots of the validators that would be too many are some seconds newer.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +13,8 @@ use crate::{
     dice::Dice,
     fleet::Fleet,
     nemesis::Lookout,
-    scenario::{Group, Settings},
+    scenario::{Group, Scenario, Settings},
+    validators::QUORUM,
     world::{Image, MachineId, Millis, World},
 };
 
@@ -25,6 +29,7 @@ const ROUND: Millis = 35_000;
 enum Stage {
     Snapshot,
     StopTheRest,
+    LaterSnapshot,
     Restore,
     Undo,
 }
@@ -34,6 +39,10 @@ pub struct Restores {
     dice: Dice,
     lookout: Lookout,
     validators: Vec<MachineId>,
+    /// With so many old validators, any quorum still has one that is neither old nor faulty.
+    harmless: usize,
+    /// The validators that go back to a newer snapshot.
+    later: Vec<MachineId>,
     began_at: Millis,
     next: (Millis, Stage),
     /// Of the machines that go back in this round.
@@ -47,15 +56,18 @@ pub struct Restores {
 
 impl Restores {
     pub fn new(
-        settings: Settings,
+        scenario: &Scenario,
         dice: Dice,
         lookout: Lookout,
         validators: Vec<MachineId>,
     ) -> Self {
         let (began_at, next, restored_at) = (0, (FIRST_AT, Stage::Snapshot), 0);
-        let (snapshots, lost, newest, dealt) = Default::default();
+        let (snapshots, later, lost, newest, dealt) = Default::default();
+        let faulty = usize::from(!scenario.validator_script.faults.is_empty());
         Self {
-            settings,
+            settings: scenario.settings,
+            harmless: usize::from(QUORUM) - 1 - faulty,
+            later,
             dice,
             lookout,
             validators,
@@ -85,7 +97,12 @@ impl Restores {
             }
             Stage::StopTheRest => {
                 self.hold_the_rest_down(true, world, fleet);
-                (now + ANCHORED_WITHIN, Stage::Restore)
+                (now + ANCHORED_WITHIN, Stage::LaterSnapshot)
+            }
+            Stage::LaterSnapshot => {
+                let image = |id| (id, world.machine(id).drive.image());
+                self.snapshots.extend(self.later.drain(..).map(image));
+                (now + self.dice.roll(0..=3000), Stage::Restore)
             }
             Stage::Restore => {
                 self.restore(world, fleet);
@@ -100,27 +117,37 @@ impl Restores {
     }
 
     fn take_snapshots(&mut self, world: &mut World, fleet: &Fleet) {
-        // More validators would be more than the one that may be faulty.
-        let validator = self.dice.pick(&self.validators);
-        let mut chosen = Vec::from_iter(self.dice.chance(0.5).then_some(validator));
-        *self.dealt.entry("ValidatorRestored".into()).or_default() += chosen.len() as u64;
+        let mut chosen = Vec::new();
         for group in self.settings.groups() {
-            let (mut machines, share) = (fleet.machines(group), self.dice.pick(&[0.3, 0.6, 1.0]));
-            let size = machines.len();
-            machines.retain(|_| self.dice.chance(share));
-            let part = match machines.len() {
-                0 => continue,
-                count if count == size => "All",
-                count if count > size / 2 => "Majority",
-                _ => "Minority",
-            };
             let kind = if group == Group::Ledger { "Ledger" } else { "Hub" };
-            *self.dealt.entry(format!("{kind}{part}Restored")).or_default() += 1;
-            self.lost.extend((machines.len() > size / 2).then_some(group));
+            let (machines, is_most) = self.choose(kind, fleet.machines(group));
+            self.lost.extend(is_most.then_some(group));
             chosen.extend(machines);
         }
+        let (mut validators, is_most) = self.choose("Validator", self.validators.clone());
+        if self.lost.iter().any(|group| *group != Group::Ledger) {
+            self.later = validators.split_off(validators.len().min(self.harmless));
+        } else if is_most && !self.lost.is_empty() {
+            *self.dealt.entry("OnlyHubsKnow".into()).or_default() += 1;
+        }
+        chosen.extend(validators);
         self.snapshots =
             chosen.into_iter().map(|id| (id, world.machine(id).drive.image())).collect();
+    }
+
+    /// Any subset of these, and whether it is a majority.
+    fn choose(&mut self, kind: &str, mut machines: Vec<MachineId>) -> (Vec<MachineId>, bool) {
+        let (size, share) = (machines.len(), self.dice.pick(&[0.2, 0.6, 1.0]));
+        machines.retain(|_| self.dice.chance(share));
+        let is_most = machines.len() > size / 2;
+        let part = match machines.len() {
+            0 => "None",
+            count if count == size => "All",
+            _ if is_most => "Majority",
+            _ => "Minority",
+        };
+        *self.dealt.entry(format!("{kind}{part}Restored")).or_default() += 1;
+        (machines, is_most)
     }
 
     fn hold_the_rest_down(&self, is_down: bool, world: &mut World, fleet: &mut Fleet) {

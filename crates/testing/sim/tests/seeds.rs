@@ -117,7 +117,8 @@ fn a_restored_hub_stops_and_says_why() {
 #[test]
 fn no_group_that_lacks_an_anchor_serves_whichever_machines_go_back() {
     let parts = "HubMinorityRestored HubMajorityRestored HubAllRestored LedgerMinorityRestored \
-                 LedgerMajorityRestored LedgerAllRestored ValidatorRestored";
+                 LedgerMajorityRestored LedgerAllRestored ValidatorMinorityRestored \
+                 ValidatorMajorityRestored ValidatorAllRestored";
     run("snapshots", "48", &format!("{parts} start-refused"));
 }
 
