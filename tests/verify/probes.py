@@ -11,6 +11,7 @@ mod probes { use super::{*, super::{Field, Loose}}; type T = %s; type W = <T as 
   @ fn NAME_add(o: &mut W, a: &W, b: &W) { *o = Loose::add(a, b) }
   @ fn NAME_sub(o: &mut W, a: &W, b: &W) { *o = Loose::sub(a, b) }
   @ fn NAME_negate(o: &mut W, a: &W, m: u8) { *o = Loose::negate(a, m) }
+  @ fn NAME_set_lane(o: &mut W, a: &W, b: &W, lane: usize) { *o = *a; Loose::set_lane(o, lane, b) }
   @ fn NAME_tighten(o: &mut T, a: &W) { *o = Loose::tighten(a) }
   @ fn NAME_loose(o: &mut W, a: &T) { *o = Field::loose(a) }
   @ fn NAME_load(o: &mut T, a: &[Words; 8]) { *o = Field::load(|lane| &a[lane]) }

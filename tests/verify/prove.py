@@ -118,6 +118,12 @@ def field(name, lanes, width, tight, product):
             for n, x in enumerate(call(f"{name}_negate", a, mask)):
                 assert x.signed(64).terms == (a[n] * (-1 if mask >> n % lanes & 1 else 1)).terms
 
+    def set_lane():
+        a, b = fresh(loose), fresh(loose)
+        for lane in range(lanes):
+            for n, x in enumerate(call(f"{name}_set_lane", a, b, lane)):
+                assert x.signed(64).terms == (b if n % lanes == lane else a)[n].terms
+
     def load():
         numbers = [[unknown(0, 1) for _ in range(256)] for _ in range(lanes)]
         words = [total(n[at : at + 64], 1) for n in numbers for at in range(0, 256, 64)]
@@ -137,6 +143,7 @@ def field(name, lanes, width, tight, product):
     prove(f"{name} add", lambda: two("add", (loose[0] // 2, loose[1] // 2), Integer.__add__, loose))
     prove(f"{name} sub", lambda: two("sub", (loose[0] // 2, loose[1] // 2), Integer.__sub__, loose))
     prove(f"{name} negate, for all 256 masks", negate)
+    prove(f"{name} set_lane", set_lane)
     prove(f"{name} load", load)
     prove(f"{name} lane", lane)
 

@@ -15,7 +15,7 @@ use curve25519_dalek::{Scalar, constants::ED25519_BASEPOINT_COMPRESSED};
 use rand_chacha::rand_core::Rng;
 
 use super::comb::prefetch;
-use super::field::{Field, MAX_LANES, ONE, Serial, Words, ZERO, has, mask};
+use super::field::{Field, MAX_LANES, Mask, ONE, Serial, Words, ZERO, each_lane, has, mask};
 use super::point::{Addend, Affine, Point, Sum};
 use super::scalar::{add_multiple, is_below_order};
 use super::{challenges, fill, halves};
@@ -68,14 +68,21 @@ pub(super) fn is_zero_times_eight(sum: Point<Serial>) -> bool {
 /// `None` if any encoding is not that of a point.
 pub(super) fn decode_all<F: Field>(encodings: &[Words]) -> Option<Vec<Addend>> {
     let mut addends = Vec::with_capacity(encodings.len());
-    for group in encodings.chunks(F::LANES) {
-        let (points, is_point) = Affine::<F>::decode(&fill::<F, _, _>(group, |encoding| *encoding));
+    let mut take = |group: &[Words], (points, is_point): &(Affine<F>, Mask)| {
         let parts = points.addends();
-        for lane in 0..group.len() {
-            if !has(is_point, lane) {
-                return None;
-            }
-            addends.push(parts.each_ref().map(|part| part.residue(lane)));
+        let addend =
+            |lane| [parts[0].residue(lane), parts[1].residue(lane), parts[2].residue(lane)];
+        addends.extend((0..group.len()).map(addend));
+        (0..group.len()).all(|lane| has(*is_point, lane)).then_some(())
+    };
+    let filled = |group| fill::<F, _, _>(group, |encoding| *encoding);
+    for groups in encodings.chunks(2 * F::LANES) {
+        let (first, second) = groups.split_at(groups.len().min(F::LANES));
+        if second.is_empty() {
+            take(first, &Affine::decode(&filled(first)))?;
+        } else {
+            let decoded = Affine::decode_each([&filled(first), &filled(second)]);
+            take(first, &decoded[0]).and(take(second, &decoded[1]))?;
         }
     }
     Some(addends)
@@ -120,6 +127,11 @@ impl Digits {
         Self(cast(biased))
     }
 
+    /// Whether any of so many digits, from that window on, is not zero.
+    fn has_any(&self, first_window: usize, count: usize) -> bool {
+        self.0[first_window..][..count] != [DIGIT_BIAS; MAX_LANES][..count]
+    }
+
     fn bucket(&self, window: usize) -> usize {
         self.0[window].abs_diff(DIGIT_BIAS).into()
     }
@@ -132,8 +144,9 @@ impl Digits {
 /// The sum of each point times its scalar.
 pub(super) fn sum_of_multiples<F: Field>(points: &[Addend], scalars: &[Digits]) -> Point<Serial> {
     let mut sum = Point::<Serial>::identity();
+    let mut at_ends = vec![Sum::<F>::zero(); BUCKETS];
     for first_window in (0..WINDOWS).step_by(F::LANES).rev() {
-        let windows = Schedule::of::<F>(points, scalars, first_window).run::<F>();
+        let windows = Schedule::of::<F>(scalars, first_window).run(points, &mut at_ends);
         for lane in (0..F::LANES).rev() {
             (0..WINDOW_BITS).for_each(|_| sum.double());
             sum = sum.plus(&windows.lane(lane));
@@ -144,73 +157,89 @@ pub(super) fn sum_of_multiples<F: Field>(points: &[Addend], scalars: &[Digits]) 
 
 /// The points, sorted by their digits in one window for each lane, with the largest digit first.
 ///
-/// The lanes go through the buckets together, so each bucket takes as many steps as its fullest lane
-/// needs, and the other lanes add the identity meanwhile.
-struct Schedule<'a> {
-    steps: Vec<Step<'a>>,
-    /// How many steps each bucket has.
-    lengths: [usize; BUCKETS],
+/// Each lane goes through its buckets at its own pace, so none waits for another's fuller bucket.
+struct Schedule {
+    /// One addition in each lane: twice the place of a point, and one more if it is to be subtracted.
+    steps: Vec<[u32; MAX_LANES]>,
+    /// After how many steps each lane has finished each bucket.
+    ends: [[u32; MAX_LANES]; BUCKETS],
 }
 
-/// One addition in each lane.
-#[derive(Clone, Copy)]
-struct Step<'a> {
-    points: [&'a Addend; MAX_LANES],
-    is_negative: [bool; MAX_LANES],
-}
-
-impl<'a> Schedule<'a> {
-    const IDLE: Step<'static> =
-        Step { points: [&[ONE, ONE, ZERO]; MAX_LANES], is_negative: [false; MAX_LANES] };
+impl Schedule {
+    /// It names no point.
+    const IDLE: u32 = u32::MAX;
 
     /// Sorts by counting.
-    fn of<F: Field>(points: &'a [Addend], scalars: &[Digits], first_window: usize) -> Self {
-        let mut counts = [[0; MAX_LANES]; BUCKETS];
-        for scalar in scalars {
-            (0..F::LANES).for_each(|lane| counts[scalar.bucket(first_window + lane)][lane] += 1);
+    fn of<F: Field>(scalars: &[Digits], first_window: usize) -> Self {
+        assert!(scalars.len() < Self::IDLE as usize / 2, "a batch fits in memory");
+        let scalars = (0_u32..).zip(scalars).filter(|(_, it)| it.has_any(first_window, F::LANES));
+        let mut next_steps = [[0; MAX_LANES]; BUCKETS];
+        for (_, scalar) in scalars.clone() {
+            (0..F::LANES)
+                .for_each(|lane| next_steps[scalar.bucket(first_window + lane)][lane] += 1);
         }
-        let mut lengths = [0; BUCKETS];
-        let mut next_step = [[0; MAX_LANES]; BUCKETS];
-        let mut length = 0;
-        for bucket in (1..BUCKETS).rev() {
-            next_step[bucket] = [length; MAX_LANES];
-            lengths[bucket] = counts[bucket].into_iter().fold(0, usize::max);
-            length += lengths[bucket];
+        let mut lengths = [0; MAX_LANES];
+        for counts in next_steps[1..].iter_mut().rev() {
+            for (count, length) in counts.iter_mut().zip(&mut lengths) {
+                (*count, *length) = (*length, *length + *count);
+            }
         }
-        let mut steps = vec![Self::IDLE; length];
-        for (point, scalar) in points.iter().zip(scalars) {
+        let mut steps =
+            vec![[Self::IDLE; MAX_LANES]; lengths.into_iter().fold(0, u32::max) as usize];
+        for (place, scalar) in scalars {
             for lane in 0..F::LANES {
                 let bucket = scalar.bucket(first_window + lane);
                 if bucket > 0 {
-                    let step = &mut steps[next_step[bucket][lane]];
-                    step.points[lane] = point;
-                    step.is_negative[lane] = scalar.is_negative(first_window + lane);
-                    next_step[bucket][lane] += 1;
+                    let next = &mut next_steps[bucket][lane];
+                    let is_negative = scalar.is_negative(first_window + lane);
+                    steps[*next as usize][lane] = 2 * place + u32::from(is_negative);
+                    *next += 1;
                 }
             }
         }
-        Self { steps, lengths }
+        Self { steps, ends: next_steps }
+    }
+
+    /// The largest bucket below `bucket` in which that lane has points, and the step that ends it.
+    fn next_bucket(&self, lane: usize, bucket: usize) -> (usize, u32) {
+        let next = (1..bucket).rfind(|bucket| self.has_points(*bucket, lane));
+        next.map_or((0, u32::MAX), |bucket| (bucket, self.ends[bucket][lane]))
+    }
+
+    fn has_points(&self, bucket: usize, lane: usize) -> bool {
+        self.ends[bucket][lane] > self.ends.get(bucket + 1).map_or(0, |before| before[lane])
     }
 
     /// Each lane's sum of every point times its digit.
     ///
-    /// The running sum is added to the total after each bucket. A point of bucket d is therefore
-    /// counted d times.
-    fn run<F: Field>(&self) -> Point<F> {
+    /// The running sum is noted at the end of each bucket, and the notes are added up. A point of
+    /// bucket d is therefore counted d times.
+    fn run<F: Field>(&self, points: &[Addend], at_ends: &mut [Sum<F>]) -> Point<F> {
+        const IDENTITY: &Addend = &[ONE, ONE, ZERO];
+        let point = |step: u32| points.get(step as usize / 2).unwrap_or(IDENTITY);
         let mut running = Sum::<F>::zero();
-        let mut total = Point::<F>::identity();
-        let mut next = 0;
-        for &length in self.lengths[1..].iter().rev() {
-            for place in next..next + length {
-                if let Some(coming) = self.steps.get(place + 1) {
-                    coming.points[..F::LANES].iter().for_each(|point| prefetch(point));
-                }
-                let step = &self.steps[place];
-
-                running.add(&step.points, mask::<F>(|lane| step.is_negative[lane]));
+        let mut buckets = each_lane::<F, _>(|lane| self.next_bucket(lane, BUCKETS));
+        for (done, step) in (1..).zip(&self.steps) {
+            if let Some(coming) = self.steps.get(done as usize) {
+                coming[..F::LANES].iter().for_each(|it| prefetch(point(*it)));
             }
-            next += length;
-            total = total.plus(&running.point());
+            let addends = each_lane::<F, _>(|lane| point(step[lane]));
+            running.add(&addends, mask::<F>(|lane| step[lane] & 1 == 1));
+            for (lane, (bucket, end)) in buckets[..F::LANES].iter_mut().enumerate() {
+                if *end == done {
+                    at_ends[*bucket].set_lane(lane, &running);
+                    (*bucket, *end) = self.next_bucket(lane, *bucket);
+                }
+            }
+        }
+        let (mut noted, mut total) = (Sum::zero(), Point::identity());
+        for bucket in (1..BUCKETS).rev() {
+            let lanes = (0..F::LANES).filter(|lane| self.has_points(bucket, *lane));
+            match lanes.clone().count() == F::LANES {
+                true => noted.clone_from(&at_ends[bucket]),
+                false => lanes.for_each(|lane| noted.set_lane(lane, &at_ends[bucket])),
+            }
+            total = total.plus(&noted.point());
         }
         total
     }

@@ -71,13 +71,6 @@ pub trait Field: Copy {
         self.lane(lane).store()
     }
 
-    /// `other` in the lanes of `mask`, `self` in the rest.
-    fn replace(&self, mask: Mask, other: &Self) -> Self {
-        let chosen = |lane| if has(mask, lane) { other } else { self }.residue(lane);
-        let lanes = each_lane::<Self, _>(chosen);
-        Self::load(|lane| &lanes[lane])
-    }
-
     /// `mul`, ready to be multiplied again.
     fn times(&self, other: &Self) -> Self {
         Self::with_features(
@@ -88,20 +81,38 @@ pub trait Field: Copy {
 
     /// self^(2^n)
     fn squared(&self, n: u32) -> Self {
-        Self::with_features(
+        Chains([*self]).squared(n).0[0]
+    }
+}
+
+/// Numbers that take the same steps. Each squaring waits for the last, so two chains fill the processor
+/// better than one.
+#[derive(Clone, Copy)]
+pub struct Chains<F, const N: usize>(pub [F; N]);
+
+impl<F: Field, const N: usize> Chains<F, N> {
+    fn squared(&self, n: u32) -> Self {
+        F::with_features(
             #[inline(always)]
             || {
-                let mut x = *self;
+                let mut chains = self.0;
                 for _ in 0..n {
-                    x = x.square().tighten();
+                    for x in &mut chains {
+                        *x = x.square().tighten();
+                    }
                 }
-                x
+                Self(chains)
             },
         )
     }
 
+    fn times(mut self, other: &Self) -> Self {
+        self.0.iter_mut().zip(&other.0).for_each(|(x, factor)| *x = x.times(factor));
+        self
+    }
+
     /// self^((p - 5) / 8), which is self^(2^252 - 3). `xN` is self^(2^N - 1).
-    fn pow_p58(&self) -> Self {
+    pub fn pow_p58(&self) -> Self {
         let x2 = self.squared(1).times(self);
         let x4 = x2.squared(2).times(&x2);
         let x5 = x4.squared(1).times(self);
@@ -125,6 +136,8 @@ pub trait Loose: Copy {
     /// Negates the lanes of `mask`.
     fn negate(&self, mask: Mask) -> Self;
     fn tighten(&self) -> Self::Tight;
+    /// Copies one lane of `other`, and keeps the rest.
+    fn set_lane(&mut self, lane: usize, other: &Self);
 
     fn is_zero(&self) -> Mask {
         let tight = self.tighten();

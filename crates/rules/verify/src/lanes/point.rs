@@ -3,7 +3,11 @@
 //! The formulas are those of Hisil, Wong, Carter and Dawson (2008). They are complete: any two
 //! points of the curve add correctly, and Z is never zero.
 
-use super::field::{Field, Loose, MAX_LANES, Mask, ONE, Serial, Words, ZERO, invert_all, mask};
+use std::array;
+
+use super::field::{
+    Chains, Field, Loose, MAX_LANES, Mask, ONE, Serial, Words, ZERO, has, invert_all, mask,
+};
 
 /// -121665 / 121666
 const D: Words = [0x75eb4dca135978a3, 0x00700a4d4141d8ab, 0x8cc740797779e898, 0x52036cee2b6ffe73];
@@ -32,6 +36,7 @@ pub type Addend = [Words; 3];
 
 /// A sum of addends. P - Q is -(-P + Q), so it is kept negated in the lanes that last subtracted, and
 /// every lane reads its addend alike.
+#[derive(Clone)]
 pub struct Sum<F: Field> {
     turned: Point<F>,
     negative: Mask,
@@ -52,22 +57,8 @@ impl<F: Field> Point<F> {
     /// the curve. As ZIP-215 requires, y may be p or more, and x may be a negative zero. Otherwise
     /// this is RFC 8032, section 5.1.3.
     pub fn decode(encodings: &[Words]) -> (Self, Mask) {
-        let (y, one) = (F::load(|lane| &encodings[lane]), F::splat(&ONE).loose());
-        let u = y.square().sub(&one).tighten();
-        let v = y.times(&y).mul(&F::splat(&D)).add(&one).tighten();
-        let v2 = v.times(&v);
-        let uv3 = u.times(&v).times(&v2);
-        let x = uv3.times(&uv3.times(&v2).times(&v2).pow_p58());
-        let vx2 = v.mul(&x.times(&x));
-        let (right, turned) = (vx2.sub(&u.loose()).is_zero(), vx2.add(&u.loose()).is_zero());
-        let is_point = right | turned;
-        let x = x
-            .replace(turned, &x.times(&F::splat(&SQRT_MINUS_ONE)))
-            .replace(!is_point, &F::splat(&ZERO));
-        let y = y.replace(!is_point, &F::splat(&ONE));
-        let wrong_sign = mask::<F>(|lane| x.residue(lane)[0] & 1 != encodings[lane][3] >> 63);
-        let point = Point { x: x.loose(), y: y.loose(), z: one, t: x.mul(&y) };
-        (point.negate(wrong_sign), is_point)
+        let [(Affine { x, y }, is_point)] = Affine::<F>::decode_each([encodings]);
+        (Point { x: x.loose(), y: y.loose(), z: F::splat(&ONE).loose(), t: x.mul(&y) }, is_point)
     }
 
     pub fn lane(&self, lane: usize) -> Point<Serial> {
@@ -143,6 +134,16 @@ impl<F: Field> Sum<F> {
         self.turned.negate(self.negative)
     }
 
+    /// Copies one lane of `other`, and keeps the rest.
+    pub fn set_lane(&mut self, lane: usize, other: &Self) {
+        let (Point { x, y, z, t }, from) = (&mut self.turned, &other.turned);
+        x.set_lane(lane, &from.x);
+        y.set_lane(lane, &from.y);
+        z.set_lane(lane, &from.z);
+        t.set_lane(lane, &from.t);
+        self.negative ^= (self.negative ^ other.negative) & 1 << lane;
+    }
+
     pub fn double(&mut self) {
         self.turned.double();
     }
@@ -182,8 +183,37 @@ impl<F: Field> Sum<F> {
 impl<F: Field> Affine<F> {
     /// As [`Point::decode`], whose points have a Z of 1.
     pub fn decode(encodings: &[Words]) -> (Self, Mask) {
-        let (point, is_point) = Point::<F>::decode(encodings);
-        (Affine { x: point.x.tighten(), y: point.y.tighten() }, is_point)
+        let [decoded] = Self::decode_each([encodings]);
+        decoded
+    }
+
+    /// The same for several groups, whose square roots are taken side by side.
+    pub fn decode_each<const N: usize>(groups: [&[Words]; N]) -> [(Self, Mask); N] {
+        let one = F::splat(&ONE).loose();
+        let fractions = groups.map(|encodings| {
+            let y = F::load(|lane| &encodings[lane]);
+            let u = y.square().sub(&one).tighten();
+            let v = y.times(&y).mul(&F::splat(&D)).add(&one).tighten();
+            let v2 = v.times(&v);
+            let uv3 = u.times(&v).times(&v2);
+            [u, v, uv3, uv3.times(&v2).times(&v2)]
+        });
+        let Chains(powers) = Chains(fractions.map(|[.., uv7]| uv7)).pow_p58();
+        array::from_fn(|group| {
+            let (encodings, [u, v, uv3, _]) = (groups[group], &fractions[group]);
+            let x = uv3.times(&powers[group]);
+            let vx2 = v.mul(&x.times(&x));
+            let (right, turned) = (vx2.sub(&u.loose()).is_zero(), vx2.add(&u.loose()).is_zero());
+            let is_point = right | turned;
+            let x = x.times(&F::load(|lane| match (has(turned, lane), has(right, lane)) {
+                (true, _) => &SQRT_MINUS_ONE,
+                (false, true) => &ONE,
+                (false, false) => &ZERO,
+            }));
+            let y = F::load(|lane| if has(is_point, lane) { &encodings[lane] } else { &ONE });
+            let wrong_sign = mask::<F>(|lane| x.residue(lane)[0] & 1 != encodings[lane][3] >> 63);
+            (Affine { x: x.loose().negate(wrong_sign).tighten(), y }, is_point)
+        })
     }
 
     /// Divides out every Z, with one inversion in all.

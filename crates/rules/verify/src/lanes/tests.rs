@@ -339,6 +339,9 @@ impl Loose for Counted {
     fn negate(&self, mask: Mask) -> Self {
         Counted(self.0.negate(mask), self.1)
     }
+    fn set_lane(&mut self, _: usize, other: &Self) {
+        *self = *other;
+    }
     /// Tightening does nothing in `Serial`, which makes that backend the worst case.
     fn tighten(&self) -> Self {
         *self

@@ -5,7 +5,7 @@
 //! are, so one type is both tight and loose, and a tightened sum still counts as all its terms.
 //! Nothing overflows: the arithmetic is wrapping only to spare it the checks.
 
-use super::{Field, Loose, MAX_LANES, Mask, Word, Words, has};
+use super::{Chains, Field, Loose, MAX_LANES, Mask, Word, Words, has};
 
 const LOW_51: i64 = (1 << 51) - 1;
 const PRODUCT_BOUND: i64 = (1 << 51) + (1 << 18);
@@ -43,7 +43,7 @@ impl Serial {
 
     /// self^(p - 2), as p - 2 = 8 (p - 5) / 8 + 3.
     pub fn invert(&self) -> Serial {
-        self.pow_p58().squared(3).times(&self.squared(1).times(self))
+        Chains([*self]).pow_p58().0[0].squared(3).times(&self.squared(1).times(self))
     }
 
     /// A column is at most 77 (4 P)^2 < 2^113, and the last, which has no 19 in it, 5 (4 P)^2. So
@@ -144,6 +144,11 @@ impl Loose for Serial {
     #[inline(always)]
     fn tighten(&self) -> Serial {
         Serial::new(self.0)
+    }
+
+    #[inline(always)]
+    fn set_lane(&mut self, _: usize, other: &Serial) {
+        *self = *other;
     }
 }
 

@@ -100,7 +100,11 @@ impl<F: Field> Backend<F> {
         assert!(self.within(&tight, self.tight));
         let stored = each_lane::<F, _>(|lane| a.residue(lane));
         let loaded = F::load(|lane| &stored[lane]).loose();
-        let nonzero = a.replace(a.loose().is_zero(), &F::splat(&ONE));
+        let (mut nonzero, one) = (a.loose(), F::splat(&ONE).loose());
+        for lane in (0..F::LANES).filter(|lane| has(a.loose().is_zero(), *lane)) {
+            nonzero.set_lane(lane, &one);
+        }
+        let nonzero = nonzero.tighten();
         let mut inverse = [nonzero];
         invert_all(&mut inverse);
         for (lane, words) in stored[..F::LANES].iter().enumerate() {

@@ -102,6 +102,12 @@ macro_rules! vector_field {
             fn tighten(&self) -> Tight {
                 detected!(Wide::tighten(self))
             }
+            #[inline(always)]
+            fn set_lane(&mut self, lane: usize, other: &Wide) {
+                let ours: &mut [[u64; LANES]; 5] = bytemuck::must_cast_mut(&mut self.0);
+                let theirs: &[[u64; LANES]; 5] = bytemuck::must_cast_ref(&other.0);
+                five!(|i| ours[i][lane] = theirs[i][lane]);
+            }
         }
     };
 }
