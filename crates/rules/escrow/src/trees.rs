@@ -115,14 +115,11 @@ impl PairTrees {
                 lists[(provider.0 / of - first) as usize].push((account.0, PairLeaf { total }));
             }
         }
-        let changed =
-            (first..).zip(&mut self.trees[places]).zip(lists).filter(|(_, list)| !list.is_empty());
-        changed
-            .map(|((place, tree), list)| {
-                tree.update(&sorted(list));
-                (ProviderId(place * of + share), ProviderLeaf { pairs: tree.root() })
-            })
-            .collect()
+        let trees = &mut self.trees[places.clone()];
+        Tree::update_each(trees.iter_mut().zip(lists.into_iter().map(sorted)));
+        let changed = (first..).zip(trees).zip(&counts[places]).filter(|(_, count)| **count > 0);
+        let leaf = |tree: &Tree<_>| ProviderLeaf { pairs: tree.root() };
+        changed.map(|((place, tree), _)| (ProviderId(place * of + share), leaf(tree))).collect()
     }
 
     pub fn of(shares: &[Self], provider: ProviderId) -> Option<&Tree<PairLeaf>> {

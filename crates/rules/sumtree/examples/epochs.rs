@@ -61,9 +61,8 @@ fn main() {
     for epoch in 2..5 {
         let previous = trees.clone();
         let seal = time(changes, || {
-            for (tree, keys) in trees.iter_mut().zip(&active) {
-                tree.update(&Vec::from_iter(keys.iter().map(|key| (*key, Total(epoch)))));
-            }
+            let raised = |keys: &Vec<_>| Vec::from_iter(keys.iter().map(|it| (*it, Total(epoch))));
+            Tree::update_each(trees.iter_mut().zip(active.iter().map(raised)));
         });
         let compare = time(changes, || {
             let found = trees.iter().zip(&previous).flat_map(|(new, old)| new.changes_since(old));

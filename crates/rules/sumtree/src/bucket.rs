@@ -8,8 +8,11 @@ use std::mem;
 
 use crate::Hash;
 use crate::node::{Leaf, Node, SOUND, side, split};
+use crate::plan::{Plan, Planned};
 use crate::proof::Step;
 
+/// The most leaves in a bucket. More saves memory; fewer saves hashing when one leaf changes.
+pub(crate) const BUCKET: usize = 48;
 const GROUP: usize = 8;
 
 /// Keys and leaves are two arrays rather than one of pairs, which alignment would pad by a third.
@@ -38,29 +41,44 @@ impl<L: Leaf> Bucket<L> {
         Some(&self.leaves[self.keys.binary_search(&key).ok()?])
     }
 
-    /// Applies `changes`, and returns the bucket's new top node and how many keys were new.
-    pub fn update(&mut self, changes: &[(u32, L)]) -> (Node, usize) {
-        let added = self.merge(changes);
-        let is_changed = |group: &Group| {
-            let from_first = &changes[changes.partition_point(|(key, _)| *key < group.first)..];
-            from_first.first().is_some_and(|(key, _)| *key <= group.last)
-        };
-        let mut unchanged = mem::take(&mut self.groups).into_vec();
-        unchanged.retain(|group| !is_changed(group));
-        (self.hash(&unchanged), added)
+    /// Applies `changes`, and returns how many keys were new. It must then be [hashed](Self::plan).
+    pub fn update(&mut self, changes: &[(u32, L)]) -> usize {
+        let mut ahead = changes.iter().map(|(key, _)| *key).peekable();
+        for group in &mut self.groups {
+            while ahead.next_if(|key| *key < group.first).is_some() {}
+            if ahead.peek().is_some_and(|key| *key <= group.last) {
+                *group = Group::NONE;
+            }
+        }
+        self.merge(changes)
     }
 
-    /// The buckets, each with its top node, of the first `at` leaves and of the rest.
-    pub fn halves(&self, at: usize) -> [(Self, Node); 2] {
+    /// The buckets of the first `at` leaves and of the rest, which must then be hashed.
+    pub fn halves(&self, at: usize) -> [Self; 2] {
         [0..at, at..self.keys.len()].map(|half| {
             let (keys, leaves) = (self.keys[half.clone()].into(), self.leaves[half].into());
-            let mut bucket = Self { keys, leaves, groups: Box::default() };
-            let node = bucket.hash(&self.groups);
-            if self.groups.is_empty() {
-                bucket.forget_groups();
-            }
-            (bucket, node)
+            Self { keys, leaves, groups: self.groups.clone() }
         })
+    }
+
+    /// Plans the top node, and the hashes of its groups unless it `is_compact`. It must have leaves.
+    pub fn plan<'a>(&'a mut self, plan: &mut Plan<'a, L>, is_compact: bool) -> Planned {
+        let Self { keys, leaves, groups } = self;
+        let (mut found, mut count) = ([None; BUCKET], 0);
+        let top = plan_groups(keys, leaves, groups, plan, &mut |group| {
+            found[count] = Some(group);
+            count += 1;
+        });
+        // A lone group is the top node, which the tree keeps.
+        let kept = if is_compact || count == 1 { 0 } else { count };
+        if groups.len() != kept {
+            *groups = vec![Group::NONE; kept].into();
+        }
+        for (group, (first, last, node)) in groups.iter_mut().zip(found.iter().flatten()) {
+            (group.first, group.last) = (*first, *last);
+            plan.deliver(*node, &mut group.hash);
+        }
+        top
     }
 
     pub fn forget_groups(&mut self) {
@@ -78,7 +96,7 @@ impl<L: Leaf> Bucket<L> {
         while let Some((bit, at)) = split(keys) {
             let halves = [(&keys[..at], &leaves[..at]), (&keys[at..], &leaves[at..])];
             let (other_keys, other_leaves) = halves[1 - side(key, bit)];
-            let sibling = hash_groups(other_keys, other_leaves, &self.groups, &mut |_| ());
+            let sibling = hash_groups(other_keys, other_leaves, &self.groups);
             steps.push(Step { bit, sibling });
             (keys, leaves) = halves[side(key, bit)];
         }
@@ -87,64 +105,77 @@ impl<L: Leaf> Bucket<L> {
 
     /// Leaves no spare capacity. Returns how many keys were new.
     fn merge(&mut self, changes: &[(u32, L)]) -> usize {
-        let added = changes.iter().filter(|(key, _)| self.keys.binary_search(key).is_err()).count();
+        let mut added = 0;
+        for (key, leaf) in changes {
+            match self.keys.binary_search(key) {
+                Ok(at) => self.leaves[at] = leaf.clone(),
+                Err(_) => added += 1,
+            }
+        }
+        if added == 0 {
+            return 0;
+        }
         let mut keys = mem::take(&mut self.keys).into_vec();
         let mut leaves = mem::take(&mut self.leaves).into_vec();
         keys.reserve_exact(added);
         leaves.reserve_exact(added);
         for (key, leaf) in changes {
-            match keys.binary_search(key) {
-                Ok(at) => leaves[at] = leaf.clone(),
-                Err(at) => {
-                    keys.insert(at, *key);
-                    leaves.insert(at, leaf.clone());
-                }
+            if let Err(at) = keys.binary_search(key) {
+                keys.insert(at, *key);
+                leaves.insert(at, leaf.clone());
             }
         }
         self.keys = keys.into();
         self.leaves = leaves.into();
         added
     }
+}
 
-    /// Returns the top node, and lists the groups. The hashes of the `known` groups must be current.
-    fn hash(&mut self, known: &[Group]) -> Node {
-        let mut groups = Vec::new();
-        let node = match self.keys.len() {
-            0 => Node::EMPTY,
-            // The only group is the top node, which the tree keeps.
-            1..=GROUP => Node::over(&self.keys, &self.leaves).expect(SOUND),
-            length => {
-                groups.reserve(length / 2);
-                hash_groups(&self.keys, &self.leaves, known, &mut |group| groups.push(group))
-            }
-        };
-        self.groups = groups.as_slice().into();
-        node
+impl Group {
+    /// It matches no keys.
+    const NONE: Self = Self { first: 1, last: 0, hash: Hash([0; 32]) };
+
+    /// The node over these leaves, if they are one of the `groups`.
+    fn find<L: Leaf>(groups: &[Self], keys: &[u32], leaves: &[L]) -> Option<Node> {
+        let span = (keys[0], keys[keys.len() - 1]);
+        let group = groups.iter().find(|group| (group.first, group.last) == span)?;
+        let sum = leaves.iter().map(|leaf| leaf.sum().expect(SOUND)).sum();
+        Some(Node { hash: group.hash, sum })
     }
 }
 
-/// The node over these leaves. It reports each of their groups, in order.
-fn hash_groups<L: Leaf>(
-    keys: &[u32],
-    leaves: &[L],
-    known: &[Group],
-    report: &mut impl FnMut(Group),
-) -> Node {
-    if keys.len() > GROUP
-        && let Some((bit, at)) = split(keys)
-    {
-        let left = hash_groups(&keys[..at], &leaves[..at], known, report);
-        let right = hash_groups(&keys[at..], &leaves[at..], known, report);
-        return Node::inner(bit, &left, &right).expect(SOUND);
-    }
-    let (first, last) = (keys[0], keys[keys.len() - 1]);
-    let node = match known.iter().find(|group| (group.first, group.last) == (first, last)) {
-        Some(group) => {
-            let sum = leaves.iter().map(|leaf| leaf.sum().expect(SOUND)).sum();
-            Node { hash: group.hash, sum }
-        }
-        None => Node::over(keys, leaves).expect(SOUND),
+/// How these keys split, if they are more than one group.
+fn split_groups(keys: &[u32]) -> Option<(u8, usize)> {
+    (keys.len() > GROUP).then(|| split(keys))?
+}
+
+/// The node over these leaves.
+fn hash_groups<L: Leaf>(keys: &[u32], leaves: &[L], known: &[Group]) -> Node {
+    let Some((bit, at)) = split_groups(keys) else {
+        return Group::find(known, keys, leaves).or_else(|| Node::over(keys, leaves)).expect(SOUND);
     };
-    report(Group { first, last, hash: node.hash });
+    let left = hash_groups(&keys[..at], &leaves[..at], known);
+    let right = hash_groups(&keys[at..], &leaves[at..], known);
+    Node::inner(bit, &left, &right).expect(SOUND)
+}
+
+/// The same, as a plan. It reports the first and last key and the node of each group, in order.
+fn plan_groups<'a, L: Leaf>(
+    keys: &[u32],
+    leaves: &'a [L],
+    known: &[Group],
+    plan: &mut Plan<'a, L>,
+    report: &mut impl FnMut((u32, u32, Planned)),
+) -> Planned {
+    if let Some((bit, at)) = split_groups(keys) {
+        let left = plan_groups(&keys[..at], &leaves[..at], known, plan, report);
+        let right = plan_groups(&keys[at..], &leaves[at..], known, plan, report);
+        return plan.inner(bit, left, right);
+    }
+    let node = match Group::find(known, keys, leaves) {
+        Some(node) => plan.known(node),
+        None => plan.over(keys, leaves),
+    };
+    report((keys[0], keys[keys.len() - 1], node));
     node
 }

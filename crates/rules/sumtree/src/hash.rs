@@ -41,13 +41,39 @@ impl Hash {
         #[cfg(target_arch = "x86_64")]
         let hashes = {
             let is_many = hashes.len() >= lanes::WORTH_LANES;
-            let done = if is_many { lanes::hash_first(&mut inputs, hashes) } else { 0 };
+            let write = |lane: &mut [u8]| {
+                lane.copy_from_slice(&inputs.next().expect("each hash has an input"));
+            };
+            let done = if is_many { lanes::hash_first(N, write, hashes) } else { 0 };
             &mut hashes[done..]
         };
         for hash in hashes {
             let mut short = Short::new();
             assert!(short.push(&inputs.next().expect("each hash has an input")), "it is short");
             *hash = short.finish();
+        }
+    }
+
+    /// As [`Self::of_each`], for the borsh encodings of values, which may have any lengths.
+    #[cfg(not(target_arch = "bpf"))]
+    pub(crate) fn of_each_encoded(
+        mut values: impl Iterator<Item: BorshSerialize> + Clone,
+        hashes: &mut [Hash],
+    ) {
+        const ENCODES: &str = "each hash has a value that can be encoded";
+        #[cfg(target_arch = "x86_64")]
+        let hashes = {
+            let mut lengths = values.clone().map(|it| borsh::object_length(&it).expect(ENCODES));
+            let short = lengths.next().filter(|length| length + Short::PADDING <= 128);
+            let common = short.filter(|length| lengths.all(|other| other == *length));
+            let write = |mut lane: &mut [u8]| {
+                values.next().and_then(|it| it.serialize(&mut lane).ok()).expect(ENCODES);
+            };
+            let done = common.map_or(0, |length| lanes::hash_first(length, write, hashes));
+            &mut hashes[done..]
+        };
+        for hash in hashes {
+            *hash = values.next().and_then(|it| Hash::of_encoded(&it)).expect(ENCODES);
         }
     }
 

@@ -19,6 +19,8 @@ extern crate alloc;
 mod bucket;
 mod hash;
 mod node;
+#[cfg(not(target_arch = "bpf"))]
+mod plan;
 mod proof;
 #[cfg(not(target_arch = "bpf"))]
 mod tree;

@@ -50,17 +50,14 @@ impl Node {
 
     #[inline]
     pub(crate) fn leaf<L: Leaf>(key: u32, leaf: &L) -> Option<Node> {
-        const { assert!(INNER_TAG < L::TAG && L::TAG < 16, "a leaf's tag is from 2 to 15") };
         let sum = leaf.sum()?;
-        Some(Node { hash: Hash::of_encoded(&(L::TAG, key, leaf, sum))?, sum })
+        Some(Node { hash: Hash::of_encoded(&leaf_input(key, leaf, sum))?, sum })
     }
 
-    /// Both sums are hashed, not just their total, or each child's owner could be told a
-    /// different split of it.
     #[inline]
     pub(crate) fn inner(bit: u8, left: &Node, right: &Node) -> Option<Node> {
         let sum = left.sum.checked_add(right.sum)?;
-        Some(Node { hash: Hash::of_encoded(&(INNER_TAG, bit, left, right))?, sum })
+        Some(Node { hash: Hash::of_encoded(&inner_input(bit, left, right))?, sum })
     }
 
     /// The node over one or more leaves whose keys strictly ascend.
@@ -72,6 +69,19 @@ impl Node {
         let right = Node::over(&keys[at..], &leaves[at..])?;
         Node::inner(bit, &left, &right)
     }
+}
+
+#[inline]
+pub(crate) fn leaf_input<L: Leaf>(key: u32, leaf: &L, sum: u64) -> impl BorshSerialize {
+    const { assert!(INNER_TAG < L::TAG && L::TAG < 16, "a leaf's tag is from 2 to 15") };
+    (L::TAG, key, leaf, sum)
+}
+
+/// Both sums are hashed, not just their total, or each child's owner could be told a
+/// different split of it.
+#[inline]
+pub(crate) fn inner_input(bit: u8, left: &Node, right: &Node) -> impl BorshSerialize {
+    (INNER_TAG, bit, left, right)
 }
 
 /// The way `key` goes at a node that splits on `bit`: 0 is left, 1 is right.

@@ -4,12 +4,13 @@
 
 use std::{iter, mem, ptr, sync::Arc};
 
-use crate::bucket::Bucket;
-use crate::node::{Leaf, Node, SOUND, crit_bit, side, split};
+use crate::bucket::{BUCKET, Bucket};
+use crate::node::{Leaf, Node, crit_bit, side, split};
+use crate::plan::{Plan, Planned};
 use crate::proof::{Proof, Step};
 
-/// The most leaves in a bucket. More saves memory; fewer saves hashing when one leaf changes.
-const BUCKET: usize = 48;
+/// A subtree with this many changes is hashed by itself, which bounds every plan.
+const CHANGES_HASHED_ALONE: usize = 256;
 
 /// How many walks [`Tree::get_each`] takes in step. A processor can wait for about this many cache
 /// misses at once.
@@ -28,6 +29,8 @@ pub struct Tree<L> {
 #[derive(Clone, Debug)]
 struct Subtree<L> {
     node: Node,
+    /// Only during an update: its node has yet to be hashed.
+    is_stale: bool,
     shape: Shape<L>,
 }
 
@@ -76,8 +79,26 @@ impl<L: Leaf> Tree<L> {
     /// Unless the keys strictly ascend, the leaves are well formed and the tree's sum fits in a
     /// `u64`. [`Self::of`] takes leaves that may not.
     pub fn update(&mut self, changes: &[(u32, L)]) {
-        assert!(changes.is_sorted_by(|a, b| a.0 < b.0), "changes strictly ascend by key");
-        self.top.update(changes, self.is_compact);
+        Self::update_each([(self, changes)]);
+    }
+
+    /// As [`Self::update`], for many trees. Their nodes are hashed together, which is faster.
+    pub fn update_each<'a>(
+        updates: impl IntoIterator<Item = (&'a mut Self, impl AsRef<[(u32, L)]>)>,
+    ) where
+        L: 'a,
+    {
+        let mut plan = Plan::new();
+        for (Self { top, is_compact }, changes) in updates {
+            let changes = changes.as_ref();
+            assert!(changes.is_sorted_by(|a, b| a.0 < b.0), "changes strictly ascend by key");
+            top.update(changes, *is_compact);
+            top.plan(&mut plan, *is_compact);
+            if plan.is_full() {
+                plan.run();
+            }
+        }
+        plan.run();
     }
 
     /// From now on the tree keeps no hashes inside its buckets. That saves about 8 bytes a leaf, and
@@ -179,7 +200,7 @@ impl<L: Leaf> Default for Tree<L> {
 
 impl<L: Leaf> Subtree<L> {
     fn empty() -> Self {
-        Subtree { node: Node::EMPTY, shape: Shape::Bucket(Bucket::empty()) }
+        Subtree { node: Node::EMPTY, is_stale: false, shape: Shape::Bucket(Bucket::empty()) }
     }
 
     fn len(&self) -> usize {
@@ -242,20 +263,17 @@ impl<L: Leaf> Subtree<L> {
         }
     }
 
-    /// Applies `changes`, and returns how many of their keys were new.
+    /// Applies `changes`, and returns how many of their keys were new. It may be left stale.
     fn update(&mut self, changes: &[(u32, L)], is_compact: bool) -> usize {
         let (Some(&(first, _)), Some(&(last, _))) = (changes.first(), changes.last()) else {
             return 0;
         };
         self.widen(first, last);
-        match &mut self.shape {
+        self.is_stale = true;
+        let added = match &mut self.shape {
             Shape::Bucket(bucket) if bucket.keys.len() + changes.len() <= 2 * BUCKET => {
-                let added;
-                (self.node, added) = bucket.update(changes);
+                let added = bucket.update(changes);
                 self.split_if_large();
-                if is_compact {
-                    self.forget_groups();
-                }
                 added
             }
             // Halving a flood of changes until they are few keeps every copy bucket-sized.
@@ -273,11 +291,37 @@ impl<L: Leaf> Subtree<L> {
                         added += Arc::make_mut(child).update(changes, is_compact);
                     }
                 }
-                self.node = Node::inner(*bit, &children[0].node, &children[1].node).expect(SOUND);
                 *len += added;
                 added
             }
+        };
+        if changes.len() >= CHANGES_HASHED_ALONE {
+            let mut plan = Plan::new();
+            self.plan(&mut plan, is_compact);
+            plan.run();
         }
+        added
+    }
+
+    /// Has `plan` hash all that is stale.
+    fn plan<'a>(&'a mut self, plan: &mut Plan<'a, L>, is_compact: bool) -> Planned {
+        let Self { node, is_stale, shape } = self;
+        if !mem::take(is_stale) {
+            return plan.known(*node);
+        }
+        let planned = match shape {
+            Shape::Bucket(bucket) => bucket.plan(plan, is_compact),
+            Shape::Fork { bit, children, .. } => {
+                let [left, right] = children.each_mut().map(|child| match child.is_stale {
+                    true => Arc::make_mut(child).plan(plan, is_compact),
+                    false => plan.known(child.node),
+                });
+                plan.inner(*bit, left, right)
+            }
+        };
+        node.sum = plan.sum(planned);
+        plan.deliver(planned, &mut node.hash);
+        planned
     }
 
     /// Puts a new fork above this one if keys from `first` to `last` do not all belong below it.
@@ -296,12 +340,12 @@ impl<L: Leaf> Subtree<L> {
     fn fork(&mut self, prefix: u32, bit: u8) {
         let Shape::Bucket(bucket) = &self.shape else { return };
         let at = bucket.keys.partition_point(|&key| side(key, bit) == 0);
-        let children = bucket.halves(at).map(|(half, node)| {
-            let mut child = Subtree { node, shape: Shape::Bucket(half) };
+        let children = bucket.halves(at).map(|half| {
+            let shape = Shape::Bucket(half);
+            let mut child = Subtree { node: Node::EMPTY, is_stale: true, shape };
             child.split_if_large();
             Arc::new(child)
         });
-        self.node = Node::inner(bit, &children[0].node, &children[1].node).expect(SOUND);
         self.shape = Shape::Fork { prefix, bit, len: bucket.keys.len(), children };
     }
 

@@ -118,6 +118,23 @@ fn hashes_are_sha256_at_every_length() {
 }
 
 #[test]
+fn trees_of_any_size_can_be_updated_together() {
+    let sizes = [0, 1, 3000, 2, 9, 255, 700, 49, 0, 257];
+    let (mut trees, mut all) = (sizes.map(|_| Tree::new()), sizes.map(|_| BTreeMap::new()));
+    for (step, total) in [(6, 1), (60, 2), (4, 3), (600, 4)] {
+        let changes = |size: u32| Vec::from_iter((0..6 * size).step_by(step).map(|it| (it, total)));
+        let (before, roots) = (trees.clone(), trees.each_ref().map(Tree::root));
+        Tree::update_each(trees.iter_mut().zip(sizes.map(|size| totals(&changes(size)))));
+        for ((tree, all), size) in trees.iter().zip(&mut all).zip(sizes) {
+            all.extend(changes(size));
+            assert_eq!(tree.root(), reference(&Vec::from_iter(all.clone()), 0), "{size} by {step}");
+            assert!(all.keys().all(|key| tree.prove(*key).verify(&tree.root(), *key).is_ok()));
+        }
+        assert_eq!(before.each_ref().map(Tree::root), roots);
+    }
+}
+
+#[test]
 fn a_long_leaf_is_hashed_whole() {
     #[derive(Clone, BorshSerialize)]
     struct Long([u8; 200]);
@@ -129,6 +146,7 @@ fn a_long_leaf_is_hashed_whole() {
     }
     let root = Node::root_of(&[(9, Long([7; 200]))]).unwrap();
     assert_eq!(root.hash, sha((15u8, 9u32, [7u8; 200], 3u64)));
+    assert_eq!(Tree::of(&[(9, Long([7; 200]))]).unwrap().root(), root);
 }
 
 #[test]

@@ -172,8 +172,10 @@ impl TreeBuilder {
         let Self { mut snapshot, accounts, .. } = self;
         let earning = (0..).zip(&snapshot.pairs).filter(|(_, tree)| !tree.is_empty());
         let providers = earning.map(|(id, tree)| (id, ProviderLeaf { pairs: tree.root() }));
-        update(&mut snapshot.providers, providers, |old, new| old != Some(new))?;
-        update(&mut snapshot.accounts, accounts, |old, new| old != Some(new))?;
+        let providers = changes(&snapshot.providers, providers, |old, new| old != Some(new))?;
+        let accounts = changes(&snapshot.accounts, accounts, |old, new| old != Some(new))?;
+        snapshot.providers.update(&providers);
+        snapshot.accounts.update(&accounts);
         if snapshot.accounts.root() != root.accounts || snapshot.providers.root() != root.providers
         {
             return Err(FalseRoot::WrongTrees);
@@ -184,36 +186,40 @@ impl TreeBuilder {
 }
 
 impl HashJob {
-    pub fn run(self) -> Result<HashedTrees, FalseRoot> {
-        let mut hashed = HashedTrees { trees: Vec::with_capacity(self.0.len()), new_pairs: 0 };
-        for TreeUpdate { provider, mut tree, mut pairs } in self.0 {
+    pub fn run(mut self) -> Result<HashedTrees, FalseRoot> {
+        let count_pairs = |job: &Self| job.0.iter().map(|it| it.tree.len() as u64).sum::<u64>();
+        let (pairs_before, mut outcome) = (count_pairs(&self), Ok(()));
+        // Each tree is updated while the lookups have left it in the cache.
+        Tree::update_each(self.0.iter_mut().map_while(|TreeUpdate { tree, pairs, .. }| {
+            let mut pairs = mem::take(pairs);
             // Each account's highest total sorts first, and `dedup` keeps the first.
             pairs.sort_by_key(|(account, leaf)| (*account, std::cmp::Reverse(leaf.total)));
             pairs.dedup_by_key(|(account, _)| *account);
-            let len_before = tree.len();
-            update(&mut tree, pairs, |old, new| {
+            let risen = changes(tree, pairs, |old, new| {
                 new.total > old.map_or(Amount::ZERO, |it| it.total)
-            })?;
-            hashed.new_pairs += (tree.len() - len_before) as u64;
-            hashed.trees.push((provider, tree));
-        }
-        Ok(hashed)
+            });
+            Some((tree, risen.map_err(|error| outcome = Err(error)).ok()?))
+        }));
+        outcome?;
+        let new_pairs = count_pairs(&self) - pairs_before;
+        let trees = self.0.into_iter().map(|it| (it.provider, it.tree)).collect();
+        Ok(HashedTrees { trees, new_pairs })
     }
 }
 
-/// Puts into `tree` those of the strictly ascending `leaves` that `replaces` their old values.
+/// Those of the strictly ascending `leaves` that `replaces` their old values in `tree`.
 ///
 /// [`Tree::update`] panics on a malformed leaf or a sum that overflows. A hub that is its own payer
 /// has valid vouchers for any totals, so both are checked here first.
-fn update<L: Leaf>(
-    tree: &mut Tree<L>,
+fn changes<L: Leaf>(
+    tree: &Tree<L>,
     leaves: impl IntoIterator<Item = (u32, L)>,
     replaces: impl Fn(Option<&L>, &L) -> bool,
-) -> Result<(), FalseRoot> {
+) -> Result<Vec<(u32, L)>, FalseRoot> {
     let mut sum = u128::from(tree.root().sum);
     let mut changes = Vec::new();
     let leaves = Vec::from_iter(leaves);
-    let old_leaves = Tree::get_each(leaves.iter().map(|(key, _)| (&*tree, *key)));
+    let old_leaves = Tree::get_each(leaves.iter().map(|(key, _)| (tree, *key)));
     for ((key, leaf), old) in leaves.into_iter().zip(old_leaves) {
         if replaces(old, &leaf) {
             sum += u128::from(leaf.sum().ok_or(FalseRoot::WrongTrees)?);
@@ -224,6 +230,5 @@ fn update<L: Leaf>(
     if sum > u128::from(u64::MAX) {
         return Err(FalseRoot::WrongTrees);
     }
-    tree.update(&changes);
-    Ok(())
+    Ok(changes)
 }

@@ -23,20 +23,19 @@ const ROUND_CONSTANTS: [[u32; 16]; 4] = [
 ];
 
 /// Hashes as many of the first inputs as are worth it on this processor, and returns how many.
-pub fn hash_first<const N: usize>(
-    inputs: &mut impl Iterator<Item = [u8; N]>,
-    hashes: &mut [Hash],
-) -> usize {
+/// Each has this `length`, and `write` puts the next one in its place.
+#[inline]
+pub fn hash_first(length: usize, mut write: impl FnMut(&mut [u8]), hashes: &mut [Hash]) -> usize {
     if !is_x86_feature_detected!("avx512bw") {
         return 0;
     }
     let mut padded = Short::new();
-    assert!(padded.push(&[0; N]), "an input fits two blocks");
+    assert!(padded.push(&[0; 128][..length]), "an input fits two blocks");
     let blocks = padded.pad().len();
     let (mut lanes, mut done) = ([padded.bytes; LANES], 0);
     for hashes in hashes.chunks_mut(LANES).filter(|group| group.len() >= WORTH_LANES) {
         for lane in &mut lanes[..hashes.len()] {
-            lane[..N].copy_from_slice(&inputs.next().expect("each hash has an input"));
+            write(&mut lane[..length]);
         }
         #[expect(unsafe_code)]
         // SAFETY: the processor has the one feature that this needs.
