@@ -12,6 +12,8 @@ use crate::{
     pairs::{Kept, Packed},
 };
 
+const LOOKED_UP_TOGETHER: usize = 64;
+
 /// A pair's newest statement at one instant. It stays readable, whatever becomes of the pair.
 pub struct Newest {
     number: u32,
@@ -53,10 +55,20 @@ impl Escrow {
     /// enough for a validator (S2). The lookup goes one level at a time, so that the cache misses
     /// of different pairs overlap.
     pub fn newest_vouchers(&self, pairs: &[SealedPair]) -> Option<Vec<(Amount, Signature)>> {
-        let row = |&(index, provider, _): &SealedPair| self.accounts.get(index.0)?.row_of(provider);
-        let rows: Vec<_> = pairs.iter().map(row).collect::<Option<_>>()?;
-        let pairs = rows.into_iter().map(|row| self.pairs.unpacked(row));
-        let pairs: Vec<_> = pairs.collect::<Option<_>>()?;
-        Some(pairs.into_iter().map(|pair| (pair.total.now(), pair.signature)).collect())
+        let mut vouchers = Vec::with_capacity(pairs.len());
+        for pairs in pairs.chunks(LOOKED_UP_TOGETHER) {
+            let mut rows = [0; LOOKED_UP_TOGETHER];
+            let rows = &mut rows[..pairs.len()];
+            for (row, &(index, provider, _)) in rows.iter_mut().zip(pairs) {
+                *row = self.accounts.get(index.0)?.row_of(provider)?;
+                self.pairs.warm_entry(*row);
+            }
+            rows.iter().for_each(|row| self.pairs.warm_row(*row));
+            for row in rows {
+                let pair = self.pairs.unpacked(*row)?;
+                vouchers.push((pair.total.now(), pair.signature));
+            }
+        }
+        Some(vouchers)
     }
 }

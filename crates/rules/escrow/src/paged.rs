@@ -3,7 +3,11 @@
 
 use std::ops::{Index, IndexMut};
 
+use prefetch_index::prefetch_index;
+
 pub const PAGE: usize = 4096;
+/// How far ahead of a page's end its memory is brought into the cache.
+const WARMED_BYTES: usize = 256;
 
 /// Every page but the last is full.
 pub struct Paged<T> {
@@ -41,7 +45,10 @@ impl<T> Paged<T> {
             self.pages.push(Vec::with_capacity(if self.len == 0 { 0 } else { PAGE }));
         }
         self.len += 1;
-        self.pages.last_mut().expect("there is a page with room").push_mut(row)
+        let page = self.pages.last_mut().expect("there is a page with room");
+        // A store that misses the cache holds up all later ones.
+        prefetch_index(&*page, page.len() + WARMED_BYTES.div_ceil(size_of::<T>()));
+        page.push_mut(row)
     }
 
     /// There must be a row. A page that becomes empty is freed.
