@@ -46,8 +46,7 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
         Query::Marks { .. } | Query::KeepMark { .. } | Query::MarksWith { .. } => {
             Ok(Finding::Marks([0; 4]))
         }
-        // Nobody waits for a frozen hub, so an anchor there would stop no copy.
-        Query::KeepAnchor(_) if hub.view.verified_head().frozen => Err(Denied::Frozen),
+        Query::KeepAnchor(keep) => keep_anchor(hub, keep).await,
         // A restored hub has forgotten receipts, so what it would say about a balance is false.
         _ if has_stopped(hub) => Err(Denied::Again),
         Query::Balance { .. } | Query::Releases { .. } if is_frozen_copy(hub) => {
@@ -67,7 +66,6 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
         Query::Anchors { provider, part, token } => {
             anchors::read(hub, provider, part, token).await.map(Finding::Anchors)
         }
-        Query::KeepAnchor(keep) => anchors::keep(hub, keep).await.map(Finding::Anchors),
         Query::Drain => drain(hub).await,
         Query::Rules => rules(hub).await,
         Query::ChangeRule(change) => {
@@ -76,6 +74,19 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
             rules(hub).await
         }
     }
+}
+
+/// Every provider sends one a second, and to verify the head takes as long as all the rest. So only a
+/// denial does that. Any other answer comes from the log, whose results are compared (R8).
+async fn keep_anchor(hub: &Hub, keep: Keep) -> Result<Finding, Denied> {
+    if hub.view.head.borrow().has_ended() {
+        // Nobody waits for a frozen hub, so an anchor there would stop no copy.
+        return Err(if hub.view.verified_head().frozen { Denied::Frozen } else { Denied::Again });
+    }
+    if !hub.replica.status().borrow().is_anchored {
+        return Err(Denied::Again);
+    }
+    anchors::keep(hub, keep).await.map(Finding::Anchors)
 }
 
 async fn rules(hub: &Hub) -> Result<Finding, Denied> {
