@@ -41,6 +41,7 @@ The folders are `decisions`, `measurements`, `trials` for the code of paths not 
 - [Fresh memory is slow, and freed memory must stay](decisions/memory.md)
 - [A large seal, and the memory that it took from under the escrow](decisions/large-seal.md)
 - [Cheaper roots](decisions/cheaper-roots.md)
+- [A changed pair costs validators and seals less](decisions/cheaper-pairs.md)
 - [Roots are computed in idle time](decisions/idle-time.md)
 - [Fewer entries and wake-ups](decisions/wake-ups.md)
 - [Where a hub's CPU goes](decisions/hub-cpu.md)

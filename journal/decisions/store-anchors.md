@@ -79,3 +79,23 @@ The counts include 5 s of warm-up, so there is about one anchor for 13 vouchers.
 - **The slowest answers were worse in every round,** even the quiet one. The senders' own CPU rose by about 30% on the same machine, so these runs do not say whether the cause is there, at the relays or at the hub.
 
 The earlier runs of `market.toml` had no marks, which real gateways did send. So this is the cost against sending nothing. Sales with no voucher are not in the workload.
+
+## Why the waits grew
+
+These runs had four cores of a busy Xeon for everything, one relay and the program from before the change. They show causes, and no figure for a full machine.
+
+| Senders, vouchers a second | Anchors | Hub, µs | Relay, µs | p99, ms | What the profile showed |
+|---|---|---|---|---|---|
+| 8,000, 20,000 | None | 72 | 13.8 | 42 | |
+| | 57,550 | 67 | 18.7 | 365 | The median second had 26 ms, for 23. One stall, of 60 ms without anchors, became 580 |
+| 12,000, 52,000, which overloaded the relay | None | 19 | 11.4 | 7,352 | No link reconnected |
+| | 53,457 | 33 | 10.0 | 10,248 | **Handshakes led the growth at the hub's intake,** and 941 links reconnected |
+
+**A denied anchor costs a handshake.** A relay queued at most 1,024 queries for a hub. With 10,000 providers that is a stall of a tenth of a second. An inquirer that is denied leaves for the next relay, and then for the hub, where it has no connection yet. So one short stall set off thousands of handshakes, on the threads that carry vouchers.
+The queue of covered queries now holds 16,384, and denies those that have waited a second. A bound by age keeps what the short queue was for: a hub that is too far for all queries still answers full turns. A stall of over a second still scatters the inquirers.
+
+**That is not the only cause.** The run with 8,000 senders showed no handshakes at the hub. There the relay, with a third more work, took nearly a second to get over a stall.
+
+**An anchor itself cost the hub about 7 µs,** over its three replicas, by the growth of the symbols that it uses. At one for 13 vouchers that is 0.5 µs a receipt. About a fifth was two verifications of the head's checksum, which only a denial now makes.
+
+**An anchor does not ride in a voucher's frame.** It follows its sale's commit, so it would have to wait for the next voucher. In `market.toml` the provider of rank k has about 41,000 / k a second. Only the first 4,000 have one within 100 ms, and they send a seventh of the anchors. To save most packets it would have to wait a second, which doubles what an old copy can lack.
