@@ -305,6 +305,7 @@ If the leader dies while a follower is a minute behind at the full rate, [vouche
 | [While the ledger was away, a payer was served as another account](ledger/served-as-another-account.md) | While the ledger is away, an account that has never paid this provider cannot spend its key's credit unless it pays something. It gets `meterline_busy`. |
 | [A split claim that ran out of fees reported only the refusal](ledger/split-claim-hides-its-payout.md) | None. |
 | [A watcher or a gateway that was started while the ledger was away for over 30 s exited, and did not wait for it](ledger/start-without-the-ledger.md) | With a wrong address for the ledger they warn for ever, and do not exit. |
+| [A ledger's replica that stopped made a hub's replica exit](ledger/stopping-replica-dismisses-hubs.md) | none. |
 | [A top-up of the hot key hid fees in the books, and payouts were put on the wrong day](ledger/top-up-hides-fees.md) | After each change of the hot key's balance, an instance reads the blocks since its last look. At its start, and in `books`, that can be all that the ledger keeps. |
 | [A command whose transaction nobody could carry never ended](ledger/uncarried-transaction-is-signed-for-ever.md) | A command that is held up for 150 blocks now fails, and must be run again. |
 | [A restored ledger served while its validators knew better](ledger/waiting-hub-clears-the-ledger.md) | a rebooted ledger waits up to 1.5 s for a silent validator. |

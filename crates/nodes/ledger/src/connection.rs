@@ -133,7 +133,7 @@ impl<B: Backend> Node<B> {
         tokio::select! {
             biased;
             () = self.backend.stops_serving() => Err(Goodbye::Elsewhere.into()),
-            () = dismissed => Err(Goodbye::NotAdmitted.into()),
+            goodbye = dismissed => Err(goodbye.into()),
             ended = self.listen(ear, requests) => ended,
             ended = self.speak(mouth, &mut waiting, place.buffer(), is_quiet) => ended,
         }

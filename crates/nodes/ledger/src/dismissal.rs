@@ -6,7 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use meterline_protocol::{Epoch, HubId, PublicKey, ledger::BLOCK_INTERVAL};
+use meterline_protocol::{
+    Epoch, HubId, PublicKey,
+    ledger::{BLOCK_INTERVAL, wire::Goodbye},
+};
 use meterline_settlement::Book;
 use tokio::time::sleep;
 
@@ -29,16 +32,55 @@ fn next_ties(before: &Ties, book: &Book, key: &PublicKey) -> Ties {
     ties
 }
 
-pub async fn until_dismissed(mut view: View, key: PublicKey) {
+/// Returns what that key is to be told.
+pub async fn until_dismissed(mut view: View, key: PublicKey) -> Goodbye {
     let mut ties = Ties::new();
     loop {
         ties = view.latest().read(|chain| next_ties(&ties, chain.book(), &key));
         if ties.is_empty() {
             // The validator must first read the block that releases it.
-            return sleep(BLOCK_INTERVAL / 2).await;
+            sleep(BLOCK_INTERVAL / 2).await;
+            return Goodbye::NotAdmitted;
         }
         if view.tip.changed().await.is_err() {
-            return;
+            // This replica is stopping, which says nothing of the key.
+            return Goodbye::Elsewhere;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meterline_protocol::{
+        SecretKey,
+        ledger::{Admission, Genesis, GenesisHub, ValidatorInfo},
+    };
+    use meterline_settlement::Chain;
+
+    use super::*;
+    use crate::machine::Mock;
+
+    #[tokio::test]
+    async fn a_replica_that_stops_tells_no_hub_that_its_key_is_wrong() {
+        let [admin, key, owner, validator] =
+            [1, 2, 3, 4].map(|seed| SecretKey::from_seed([seed; 32]).public());
+        let admission = Admission {
+            key,
+            owner,
+            addresses: vec!["hub:1".into()],
+            relays: Vec::new(),
+            validators: vec![validator],
+            quorum: 1,
+            max_pairs: 9,
+        };
+        let (address, proof_address) = ("v:1".into(), "v:2".into());
+        let genesis = Genesis {
+            validators: vec![ValidatorInfo { key: validator, address, proof_address }],
+            hubs: vec![GenesisHub { admission, accounts: Vec::new() }],
+            ..Genesis::empty(admin)
+        };
+        let (machine, view) = Mock::new(Chain::new(&genesis).unwrap());
+        drop(machine);
+        assert_eq!(until_dismissed(view, key).await, Goodbye::Elsewhere);
     }
 }
