@@ -9,7 +9,9 @@ use std::{
 
 use hyper::Uri;
 use hyper_util::rt::TokioIo;
-use tokio::{net::TcpStream, time::timeout};
+use tokio::time::timeout;
+
+use crate::Wire;
 
 #[derive(Clone, Copy, Default)]
 pub struct Dialler {
@@ -18,7 +20,7 @@ pub struct Dialler {
 }
 
 impl tower_service::Service<Uri> for Dialler {
-    type Response = TokioIo<TcpStream>;
+    type Response = TokioIo<Wire>;
     type Error = io::Error;
     type Future = Pin<Box<dyn Future<Output = io::Result<Self::Response>> + Send>>;
 
@@ -37,7 +39,7 @@ impl tower_service::Service<Uri> for Dialler {
                 io::Error::new(why.kind(), format!("cannot connect to {address}: {why}"))
             })?;
             tcp.set_nodelay(true)?;
-            Ok(TokioIo::new(tcp))
+            Ok(TokioIo::new(Wire::new(tcp)))
         })
     }
 }

@@ -6,6 +6,7 @@ mod dialler;
 mod request_body;
 mod socket;
 mod stall;
+mod wire;
 
 use std::{pin::pin, time::Duration};
 
@@ -31,6 +32,7 @@ pub use self::{
     dialler::Dialler,
     request_body::{End, RequestBody},
     stall::Stall,
+    wire::{Mute, Wire},
 };
 
 /// A body that gives an error has its connection cut, so the peer cannot take it for complete.

@@ -30,6 +30,8 @@ use tokio::{
 };
 
 pub const CHAT: &str = "/v1/chat/completions";
+/// Where a gateway asks whether unread bodies are discarded. That is no call.
+const ABOUT_BODIES: &str = "/.well-known/meterline-bodies";
 
 /// Tokens are stamped with the microseconds since this.
 pub static DAWN: LazyLock<Instant> = LazyLock::new(Instant::now);
@@ -83,8 +85,8 @@ impl Api {
             Self { url, gave_up: Arc::default(), may_break: Arc::default(), calls, connections };
         let (gave_up, may_break) = (api.gave_up.clone(), api.may_break.clone());
         let (calls, connections) = (api.calls.clone(), api.connections.clone());
-        let service = service_fn(move |request| {
-            calls.fetch_add(1, SeqCst);
+        let service = service_fn(move |request: Request<Incoming>| {
+            calls.fetch_add((request.uri().path() != ABOUT_BODIES).into(), SeqCst);
             answer(request, gave_up.clone(), may_break.clone())
         });
         tokio::spawn(async move {

@@ -45,12 +45,11 @@ pub struct Config {
     pub upstream: String,
     #[serde(default)]
     pub upstream_headers: BTreeMap<String, String>,
-    /// The provider's word that its API never takes an unread body for the next request. Requests
-    /// with bodies may then share connections.
+    /// The provider's word that its API never takes an unread body for the next request. Without it
+    /// the gateway [finds out](super::draining), so it is off.
     ///
-    /// That saves one connection to the API for each such request, which was not measured. It is off
-    /// because a server that does otherwise would run a smuggled request unpaid. Turn it on only for a
-    /// server that is known to discard unread bodies. See `journal/decisions/store-edges.md`.
+    /// Turn it on for a sound server that closes its connection at that question. It then saves a
+    /// connection, or a fifth of the CPU, for each request. See `journal/decisions/gateway-speed.md`.
     #[serde(default)]
     pub upstream_drains_bodies: bool,
     pub network_file: PathBuf,

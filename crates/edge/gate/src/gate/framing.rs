@@ -1,5 +1,7 @@
 //! What a body's own bytes say about where its message ends, for when the API's HTTP cannot be relied on.
 
+use memchr::{memchr_iter, memchr2_iter, memchr3_iter};
+
 const METHODS: [&str; 9] =
     ["GET", "HEAD", "POST", "PUT", "DELETE", "CONNECT", "OPTIONS", "TRACE", "PATCH"];
 
@@ -9,11 +11,16 @@ const METHODS: [&str; 9] =
 /// with no end of line, and with any blank of Latin-1 between the two.
 pub fn may_hold_request(body: &[u8]) -> bool {
     let is_blank = |byte: &u8| matches!(byte, 0..=b' ' | 0x85 | 0xa0);
-    let has_method = |method: &&str| {
-        memchr::memmem::find_iter(body, method)
-            .any(|start| body.get(start + method.len()).is_some_and(is_blank))
+    let ends_version = |end: usize| {
+        body[..end].last_chunk::<4>().is_some_and(|it| it.eq_ignore_ascii_case(b"HTTP"))
     };
-    body.windows(5).any(|it| it.eq_ignore_ascii_case(b"HTTP/")) || METHODS.iter().any(has_method)
+    let ends_method = |last: usize| {
+        body.get(last + 1).is_some_and(is_blank)
+            && METHODS.iter().any(|it| body[..=last].ends_with(it.as_bytes()))
+    };
+    // Each method ends in one of these letters.
+    let letters = memchr3_iter(b'T', b'D', b'E', body).chain(memchr2_iter(b'S', b'H', body));
+    memchr_iter(b'/', body).any(ends_version) || { letters }.any(ends_method)
 }
 
 /// Whether this is one JSON object or array. No longer JSON text begins with one, but for blanks.
@@ -44,6 +51,7 @@ mod tests {
             b"GET\xa0/work",
         ];
         assert!(requests.into_iter().all(may_hold_request));
+        assert!(METHODS.iter().all(|it| may_hold_request(format!("{it} /").as_bytes())));
         assert!(!may_hold_request(br#"{"method": "GET", "url": "http://a/b", "q": "get it"}"#));
     }
 }

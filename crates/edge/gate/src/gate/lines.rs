@@ -27,10 +27,9 @@ use hyper::{
 };
 use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
 use hyper_util::rt::TokioIo;
-use meterline_http::Dialler;
+use meterline_http::{Dialler, Mute, Wire};
 use parking_lot::Mutex;
 use tokio::{
-    net::TcpStream,
     sync::{OwnedSemaphorePermit, Semaphore},
     time::Instant,
 };
@@ -60,7 +59,10 @@ pub struct Lines {
 struct Line {
     sender: SendRequest<Body>,
     /// `None` once it has closed.
-    connection: Option<Box<Connection<MaybeHttpsStream<TokioIo<TcpStream>>, Body>>>,
+    connection: Option<Box<Connection<MaybeHttpsStream<TokioIo<Wire>>, Body>>>,
+    mute: Mute,
+    /// Whether it has carried an earlier request.
+    is_used: bool,
     _descriptor: OwnedSemaphorePermit,
 }
 
@@ -79,12 +81,14 @@ pub struct Answer {
 }
 
 /// Gives a line back, if it may and can take another request.
-struct Loan(Option<Line>, Idle, Reuse);
+struct Loan(Option<Line>, Option<Idle>);
 
 /// Whether another request may follow this one on its connection.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Reuse {
     Allowed,
+    /// A handler that refuses a request is the likeliest to leave its body unread.
+    AfterSuccess,
     /// We send no other.
     Avoided,
     /// The API is also told to read no other.
@@ -102,20 +106,27 @@ impl Lines {
         Self { connector, origin, idle: Idle::default(), descriptors: self.descriptors.clone() }
     }
 
+    /// Connections to the same origin that no other request shares.
+    pub fn apart(&self) -> Self {
+        self.sibling(self.connector.clone(), self.origin.clone())
+    }
+
     pub async fn send(&self, mut request: Request<Body>, reuse: Reuse) -> Result<Response<Answer>> {
         if reuse == Reuse::Forbidden {
             request.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         loop {
-            let (mut line, used) = match self.reuse() {
-                Some(line) => (line, true),
-                None => (self.connect().await?, false),
+            let mut line = match self.reuse() {
+                Some(line) => line,
+                None => Box::pin(self.connect()).await?,
             };
             request.extensions().get().inspect(|it: &&Departure| it.note());
             let mut head = pin!(line.sender.try_send_request(request));
             match poll_fn(|context| line.drive(context, |it| head.as_mut().poll(it))).await {
                 Ok(response) => {
-                    let loan = Loan(Some(line), self.idle.clone(), reuse);
+                    let may_return = reuse == Reuse::Allowed
+                        || (reuse == Reuse::AfterSuccess && response.status().is_success());
+                    let loan = Loan(Some(line), may_return.then(|| self.idle.clone()));
                     let is_close_delimited = !is_framed(response.headers());
                     let answer = |body| Answer {
                         body,
@@ -129,7 +140,7 @@ impl Lines {
                     return Ok(response.map(answer));
                 }
                 // It comes back only if none of it was sent.
-                Err(mut error) => match error.take_message().filter(|_| used) {
+                Err(mut error) => match error.take_message().filter(|_| line.is_used) {
                     Some(unsent) => request = unsent,
                     None => return Err(error.into_error().into()),
                 },
@@ -155,9 +166,13 @@ impl Lines {
             .map_err(anyhow::Error::from_boxed)?;
         let stream =
             connector.call(self.origin.clone()).await.map_err(anyhow::Error::from_boxed)?;
+        let mute = match &stream {
+            MaybeHttpsStream::Http(wire) => wire.inner().mute(),
+            MaybeHttpsStream::Https(tls) => tls.inner().get_ref().0.inner().inner().mute(),
+        };
         let (sender, connection) =
             Builder::new().max_buf_size(http::BUFFER).handshake(stream).await?;
-        Ok(Line { sender, connection: Some(connection.into()), _descriptor })
+        Ok(Line { sender, connection: Some(connection.into()), mute, is_used: false, _descriptor })
     }
 }
 
@@ -193,6 +208,18 @@ fn is_framed(headers: &HeaderMap) -> bool {
 }
 
 impl Answer {
+    fn line(&self) -> &Line {
+        self.loan.0.as_ref().expect("it is given back only when dropped")
+    }
+
+    pub(super) fn is_on_used_line(&self) -> bool {
+        self.line().is_used
+    }
+
+    pub(super) fn mute(&self) -> &Mute {
+        &self.line().mute
+    }
+
     /// Whether a crash of the API would look just like its end.
     pub fn is_unframed(&self) -> bool {
         self.is_close_delimited && !self.body.is_end_stream()
@@ -288,11 +315,11 @@ pub fn is_orderly_close(error: &hyper::Error) -> bool {
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        if self.2 != Reuse::Allowed {
-            return;
-        }
-        let Some(line) = self.0.take_if(Line::is_ready) else { return };
-        let mut idle = self.1.lock();
+        let Some(idle) = &self.1 else { return };
+        let Some(mut line) = self.0.take_if(Line::is_ready) else { return };
+        line.mute.set(false);
+        line.is_used = true;
+        let mut idle = idle.lock();
         while idle.len() >= MOST_IDLE || idle.front().is_some_and(|it| it.1.elapsed() >= IDLE) {
             idle.pop_front();
         }

@@ -10,6 +10,7 @@ mod config;
 mod customers;
 mod departure;
 mod download;
+mod draining;
 mod fairness;
 mod framing;
 mod free;
@@ -247,6 +248,7 @@ impl Gate {
             outcome = self.instance.serve(on, most, answer, shutdown, calls_ended) => outcome,
             never = self.follow_tool_notes() => match never {},
             never = self.pauses.watch() => match never {},
+            never = self.upstream.keep_asking_about_bodies() => match never {},
         }
     }
 

@@ -75,7 +75,7 @@ impl Gate {
             Ok(started) => started,
             Err(response) => return response,
         };
-        let most = if self.config.upstream_drains_bodies {
+        let most = if self.upstream.drains_bodies() {
             self.config.max_prompt_bytes.get()
         } else {
             PIECE_BYTES

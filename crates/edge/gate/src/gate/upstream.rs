@@ -1,10 +1,11 @@
 //! The provider's API, behind the gate.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use http_body_util::{BodyExt, Limited};
 use hyper::{
-    HeaderMap, StatusCode, Uri, Version,
+    HeaderMap, Method, StatusCode, Uri, Version,
     body::Body as _,
     header::{self, HeaderName, HeaderValue},
 };
@@ -23,6 +24,7 @@ use super::{
     Config,
     base_url::BaseUrl,
     customers::Customer,
+    draining::{self, Draining},
     headers::{strip_account, strip_ambiguous, strip_hop},
     key_mask::KeyMask,
     lines::{Answer, Lines, Reuse},
@@ -44,7 +46,7 @@ pub struct Upstream {
     lines: Lines,
     base: BaseUrl,
     headers: HeaderMap,
-    drains_bodies: bool,
+    draining: Draining,
     silences: Counter,
     pub patience: Duration,
     /// The same for all of a gateway's upstreams.
@@ -145,7 +147,7 @@ impl Upstream {
             base,
             headers,
             shares: Shares::default(),
-            drains_bodies: config.upstream_drains_bodies,
+            draining: Draining::new(config.upstream_drains_bodies),
             silences,
             patience,
         })
@@ -201,12 +203,38 @@ impl Upstream {
         self.call(hyper::Request::from_parts(head, http::full("")), None).await
     }
 
-    /// Sends a request as its client wrote it. By default, one with a body ends its connection.
+    pub fn drains_bodies(&self) -> bool {
+        self.draining.is_known()
+    }
+
+    pub async fn keep_asking_about_bodies(&self) -> Infallible {
+        let ask = || async { timeout(self.patience, self.ask_about_bodies()).await.ok()? };
+        self.draining.keep_asking(ask).await
+    }
+
+    /// Whether one connection takes three requests whose bodies each hide one that would close it.
+    async fn ask_about_bodies(&self) -> Option<bool> {
+        let (lines, target) =
+            (self.lines.apart(), self.base.target(&Uri::from_static(draining::PATH)));
+        let hidden = "OPTIONS * HTTP/1.1\r\nhost: api\r\nconnection: close\r\n\r\n";
+        let ask = || async {
+            let request = hyper::Request::builder().method(Method::OPTIONS).uri(&target);
+            let mut request = request.body(http::full(hidden)).ok()?;
+            *request.headers_mut() = self.headers.clone();
+            let answer = lines.send(request, Reuse::Allowed).await.ok()?.into_body();
+            let is_on_used_line = answer.is_on_used_line();
+            Limited::new(answer, http::BUFFER).collect().await.ok().map(|_| is_on_used_line)
+        };
+        ask().await?;
+        Some(ask().await == Some(true) && ask().await == Some(true))
+    }
+
+    /// Sends a request as its client wrote it.
     ///
-    /// That prevents request smuggling. An API that answers without reading a body may read it as
-    /// the next request, which would then run unpaid, and with any `meterline-payer` that it names.
-    /// So it is told to close, unless the body `holds_no_request`: some servers then leave out the
-    /// chunks by which a crash can be told from the end of an answer.
+    /// An API that answers without reading a body may read it as the next request, which would then
+    /// run unpaid, and with any `meterline-payer` that it names. So it is told to close, unless the
+    /// body `holds_no_request`. If it were always told, some servers would leave out the chunks by
+    /// which a crash can be told from the end of an answer.
     pub async fn pass_on(
         &self,
         mut request: hyper::Request<Body>,
@@ -218,9 +246,13 @@ impl Upstream {
         let check =
             || alarm.as_ref().and_then(|it| it.get()).map_or(Ok(()), |()| Err(Silence::Overridden));
         check().map_err(|_| Silence::Unreadable)?;
-        let reuse = match (holds_no_request, self.drains_bodies) {
-            _ if request.body().is_end_stream() => Reuse::Allowed,
-            (true, true) => Reuse::Allowed,
+        let has_body = !request.body().is_end_stream();
+        if has_body && payer.is_some() {
+            self.draining.note_body();
+        }
+        let reuse = match (holds_no_request, self.drains_bodies()) {
+            _ if !has_body => Reuse::Allowed,
+            (true, true) => Reuse::AfterSuccess,
             (true, false) => Reuse::Avoided,
             (false, _) => Reuse::Forbidden,
         };
