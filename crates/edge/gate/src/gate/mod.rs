@@ -2,6 +2,7 @@
 
 mod answer_copy;
 mod base_url;
+mod beat;
 mod call_alias;
 mod call_end;
 mod catalog;
@@ -65,6 +66,7 @@ use tokio::{
 
 use self::{
     answer_copy::CopyRoom,
+    beat::Beat,
     catalog::{Catalog, Catalogs},
     fairness::{MIN_PAYMENT_TIMEOUT, Places},
     memory::MemoryBudget,
@@ -142,6 +144,7 @@ pub struct Gate {
     /// One permit for each large answer that may be read at once, beyond each server's own.
     large_answer_slots: Semaphore,
     turns: Turns,
+    beat: Beat,
     pauses: Pauses,
     unsold: Unsold,
     tools: ToolList,
@@ -200,6 +203,7 @@ impl Gate {
             download_spools: SpoolBudget::new(),
             large_answer_slots: Semaphore::new(LARGE_ANSWERS),
             turns: Turns::start(),
+            beat: Beat::start(),
             pauses: Pauses::new(),
             unsold: Unsold::default(),
             tools: ToolList::default(),

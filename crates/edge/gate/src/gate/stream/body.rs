@@ -64,6 +64,7 @@ impl State {
                     }
                     if flow.wants_input() {
                         turn.await_news();
+                        flow.rest();
                     }
                     return Poll::Ready(Some(Ok(flow.take_output())));
                 }

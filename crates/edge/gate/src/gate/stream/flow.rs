@@ -164,6 +164,13 @@ impl Flow {
         }
     }
 
+    /// Leaves the server unheard for a beat, once the payer has its first token.
+    pub fn rest(&self) {
+        if self.meter.has_released_text() {
+            self.gate.beat.rest(self.upstream.mute());
+        }
+    }
+
     /// Hands over what has been released.
     pub fn take_output(&mut self) -> Vec<u8> {
         self.was_full |= self.is_payer_behind && self.out.len() >= MAX_BUFFERED;
