@@ -1,35 +1,26 @@
 //! Checks the two signatures of each payment. A processor checks eight for the cost of two, so
 //! requests that arrive together share a batch.
 
-use std::{
-    collections::HashMap,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+mod signers;
+
+use std::sync::Arc;
 
 use meterline_protocol::{PublicKey, Signature};
 use meterline_verify::{Check, Key, Verifier};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, task::yield_now};
 
-/// Each signer's table takes 6 KiB.
-const MAX_KNOWN_SIGNERS: usize = 8192;
-const KNOWN_SIGNERS_LIFETIME: Duration = Duration::from_secs(60);
+use self::signers::Signers;
+
 /// A larger batch would save little, and keep work from other threads.
-const MAX_BATCH: usize = 16;
+const MAX_BATCH: usize = 32;
 
 /// Two messages, each with its signature.
 type Signed = [(Vec<u8>, Signature); 2];
 
 pub struct Signatures {
-    known: Mutex<KnownSigners>,
+    signers: Signers,
     waiting: Mutex<Vec<Waiting>>,
-}
-
-/// Signers that have paid, each with the table that makes checking its signatures fast.
-struct KnownSigners {
-    keys: HashMap<PublicKey, Arc<Key>>,
-    since: Instant,
 }
 
 struct Waiting {
@@ -38,17 +29,26 @@ struct Waiting {
     caller: oneshot::Sender<[bool; 2]>,
 }
 
+impl Waiting {
+    fn checks(&self) -> [Check<'_>; 2] {
+        let key = &*self.key;
+        self.signed.each_ref().map(|(message, Signature(signature))| Check {
+            key,
+            message,
+            signature,
+        })
+    }
+}
+
 impl Signatures {
     pub fn new() -> Self {
-        let known = KnownSigners { keys: HashMap::new(), since: Instant::now() };
-        Self { known: known.into(), waiting: Mutex::default() }
+        Self { signers: Signers::new(), waiting: Mutex::default() }
     }
 
     /// Whether `signer` made each signature. It waits only for the tasks that are ready to run.
     pub async fn check(&self, signer: PublicKey, signed: Signed) -> [bool; 2] {
-        let Some(key) = self.known.lock().keys.get(&signer).cloned() else {
-            return signed.map(|(message, signature)| signer.verifies(&message, &signature));
-        };
+        // Strangers' tables are built side by side too, and are then thrown away.
+        let key = self.signers.get(signer).unwrap_or_else(|| Key::registered(&signer.0).into());
         let (caller, verdicts) = oneshot::channel();
         if self.join(Waiting { key, signed, caller }) < MAX_BATCH {
             yield_now().await;
@@ -67,28 +67,17 @@ impl Signatures {
     }
 
     fn check_waiting(&self) {
-        let batch = std::mem::take(&mut *self.waiting.lock());
-        let checks = Vec::from_iter(batch.iter().flat_map(|Waiting { key, signed, .. }| {
-            signed.iter().map(|(message, Signature(signature))| Check { key, message, signature })
-        }));
-        let mut verdicts = Vec::new();
+        let (batch, mut verdicts) = (std::mem::take(&mut *self.waiting.lock()), Vec::new());
+        let checks = Vec::from_iter(batch.iter().flat_map(Waiting::checks));
         Verifier::new().verify(&checks, &mut verdicts);
         for (payment, verdicts) in batch.into_iter().zip(verdicts.as_chunks().0) {
             let _ = payment.caller.send(*verdicts);
         }
     }
 
-    /// Notes a signer that has paid. A table is dear to build, so strangers get none, and a full cache
-    /// is emptied now and then instead of replacing an entry for each payment.
+    /// Notes a signer that has paid. A stranger's key takes no other's place.
     pub fn remember(&self, signer: PublicKey) {
-        let mut known = self.known.lock();
-        if known.keys.len() >= MAX_KNOWN_SIGNERS {
-            if known.since.elapsed() < KNOWN_SIGNERS_LIFETIME {
-                return;
-            }
-            *known = KnownSigners { keys: HashMap::new(), since: Instant::now() };
-        }
-        known.keys.entry(signer).or_insert_with(|| Key::registered(&signer.0).into());
+        self.signers.note_payment(signer);
     }
 }
 
