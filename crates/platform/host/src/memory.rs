@@ -10,6 +10,7 @@
 //!
 //! [`open_lasting`] keeps such a file on the machine's own disk instead, where it outlasts a reboot.
 
+mod mapping;
 mod record;
 mod witnessed;
 

@@ -21,7 +21,7 @@ use meterline_payments::{Processor, Unavailable, Unconfirmed};
 use meterline_protocol::{Amount, LedgerId, ProviderId, PublicKey};
 use parking_lot::Mutex;
 
-/// No slot crosses a page, so a kill cannot leave one half written.
+/// A slot's first byte says whether it holds a note.
 const SLOT_BYTES: usize = 64;
 
 #[derive(Default)]
@@ -103,7 +103,10 @@ impl Unsent {
         let Some((file, _)) = &self.file else { return };
         let mut bytes = [0; SLOT_BYTES];
         note.serialize(&mut &mut bytes[..]).expect("a note fits its slot");
-        if file.write_all_at(&bytes, (slot * SLOT_BYTES) as u64).is_err() {
+        // A kill leaves the old note or the new: one replaces only an empty slot, or itself but for one byte.
+        let (start, (is_used, rest)) = (slot * SLOT_BYTES, bytes.split_at(1));
+        let filled = if note.is_some() { file.store(rest, start + 1) } else { Ok(()) };
+        if filled.and_then(|()| file.store(is_used, start)).is_err() {
             // A list that is out of date is worse than none.
             self.remove_file();
         }

@@ -13,10 +13,11 @@ use std::{
 
 use parking_lot::Mutex;
 
-use super::{open_in, private_directory};
+use super::{mapping::Mapping, open_in, private_directory};
 
 /// How often the records that nobody reads or writes are checked.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const PAGE_BYTES: usize = 4096;
 
 static OPEN: Mutex<Vec<Weak<Mutex<State>>>> = Mutex::new(Vec::new());
 
@@ -36,6 +37,7 @@ struct State {
 struct Opened {
     path: PathBuf,
     file: Arc<fs::File>,
+    mapping: Option<Mapping>,
     /// It holds a shared lock, with which systemd-tmpfiles leaves a directory alone.
     directory: fs::File,
 }
@@ -66,7 +68,24 @@ impl Record {
     }
 
     pub fn set_len(&self, size: u64) -> io::Result<()> {
+        self.0.lock().opened.mapping = None;
         self.with_file(|file| file.set_len(size))
+    }
+
+    /// A write that needs no system call unless the file grows, for a record in memory that no other
+    /// process has open. The end of the process can leave any start of the bytes written.
+    ///
+    /// A file that was removed misses no write, since it is copied under the same lock.
+    pub fn store(&self, bytes: &[u8], offset: usize) -> io::Result<()> {
+        let Opened { file, mapping, .. } = &mut self.0.lock().opened;
+        while !mapping.as_ref().is_some_and(|it| it.write(bytes, offset)) {
+            // A hole in a mapping would end the process when the memory is full.
+            let length = file.metadata()?.len();
+            let wanted = (offset + bytes.len()).next_multiple_of(PAGE_BYTES);
+            file.write_all_at(&vec![0; wanted.saturating_sub(length as usize)], length)?;
+            *mapping = Some(Mapping::new(file)?);
+        }
+        Ok(())
     }
 
     pub fn sync_data(&self) -> io::Result<()> {
@@ -140,7 +159,8 @@ impl Opened {
         let directory = fs::File::open(&path)?;
         // A cleaner holds the lock while it works.
         let _ = directory.try_lock_shared();
-        Ok(Self { file: Arc::new(open_in(&path, folder, name)?), path: path.join(name), directory })
+        let file = Arc::new(open_in(&path, folder, name)?);
+        Ok(Self { file, mapping: None, path: path.join(name), directory })
     }
 }
 
@@ -192,6 +212,20 @@ mod tests {
         assert_eq!(fs::read(&path).unwrap(), b"OlD");
         let cleaner = fs::File::open(path.parent().unwrap()).unwrap();
         assert!(matches!(cleaner.try_lock(), Err(fs::TryLockError::WouldBlock)));
+    }
+
+    #[test]
+    fn stored_bytes_reach_the_file_as_it_grows_and_after_it_is_made_again() {
+        let place = tempfile::tempdir().unwrap();
+        let ([record, _], path) = shared(place.path());
+        record.store(b"O", 0).unwrap();
+        fs::remove_file(&path).unwrap();
+        record.store(b"L", 1).unwrap();
+        record.0.lock().current();
+        record.store(b"D", 2).unwrap();
+        record.store(b"far", 3 * PAGE_BYTES - 1).unwrap();
+        let bytes = fs::read(&path).unwrap();
+        assert!(bytes.starts_with(b"OLD\0") && bytes[3 * PAGE_BYTES - 1..].starts_with(b"far\0"));
     }
 
     #[test]
