@@ -19,6 +19,7 @@ mod node;
 mod process;
 mod proxy;
 mod report;
+mod runtimes;
 mod serve;
 mod version;
 
@@ -28,7 +29,6 @@ use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 use meterline_client::{Client, Network};
 use meterline_host::Host;
-use tokio::runtime::Builder;
 
 use crate::{
     commands::{
@@ -37,6 +37,7 @@ use crate::{
     },
     log::LogFormat,
     report::Report,
+    runtimes::Runtimes,
 };
 
 /// Pay per request through a fleet of payment hubs. Start with `meterline demo`.
@@ -231,15 +232,13 @@ fn main() -> ExitCode {
     };
     process::prepare(serves_http || is_node, cli.log);
     memory::keep_warm();
-    let builder = if serves_http { Builder::new_multi_thread } else { Builder::new_current_thread };
     let log = cli.log;
-    let runtime = builder().enable_all().build();
-    let ran = runtime.map_err(Into::into).and_then(|runtime| {
-        if serves_http {
-            runtime.spawn(keep_a_blocking_thread());
-        }
-        runtime.block_on(run(cli))
-    });
+    let runtimes = match cli.command {
+        Command::Gate(_) | Command::Facilitator(_) => Runtimes::with_loops(),
+        Command::Proxy(_) => Runtimes::shared(),
+        _ => Runtimes::single(),
+    };
+    let ran = runtimes.map_err(Into::into).and_then(|it| it.main.block_on(run(cli)));
     let code = ran.unwrap_or_else(|error| {
         let report = Report::of_error(&error);
         let message = report.text();
@@ -254,14 +253,6 @@ fn main() -> ExitCode {
     });
     log::finish();
     code
-}
-
-/// If the system refuses a thread, `spawn_blocking` waits for one that it has, and panics if it has
-/// none. It ends those that are idle for 10 s.
-async fn keep_a_blocking_thread() {
-    while tokio::task::spawn_blocking(|| ()).await.is_ok() {
-        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
-    }
 }
 
 async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {

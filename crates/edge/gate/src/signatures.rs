@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::{sync::oneshot, task::yield_now};
 
 use self::signers::Signers;
+use crate::http::PerLoop;
 
 /// A larger batch would save little, and keep work from other threads.
 const MAX_BATCH: usize = 32;
@@ -20,7 +21,7 @@ type Signed = [(Vec<u8>, Signature); 2];
 
 pub struct Signatures {
     signers: Signers,
-    waiting: Mutex<Vec<Waiting>>,
+    waiting: PerLoop<Mutex<Vec<Waiting>>>,
 }
 
 struct Waiting {
@@ -42,7 +43,7 @@ impl Waiting {
 
 impl Signatures {
     pub fn new() -> Self {
-        Self { signers: Signers::new(), waiting: Mutex::default() }
+        Self { signers: Signers::new(), waiting: PerLoop::new(Mutex::default) }
     }
 
     /// Whether `signer` made each signature. It waits only for the tasks that are ready to run.
@@ -61,13 +62,13 @@ impl Signatures {
 
     /// Returns how many are waiting.
     fn join(&self, payment: Waiting) -> usize {
-        let mut waiting = self.waiting.lock();
+        let mut waiting = self.waiting.own().lock();
         waiting.push(payment);
         waiting.len()
     }
 
     fn check_waiting(&self) {
-        let (batch, mut verdicts) = (std::mem::take(&mut *self.waiting.lock()), Vec::new());
+        let (batch, mut verdicts) = (std::mem::take(&mut *self.waiting.own().lock()), Vec::new());
         let checks = Vec::from_iter(batch.iter().flat_map(Waiting::checks));
         Verifier::new().verify(&checks, &mut verdicts);
         for (payment, verdicts) in batch.into_iter().zip(verdicts.as_chunks().0) {

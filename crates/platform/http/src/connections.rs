@@ -16,7 +16,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::Stall;
+use crate::{Stall, loops};
 
 /// No connection is closed sooner than this after it opened, was last protected, or stalled.
 const MIN_AGE: Duration = Duration::from_secs(1);
@@ -123,7 +123,12 @@ impl Connections {
             is_close_delimited: false,
         };
         let connection = Connection(Arc::new(Mutex::new(standing)));
-        let task = self.tasks.spawn(serve(connection.clone()));
+        let ((runtime, seat), serving) = (loops::take_seat(), Box::pin(serve(connection.clone())));
+        let serving = async move {
+            let _seat = seat;
+            serving.await
+        };
+        let task = self.tasks.spawn_on(serving, &runtime);
         self.open.insert(task.id(), (connection, task));
     }
 

@@ -3,6 +3,7 @@
 mod connections;
 mod conversation;
 mod dialler;
+mod loops;
 mod request_body;
 mod socket;
 mod stall;
@@ -30,6 +31,7 @@ use self::{connections::Connections, conversation::converse};
 pub use self::{
     connections::{Connection, Protection},
     dialler::Dialler,
+    loops::{PerLoop, start_loops},
     request_body::{End, RequestBody},
     stall::Stall,
     wire::{Mute, Wire},
@@ -93,9 +95,15 @@ pub async fn serve_until<F: Future<Output = Response> + Send + 'static>(
             }
             accepted = listener.accept(), if !is_full => accepted,
         };
-        match accepted.and_then(|(stream, _)| tune(stream)) {
+        match accepted.and_then(|(stream, _)| tune(stream)?.into_std()) {
             Ok(stream) => connections.spawn(|connection| {
-                converse(builder.clone(), stream, connection, answer.clone(), is_stopping.clone())
+                let (builder, answer, is_stopping) =
+                    (builder.clone(), answer.clone(), is_stopping.clone());
+                async move {
+                    // Its events must come to the loop that serves it.
+                    let Ok(stream) = TcpStream::from_std(stream) else { return Ok(()) };
+                    converse(builder, stream, connection, answer, is_stopping).await
+                }
             }),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");

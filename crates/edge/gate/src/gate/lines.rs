@@ -27,7 +27,7 @@ use hyper::{
 };
 use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
 use hyper_util::rt::TokioIo;
-use meterline_http::{Dialler, Mute, Wire};
+use meterline_http::{Dialler, Mute, PerLoop, Wire};
 use parking_lot::Mutex;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -51,7 +51,7 @@ type Idle = Arc<Mutex<VecDeque<(Line, Instant)>>>;
 pub struct Lines {
     connector: HttpsConnector<Dialler>,
     origin: Uri,
-    idle: Idle,
+    idle: PerLoop<Idle>,
     /// A call can outlive its client's connection, so the limit on those does not bound these.
     pub(super) descriptors: Arc<Semaphore>,
 }
@@ -98,12 +98,17 @@ pub enum Reuse {
 impl Lines {
     pub fn new(connector: HttpsConnector<Dialler>, origin: Uri, most: usize) -> Self {
         let descriptors = Arc::new(Semaphore::new(most.min(Semaphore::MAX_PERMITS)));
-        Self { connector, origin, idle: Idle::default(), descriptors }
+        Self { connector, origin, idle: PerLoop::new(Idle::default), descriptors }
     }
 
     /// Connections to another origin, within the same limit.
     pub fn sibling(&self, connector: HttpsConnector<Dialler>, origin: Uri) -> Self {
-        Self { connector, origin, idle: Idle::default(), descriptors: self.descriptors.clone() }
+        Self {
+            connector,
+            origin,
+            idle: PerLoop::new(Idle::default),
+            descriptors: self.descriptors.clone(),
+        }
     }
 
     /// Connections to the same origin that no other request shares.
@@ -126,7 +131,7 @@ impl Lines {
                 Ok(response) => {
                     let may_return = reuse == Reuse::Allowed
                         || (reuse == Reuse::AfterSuccess && response.status().is_success());
-                    let loan = Loan(Some(line), may_return.then(|| self.idle.clone()));
+                    let loan = Loan(Some(line), may_return.then(|| self.idle.own().clone()));
                     let is_close_delimited = !is_framed(response.headers());
                     let answer = |body| Answer {
                         body,
@@ -149,8 +154,13 @@ impl Lines {
     }
 
     fn reuse(&self) -> Option<Line> {
+        // Another loop hears of its lines' events, so they serve only if no new one can be had.
+        let pop = |idle: &Idle| idle.lock().pop_back();
+        let from_others = || {
+            self.idle.all().take_while(|_| self.descriptors.available_permits() == 0).find_map(pop)
+        };
         loop {
-            let (mut line, since) = self.idle.lock().pop_back()?;
+            let (mut line, since) = pop(self.idle.own()).or_else(from_others)?;
             if since.elapsed() < IDLE && line.is_ready() {
                 return Some(line);
             }

@@ -91,7 +91,7 @@ pub use self::{
 };
 use crate::{
     Origin, descriptors,
-    http::{self, Request, RequestBody, Response},
+    http::{self, PerLoop, Request, RequestBody, Response},
     instance::{Instance, Settings},
     metrics::GateMetrics,
     vitals::Vitals,
@@ -143,8 +143,8 @@ pub struct Gate {
     copy_room: CopyRoom,
     /// One permit for each large answer that may be read at once, beyond each server's own.
     large_answer_slots: Semaphore,
-    turns: Turns,
-    beat: Beat,
+    turns: PerLoop<Turns>,
+    beat: PerLoop<Beat>,
     pauses: Pauses,
     unsold: Unsold,
     tools: ToolList,
@@ -202,8 +202,8 @@ impl Gate {
             upload_spools: SpoolBudget::new(),
             download_spools: SpoolBudget::new(),
             large_answer_slots: Semaphore::new(LARGE_ANSWERS),
-            turns: Turns::start(),
-            beat: Beat::start(),
+            turns: PerLoop::new(Turns::start),
+            beat: PerLoop::new(Beat::start),
             pauses: Pauses::new(),
             unsold: Unsold::default(),
             tools: ToolList::default(),

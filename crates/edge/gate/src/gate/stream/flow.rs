@@ -167,7 +167,7 @@ impl Flow {
     /// Leaves the server unheard for a beat, once the payer has its first token.
     pub fn rest(&self) {
         if self.meter.has_released_text() {
-            self.gate.beat.rest(self.upstream.mute());
+            self.gate.beat.own().rest(self.upstream.mute());
         }
     }
 

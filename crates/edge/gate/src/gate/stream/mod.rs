@@ -61,7 +61,7 @@ pub fn start(
     began: Instant,
 ) -> Body {
     gate.metrics.streams.inc();
-    let (turn, cut_off) = (gate.turns.join(), gate.instance.cut_off());
+    let (turn, cut_off) = (gate.turns.own().join(), gate.instance.cut_off());
     let flow = Flow::new(gate.clone(), call, &funds, upstream, began, turn.waker().clone());
     let flow = Arc::new(Mutex::new(flow));
     let (end, body_ended) = oneshot::channel();
