@@ -56,7 +56,7 @@ impl OrderReport {
             moves,
             now: self.clock.map(|(now_ms, heard)| now_ms + heard.elapsed().as_millis() as u64),
             ended: self.ended.iter().take(MAX_ENDED).copied().collect(),
-            receipt: self.receipt.as_ref().map(|receipt| hex::encode(encode(receipt))),
+            receipt: self.receipt.as_ref().map(|receipt| x402::to_hex(&encode(receipt))),
             ..x402::Standing::default()
         }
     }

@@ -16,6 +16,7 @@ use meterline_orders::{
 use meterline_protocol::{Amount, PublicKey};
 use tokio::{
     sync::watch,
+    task::JoinSet,
     time::{Instant, sleep},
 };
 
@@ -119,7 +120,7 @@ struct Subscription {
     key: (CallId, PublicKey),
     verdicts: watch::Receiver<Option<Verdict>>,
     /// Reads a shared store for as long as the call waits for its payer.
-    polling: tokio::task::JoinSet<()>,
+    polling: Option<JoinSet<()>>,
 }
 
 impl Drop for Subscription {
@@ -147,7 +148,7 @@ impl RunningCall {
         let (shared, key) = (guard.shared.clone(), (guard.call, guard.signer));
         let (sender, verdicts) = watch::channel(None);
         shared.running.lock().insert(key, sender);
-        let news = Subscription { shared, key, verdicts, polling: tokio::task::JoinSet::new() };
+        let news = Subscription { shared, key, verdicts, polling: None };
         Self { guard, progress, is_closed: false, may_hand_back, is_leaving: false, news }
     }
 
@@ -182,8 +183,9 @@ impl RunningCall {
         if self.is_closed {
             return pending().await;
         }
-        if news.polling.is_empty() {
-            news.polling.spawn(poll(news.shared.clone(), self.guard.signer, self.guard.call));
+        let polling = news.polling.get_or_insert_default();
+        if polling.is_empty() {
+            polling.spawn(poll(news.shared.clone(), self.guard.signer, self.guard.call));
         }
         while self.progress == before && !self.is_closed {
             self.news.verdicts.changed().await.expect("the sender is kept until we are dropped");
@@ -199,7 +201,7 @@ impl RunningCall {
             Some(Verdict::Running(_)) | None => return,
             Some(_) => self.is_closed = true,
         }
-        self.news.polling = tokio::task::JoinSet::new();
+        self.news.polling = None;
     }
 
     /// Saves what the call is charged if this instance dies. It is on its way when this returns, so

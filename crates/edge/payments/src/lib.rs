@@ -22,6 +22,7 @@ mod receipts;
 mod store;
 mod sweep;
 mod take;
+mod unstoppable;
 
 pub use crate::{
     handles::{Finished, Released, RunningCall, Unconfirmed},

@@ -56,8 +56,8 @@ pub struct Shared {
     handed_back: Mutex<BTreeMap<HubId, Instant>>,
     /// The hubs whose limits are being read for requests that did not wait.
     reading_limits: Mutex<BTreeSet<HubId>>,
-    /// How many commands that nobody waits for are still to be saved.
-    background: watch::Sender<usize>,
+    /// Each task that saves commands which nobody waits for holds a receiver.
+    background: watch::Sender<()>,
 }
 
 /// Figures for metrics and the check of readiness. Those of a shared store are up to a second old.
@@ -102,7 +102,7 @@ impl Processor {
             health: Mutex::default(),
             handed_back: Mutex::default(),
             reading_limits: Mutex::default(),
-            background: watch::Sender::new(0),
+            background: watch::Sender::new(()),
         }))
     }
 
@@ -203,13 +203,17 @@ impl Processor {
 
     /// Resolves once the confirmations, and the ends of dropped calls, are saved.
     pub async fn flush(&self) {
-        let _ = self.0.background.subscribe().wait_for(|count| *count == 0).await;
+        self.0.background.closed().await;
     }
 }
 
 impl Shared {
-    pub async fn run(&self, signer: PublicKey, command: Command) -> Result<Reply, Unavailable> {
-        self.run_with_answer(signer, command, None).await
+    pub fn run(
+        &self,
+        signer: PublicKey,
+        command: Command,
+    ) -> impl Future<Output = Result<Reply, Unavailable>> {
+        self.run_with_answer(signer, command, None)
     }
 
     pub async fn run_with_answer(
@@ -219,12 +223,18 @@ impl Shared {
         answer: Option<Bytes>,
     ) -> Result<Reply, Unavailable> {
         let result = self.store.run(signer, command, answer).await;
-        self.note_store(result.as_ref().err().filter(|it| **it != Unavailable::for_one_signer()));
-        result.inspect(|reply| {
-            let mut health = self.health.lock();
-            health.received += reply.received;
-            health.written_off = health.written_off.saturating_add(reply.written_off);
-        })
+        match &result {
+            Ok(reply) => {
+                let mut health = self.health.lock();
+                health.store_trouble = None;
+                health.received += reply.received;
+                health.written_off = health.written_off.saturating_add(reply.written_off);
+            }
+            Err(why) => {
+                self.note_store(Some(why).filter(|it| **it != Unavailable::for_one_signer()))
+            }
+        }
+        result
     }
 
     pub fn new_attempt_id(&self) -> [u8; 8] {
@@ -263,8 +273,7 @@ impl Shared {
     ) {
         // A handle can be dropped while its runtime shuts down. A sweep then ends its call.
         let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
-        self.background.send_modify(|count| *count += 1);
-        let shared = self.clone();
+        let (shared, under_way) = (self.clone(), self.background.subscribe());
         runtime.spawn(async move {
             for command in commands {
                 while shared.run(signer, command.clone()).await.is_err() {
@@ -272,7 +281,7 @@ impl Shared {
                 }
             }
             saved();
-            shared.background.send_modify(|count| *count -= 1);
+            drop(under_way);
         });
     }
 }

@@ -18,6 +18,7 @@ use crate::{
     handles::CancelGuard,
     hubs::Sent,
     processor::{HAND_BACK_AFTER, HUB_TIMEOUT, Shared},
+    unstoppable::Unstoppable,
 };
 
 /// A request gets its answer before the 30 s after which x402's Python middleware gives up.
@@ -95,16 +96,7 @@ impl Processor {
             store_time: Duration::ZERO,
             receipt: None,
         };
-        let stopped = |_| Outcome {
-            result: Err(Refused::Busy),
-            standing: None,
-            now_ms: None,
-            ended: vec![],
-            store_time: Duration::ZERO,
-            receipt: None,
-            is_handed_back: false,
-        };
-        tokio::spawn(request.run()).await.unwrap_or_else(stopped)
+        Unstoppable::new(request.run()).await
     }
 }
 

@@ -1,6 +1,8 @@
 //! Numbers in JSON.
 
-use serde::{Deserialize, Serialize};
+use std::marker::PhantomData;
+
+use serde::{Deserialize, Serialize, de::Visitor};
 
 /// A number written as a string, since JavaScript rounds large ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,9 +16,21 @@ impl<T: std::fmt::Display> Serialize for Text<T> {
 
 impl<'de, T: std::str::FromStr> Deserialize<'de> for Text<T> {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let text = String::deserialize(deserializer)?;
+        deserializer.deserialize_str(Digits(PhantomData))
+    }
+}
+
+struct Digits<T>(PhantomData<T>);
+
+impl<T: std::str::FromStr> Visitor<'_> for Digits<T> {
+    type Value = Text<T>;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("a string")
+    }
+
+    fn visit_str<E: serde::de::Error>(self, text: &str) -> Result<Text<T>, E> {
         let number = text.parse().ok().filter(|_| !text.starts_with('+'));
-        let wrong = || serde::de::Error::custom("expected a whole number in a string");
-        number.map(Self).ok_or_else(wrong)
+        number.map(Text).ok_or_else(|| E::custom("expected a whole number in a string"))
     }
 }

@@ -1,13 +1,15 @@
 //! The JSON of x402 version 2, with Meterline's scheme filled in.
 
-use base64::{Engine, prelude::BASE64_STANDARD};
+use std::sync::LazyLock;
+
+use base64::{Engine, engine};
 use http::header::{HeaderName, HeaderValue};
 use meterline_orders::{CallId, Order};
 use meterline_protocol::{
     AccountId, Amount, LedgerId, ProviderId, PublicKey, SecretKey, Signature, Voucher,
     ledger::SignedMove,
 };
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, Serializer, de::DeserializeOwned};
 
 use crate::Outcome;
 pub use crate::{NOTE_PREFIX, text::Text};
@@ -42,13 +44,22 @@ pub fn network(ledger: LedgerId) -> String {
     format!("{NETWORK_PREFIX}{ledger}")
 }
 
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+static BASE64: LazyLock<engine::Simd> =
+    LazyLock::new(|| engine::Simd::standard(engine::general_purpose::PAD));
+#[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
+static BASE64: LazyLock<engine::GeneralPurpose> =
+    LazyLock::new(|| engine::general_purpose::STANDARD);
+
 pub fn to_header(message: &impl Serialize) -> HeaderValue {
-    let json = serde_json::to_vec(message).expect("our messages have string keys");
-    BASE64_STANDARD.encode(json).try_into().expect("base64 is fit for a header")
+    // A settlement with its receipt fits.
+    let mut json = Vec::with_capacity(2048);
+    serde_json::to_writer(&mut json, message).expect("our messages have string keys");
+    BASE64.encode(json).try_into().expect("base64 is fit for a header")
 }
 
 pub fn from_header<T: DeserializeOwned>(header: &HeaderValue) -> Result<T, String> {
-    let json = BASE64_STANDARD.decode(header).map_err(|error| format!("not base64: {error}"))?;
+    let json = BASE64.decode(header).map_err(|error| format!("not base64: {error}"))?;
     serde_json::from_slice(&json).map_err(|error| error.to_string())
 }
 
@@ -181,7 +192,19 @@ pub struct JsonVoucher {
     pub account: AccountId,
     pub provider: Text<ProviderId>,
     pub total: Text<Amount>,
+    #[serde(serialize_with = "write_signature")]
     pub signature: Signature,
+}
+
+fn write_signature<S: Serializer>(signature: &Signature, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&to_hex(&signature.0))
+}
+
+/// As `hex::encode`, which makes one character at a time.
+pub fn to_hex(bytes: &[u8]) -> String {
+    let mut digits = vec![0; 2 * bytes.len()];
+    hex::encode_to_slice(bytes, &mut digits).expect("each byte has two digits");
+    String::from_utf8(digits).expect("digits are text")
 }
 
 impl JsonVoucher {

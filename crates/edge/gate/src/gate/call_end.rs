@@ -114,11 +114,11 @@ impl CallEnd {
     /// Charges a call whose payer waits to be told its charge.
     pub async fn close(&mut self, ending: Ending, sale: impl FnOnce(Charge) -> Sale) -> Charged {
         self.commit(ending, sale);
-        let mut charged = Err(unconfirmed());
+        let mut charged = None;
         while self.write.is_some() {
-            charged = self.hear_store().await.unwrap_or(charged);
+            charged = self.hear_store().await.or(charged);
         }
-        charged
+        charged.unwrap_or_else(|| Err(unconfirmed()))
     }
 
     /// All that is left of the answer goes in one piece, if its payer is still there.

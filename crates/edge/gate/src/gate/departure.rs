@@ -2,7 +2,7 @@
 
 use std::{
     future::poll_fn,
-    pin::pin,
+    pin::Pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -38,9 +38,8 @@ impl Departure {
         self,
         caller: &Caller,
         funds: &mut FundedCall,
-        asking: impl Future<Output = T>,
+        mut asking: Pin<&mut impl Future<Output = T>>,
     ) -> Result<T, Served> {
-        let mut asking = pin!(asking);
         poll_fn(|context| {
             if !self.0.load(Relaxed) && caller.has_hung_up() {
                 return Poll::Ready(Err(Served::new(busy("its payer has left"), Amount::ZERO)));

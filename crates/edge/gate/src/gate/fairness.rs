@@ -7,8 +7,9 @@
 //! Signers are cheap too, so no reservation is enough. As that half fills, the gateway therefore
 //! waits less and less for a payer's money, and the calls that have waited longest end first.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
+use foldhash::HashMap;
 use meterline_protocol::PublicKey;
 use parking_lot::Mutex;
 

@@ -46,11 +46,10 @@ pub fn strip_hop(headers: &mut HeaderMap) {
     let lists = headers.get_all(header::CONNECTION).iter().filter_map(|list| list.to_str().ok());
     let named: Vec<String> =
         lists.flat_map(|it| it.split(',')).map(|it| it.trim().into()).collect();
+    named.iter().for_each(|name| drop(headers.remove(name)));
     let always = ["connection", "keep-alive", "proxy-authorization", "proxy-connection", "te"];
     let framing = ["trailer", "transfer-encoding", "upgrade"];
-    for name in named.iter().map(String::as_str).chain(always).chain(framing) {
-        headers.remove(name);
-    }
+    remove_if(headers, |name| always.contains(&name) || framing.contains(&name));
 }
 
 /// Removes what a model server says of the provider's own account: its name, cookies, limits and
@@ -76,8 +75,9 @@ pub fn make_private(headers: &mut HeaderMap) {
 }
 
 pub fn is_event_stream(headers: &HeaderMap) -> bool {
-    let kind = headers.get(header::CONTENT_TYPE).map(|it| it.as_bytes().to_ascii_lowercase());
-    kind.is_some_and(|it| it.starts_with(b"text/event-stream"))
+    const KIND: &[u8] = b"text/event-stream";
+    let start = headers.get(header::CONTENT_TYPE).and_then(|it| it.as_bytes().get(..KIND.len()));
+    start.is_some_and(|it| it.eq_ignore_ascii_case(KIND))
 }
 
 /// Tells each hop before the gateway to pass a stream's events on as they come. One that compressed or

@@ -1,6 +1,6 @@
 //! Sells one call to a model: checks it, takes its order, and runs it.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::{Bytes, BytesMut};
 use futures_util::FutureExt;
@@ -140,8 +140,11 @@ impl ModelCall {
             return self.fail(StatusCode::BAD_GATEWAY, &why).await;
         }
         let (began, departure) = (Instant::now(), Departure::of(request.extensions_mut()));
-        let asking = self.upstream.call(request, Some(self.funds.payer));
-        let answer = match departure.unless_left(&self.caller, &mut self.funds, asking).await {
+        let asked = {
+            let asking = pin!(self.upstream.call(request, Some(self.funds.payer)));
+            departure.unless_left(&self.caller, &mut self.funds, asking).await
+        };
+        let answer = match asked {
             Ok(answer) => answer,
             Err(left) => return left,
         };

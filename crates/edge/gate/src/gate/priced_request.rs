@@ -3,7 +3,12 @@
 //! Once it is passed on, a request runs in a task of its own. So its charge goes by what the API does,
 //! whether or not the payer waits for that.
 
-use std::{future::pending, pin::pin, sync::Arc, time::Duration};
+use std::{
+    future::pending,
+    pin::{Pin, pin},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use hyper::{Method, StatusCode, http::request::Parts};
@@ -122,7 +127,7 @@ impl PricedRequest {
             // The call is dropped, so that a retry with the whole body can run it.
             return Served::new(broken_upload("the payment is now credit"), Amount::ZERO);
         }
-        let Some(place) = place else { return self.refuse_for_room().await };
+        let Some(place) = place else { return Box::pin(self.refuse_for_room()).await };
         let (gate, buyer) = (self.gate.clone(), (self.funds.running.signer(), route));
         if !gate.unsold.admits(&buyer) {
             return self.fail(Silence::Paused.into(), Cause::Refused).await;
@@ -131,9 +136,13 @@ impl PricedRequest {
         let (method, target) = (request.method().clone(), request.uri().clone());
         let holds_no_request = request.body().holds_no_request();
         let payer = Some(self.funds.payer);
-        let asking = gate.upstream.pass_on(request.map(http::boxed), payer, holds_no_request);
-        let asking = departure.unless_left(&caller, &mut self.funds, count_pauses(asking));
-        let (mut answer, paused) = match asking.await {
+        // A future that is passed by value is held, and copied, once more by each that wraps it.
+        let asked = {
+            let asking =
+                pin!(gate.upstream.pass_on(request.map(http::boxed), payer, holds_no_request));
+            departure.unless_left(&caller, &mut self.funds, pin!(count_pauses(asking))).await
+        };
+        let (mut answer, paused) = match asked {
             Ok(answer) => answer,
             Err(left) => return left,
         };
@@ -255,10 +264,14 @@ impl PricedRequest {
         end.send_the_rest(payer, || download.next_piece(), pending()).await;
     }
 
-    pub async fn fail(self, error: Response, cause: Cause) -> Served {
+    /// It is boxed, or every request would have room for it.
+    pub fn fail(self, error: Response, cause: Cause) -> impl Future<Output = Served> {
         let ending = Ending::new(cause, self.price.amount);
         let bill = self.bill(ending.charge().amount());
-        self.sell(WholeAnswer { bill, ..WholeAnswer::of_error(error).await }, ending, None).await
+        Box::pin(async move {
+            self.sell(WholeAnswer { bill, ..WholeAnswer::of_error(error).await }, ending, None)
+                .await
+        })
     }
 
     /// Only a route whose API names the cost has bills.
@@ -283,8 +296,7 @@ fn sale(
 }
 
 /// Runs `work`, and also returns for how long this process was paused meanwhile.
-async fn count_pauses<T>(work: impl Future<Output = T>) -> (T, Duration) {
-    let mut work = pin!(work);
+async fn count_pauses<T>(mut work: Pin<&mut impl Future<Output = T>>) -> (T, Duration) {
     let mut paused = Duration::ZERO;
     loop {
         let began = Instant::now();

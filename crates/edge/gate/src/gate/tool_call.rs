@@ -1,6 +1,6 @@
 //! Stands before an MCP server's Streamable HTTP endpoint, and sells each call of a tool.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use bytes::Bytes;
 use hyper::{
@@ -197,7 +197,7 @@ impl PricedRequest {
                 () = call.listed.must_close.notified() => Err(Silence::Failed),
             }
         };
-        let answer = match departure.unless_left(&caller, &mut self.funds, asking).await {
+        let answer = match departure.unless_left(&caller, &mut self.funds, pin!(asking)).await {
             Ok(answer) => answer,
             Err(left) => return left,
         };

@@ -1,6 +1,6 @@
 //! The provider's API, behind the gate.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use http_body_util::{BodyExt, Limited};
@@ -294,7 +294,7 @@ impl Upstream {
             self.silences.inc();
             silence
         };
-        let mut response = (timeout(self.patience, self.lines.send(request, reuse)).await)
+        let mut response = (timeout(self.patience, pin!(self.lines.send(request, reuse))).await)
             .map_err(|late| silence(Silence::TimedOut, late.into()))?
             .map_err(|error| silence(Silence::Failed, error))?;
         strip_hop(response.headers_mut());

@@ -25,8 +25,8 @@ pub struct WholeAnswer {
 
 /// The body follows it. Instances of two releases may share a store, so add variants and change none.
 #[derive(BorshSerialize, BorshDeserialize)]
-enum StoredHead {
-    V1 { status: u16, headers: Vec<(String, Vec<u8>)>, bill_json: Vec<u8> },
+enum StoredHead<Name = String, Value = Vec<u8>> {
+    V1 { status: u16, headers: Vec<(Name, Value)>, bill_json: Vec<u8> },
 }
 
 impl WholeAnswer {
@@ -45,9 +45,7 @@ impl WholeAnswer {
         let headers = self.headers.iter();
         let mut bytes = encode(&StoredHead::V1 {
             status: self.status.as_u16(),
-            headers: headers
-                .map(|(name, value)| (name.to_string(), value.as_bytes().into()))
-                .collect(),
+            headers: headers.map(|(name, value)| (name.as_str(), value.as_bytes())).collect(),
             bill_json: serde_json::to_vec(&self.bill).expect("keys are strings"),
         });
         bytes.extend_from_slice(&self.body);
@@ -56,7 +54,7 @@ impl WholeAnswer {
 
     pub fn decode(stored: &Bytes) -> anyhow::Result<Self> {
         let mut rest = &stored[..];
-        let StoredHead::V1 { status, headers, bill_json } = StoredHead::deserialize(&mut rest)?;
+        let StoredHead::V1 { status, headers, bill_json } = <StoredHead>::deserialize(&mut rest)?;
         let header = |(name, value): (String, Vec<u8>)| Ok((name.parse()?, value.try_into()?));
         Ok(Self {
             status: status.try_into()?,
