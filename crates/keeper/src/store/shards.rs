@@ -200,6 +200,10 @@ impl Shards {
         callers
     }
 
+    pub fn running_calls(&self) -> usize {
+        self.shards.iter().map(|shard| shard.lock().table.running_calls()).sum()
+    }
+
     pub fn totals(&self) -> Totals {
         let mut all = Totals::default();
         self.shards.iter().for_each(|shard| shard.lock().table.add_to_totals(&mut all));

@@ -34,6 +34,9 @@ const COMMIT_INTERVAL: Duration = Duration::from_millis(1);
 /// A commit and its syncs cost far more CPU than a command, so one that had many is followed by
 /// this much time for each, up to the bound. See `journal/decisions/store-speed.md`.
 const INTERVAL_PER_COMMAND: Duration = Duration::from_micros(60);
+/// Streams bring their commands one by one, so so many running calls count as one command.
+const CALLS_PER_COMMAND: usize = 2;
+/// The bound is this, and as much again shared among the cores, since fewer feel a commit more.
 const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(4);
 
 /// What a provider does with a receipt, besides keeping it as evidence.
@@ -164,6 +167,8 @@ pub fn write(shared: &Shared, syncer: &mpsc::Sender<Unsynced>) -> Result<()> {
     // These change places with those that callers fill, so that both keep their memory.
     let (mut jobs, mut outputs) = (Jobs::default(), Vec::new());
     let mut takes_payments = false;
+    let cores = thread::available_parallelism().map_or(1, |it| it.get() as u32);
+    let longest = MAX_COMMIT_INTERVAL + MAX_COMMIT_INTERVAL / cores;
     while take_jobs(shared, &mut jobs) {
         let began = Instant::now();
         *shared.committing_since.lock() = Some(began);
@@ -178,10 +183,11 @@ pub fn write(shared: &Shared, syncer: &mpsc::Sender<Unsynced>) -> Result<()> {
             }
         };
         *shared.committing_since.lock() = None;
-        let interval =
-            INTERVAL_PER_COMMAND * unsynced.replies.iter().map(Done::commands).sum::<u32>();
-        let interval = interval.clamp(COMMIT_INTERVAL, MAX_COMMIT_INTERVAL);
+        let commands = unsynced.replies.iter().map(Done::commands).sum::<u32>();
         let _ = syncer.send(unsynced);
+        let running = shared.seller.get().map_or(0, |it| it.shards.running_calls());
+        let interval = INTERVAL_PER_COMMAND * commands.max((running / CALLS_PER_COMMAND) as u32);
+        let interval = interval.clamp(COMMIT_INTERVAL, longest);
         if has_changes {
             thread::sleep(interval.saturating_sub(began.elapsed()));
         }

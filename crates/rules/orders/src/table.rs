@@ -109,6 +109,11 @@ impl Table {
         self.signers.iter().filter(move |it| is_idle(it.1)).map(|it| *it.0)
     }
 
+    /// How many calls an instance is at work on.
+    pub fn running_calls(&self) -> usize {
+        self.index.running.len()
+    }
+
     /// For [`Context::hub_attempts`].
     pub fn attempts_at(&self, hub: HubId) -> usize {
         self.index.attempts.get(&hub).copied().unwrap_or(0)

@@ -16,8 +16,8 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-/// The time between two turns on one core, of which a turn takes about a fifth.
-const SPACING: Duration = Duration::from_micros(125);
+/// The time between two turns on one core, of which a turn takes about a tenth.
+const SPACING: Duration = Duration::from_micros(250);
 /// The least that is worth a timer, and the most that a token waits for the beat.
 const REST: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(40)];
 
@@ -90,6 +90,6 @@ mod tests {
 
     #[test]
     fn the_beat_grows_with_the_load_from_nothing_to_its_bound() {
-        assert_eq!([1, 60, 160, 240, 5000].map(beat_ms), [0, 0, 20, 30, 40]);
+        assert_eq!([1, 30, 80, 120, 5000].map(beat_ms), [0, 0, 20, 30, 40]);
     }
 }
