@@ -371,3 +371,18 @@ async fn a_funded_stream_releases_nothing_while_its_store_is_down_and_keeps_its_
     };
     assert!(matches!(after_the_tokens, Event::KeepAlive), "{after_the_tokens:?}");
 }
+
+#[tokio::test]
+async fn streams_so_fast_that_they_rest_between_turns_lose_no_token() {
+    let shop = shop(8).await;
+    let gate = shop.gate("a", "");
+    let terms = shop.model_terms(&gate).await;
+    let stream = async |number: usize| {
+        let prompt = Prompt { stream: true, tokens: 2000, gap_us: 100, ..Prompt::default() };
+        let mut reader = shop.agent(number).chat(&gate.url, &terms, prompt).await;
+        reader.read_to(2000).await;
+        let (tokens, _, _, end) = figures(reader.end().await);
+        assert_eq!((tokens, reader.delays.len(), &*end), (2000, 2000, "[DONE]"));
+    };
+    join_all((0..8).map(stream)).await;
+}

@@ -118,7 +118,7 @@ impl CallEnd {
         while self.write.is_some() {
             charged = self.hear_store().await.or(charged);
         }
-        charged.unwrap_or_else(|| Err(unconfirmed()))
+        charged.ok_or_else(unconfirmed)?
     }
 
     /// All that is left of the answer goes in one piece, if its payer is still there.

@@ -49,7 +49,7 @@ pub struct Config {
     /// the gateway [finds out](super::draining), so it is off.
     ///
     /// Turn it on for a sound server that closes its connection at that question. It then saves a
-    /// connection, or a fifth of the CPU, for each request. See `journal/decisions/gateway-speed.md`.
+    /// connection, or a third of the CPU, for each request. See `journal/decisions/gateway-speed.md`.
     #[serde(default)]
     pub upstream_drains_bodies: bool,
     pub network_file: PathBuf,

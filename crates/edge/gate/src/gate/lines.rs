@@ -111,6 +111,15 @@ impl Lines {
         }
     }
 
+    /// Whether no further connection can be opened.
+    pub fn is_full(&self) -> bool {
+        self.descriptors.available_permits() == 0
+    }
+
+    pub fn close_idle(&self) {
+        self.idle.all().for_each(|it| it.lock().clear());
+    }
+
     /// Connections to the same origin that no other request shares.
     pub fn apart(&self) -> Self {
         self.sibling(self.connector.clone(), self.origin.clone())
@@ -156,9 +165,7 @@ impl Lines {
     fn reuse(&self) -> Option<Line> {
         // Another loop hears of its lines' events, so they serve only if no new one can be had.
         let pop = |idle: &Idle| idle.lock().pop_back();
-        let from_others = || {
-            self.idle.all().take_while(|_| self.descriptors.available_permits() == 0).find_map(pop)
-        };
+        let from_others = || self.idle.all().take_while(|_| self.is_full()).find_map(pop);
         loop {
             let (mut line, since) = pop(self.idle.own()).or_else(from_others)?;
             if since.elapsed() < IDLE && line.is_ready() {
