@@ -163,7 +163,9 @@ def wallet_of(account, **limits):
 
 
 def charged(gateway):
-    return gateway.metric("till_received_total") - gateway.metric("till_owed")
+    """Both figures come from one page, since money that arrives between two would count as owed only."""
+    page = scrape(gateway.monitor)
+    return page[("meterline_till_received_total",)] - page[("meterline_till_owed",)]
 
 
 def as_bytes(body):
