@@ -101,6 +101,7 @@ The folders are `decisions`, `measurements`, `trials` for the code of paths not 
 - [A call's charge follows what has left the gateway](decisions/undelivered-answers.md)
 - [Parallel streams on a short deposit](decisions/short-deposit.md)
 - [The default cap, and a gateway's places](decisions/gateway-limits.md)
+- [What a gateway spends on a call and on a token](decisions/gateway-speed.md)
 - [Selling MCP tools](decisions/mcp-tools.md)
 - [Changing prices and keys while gateways serve](decisions/changing-a-running-gateway.md)
 - [Refunds of unused credit](decisions/refunds.md)
