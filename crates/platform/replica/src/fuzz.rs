@@ -11,7 +11,7 @@ use openraft::raft::AppendResult;
 use tokio::io::AsyncWriteExt;
 
 use crate::{
-    MAX_CHUNK_BYTES,
+    MAX_CHUNK_BYTES, ReplicaId,
     checkpoint::{self, Checkpoint, Folder, Header, Listed, Manifest, Stack},
     confirm::Sample,
     lanes::{Item, Sessions},
@@ -21,7 +21,7 @@ use crate::{
     },
     net::{
         Call, Link, Reply,
-        dedup::{Forwarded, Omitted},
+        dedup::{Held, Omitted},
         message::{Append, Appended, Hello},
     },
     raft::{self, Ballot, Head, Kind, Position, Types},
@@ -39,7 +39,7 @@ fn messages() {
     decoder::<Reply>(drop);
     decoder::<Sample>(drop);
     decoder(|(omitted, sent): (Omitted, Vec<u8>)| {
-        drop(Forwarded::new(0).put_back(&omitted, sent.into()));
+        drop(Held::new(ReplicaId(0), 0).put_back(&omitted, sent.into()));
     });
     decoder(|appended: Appended| drop(AppendResult::<Types>::from(appended)));
     decoder(|(append, batches): (Append, Vec<u8>)| drop(append.join(batches.into(), |_| true)));

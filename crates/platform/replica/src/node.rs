@@ -48,7 +48,7 @@ use crate::{
         discovery::{self, for_each_peer},
     },
     monitor,
-    net::{Peers, Report, burst, dedup::Forwarded, server, shortcut},
+    net::{Peers, Report, burst, server, share::Inbox, shortcut},
     quarantine,
     raft::{Ballot, Raft, Runtime},
     reads::{self, Barrier},
@@ -88,7 +88,7 @@ pub struct Node {
     /// The newest entry at which a majority is known to have this replica's results.
     pub agreed: watch::Sender<u64>,
     pub inlet: Inlet,
-    pub forwarded: Mutex<Forwarded>,
+    pub inbox: Inbox,
     /// When we last heard from a leader or, as one, from a majority.
     pub contact: Mutex<Option<Instant>>,
     pub is_stranded: AtomicBool,
@@ -187,6 +187,7 @@ impl Node {
         self.reports.lock().remove(&peer);
         self.last_reports.lock().remove(&peer);
         self.peers.forget(peer);
+        self.inbox.held.lock().forget_member(peer);
     }
 
     /// See `timeouts`. It is `None` while the disk is hung.
@@ -389,7 +390,7 @@ async fn assemble<M: Machine>(
         is_disputed: false.into(),
         raft: OnceLock::new(),
         inlet: Inlet::closed(),
-        forwarded: Mutex::new(Forwarded::new(lanes.origin.boot)),
+        inbox: Inbox::new(config.id, lanes.origin.boot),
         contact: Mutex::default(),
         is_stranded: false.into(),
         is_prompt: false.into(),

@@ -47,7 +47,8 @@ fn every_promise_holds_and_everything_is_tried() {
     let harms = "Stop Kill PowerLoss Fuse Wipe Rewind Corrupt Unreadable Pause Isolate Deafen Mute CutLeader \
                  CutOutside CutClients Reset SlowDisk FailingDisk FullDisk SkewClock Storm \
                  HungDisk Firewall MtuHole HalfFlows HungCalls StallThread Rot NarrowLink";
-    let branches = "large-seal full-piece full-entry full-append-window log-read-from-disk \
+    let branches = "piece-shared copy-missed \
+                    large-seal full-piece full-entry full-append-window log-read-from-disk \
                     paced-checkpoint checkpoint-received follower-too-far-behind hedged-call \
                     link-with-fewer-streams dead-stream handover-by-silence transfer-failed \
                     damaged-file-removed damaged-file-kept \

@@ -13,13 +13,14 @@ use std::{
 
 use bytes::Bytes;
 use meterline_host::note_rare;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::{Item, Lanes, merge::Intake};
 use crate::{
     ReplicaId,
     leadership::health::Stall,
-    net::{Link, Purpose},
+    net::{Link, Purpose, share::Outlets},
     node::Node,
     raft,
 };
@@ -62,16 +63,20 @@ async fn send_to<O>(node: &Node, leader: ReplicaId, lanes: &Lanes<O>) -> io::Res
     } else {
         let Link { mut reader, mut writer } = node.peers.dial(leader, Purpose::Forward).await?;
         let (sent, signs_of_life) = <(AtomicU64, AtomicU64)>::default();
+        let outlets = Mutex::new(Outlets::new(node.peers.clone()));
         let send = async {
             loop {
                 let piece = unsent.next_piece().await;
                 sent.fetch_add(1, Relaxed);
-                let number = node.forwarded.lock().keep(piece.clone());
-                let Ok(()) = writer.send(&number, &[piece]).await else { return };
+                let number = node.inbox.held.lock().keep_own(piece.clone());
+                // Copies leave first, so that they are on their way even if this process ends now.
+                let holders = outlets.lock().offer(number, &piece);
+                let Ok(()) = writer.send(&(number, holders), &[piece]).await else { return };
             }
         };
         let listen = async {
-            while let Ok((Intake { pieces, is_busy }, _)) = reader.receive().await {
+            while let Ok((Intake { pieces, is_busy, partners }, _)) = reader.receive().await {
+                outlets.lock().follow(&partners);
                 if is_busy || pieces == sent.load(Relaxed) {
                     signs_of_life.fetch_add(1, Relaxed);
                 }

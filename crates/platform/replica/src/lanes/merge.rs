@@ -27,7 +27,7 @@ use super::{
 use crate::{
     ReplicaId,
     error::invalid,
-    net::Link,
+    net::{Link, dedup::Copies},
     node::Node,
     raft::{Batch, Raft},
 };
@@ -123,6 +123,8 @@ pub struct Intake {
     pub pieces: u64,
     /// Whether bytes have arrived since the last report, or a piece is waiting for room.
     pub is_busy: bool,
+    /// The followers that should be sent copies (see `net::share`).
+    pub partners: Vec<ReplicaId>,
 }
 
 /// Takes in what a follower forwards.
@@ -136,13 +138,13 @@ pub async fn receive(node: &Node, peer: ReplicaId, link: Link) -> io::Result<()>
                 node.peers.note_receive_time(took);
                 has_received.store(true, Relaxed);
             };
-            let (number, piece) = reader.receive_timed(note).await?;
+            let ((number, holders), piece) = reader.receive_timed(note).await?;
             if piece.is_empty() {
                 return Err(invalid("a replica forwarded nothing"));
             }
             check_batch(piece.clone(), Some(peer), node.is_well_formed)?;
             pieces.fetch_add(1, Relaxed);
-            node.peers.received.lock().keep(peer, number, piece.clone());
+            keep_for_naming(node, peer, number, &piece, holders);
             if inlet.send(piece).await.is_err() {
                 return Ok(());
             }
@@ -152,7 +154,8 @@ pub async fn receive(node: &Node, peer: ReplicaId, link: Link) -> io::Result<()>
         loop {
             sleep(node.config.tuning.heartbeats(REPORT_HEARTBEATS)).await;
             let is_busy = has_received.swap(false, Relaxed) || inlet.capacity() == 0;
-            writer.send(&Intake { pieces: pieces.load(Relaxed), is_busy }, &[]).await?;
+            let partners = node.peers.partners.lock().of(Instant::now(), peer, &node.reports());
+            writer.send(&Intake { pieces: pieces.load(Relaxed), is_busy, partners }, &[]).await?;
         }
     };
     tokio::select! {
@@ -161,4 +164,21 @@ pub async fn receive(node: &Node, peer: ReplicaId, link: Link) -> io::Result<()>
         ended = take => ended,
         ended = report => ended,
     }
+}
+
+fn keep_for_naming(
+    node: &Node,
+    origin: ReplicaId,
+    number: u64,
+    piece: &Bytes,
+    mut holders: Vec<ReplicaId>,
+) {
+    holders.retain(|holder| node.members.others().any(|id| id == *holder));
+    node.peers.partners.lock().vet(Instant::now(), origin, &mut holders);
+    let mut others = node.members.others();
+    let are_all = !holders.is_empty() && others.all(|id| id == origin || holders.contains(&id));
+    if are_all {
+        note_rare("piece-shared");
+    }
+    node.peers.received.lock().keep(origin, number, piece, Copies { holders: &holders, are_all });
 }

@@ -18,7 +18,7 @@ use openraft::{
     raft::{AppendEntriesRequest, AppendResult},
 };
 use parking_lot::Mutex;
-use tokio::{sync::mpsc, task::JoinSet};
+use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
 use super::{
     Link, Network, Peers, Purpose,
@@ -87,6 +87,7 @@ impl Pipeline {
         let Link { mut reader, mut writer } = match idle {
             Some(link) => link,
             None => {
+                self.peers.partners.lock().doubt(Instant::now(), self.peer);
                 let mut link = self.peers.dial(self.peer, Purpose::Append).await.map_err(Err)?;
                 let history = History::whole(&self.checkpoints, &self.log);
                 let sent = link.writer.send(&history, &[]);
@@ -202,8 +203,8 @@ pub async fn receive(node: &Node, raft: &Raft, link: Link) -> io::Result<()> {
             if let Some(theirs) = unjudged.take() {
                 guard::admit_entries(node, append.leader(), &theirs)?;
             }
-            let batches = node.forwarded.lock().put_back(&omitted, sent.clone())?;
-            // The leader does send those pieces to the other followers.
+            let batches = node.inbox.put_back(&node.peers, &omitted, sent.clone()).await?;
+            // A leader under which commands are late sends those pieces too (see `partners`).
             node.entry_bytes.fetch_add((batches.len() - sent.len()) as u64, Relaxed);
             if append.has_uncommitted_demotion(node.config.id, &node.members.current()) {
                 return Err(io::Error::other("this replica's demotion is not committed yet"));

@@ -8,7 +8,7 @@ use meterline_host::Stream;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
-    sync::mpsc,
+    sync::mpsc::{self, error::TrySendError},
     time::{Instant, timeout_at},
 };
 
@@ -38,6 +38,14 @@ impl Link {
         if streams.len() == 1 {
             return Self::new(streams.remove(0));
         }
+        Self::queued(streams, stall_timeout)
+    }
+
+    /// The same, with a task of its own even for one stream.
+    pub fn queued(
+        streams: Vec<Stream>,
+        stall_timeout: impl Fn() -> Duration + Send + 'static,
+    ) -> Self {
         let arrived_at = Arc::new(Mutex::new(Instant::now()));
         let (frames, segments) = multipath::start(streams, arrived_at.clone(), stall_timeout);
         let reader = Reader::Multipath { segments, unread: Bytes::new(), arrived_at };
@@ -53,26 +61,44 @@ pub enum Writer {
 impl Writer {
     /// Sends a frame: its length, a message, then raw bytes.
     pub async fn send(&mut self, head: &impl BorshSerialize, tail: &[Bytes]) -> io::Result<()> {
-        let mut front = vec![0; 4];
-        raft::put(&mut front, head);
-        let length = front.len() - 4 + tail.iter().map(Bytes::len).sum::<usize>();
-        front[..4]
-            .copy_from_slice(&u32::try_from(length).expect("frames are bounded").to_le_bytes());
-
         match self {
             Self::Stream(stream) => {
-                stream.write_all(&joined(front, tail)).await?;
+                stream.write_all(&joined(front(head, tail), tail)).await?;
                 stream.flush().await
             }
             Self::Multipath(frames) => {
-                // A segment holds bytes of one part, so a small frame is made into one.
-                let parts = match length < multipath::SEGMENT_BYTES {
-                    true => vec![joined(front, tail)],
-                    false => [&[front.into()], tail].concat(),
-                };
-                frames.send(parts).await.map_err(|_| io::ErrorKind::BrokenPipe.into())
+                frames.send(parts(head, tail)).await.map_err(|_| io::ErrorKind::BrokenPipe.into())
             }
         }
+    }
+
+    /// The same, if that needs no waiting. Only a link from [`Link::queued`] is sure to tell.
+    pub fn try_send(&mut self, head: &impl BorshSerialize, tail: &[Bytes]) -> io::Result<bool> {
+        let Self::Multipath(frames) = self else { return Ok(false) };
+        match frames.try_reserve() {
+            Ok(place) => place.send(parts(head, tail)),
+            Err(TrySendError::Full(())) => return Ok(false),
+            Err(TrySendError::Closed(())) => return Err(io::ErrorKind::BrokenPipe.into()),
+        }
+        Ok(true)
+    }
+}
+
+/// A frame's length and its message.
+fn front(head: &impl BorshSerialize, tail: &[Bytes]) -> Vec<u8> {
+    let mut front = vec![0; 4];
+    raft::put(&mut front, head);
+    let length = front.len() - 4 + tail.iter().map(Bytes::len).sum::<usize>();
+    front[..4].copy_from_slice(&u32::try_from(length).expect("frames are bounded").to_le_bytes());
+    front
+}
+
+/// A segment holds bytes of one part, so a small frame is made into one.
+fn parts(head: &impl BorshSerialize, tail: &[Bytes]) -> Vec<Bytes> {
+    let front = front(head, tail);
+    match front.len() + tail.iter().map(Bytes::len).sum::<usize>() <= multipath::SEGMENT_BYTES {
+        true => vec![joined(front, tail)],
+        false => [&[front.into()], tail].concat(),
     }
 }
 

@@ -33,7 +33,7 @@ pub struct Hello {
 }
 
 impl Hello {
-    pub const VERSION: u8 = 28;
+    pub const VERSION: u8 = 29;
     pub const BYTES: usize = 20;
 
     /// The greeting for a link of one stream.
@@ -63,6 +63,8 @@ pub enum Purpose {
     Burst,
     /// An operator's command, under the key of the replica that is dialled.
     Admin,
+    /// A follower's commands, to another follower (see `share`).
+    Share,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

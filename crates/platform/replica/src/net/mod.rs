@@ -14,7 +14,9 @@ mod dial;
 mod link;
 pub mod message;
 mod multipath;
+mod partners;
 pub mod server;
+pub mod share;
 pub mod shortcut;
 #[cfg(test)]
 mod tests;
@@ -43,7 +45,10 @@ pub use self::{
     link::Link,
     message::{Call, Purpose, Reply, Report},
 };
-use self::{dedup::Received, detour::Detours, dial::Hedger, message::Hello, throttle::Throttle};
+use self::{
+    dedup::Received, detour::Detours, dial::Hedger, message::Hello, partners::Partners,
+    throttle::Throttle,
+};
 use crate::{
     Config, ReplicaId,
     error::invalid,
@@ -67,8 +72,9 @@ pub struct Peers {
     /// Links for calls, and since when each has been idle. A link carries one call at a time.
     idle: Mutex<BTreeMap<Path, Vec<(Instant, Link)>>>,
     pub detours: Mutex<Detours>,
-    /// The commands that each has forwarded to us, and need not be sent back.
+    /// The commands that each has forwarded to us, and who need not be sent them.
     pub received: Mutex<Received>,
+    pub partners: Mutex<Partners>,
     /// The index from which each needs the log, as of the latest checkpoint that it was sent.
     checkpoints_sent: Mutex<BTreeMap<ReplicaId, u64>>,
     pub throttle: Mutex<Throttle>,
@@ -88,6 +94,7 @@ impl Peers {
         let (net, system) = (host.net.clone(), host.system.clone());
         Self {
             throttle: Mutex::new(Throttle::new(&config.tuning)),
+            partners: Mutex::new(Partners::new(config.tuning.heartbeats(1))),
             hedgers: Mutex::default(),
             members,
             net,
@@ -108,7 +115,8 @@ impl Peers {
 
     pub fn forget(&self, peer: ReplicaId) {
         self.round_trips.lock().remove(&peer);
-        self.received.lock().forget(peer);
+        self.received.lock().forget_member(peer);
+        self.partners.lock().forget(peer);
         self.idle.lock().retain(|(to, between), _| *to != peer && *between != Some(peer));
     }
 
@@ -236,12 +244,21 @@ impl Peers {
             stream.write_all(&borsh::to_vec(&hello)?).await?;
             stream.flush().await?;
         }
-        Ok(self.link_over(peer, streams))
+        Ok(self.link_over(peer, purpose, streams))
     }
 
-    fn link_over(self: &Arc<Self>, peer: ReplicaId, streams: Vec<Stream>) -> Link {
+    fn link_over(
+        self: &Arc<Self>,
+        peer: ReplicaId,
+        purpose: Purpose,
+        streams: Vec<Stream>,
+    ) -> Link {
         let peers = self.clone();
-        Link::over(streams, move || peers.late_after(peer, 1))
+        let stall_timeout = move || peers.late_after(peer, 1);
+        match purpose {
+            Purpose::Share => Link::queued(streams, stall_timeout),
+            _ => Link::over(streams, stall_timeout),
+        }
     }
 
     /// Every call is safe to repeat, so one whose reply is late is also sent on another link.

@@ -62,7 +62,7 @@ pub async fn run(node: Arc<Node>, mut listener: Box<dyn Listener>) {
                     continue;
                 }
                 let Some(streams) = partial.add(peer, hello, stream) else { continue };
-                let link = node.peers.link_over(peer, streams);
+                let link = node.peers.link_over(peer, purpose, streams);
                 let serve = serve(node.clone(), peer, purpose, link);
                 let task = serving.spawn(Runtime::scope(node.host.system.random(), serve));
                 let is_brief = matches!(purpose, Purpose::Calls | Purpose::Admin);
@@ -174,6 +174,7 @@ async fn serve(node: Arc<Node>, peer: ReplicaId, purpose: Purpose, link: Link) {
         (Purpose::DetourTo | Purpose::DetourFrom, _) | (_, None) => Ok(()),
         (Purpose::Append, Some(raft)) => append::receive(&node, raft, link).await,
         (Purpose::Forward, Some(_)) => merge::receive(&node, peer, link).await,
+        (Purpose::Share, Some(_)) => node.inbox.receive(peer, link).await,
         (Purpose::Checkpoint, Some(raft)) => transfer::receive(&node, raft, link).await,
     };
     if let Err(error) = served {

@@ -55,6 +55,7 @@ pub struct Faults {
     pub bulk_bytes_per_s: AtomicU64,
     /// With `bytes_per_s`: its large packets for this peer wait until then, as after the loss of one.
     pub held_back: parking_lot::Mutex<Option<(PublicKey, Instant)>>,
+    pub sent_bytes: AtomicU64,
     /// When the packets that they have sent so far will have left.
     sent_by: parking_lot::Mutex<Option<Instant>>,
     /// Blocks the raft thread, when that next reads the steal time.
@@ -302,6 +303,22 @@ impl Wire {
         })
     }
 
+    fn write(&mut self, cx: &mut Context, bytes: &[u8]) -> Polled<usize> {
+        if bytes.len() > 1400 && self.faults.mtu_hole.load(Relaxed) {
+            return Poll::Pending;
+        }
+        if let bytes_per_s @ 1.. = self.faults.bytes_per_s.load(Relaxed) {
+            return self.write_packet(cx, bytes, bytes_per_s);
+        }
+        self.is_bulk |= bytes.len() > 20_000;
+        if let (true, bytes_per_s @ 1..) =
+            (self.is_bulk, self.faults.bulk_bytes_per_s.load(Relaxed))
+        {
+            return self.write_packet(cx, bytes, bytes_per_s);
+        }
+        std::task::ready!(self.live()).poll_write(cx, bytes)
+    }
+
     fn write_packet(&mut self, cx: &mut Context, bytes: &[u8], bytes_per_s: u64) -> Polled<usize> {
         if let Some((peer, until)) = *self.faults.held_back.lock()
             && self.peer == Some(peer)
@@ -343,19 +360,9 @@ impl AsyncRead for Wire {
 
 impl AsyncWrite for Wire {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Polled<usize> {
-        if bytes.len() > 1400 && self.faults.mtu_hole.load(Relaxed) {
-            return Poll::Pending;
-        }
-        if let bytes_per_s @ 1.. = self.faults.bytes_per_s.load(Relaxed) {
-            return self.write_packet(cx, bytes, bytes_per_s);
-        }
-        self.is_bulk |= bytes.len() > 20_000;
-        if let (true, bytes_per_s @ 1..) =
-            (self.is_bulk, self.faults.bulk_bytes_per_s.load(Relaxed))
-        {
-            return self.write_packet(cx, bytes, bytes_per_s);
-        }
-        std::task::ready!(self.live()).poll_write(cx, bytes)
+        let written = std::task::ready!(self.write(cx, bytes))?;
+        self.faults.sent_bytes.fetch_add(written as u64, Relaxed);
+        Poll::Ready(Ok(written))
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {

@@ -3,6 +3,7 @@
 mod adoption;
 mod audit;
 mod checkpoints;
+mod copies;
 mod deltas;
 mod failover;
 mod faults;
