@@ -8,7 +8,6 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use futures_util::future::join_all;
-use tokio::time::sleep;
 
 use crate::{
     Error, ReplicaId, fork,
@@ -51,7 +50,7 @@ pub async fn run(node: Arc<Node>) {
     // The newest entry at which this replica's result has been disputed.
     let mut disputed_at = 0;
     loop {
-        sleep(node.config.tuning.heartbeats(5)).await;
+        node.pulse.heartbeats(5).await;
         // Until then its disk may be of another history, which no majority may erase (see `fork`).
         if node.raft.get().is_none() {
             continue;

@@ -54,6 +54,7 @@ mod net;
 mod node;
 mod policy;
 mod promptness;
+mod pulse;
 mod quarantine;
 mod raft;
 mod reads;

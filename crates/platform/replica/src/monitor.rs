@@ -55,7 +55,7 @@ pub async fn follow_peer(node: Arc<Node>, peer: ReplicaId) {
         node.note_report(peer, asked, report);
         let is_well = node.health.lock().failing().next().is_none()
             && report.is_some_and(|report| report.serving);
-        sleep(node.config.tuning.heartbeats(if is_well { POLL_HEARTBEATS } else { 1 })).await;
+        node.pulse.heartbeats(if is_well { POLL_HEARTBEATS } else { 1 }).await;
     }
 }
 
@@ -66,7 +66,7 @@ pub async fn probe_peer(node: Arc<Node>, peer: ReplicaId) {
         if node.peers.call(peer, &Call::Probe).await.is_ok() {
             node.probed.lock().insert(peer, Instant::now());
         }
-        sleep(node.peers.timeouts().ticks(PROBE_TICKS)).await;
+        node.pulse.sleep(node.peers.timeouts().ticks(PROBE_TICKS)).await;
     }
 }
 
@@ -77,7 +77,7 @@ pub async fn probe_reader(node: Arc<Node>) {
         *node.reader_probed_at.lock() = Some(Instant::now());
         let _ = node.disk.reader.run(async { Ok(()) }).await;
         *node.reader_probed_at.lock() = None;
-        sleep(node.config.tuning.heartbeats(POLL_HEARTBEATS)).await;
+        node.pulse.heartbeats(POLL_HEARTBEATS).await;
     }
 }
 
@@ -127,7 +127,11 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>, liveness: watch::Send
         }
         node.publish(status);
         liveness.send_replace(());
-        let _ = timeout(node.config.tuning.heartbeats(1), votes.changed()).await;
+        tokio::select! {
+            biased;
+            _ = votes.changed() => {}
+            () = node.pulse.heartbeats(1) => {}
+        }
     }
 }
 

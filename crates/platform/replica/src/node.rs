@@ -49,6 +49,7 @@ use crate::{
     },
     monitor,
     net::{Peers, Report, burst, server, share::Inbox, shortcut},
+    pulse::Pulse,
     quarantine,
     raft::{Ballot, Raft, Runtime},
     reads::{self, Barrier},
@@ -64,6 +65,7 @@ pub struct Node {
     pub config: Arc<Config>,
     pub members: Arc<Directory>,
     pub boot: u64,
+    pub pulse: Pulse,
     pub disk: DiskThreads,
     pub log: Log,
     /// The watermark as it was at this start.
@@ -381,6 +383,7 @@ async fn assemble<M: Machine>(
     start_machine(threads, worker, jobs, watchdog, alarm);
     let node = Arc::new(Node {
         boot: lanes.origin.boot,
+        pulse: Pulse::new(config.tuning.heartbeats(1)),
         peers: Arc::new(Peers::new(&host, config.clone(), parts.members.clone(), key)),
         members: parts.members,
         barrier: Mutex::new(RestartBarrier::new(&config, disk_state)),

@@ -18,7 +18,6 @@ use std::{
 };
 
 use meterline_host::{Disk, note_rare};
-use tokio::time::sleep;
 
 use crate::{ReplicaId, net::Report, node::Node, recover};
 
@@ -158,7 +157,7 @@ async fn follow_peers(node: &Node) -> io::Result<Infallible> {
     // Files are quarantined only at a start.
     let mut may_have_files = true;
     loop {
-        sleep(node.config.tuning.heartbeats(LOOK_EVERY_HEARTBEATS)).await;
+        node.pulse.heartbeats(LOOK_EVERY_HEARTBEATS).await;
         let reports = node.reports();
         if highest_mark(&reports) > node.loss_mark.load(Relaxed) {
             adopt_loss_mark(node, highest_mark(&reports)).await?;

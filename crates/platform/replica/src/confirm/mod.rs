@@ -9,10 +9,7 @@ mod tally;
 
 use std::{convert::Infallible, io, sync::Arc};
 
-use tokio::{
-    sync::mpsc,
-    time::{sleep, timeout},
-};
+use tokio::{sync::mpsc, time::timeout};
 
 use self::tally::Tally;
 pub use self::{outbox::Outbox, tally::Sample};
@@ -63,7 +60,7 @@ async fn follow(node: &Node, peer: ReplicaId, samples: &mpsc::Sender<(ReplicaId,
             let Err(error) = receive(node, peer, samples).await;
             tracing::debug!(%peer, %error, "a peer's digests have stopped");
         }
-        sleep(node.config.tuning.heartbeats(1)).await;
+        node.pulse.heartbeats(1).await;
     }
 }
 
@@ -85,6 +82,10 @@ pub async fn send(node: &Node, mut link: Link) -> io::Result<()> {
     loop {
         applied.mark_unchanged();
         link.writer.send(&node.progress.newest(), &[]).await?;
-        let _ = timeout(node.config.tuning.heartbeats(IDLE_HEARTBEATS), applied.changed()).await;
+        tokio::select! {
+            biased;
+            _ = applied.changed() => {}
+            () = node.pulse.heartbeats(IDLE_HEARTBEATS) => {}
+        }
     }
 }

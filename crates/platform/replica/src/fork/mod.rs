@@ -20,7 +20,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::join_all;
 use meterline_host::{Disk, File};
 use openraft::async_runtime::watch::WatchReceiver;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use self::{
     history::History,
@@ -93,7 +93,7 @@ pub async fn recall(disk: &dyn Disk, log: &Log, checkpoints: &Checkpoints) -> Op
 pub async fn run(node: Arc<Node>, raft: Raft) {
     let (mut file, mut sync_at) = (None, None);
     while !node.config.is_alone() {
-        sleep(node.config.tuning.heartbeats(1)).await;
+        node.pulse.heartbeats(1).await;
         let before = node.milestone.lock().map(|it| it.position);
         // An operator may have had it overwritten.
         let before = before.filter(|it| !is_absent(&node.log, *it));

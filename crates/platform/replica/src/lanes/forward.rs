@@ -97,7 +97,7 @@ async fn stalled(node: &Node, leader: ReplicaId, progress: impl Fn() -> Option<(
     const LOOKS: u32 = 4;
     let mut stall = Stall::default();
     loop {
-        sleep(node.peers.timeouts().link() / LOOKS).await;
+        node.pulse.sleep(node.peers.timeouts().link() / LOOKS).await;
         let limit = node.peers.timeouts_for(leader).stored_answer();
         if stall.look(Instant::now(), progress()) >= limit {
             return;

@@ -17,7 +17,7 @@ use openraft::impls::ProgressResponder;
 use parking_lot::Mutex;
 use tokio::{
     sync::mpsc,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep_until},
 };
 
 use super::{
@@ -152,7 +152,7 @@ pub async fn receive(node: &Node, peer: ReplicaId, link: Link) -> io::Result<()>
     };
     let report = async {
         loop {
-            sleep(node.config.tuning.heartbeats(REPORT_HEARTBEATS)).await;
+            node.pulse.heartbeats(REPORT_HEARTBEATS).await;
             let is_busy = has_received.swap(false, Relaxed) || inlet.capacity() == 0;
             let partners = node.peers.partners.lock().of(Instant::now(), peer, &node.reports());
             writer.send(&Intake { pieces: pieces.load(Relaxed), is_busy, partners }, &[]).await?;

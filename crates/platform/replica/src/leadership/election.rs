@@ -111,7 +111,9 @@ async fn keep_time(node: &Node, raft: &Raft, elections: u32) {
             lease_end.max(waiting_since) + wait * elections.clamp(1, LONGEST_BACKOFF)
         };
         let now = Instant::now();
-        if now < due {
+        if now + timeouts.ticks(3) < due {
+            node.pulse.sleep(timeouts.ticks(2)).await;
+        } else if now < due {
             sleep(timeouts.ticks(2).min(due - now)).await;
         } else if is_leader {
             // Followers that still hear a leader without a quorum would refuse to elect another.

@@ -8,7 +8,6 @@ use futures_util::{
     future::{abortable, join_all},
     stream::FuturesUnordered,
 };
-use tokio::time::sleep;
 
 use super::Logged;
 use crate::{
@@ -53,7 +52,7 @@ pub async fn survey_all(node: &Node) -> Vec<(ReplicaId, Survey)> {
 pub async fn run(node: Arc<Node>) {
     while !node.members.is_removed(node.config.id) {
         let lease = node.peers.timeouts().lease();
-        sleep(lease).await;
+        node.pulse.sleep(lease).await;
         if node.silence() >= lease && node.raft.get().is_some() {
             survey_all(&node).await;
         }

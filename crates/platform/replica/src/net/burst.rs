@@ -16,7 +16,7 @@ use std::{
 
 use bytes::Bytes;
 use meterline_host::note_rare;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::{Link, Purpose, multipath::SEGMENT_BYTES, within};
 use crate::{Duty, ReplicaId, node::Node, timeouts::RoundTrip};
@@ -35,7 +35,7 @@ pub async fn run(node: Arc<Node>) {
     // When the next test may begin, and the leader's speed below which the last one holds.
     let (mut next_test, mut beaten) = (Instant::now(), 0.0);
     loop {
-        sleep(node.config.tuning.heartbeats(1)).await;
+        node.pulse.heartbeats(1).await;
         let (now, count) = (Instant::now(), node.entry_bytes.load(Relaxed));
         counts.push_back((now, count));
         while counts.pop_front_if(|(at, _)| now - *at > WINDOW).is_some() {}

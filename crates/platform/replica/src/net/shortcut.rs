@@ -6,8 +6,6 @@
 
 use std::sync::Arc;
 
-use tokio::time::sleep;
-
 use super::{Network, Report, transfer};
 use crate::{
     ReplicaId,
@@ -22,7 +20,7 @@ pub async fn run(node: Arc<Node>, raft: Raft, peer: ReplicaId) {
     let mut votes = node.log.votes();
     let mut delivered = None;
     loop {
-        sleep(node.config.tuning.heartbeats(2)).await;
+        node.pulse.heartbeats(2).await;
         let vote = votes.borrow_and_update().to_owned();
         let report = node.reports().into_iter().find(|(id, it)| *id == peer && !it.serving);
         if node.log.leader() == Some(node.config.id)
